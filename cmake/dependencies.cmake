@@ -1,0 +1,12 @@
+# Libraries are linked statically or used header-only wherever Debian allows it, so that the binary
+# and libisal.so.2 run on a machine without the build dependencies.
+set(OPENSSL_USE_STATIC_LIBS ON)
+set(Protobuf_USE_STATIC_LIBS ON)
+
+find_package(Boost 1.81 REQUIRED)
+find_package(GTest REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(Threads REQUIRED)
+find_library(ISAL_LIBRARY isal REQUIRED)
+find_library(URING_LIBRARY liburing.a REQUIRED)

@@ -1,0 +1,62 @@
+#include "base/buffer.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/units.h"
+
+namespace caldera {
+
+Buffer Buffer::allocate(size_t size) {
+  Buffer buffer;
+  if (size == 0) {
+    return buffer;
+  }
+  void* memory = size < kIoAlignment
+                     ? std::malloc(size)
+                     : std::aligned_alloc(kIoAlignment, round_up(size, kIoAlignment));
+  CALDERA_ASSERT(memory != nullptr);
+  buffer.owner_ = new Allocation{.reference_count = 1, .memory = memory};
+  buffer.bytes_ = {static_cast<std::byte*>(memory), size};
+  return buffer;
+}
+
+Buffer Buffer::allocate_zeroed(size_t size) {
+  Buffer buffer = allocate(size);
+  std::ranges::fill(buffer.bytes_, std::byte{0});
+  return buffer;
+}
+
+Buffer Buffer::copy_from(ByteSpan bytes) {
+  Buffer buffer = allocate(bytes.size());
+  copy_bytes(bytes, buffer.bytes_);
+  return buffer;
+}
+
+void Buffer::free_allocation(Allocation* allocation) {
+  std::free(allocation->memory);
+  delete allocation;
+}
+
+size_t get_total_size(const BufferChain& chain) {
+  size_t size = 0;
+  for (const Buffer& buffer : chain) {
+    size += buffer.size();
+  }
+  return size;
+}
+
+Buffer flatten_chain(const BufferChain& chain) {
+  if (chain.size() == 1) {
+    return chain.front();
+  }
+  Buffer result = Buffer::allocate(get_total_size(chain));
+  size_t offset = 0;
+  for (const Buffer& buffer : chain) {
+    copy_bytes(buffer.get_bytes(), result.get_bytes().subspan(offset));
+    offset += buffer.size();
+  }
+  return result;
+}
+
+}  // namespace caldera

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstddef>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace caldera {
+
+// The memory alignment that direct I/O requires.
+inline constexpr size_t kIoAlignment = 4096;
+
+// A slice of reference-counted memory. Copies and slices share the bytes, and keep the whole
+// allocation alive. All Buffers of one allocation must stay on one thread.
+class Buffer {
+ public:
+  Buffer() = default;
+  Buffer(const Buffer& other) : owner_(other.owner_), bytes_(other.bytes_) {
+    if (owner_ != nullptr) {
+      ++owner_->reference_count;
+    }
+  }
+  Buffer(Buffer&& other) noexcept
+      : owner_(std::exchange(other.owner_, nullptr)), bytes_(std::exchange(other.bytes_, {})) {}
+  Buffer& operator=(Buffer other) noexcept {
+    std::swap(owner_, other.owner_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Buffer() {
+    if (owner_ != nullptr && --owner_->reference_count == 0) {
+      free_allocation(owner_);
+    }
+  }
+
+  // Returns `size` uninitialized bytes, aligned to kIoAlignment if `size` is at least that.
+  static Buffer allocate(size_t size);
+  static Buffer allocate_zeroed(size_t size);
+  static Buffer copy_from(ByteSpan bytes);
+
+  std::byte* data() const { return bytes_.data(); }
+  size_t size() const { return bytes_.size(); }
+  bool empty() const { return bytes_.empty(); }
+  MutableByteSpan get_bytes() const { return bytes_; }
+
+  Buffer get_slice(size_t offset, size_t length) const {
+    CALDERA_ASSERT(offset <= size() && length <= size() - offset);
+    Buffer slice = *this;
+    slice.bytes_ = bytes_.subspan(offset, length);
+    return slice;
+  }
+
+ private:
+  struct Allocation {
+    size_t reference_count;
+    void* memory;
+  };
+
+  static void free_allocation(Allocation* allocation);
+
+  Allocation* owner_ = nullptr;
+  MutableByteSpan bytes_;
+};
+
+// A byte sequence for gathered output.
+using BufferChain = boost::container::small_vector<Buffer, 2>;
+
+size_t get_total_size(const BufferChain& chain);
+
+// Returns the bytes of `chain` as one Buffer. Copies unless `chain` has a single element.
+Buffer flatten_chain(const BufferChain& chain);
+
+}  // namespace caldera

@@ -1,0 +1,1 @@
+#include "chunk/erasure_code.h"

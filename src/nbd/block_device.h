@@ -1,0 +1,52 @@
+// The interface between the NBD protocol and the disk that it serves.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace caldera::nbd {
+
+struct DeviceInfo {
+  std::string description;
+  uint64_t size_bytes = 0;
+  bool is_read_only = false;
+  bool allows_multiple_connections = false;
+};
+
+struct AllocationExtent {
+  uint64_t length = 0;
+  bool is_allocated = false;  // If false, the extent reads as zeros.
+};
+
+// One connection's access to a disk. The server checks bounds and the read-only flag first, and
+// passes ranges of any alignment with a nonzero length. It starts operations in the order of their
+// arrival, and cancels them when the connection ends.
+//
+// A modification is durable when it returns, so there is no flush. kFenced and kPermissionDenied
+// become EPERM, kNoSpace becomes ENOSPC, and other errors become EIO, except for kUnavailable: the
+// server then closes the connection without a reply, because the outcome is unknown.
+class BlockDevice {
+ public:
+  virtual ~BlockDevice() = default;
+
+  virtual const DeviceInfo& get_info() const = 0;
+
+  virtual Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) = 0;
+
+  // `data` is an allocation of its own, which the device may keep.
+  virtual Task<Status> write(uint64_t offset, Buffer data) = 0;
+
+  // Serves both TRIM and WRITE_ZEROES.
+  virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length) = 0;
+
+  // Returns consecutive extents that start at `offset` and cover at least one byte of the range.
+  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset,
+                                                                     uint64_t length) = 0;
+};
+
+}  // namespace caldera::nbd

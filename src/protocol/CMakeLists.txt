@@ -1,0 +1,1 @@
+add_caldera_module(protocol caldera_rpc)

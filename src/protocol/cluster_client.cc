@@ -1,0 +1,101 @@
+#include "protocol/cluster_client.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "protocol/cluster_methods.h"
+
+namespace caldera {
+
+ClusterClient::ClusterClient(Runtime runtime, ClusterClientOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      rpc_(runtime),
+      cluster_group_(rpc_, options_.metadata_addresses) {
+  tasks_.spawn(run_refresh_loop());
+}
+
+Task<Status> ClusterClient::refresh_view(Instant deadline) {
+  const uint64_t required_count = required_refresh_count_ = started_refresh_count_ + 1;
+  refresh_requested_.notify_all();
+  while (view_count_ < required_count) {
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "no metadata leader answered at {}",
+                           fmt::join(options_.metadata_addresses, ", "));
+    }
+    co_await view_changed_.wait_until(deadline);
+  }
+  co_return Status();
+}
+
+std::vector<ShardId> ClusterClient::get_shards() const {
+  std::vector<ShardId> shards;
+  shards.reserve(shards_.size());
+  for (const auto& [shard, group] : shards_) {
+    shards.push_back(shard);
+  }
+  return shards;
+}
+
+const StorageNode* ClusterClient::find_storage_node(NodeId node) const {
+  const auto position = storage_nodes_.find(node);
+  return position == storage_nodes_.end() ? nullptr : &position->second;
+}
+
+Task<Result<GroupClient*>> ClusterClient::find_shard(ShardId shard, Instant deadline) {
+  if (!shards_.contains(shard)) {
+    CO_RETURN_IF_ERROR(co_await refresh_view(deadline));
+  }
+  const auto position = shards_.find(shard);
+  if (position == shards_.end()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", shard);
+  }
+  co_return &position->second;
+}
+
+Task<Status> ClusterClient::discover_node(NodeId node, Instant deadline) {
+  CO_RETURN_IF_ERROR(co_await refresh_view(deadline));
+  if (!storage_nodes_.contains(node)) {
+    co_return make_error(ErrorCode::kUnavailable, "storage node {} is not in the cluster", node);
+  }
+  co_return Status();
+}
+
+Status ClusterClient::apply_view(const proto::ClusterView& view) {
+  for (const proto::ShardInfo& shard : view.shards()) {
+    std::vector<Address> replicas;
+    for (const std::string& text : shard.replica_addresses()) {
+      ASSIGN_OR_RETURN(replicas.emplace_back(), parse_address(text));
+    }
+    const auto [position, is_new] = shards_.try_emplace(ShardId(shard.id()), rpc_, replicas);
+    position->second.set_replicas(std::move(replicas));
+  }
+  HashMap<NodeId, StorageNode> nodes;
+  for (const proto::StorageNodeInfo& info : view.storage_nodes()) {
+    ASSIGN_OR_RETURN(Address address, parse_address(info.address()));
+    nodes.emplace(NodeId(info.id()), StorageNode{std::move(address), info});
+  }
+  storage_nodes_ = std::move(nodes);
+  return {};
+}
+
+Task<> ClusterClient::run_refresh_loop() {
+  proto::GetClusterViewRequest request;
+  request.set_include_storage_nodes(options_.tracks_storage_nodes);
+  while (true) {
+    ++started_refresh_count_;
+    const auto view = co_await cluster_group_.call(methods::kGetClusterView, request);
+    if (const Status status = view ? apply_view(*view) : std::unexpected(view.error()); !status) {
+      log_warning("cluster view not loaded: {}", status.error());
+      co_await sleep_for(options_.refresh_interval);
+      continue;
+    }
+    view_count_ = started_refresh_count_;
+    view_changed_.notify_all();
+    if (required_refresh_count_ <= view_count_) {
+      co_await refresh_requested_.wait_for(options_.refresh_interval);
+    }
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/hash_map.h"
+#include "protocol/cluster.pb.h"
+#include "protocol/group_client.h"
+#include "protocol/identifiers.h"
+#include "runtime/task_scope.h"
+
+namespace caldera {
+
+struct StorageNode {
+  Address address;
+  proto::StorageNodeInfo info;
+};
+
+struct ClusterClientOptions {
+  std::vector<Address> metadata_addresses;  // The replicas of the cluster group.
+  bool tracks_storage_nodes = true;
+  Duration refresh_interval = 1s;
+};
+
+// One thread's access to the cluster group, the shards and the storage nodes. It keeps a view of
+// their addresses, which stays usable while the cluster group is unavailable.
+class ClusterClient {
+ public:
+  ClusterClient(Runtime runtime, ClusterClientOptions options);
+
+  Runtime get_runtime() const { return runtime_; }
+  rpc::Client& get_rpc() { return rpc_; }
+  GroupClient& get_cluster_group() { return cluster_group_; }
+
+  // Loads a view that is at least as new as this call.
+  Task<Status> refresh_view(Instant deadline = Instant::max());
+
+  std::vector<ShardId> get_shards() const;
+
+  // References are valid until the next suspension.
+  const HashMap<NodeId, StorageNode>& get_storage_nodes() const { return storage_nodes_; }
+  const StorageNode* find_storage_node(NodeId node) const;
+
+  // Changes whenever a new view has been loaded.
+  uint64_t get_view_count() const { return view_count_; }
+
+  // Sets the `shard` field of `request`, and calls the shard as GroupClient::call() does. Fails with
+  // kInvalidArgument if the cluster has no such shard.
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_shard(ShardId shard, rpc::Method<Request, Response> method,
+                                    Request request, RetryOptions options = {}) {
+    CO_ASSIGN_OR_RETURN(GroupClient* const group, co_await find_shard(shard, options.deadline));
+    request.set_shard(shard.value);
+    co_return co_await group->call(method, request, options);
+  }
+
+  // Sets the `node` field of `request`, and calls the node once.
+  template <typename Request, typename Response>
+  Task<Result<rpc::Received<Response>>> call_node(NodeId node,
+                                                  rpc::Method<Request, Response> method,
+                                                  Request request, BufferChain payload = {},
+                                                  rpc::CallOptions options = {}) {
+    if (!storage_nodes_.contains(node)) {
+      CO_RETURN_IF_ERROR(co_await discover_node(node, get_time() + options.timeout));
+    }
+    request.set_node(node.value);
+    co_return co_await rpc_.call(storage_nodes_.at(node).address, method, request,
+                                 std::move(payload), options);
+  }
+
+ private:
+  Task<Result<GroupClient*>> find_shard(ShardId shard, Instant deadline);
+  Task<Status> discover_node(NodeId node, Instant deadline);
+  Status apply_view(const proto::ClusterView& view);
+  Task<> run_refresh_loop();
+
+  Runtime runtime_;
+  ClusterClientOptions options_;
+  rpc::Client rpc_;
+  GroupClient cluster_group_;
+  std::map<ShardId, GroupClient> shards_;
+  HashMap<NodeId, StorageNode> storage_nodes_;
+  uint64_t view_count_ = 0;
+  uint64_t started_refresh_count_ = 0;
+  uint64_t required_refresh_count_ = 0;
+  WaitQueue refresh_requested_;
+  WaitQueue view_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

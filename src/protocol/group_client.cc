@@ -1,0 +1,55 @@
+#include "protocol/group_client.h"
+
+#include <algorithm>
+
+#include "runtime/wait.h"
+
+namespace caldera {
+namespace {
+
+constexpr Duration kMaxAttemptTimeout = 8s;
+constexpr Duration kBackoffStep = 2ms;
+constexpr Duration kMaxBackoff = 50ms;
+
+}  // namespace
+
+GroupClient::GroupClient(rpc::Client& rpc, std::vector<Address> replicas)
+    : rpc_(rpc), replicas_(std::move(replicas)) {
+  CALDERA_ASSERT(!replicas_.empty());
+}
+
+void GroupClient::set_replicas(std::vector<Address> replicas) {
+  CALDERA_ASSERT(!replicas.empty());
+  const auto leader = std::ranges::find(replicas, replicas_[leader_index_]);
+  leader_index_ = leader == replicas.end() ? 0 : leader - replicas.begin();
+  replicas_ = std::move(replicas);
+}
+
+rpc::CallOptions GroupClient::Retry::get_call_options() const {
+  return {.timeout = std::min(options.attempt_timeout, options.deadline - get_time()),
+          .lane = options.lane};
+}
+
+Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Error error) {
+  if (error.code != ErrorCode::kNotLeader && error.code != ErrorCode::kUnavailable &&
+      error.code != ErrorCode::kTimeout) {
+    co_return std::unexpected(std::move(error));
+  }
+  // A concurrent call may already have found a better replica.
+  if (replicas_[leader_index_] == failed_replica) {
+    const auto hint = std::ranges::find(replicas_, error.detail, format_address);
+    const bool has_hint = hint != replicas_.end() && *hint != failed_replica;
+    leader_index_ = has_hint ? hint - replicas_.begin() : (leader_index_ + 1) % replicas_.size();
+  }
+  if (error.code == ErrorCode::kTimeout && retry.options.attempt_timeout < kMaxAttemptTimeout) {
+    retry.options.attempt_timeout *= 2;
+  }
+  co_await sleep_for(std::min<Duration>(kBackoffStep * retry.failure_count++, kMaxBackoff));
+  if (get_time() >= retry.options.deadline) {
+    co_return make_error(ErrorCode::kUnavailable, "no metadata leader answered; last error: {}",
+                         error);
+  }
+  co_return Status();
+}
+
+}  // namespace caldera

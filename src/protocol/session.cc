@@ -1,0 +1,85 @@
+#include "protocol/session.h"
+
+#include "base/log.h"
+#include "protocol/shard_methods.h"
+
+namespace caldera {
+namespace {
+
+// The part of a lease that the holder uses. The rest covers a difference in clock rates.
+constexpr int kUsableLeasePercent = 90;
+
+// Keeps a session from polling in a tight loop while the shard has something to report.
+constexpr Duration kMinRenewalInterval = 20ms;
+
+}  // namespace
+
+ObjectReservation::ObjectReservation(ObjectId id, std::shared_ptr<std::set<uint64_t>> open_sequences)
+    : id_(id), open_sequences_(std::move(open_sequences)) {
+  open_sequences_->insert(id_.sequence);
+}
+
+ObjectReservation& ObjectReservation::operator=(ObjectReservation other) noexcept {
+  std::swap(id_, other.id_);
+  std::swap(open_sequences_, other.open_sequences_);
+  return *this;
+}
+
+ObjectReservation::~ObjectReservation() {
+  if (open_sequences_) {
+    open_sequences_->erase(id_.sequence);
+  }
+}
+
+Task<Result<std::unique_ptr<Session>>> Session::open(ClusterClient& cluster, ShardId shard,
+                                                     std::string owner, Observer observer) {
+  proto::OpenSessionRequest request;
+  request.set_owner(std::move(owner));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await cluster.call_shard(shard, methods::kOpenSession, request));
+  co_return std::make_unique<Session>(cluster, shard, SessionId(response.session()),
+                                      std::move(observer));
+}
+
+Session::Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer)
+    : cluster_(cluster), shard_(shard), id_(id), observer_(std::move(observer)) {
+  tasks_.spawn(run_renewal_loop());
+}
+
+ObjectReservation Session::reserve_object() { return {{id_, next_sequence_++}, open_sequences_}; }
+
+uint64_t Session::get_watermark() const {
+  return open_sequences_->empty() ? next_sequence_ : *open_sequences_->begin();
+}
+
+Task<Status> Session::close(Instant deadline) {
+  is_closed_ = true;
+  tasks_.cancel_all();
+  CO_RETURN_IF_ERROR(co_await call(methods::kCloseSession, {}, {.deadline = deadline}));
+  co_return Status();
+}
+
+Task<> Session::run_renewal_loop() {
+  Duration lease_duration{};
+  while (!is_closed_) {
+    const Instant send_time = get_time();
+    proto::RenewSessionRequest request;
+    request.set_watermark(get_watermark());
+    request.set_is_urgent(send_time + lease_duration / 2 >= lease_expiry_);
+    const auto response = co_await call(methods::kRenewSession, request);
+    is_closed_ = has_error(response, ErrorCode::kSessionClosed);
+    if (!response) {
+      log_warning("session not renewed: shard={} session={}: {}", shard_, id_, response.error());
+    }
+    if (observer_ && (response || is_closed_)) {
+      observer_(response);
+    }
+    if (response) {
+      lease_duration = std::chrono::milliseconds(response->lease_duration_ms());
+      lease_expiry_ = send_time + lease_duration * kUsableLeasePercent / 100;
+    }
+    co_await sleep_until(send_time + kMinRenewalInterval);
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "protocol/cluster_client.h"
+#include "protocol/shard.pb.h"
+
+namespace caldera {
+
+// A fresh object name. While it exists, the session's watermark stays at or below it, so the
+// object's fragments are not garbage. Keep it until the edit that references the object is answered.
+class ObjectReservation {
+ public:
+  ObjectReservation(ObjectId id, std::shared_ptr<std::set<uint64_t>> open_sequences);
+  ObjectReservation(ObjectReservation&&) = default;
+  ObjectReservation& operator=(ObjectReservation other) noexcept;
+  ~ObjectReservation();
+
+  ObjectId get_id() const { return id_; }
+
+ private:
+  ObjectId id_;
+  std::shared_ptr<std::set<uint64_t>> open_sequences_;
+};
+
+// A writer's session with one shard. It names objects, and renews itself and its read lease until
+// the shard closes it. A closed session never reopens.
+class Session {
+ public:
+  // Receives each renewal before it extends the lease, and kSessionClosed at the end. It must not
+  // destroy the Session.
+  using Observer = std::function<void(const Result<proto::RenewSessionResponse>&)>;
+
+  // Waits for the shard without a deadline. `owner` names this process.
+  static Task<Result<std::unique_ptr<Session>>> open(ClusterClient& cluster, ShardId shard,
+                                                     std::string owner, Observer observer = {});
+
+  Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer);
+
+  ShardId get_shard() const { return shard_; }
+  SessionId get_id() const { return id_; }
+  bool is_closed() const { return is_closed_; }
+  bool has_lease() const { return !is_closed_ && get_time() < lease_expiry_; }
+
+  ObjectReservation reserve_object();
+  uint64_t get_watermark() const;
+
+  // Calls the shard with the `session` field of `request` set.
+  template <typename Request, typename Response>
+  Task<Result<Response>> call(rpc::Method<Request, Response> method, Request request,
+                              RetryOptions options = {}) {
+    request.set_session(id_.value);
+    return cluster_.call_shard(shard_, method, std::move(request), options);
+  }
+
+  // Ends the lease, and asks the shard to close the session, which releases its holds.
+  Task<Status> close(Instant deadline);
+
+ private:
+  Task<> run_renewal_loop();
+
+  ClusterClient& cluster_;
+  ShardId shard_;
+  SessionId id_;
+  Observer observer_;
+  bool is_closed_ = false;
+  Instant lease_expiry_ = Instant::min();
+  uint64_t next_sequence_ = 1;
+  std::shared_ptr<std::set<uint64_t>> open_sequences_ = std::make_shared<std::set<uint64_t>>();
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/identifiers.h"
+#include "protocol/map.pb.h"
+#include "protocol/storage.pb.h"
+#include "rpc/method.h"
+
+namespace caldera {
+
+struct AppendExtent {
+  FragmentId fragment;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+  uint32_t checksum = 0;  // The CRC32C of the extent's data.
+  uint32_t reserved = 0;
+};
+static_assert(sizeof(AppendExtent) == 40);
+
+struct ByteRange {
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+struct FragmentLength {
+  FragmentId fragment;
+  uint64_t length = 0;
+};
+static_assert(sizeof(FragmentLength) == 32);
+
+namespace methods {
+
+inline constexpr rpc::Method<proto::AppendRequest, proto::WriteResponse> kAppend{100, "append"};
+inline constexpr rpc::Method<proto::PutRequest, proto::WriteResponse> kPut{101, "put"};
+inline constexpr rpc::Method<proto::ReadRequest, proto::Empty> kRead{102, "read"};
+inline constexpr rpc::Method<proto::DeleteRequest, proto::Empty> kDelete{103, "delete"};
+inline constexpr rpc::Method<proto::VerifyRequest, proto::VerifyResponse> kVerify{104, "verify"};
+inline constexpr rpc::Method<proto::ListFragmentsRequest, proto::ListFragmentsResponse>
+    kListFragments{105, "list_fragments"};
+
+}  // namespace methods
+}  // namespace caldera

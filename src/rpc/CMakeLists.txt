@@ -1,0 +1,1 @@
+add_caldera_module(rpc caldera_runtime OpenSSL::SSL protobuf::libprotobuf-lite)

@@ -1,0 +1,1 @@
+#include "rpc/method.h"

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/buffer.h"
+#include "base/units.h"
+
+namespace caldera::rpc {
+
+inline constexpr size_t kMaxBodySize = 64 * kMiB;
+inline constexpr size_t kMaxPayloadSize = 64 * kMiB;
+
+// A remote procedure whose request and response bodies are protobuf messages.
+template <typename RequestType, typename ResponseType>
+struct Method {
+  using Request = RequestType;
+  using Response = ResponseType;
+
+  uint16_t id;  // Part of the wire format.
+  std::string_view name;
+};
+
+// A received request or response. The payload is bulk data that bypasses protobuf; it is aligned
+// like Buffer::allocate() and carries its own checksums.
+template <typename Body>
+struct Received {
+  Body body;
+  Buffer payload;
+};
+
+// A response that a handler returns.
+template <typename Body>
+struct Reply {
+  Body body;
+  BufferChain payload;
+};
+
+}  // namespace caldera::rpc

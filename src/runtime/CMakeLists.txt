@@ -1,0 +1,1 @@
+add_caldera_module(runtime caldera_base OpenSSL::Crypto ${URING_LIBRARY})

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace caldera {
+
+// A TCP endpoint, or a Unix socket if `host` is an absolute path.
+struct Address {
+  std::string host;
+  uint16_t port = 0;
+
+  bool is_unix_socket() const { return host.starts_with('/'); }
+  friend auto operator<=>(const Address&, const Address&) = default;
+};
+
+// Parses "HOST:PORT", "[IPV6]:PORT" or "/PATH". Fails with kInvalidArgument.
+Result<Address> parse_address(std::string_view text);
+std::string format_address(const Address& address);
+size_t hash_value(const Address& address);
+
+class Network;
+class Stream;
+
+// Recreates a detached Stream on the Network of another thread.
+using DetachedStream = std::move_only_function<std::unique_ptr<Stream>(Network&)>;
+
+// A reliable, ordered byte stream. Destruction closes it and may discard queued output.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Copies received bytes to `destination` without waiting, and returns their count, which is 0 if
+  // none have arrived. Fails with kUnavailable once the stream has ended in either direction.
+  virtual Result<size_t> read_available(MutableByteSpan destination) = 0;
+
+  // Resumes when read_available() may return bytes or an error. Call it after a result of 0.
+  virtual Task<> wait_readable() = 0;
+
+  // Queues `buffer`, which must not be modified afterwards. All output of one loop iteration is
+  // sent together. The caller bounds the queue with get_queued_bytes() or wait_writable().
+  virtual void write(Buffer buffer) = 0;
+
+  virtual size_t get_queued_bytes() const = 0;
+
+  // Resumes when at most `queued_bytes_limit` bytes are queued, or the stream has failed.
+  virtual Task<> wait_writable(size_t queued_bytes_limit) = 0;
+
+  // Sends the queued output and gives up the connection, with any unread input. Only destruction
+  // is valid afterwards.
+  virtual Task<Result<DetachedStream>> detach() = 0;
+
+  virtual std::string get_peer_name() const = 0;
+
+  // Fills `destination`.
+  Task<Status> read_exactly(MutableByteSpan destination);
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual Task<Result<std::unique_ptr<Stream>>> accept() = 0;
+
+  // The bound address, which has the assigned port if port 0 was requested.
+  virtual Address get_address() const = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
+
+  // Fails with kUnavailable. It has no timeout: an unreachable host may never answer.
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address) = 0;
+};
+
+}  // namespace caldera
+
+template <>
+struct fmt::formatter<caldera::Address> : fmt::formatter<std::string_view> {
+  auto format(const caldera::Address& address, fmt::format_context& context) const {
+    return fmt::formatter<std::string_view>::format(caldera::format_address(address), context);
+  }
+};

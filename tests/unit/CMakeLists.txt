@@ -1,0 +1,13 @@
+# Each directory NAME becomes the executable NAME_test, which tests the module caldera_NAME.
+file(GLOB entries CONFIGURE_DEPENDS LIST_DIRECTORIES true *)
+foreach(entry IN LISTS entries)
+  if(IS_DIRECTORY ${entry})
+    cmake_path(GET entry FILENAME name)
+    file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${entry}/*.cc)
+    add_executable(${name}_test ${sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name}_test PRIVATE caldera_${name} GTest::gmock GTest::gtest_main
+                                               $<TARGET_NAME_IF_EXISTS:caldera_test_support>)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endforeach()

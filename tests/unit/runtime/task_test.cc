@@ -1,0 +1,82 @@
+#include <gtest/gtest.h>
+
+#include "runtime/future.h"
+#include "runtime/semaphore.h"
+#include "runtime/task_scope.h"
+
+namespace caldera {
+namespace {
+
+class TaskTest : public testing::Test, public Clock {
+ public:
+  Instant get_time() const override { return now; }
+  WallTime get_wall_time() const override { return {}; }
+
+  void run_until_idle() {
+    while (const auto deadline = scheduler.get_next_deadline()) {
+      now = std::max(now, *deadline);
+      scheduler.run_ready();
+    }
+  }
+
+  Instant now;
+  Scheduler scheduler{*this};
+  Scheduler::Activation activation{scheduler};
+  TaskScope scope;
+};
+
+Task<int> return_after(Duration delay, int value) {
+  co_await sleep_for(delay);
+  co_return value;
+}
+
+Task<> hold_permit(Semaphore& semaphore, int unit_count, std::vector<int>& grants) {
+  const Semaphore::Permit permit = co_await semaphore.acquire(unit_count);
+  grants.push_back(unit_count);
+  co_await sleep_for(1s);
+}
+
+TEST_F(TaskTest, WaitForAllRunsTasksConcurrently) {
+  std::vector<Task<int>> tasks;
+  tasks.push_back(return_after(3s, 1));
+  tasks.push_back(return_after(2s, 2));
+  std::optional<std::vector<int>> result;
+  scope.spawn(store_result(wait_for_all(std::move(tasks)), result));
+  run_until_idle();
+  EXPECT_EQ(result, (std::vector{1, 2}));
+  EXPECT_EQ(now, Instant(3s));
+}
+
+TEST_F(TaskTest, DeadlineCancelsTheTaskAndItsTimer) {
+  std::optional<std::optional<int>> result;
+  scope.spawn(store_result(run_until_deadline(return_after(9s, 1), now + 1s), result));
+  run_until_idle();
+  EXPECT_EQ(result.value(), std::nullopt);
+  EXPECT_EQ(now, Instant(1s));
+}
+
+TEST_F(TaskTest, SemaphoreGrantsInRequestOrderAfterACancellation) {
+  Semaphore semaphore(4);
+  std::vector<int> grants;
+  TaskScope cancelled_scope;
+  scope.spawn(hold_permit(semaphore, 2, grants));
+  cancelled_scope.spawn(hold_permit(semaphore, 4, grants));
+  scope.spawn(hold_permit(semaphore, 3, grants));
+  scope.spawn(hold_permit(semaphore, 1, grants));
+  cancelled_scope.cancel_all();
+  run_until_idle();
+  EXPECT_EQ(grants, (std::vector{2, 3, 1}));
+}
+
+TEST_F(TaskTest, FutureResumesItsWaiter) {
+  const Future<int> future;
+  std::optional<int> result;
+  scope.spawn(store_result(future.wait(), result));
+  future.set_value(7);
+  EXPECT_EQ(result, std::nullopt);
+  run_until_idle();
+  EXPECT_EQ(result, 7);
+}
+
+}  // namespace
+}  // namespace caldera

@@ -14,9 +14,10 @@ class RunReader {
   RunReader(BlockReader& reader, size_t cache_size_bytes);
   ~RunReader();
 
-  // Returns what `range` shows at `version` for [first_block, end_block): ascending, disjoint entries
-  // that are clipped to that interval, with gaps where no run has an entry. It does not suspend if
-  // the pages are cached. Fails as BlockReader does. `range` must stay valid until the Task ends.
+  // Returns what `range` shows at `version` for [first_block, end_block): ascending, disjoint
+  // entries that are clipped to that interval, with gaps where no run has an entry. It does not
+  // suspend if the pages are cached. Fails as BlockReader does. `range` must stay valid until the
+  // Task ends.
   Task<Result<std::vector<MapEntry>>> find_entries(const Range& range, Version version,
                                                    uint64_t first_block, uint64_t end_block);
 

@@ -15,8 +15,8 @@ class NodeSelector {
   ~NodeSelector();
 
   // Returns 11 active nodes on distinct hosts, spread over racks, weighted by free space, and in a
-  // random order. It never uses `excluded` nodes, and uses suspect nodes only if it must. Fails with
-  // kUnavailable if too few hosts are left, or with kNoSpace if too few of them have space.
+  // random order. It never uses `excluded` nodes, and uses suspect nodes only if it must. Fails
+  // with kUnavailable if too few hosts are left, or with kNoSpace if too few of them have space.
   Result<Placement> choose_placement(proto::SpaceClass space_class,
                                      std::span<const NodeId> excluded = {});
 
@@ -30,7 +30,8 @@ class NodeSelector {
   // Whether `node` is active and not suspect.
   bool accepts_writes(NodeId node) const;
 
-  // The free share of the space that SPACE_CLASS_USER may use, in [0, 1], over the nodes that are up.
+  // The free share of the space that SPACE_CLASS_USER may use, in [0, 1], over the nodes that are
+  // up.
   double get_free_space_fraction() const;
 
   // Makes `node` suspect for a time that grows with repeated failures.

@@ -45,8 +45,8 @@ class ClusterClient {
   // Changes whenever a new view has been loaded.
   uint64_t get_view_count() const { return view_count_; }
 
-  // Sets the `shard` field of `request`, and calls the shard as GroupClient::call() does. Fails with
-  // kInvalidArgument if the cluster has no such shard.
+  // Sets the `shard` field of `request`, and calls the shard as GroupClient::call() does. Fails
+  // with kInvalidArgument if the cluster has no such shard.
   template <typename Request, typename Response>
   Task<Result<Response>> call_shard(ShardId shard, rpc::Method<Request, Response> method,
                                     Request request, RetryOptions options = {}) {

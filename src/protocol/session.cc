@@ -14,7 +14,8 @@ constexpr Duration kMinRenewalInterval = 20ms;
 
 }  // namespace
 
-ObjectReservation::ObjectReservation(ObjectId id, std::shared_ptr<std::set<uint64_t>> open_sequences)
+ObjectReservation::ObjectReservation(ObjectId id,
+                                     std::shared_ptr<std::set<uint64_t>> open_sequences)
     : id_(id), open_sequences_(std::move(open_sequences)) {
   open_sequences_->insert(id_.sequence);
 }

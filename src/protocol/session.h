@@ -11,7 +11,8 @@
 namespace caldera {
 
 // A fresh object name. While it exists, the session's watermark stays at or below it, so the
-// object's fragments are not garbage. Keep it until the edit that references the object is answered.
+// object's fragments are not garbage. Keep it until the edit that references the object is
+// answered.
 class ObjectReservation {
  public:
   ObjectReservation(ObjectId id, std::shared_ptr<std::set<uint64_t>> open_sequences);

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/options.h"
+#include "rpc/credentials.h"
+
+namespace caldera {
+
+struct GatewayProcessOptions {
+  // The buffer and cache sizes are totals, which the threads share equally.
+  GatewayOptions gateway;
+  rpc::Credentials credentials;
+  std::string source_host;             // For outgoing connections. Empty: any.
+  Address rpc_address;                 // Serves the counters.
+  std::vector<Address> nbd_addresses;  // TCP addresses and Unix sockets.
+  Address advertised_nbd_address;      // The address in URIs.
+  size_t thread_count = 0;             // 0: derived from the number of cores.
+};
+
+// Runs a gateway on its own threads until SIGTERM or SIGINT, and then releases its volumes.
+Status run_gateway_process(const GatewayProcessOptions& options);
+
+}  // namespace caldera

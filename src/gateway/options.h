@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "protocol/geometry.h"
+#include "runtime/clock.h"
+#include "runtime/network.h"
+
+namespace caldera {
+
+struct JournalOptions {
+  uint32_t max_batch_block_count = 1024;
+  uint32_t max_segment_block_count = 1024;
+  size_t max_batches_in_flight = 2;
+  // A batch is never hedged earlier than this.
+  Duration min_hedge_delay = 15ms;
+};
+
+struct DestageOptions {
+  // The most journal blocks that one destage writes.
+  uint32_t max_block_count = 4096;
+  // Bounds the time to open a volume, and its share of the shard's memory.
+  size_t max_tail_entry_count = 128 * 1024;
+  // The journal may exceed the write buffer by this factor, because overwritten blocks leave the
+  // buffer at once and the journal only when they are destaged.
+  uint32_t journal_to_buffer_ratio = 3;
+  size_t max_concurrency = 4;
+  Duration max_entry_age = 10min;
+  // A tail that affects at least `idle_block_count` blocks is destaged after this long without a
+  // write, so that the space that it frees returns.
+  Duration idle_delay = 5s;
+  uint64_t idle_block_count = 256;
+};
+
+// The settings of one gateway thread.
+struct GatewayOptions {
+  std::string name;
+  std::vector<Address> metadata_addresses;
+
+  uint64_t write_buffer_size = 256 * kMiB;
+  uint64_t read_cache_size = 32 * kMiB;
+  uint64_t map_cache_size = 64 * kMiB;
+
+  // A write of at least this many blocks skips the journal.
+  uint32_t direct_write_block_count = 64;
+  // How long a write waits for reclamation before it fails with ENOSPC.
+  Duration no_space_timeout = 10s;
+  // How long a volume stays open without a connection.
+  Duration idle_volume_timeout = 30s;
+
+  JournalOptions journal;
+  DestageOptions destage;
+};
+
+}  // namespace caldera

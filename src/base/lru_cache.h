@@ -8,7 +8,8 @@
 
 namespace caldera {
 
-// Holds at most `capacity` values, and evicts the least recently used one.
+// Holds values up to a total weight of `capacity`, and evicts the least recently used ones. The
+// newest value stays even if it exceeds the capacity by itself.
 template <typename Key, typename Value>
 class LruCache {
  public:
@@ -21,20 +22,22 @@ class LruCache {
       return nullptr;
     }
     entries_.splice(entries_.begin(), entries_, position->second);
-    return &position->second->second;
+    return &position->second->value;
   }
 
-  void insert(const Key& key, Value value) {
+  void insert(const Key& key, Value value, size_t weight = 1) {
     erase(key);
-    entries_.emplace_front(key, std::move(value));
-    index_.emplace(key, entries_.begin());
-    if (index_.size() > capacity_) {
-      erase(entries_.back().first);
+    while (!entries_.empty() && total_weight_ + weight > capacity_) {
+      erase(entries_.back().key);
     }
+    entries_.push_front({key, std::move(value), weight});
+    index_.emplace(key, entries_.begin());
+    total_weight_ += weight;
   }
 
   void erase(Key key) {
     if (const auto position = index_.find(key); position != index_.end()) {
+      total_weight_ -= position->second->weight;
       entries_.erase(position->second);
       index_.erase(position);
     }
@@ -43,11 +46,16 @@ class LruCache {
   size_t size() const { return index_.size(); }
 
  private:
-  using EntryList = std::list<std::pair<Key, Value>>;
+  struct Entry {
+    Key key;
+    Value value;
+    size_t weight;
+  };
 
   size_t capacity_;
-  EntryList entries_;  // Most recently used first.
-  HashMap<Key, typename EntryList::iterator> index_;
+  size_t total_weight_ = 0;
+  std::list<Entry> entries_;  // Most recently used first.
+  HashMap<Key, typename std::list<Entry>::iterator> index_;
 };
 
 }  // namespace caldera

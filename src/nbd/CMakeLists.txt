@@ -1,0 +1,1 @@
+add_caldera_module(nbd caldera_runtime)

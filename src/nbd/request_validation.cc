@@ -1,0 +1,64 @@
+#include "nbd/request_validation.h"
+
+#include <optional>
+
+namespace caldera::nbd {
+namespace {
+
+struct CommandRules {
+  uint16_t allowed_flags = 0;  // Besides kCommandFua, which every command may carry.
+  bool modifies_device = false;
+  ReplyError out_of_range_error = ReplyError::kInvalid;
+};
+
+// Returns nullopt if `command` is unknown or was not negotiated.
+std::optional<CommandRules> get_rules(Command command, Extensions extensions) {
+  switch (command) {
+    case Command::kRead:
+      return CommandRules{.allowed_flags = extensions.has_structured_replies ? kCommandDontFragment
+                                                                             : uint16_t{0}};
+    case Command::kWrite:
+      return CommandRules{.modifies_device = true, .out_of_range_error = ReplyError::kNoSpace};
+    case Command::kFlush:
+      return CommandRules{};
+    case Command::kTrim:
+      return CommandRules{.modifies_device = true};
+    case Command::kWriteZeroes:
+      return CommandRules{.allowed_flags = kCommandNoHole | kCommandFastZero,
+                          .modifies_device = true,
+                          .out_of_range_error = ReplyError::kNoSpace};
+    case Command::kBlockStatus:
+      if (!extensions.has_allocation_context) {
+        return std::nullopt;
+      }
+      return CommandRules{.allowed_flags = kCommandRequestOne};
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+ReplyError validate_request(const RequestHeader& request, const DeviceInfo& info,
+                            Extensions extensions) {
+  const Command command = request.get_command();
+  const std::optional<CommandRules> rules = get_rules(command, extensions);
+  if (!rules || (request.flags & ~(rules->allowed_flags | kCommandFua)) != 0) {
+    return ReplyError::kInvalid;
+  }
+  if (command == Command::kFlush) {
+    return ReplyError::kNone;
+  }
+  if (rules->modifies_device && info.is_read_only) {
+    return ReplyError::kPermission;
+  }
+  if (request.length == 0 || (command == Command::kRead && request.length > kMaxPayloadSize)) {
+    return ReplyError::kInvalid;
+  }
+  if (request.offset > info.size_bytes || request.length > info.size_bytes - request.offset) {
+    return rules->out_of_range_error;
+  }
+  return ReplyError::kNone;
+}
+
+}  // namespace caldera::nbd

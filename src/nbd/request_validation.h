@@ -1,0 +1,18 @@
+#pragma once
+
+#include "nbd/block_device.h"
+#include "nbd/wire.h"
+
+namespace caldera::nbd {
+
+// The optional parts of the protocol that a client has negotiated.
+struct Extensions {
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+// Returns the error that the protocol assigns to `request`, or kNone if it may be executed.
+ReplyError validate_request(const RequestHeader& request, const DeviceInfo& info,
+                            Extensions extensions);
+
+}  // namespace caldera::nbd

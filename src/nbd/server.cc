@@ -1,0 +1,65 @@
+#include "nbd/server.h"
+
+#include "nbd/negotiation.h"
+#include "nbd/transmission.h"
+#include "runtime/task_scope.h"
+
+namespace caldera::nbd {
+namespace {
+
+// Runs `step` for at most `remaining_time`, and subtracts the time that it took.
+Task<Status> run_handshake_step(Task<Status> step, Duration& remaining_time) {
+  const Instant deadline = get_time() + remaining_time;
+  std::optional<Status> status = co_await run_until_deadline(std::move(step), deadline);
+  remaining_time = deadline - get_time();
+  if (!status) {
+    co_return make_error(ErrorCode::kTimeout, "NBD client exceeded the handshake timeout");
+  }
+  co_return *std::move(status);
+}
+
+// Negotiates until the client enters the transmission phase, and returns the device for it.
+Task<Result<std::unique_ptr<BlockDevice>>> finish_handshake(Stream& stream, Handshake& handshake,
+                                                            DeviceOpener open_device,
+                                                            Duration remaining_time) {
+  while (true) {
+    Result<std::unique_ptr<BlockDevice>> device = co_await open_device(handshake.export_name);
+    if (device) {
+      accept_export(stream, handshake, (*device)->get_info());
+      if (handshake.pending_option != Option::kInfo) {
+        co_return device;
+      }
+      device->reset();
+    } else if (handshake.pending_option == Option::kExportName) {
+      co_return device;  // This option has no error reply.
+    } else {
+      reject_export(stream, handshake, device.error());
+    }
+    CO_RETURN_IF_ERROR(
+        co_await run_handshake_step(negotiate_until_export(stream, handshake), remaining_time));
+  }
+}
+
+}  // namespace
+
+Task<Result<Handshake>> begin_handshake(Stream& stream, Duration timeout) {
+  Handshake handshake;
+  CO_RETURN_IF_ERROR(co_await run_handshake_step(exchange_greeting(stream, handshake), timeout));
+  CO_RETURN_IF_ERROR(
+      co_await run_handshake_step(negotiate_until_export(stream, handshake), timeout));
+  co_return handshake;
+}
+
+Task<Status> serve_connection(Stream& stream, Handshake handshake, DeviceOpener open_device,
+                              ConnectionLimits limits) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
+                      co_await finish_handshake(stream, handshake, std::move(open_device),
+                                                limits.handshake_timeout));
+  const Extensions extensions{
+      .has_structured_replies = handshake.uses_structured_replies,
+      .has_allocation_context = handshake.allocation_export_name == handshake.export_name};
+  Transmission transmission(stream, *device, extensions, limits);
+  co_return co_await transmission.serve_requests();
+}
+
+}  // namespace caldera::nbd

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+#include "worker/compaction_options.h"
+
+namespace caldera {
+
+struct WorkerOptions {
+  std::string name;
+  std::vector<Address> metadata_addresses;  // The replicas of the cluster group.
+
+  // The jobs that run at once, over all shards. Each holds a few chunks in memory.
+  uint32_t max_job_count = 8;
+  // Limits the fragment bytes that this worker rebuilds. It reads 8 times as many.
+  uint64_t repair_bytes_per_second = 64 * kMiB;
+  Duration heartbeat_interval = 1s;
+  CompactionOptions compaction;
+};
+
+// Runs the jobs of all shards on the current event loop, until it is cancelled. It returns only
+// kInvalidArgument, for invalid `options`.
+Task<Status> run_worker(Runtime runtime, WorkerOptions options);
+
+}  // namespace caldera

@@ -1,18 +1,16 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "blockmap/range.h"
-#include "chunk/block_reader.h"
+#include "blockmap/run_page_cache.h"
 
 namespace caldera {
 
 // Looks up blocks in runs, through a bounded cache of immutable pages.
 class RunReader {
  public:
-  RunReader(BlockReader& reader, size_t cache_size_bytes);
-  ~RunReader();
+  RunReader(BlockReader& reader, size_t cache_size_bytes) : pages_(reader, cache_size_bytes) {}
 
   // Returns what `range` shows at `version` for [first_block, end_block): ascending, disjoint
   // entries that are clipped to that interval, with gaps where no run has an entry. It does not
@@ -22,8 +20,7 @@ class RunReader {
                                                    uint64_t first_block, uint64_t end_block);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  RunPageCache pages_;
 };
 
 }  // namespace caldera

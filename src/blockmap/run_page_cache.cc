@@ -1,0 +1,60 @@
+#include "blockmap/run_page_cache.h"
+
+#include <algorithm>
+
+namespace caldera {
+namespace {
+
+// A miss reads the aligned group of this many pages. A busy range's runs are replaced often, and
+// all of their pages are soon needed.
+constexpr uint32_t kReadPageCount = 16;
+
+}  // namespace
+
+RunPageCache::RunPageCache(BlockReader& reader, size_t size_bytes)
+    : reader_(reader), cache_(std::max<size_t>(size_bytes / kBlockSize, 1)) {}
+
+const RunPage* RunPageCache::find_page(const Range& range, const Run& run, uint64_t page_index) {
+  const LoadedPage* const loaded = cache_.find({range.shard, run.page_chunks.front(), page_index});
+  return loaded == nullptr ? nullptr : &loaded->page;
+}
+
+Task<Result<RunPageCache::LoadedPage>> RunPageCache::load_page(const Range& range, const Run& run,
+                                                               uint64_t page_index) {
+  CO_ASSIGN_OR_RETURN(const PageLocation location, locate_page(range, run, page_index));
+  const uint32_t offset = location.block_index % kReadPageCount;
+  const Key first_key{range.shard, run.page_chunks.front(), page_index - offset};
+  const auto [position, is_new] = reads_.try_emplace(first_key);
+  const Future<Result<Pages>> read = position->second;
+  if (is_new) {
+    const uint32_t first_block = location.block_index - offset;
+    const uint32_t count = std::min(kReadPageCount, location.chunk->block_count - first_block);
+    tasks_.spawn(run_read(first_key, *location.chunk, {first_block, count}, read));
+  }
+  CO_ASSIGN_OR_RETURN(const Pages pages, co_await read.wait());
+  co_return (*pages)[offset];
+}
+
+Task<> RunPageCache::run_read(Key first_key, Chunk chunk, BlockSpan span,
+                              Future<Result<Pages>> result) {
+  const auto blocks =
+      co_await reader_.read_chunk(first_key.shard, chunk, {&span, 1}, ReadPriority::kForeground);
+  reads_.erase(first_key);
+  result.set_value(blocks ? insert_pages(first_key, *blocks) : std::unexpected(blocks.error()));
+}
+
+Result<RunPageCache::Pages> RunPageCache::insert_pages(Key first_key,
+                                                       std::span<const Buffer> blocks) {
+  auto pages = std::make_shared<std::vector<LoadedPage>>();
+  for (Key key = first_key; const Buffer& block : blocks) {
+    // A slice would keep its whole response in memory.
+    Buffer bytes = Buffer::copy_from(block.get_bytes());
+    ASSIGN_OR_RETURN(const RunPage page, RunPage::parse(bytes.get_bytes()));
+    pages->push_back({std::move(bytes), page});
+    cache_.insert(key, pages->back());
+    ++key.page_index;
+  }
+  return pages;
+}
+
+}  // namespace caldera

@@ -1,0 +1,55 @@
+#include "blockmap/run_search.h"
+
+#include <utility>
+
+namespace caldera {
+
+Status RunSearch::visit_root(const RunRoot& root) {
+  leaf_page_count_ = root.leaf_page_count;
+  next_level_ = root.page.get_level();
+  return visit_page(root.page);
+}
+
+Status RunSearch::visit_page(const RunPage& page) {
+  if (page.get_level() != next_level_) {
+    return make_error(ErrorCode::kCorrupt, "run page has level={}, expected {}", page.get_level(),
+                      next_level_);
+  }
+  if (next_level_ == 0) {
+    return scan_leaf(page);
+  }
+  next_page_index_ = page.get_child_page_index(page.find_floor_row(position_));
+  --next_level_;
+  return {};
+}
+
+Status RunSearch::scan_leaf(const RunPage& leaf) {
+  const std::optional<uint64_t> page_index = std::exchange(next_page_index_, std::nullopt);
+  uint32_t row = leaf.find_floor_row(position_);
+  if (leaf.get_end_block(row) <= position_) {
+    ++row;
+  } else {
+    while (row > 0 && leaf.get_first_block(row - 1) == leaf.get_first_block(row)) {
+      --row;
+    }
+  }
+  for (; row < leaf.get_row_count(); ++row) {
+    if (leaf.get_first_block(row) >= end_block_) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const MapEntry entry, leaf.get_entry(row));
+    if (entry.version <= version_ && entry.get_end_block() > position_) {
+      entries_.push_back(entry.get_overlap(position_, end_block_));
+      position_ = entry.get_end_block();
+      if (position_ >= end_block_) {
+        return {};
+      }
+    }
+  }
+  if (page_index && *page_index + 1 < leaf_page_count_) {
+    next_page_index_ = *page_index + 1;
+  }
+  return {};
+}
+
+}  // namespace caldera

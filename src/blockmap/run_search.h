@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "blockmap/run_page.h"
+
+namespace caldera {
+
+// Finds what one run shows at `version` for [first_block, end_block). It does no I/O: the caller
+// passes it the root, and then each page that it asks for. Every visit may fail with kCorrupt.
+class RunSearch {
+ public:
+  RunSearch(Version version, uint64_t first_block, uint64_t end_block)
+      : version_(version), position_(first_block), end_block_(end_block) {}
+
+  Status visit_root(const RunRoot& root);
+
+  // Returns nullopt once the search has finished.
+  std::optional<uint64_t> get_next_page_index() const { return next_page_index_; }
+  Status visit_page(const RunPage& page);
+
+  // Returns ascending, disjoint entries that are clipped to the interval.
+  std::vector<MapEntry> take_entries() { return std::move(entries_); }
+
+ private:
+  Status scan_leaf(const RunPage& leaf);
+
+  Version version_;
+  uint64_t position_;  // The blocks below it are resolved.
+  uint64_t end_block_;
+  uint32_t leaf_page_count_ = 0;
+  uint8_t next_level_ = 0;
+  std::optional<uint64_t> next_page_index_;
+  std::vector<MapEntry> entries_;
+};
+
+}  // namespace caldera

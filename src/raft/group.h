@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/network.h"
+#include "runtime/task.h"
+
+namespace caldera::raft {
+
+// Group 0 is the cluster group. A shard's group has the shard's number.
+using GroupId = uint32_t;
+
+struct MemberStatus {
+  Address address;
+  bool is_voter = false;
+  // Only the leader knows the remaining fields.
+  bool is_reachable = false;
+  bool is_recovering = false;  // Restarted or replaced, and not yet counted in quorums.
+  uint64_t match_index = 0;
+};
+
+struct GroupStatus {
+  bool is_leader = false;
+  bool is_recovering = false;
+  uint64_t term = 0;
+  std::optional<Address> leader;
+  uint64_t last_index = 0;
+  uint64_t commit_index = 0;
+  uint64_t applied_index = 0;
+  std::vector<MemberStatus> members;
+};
+
+// This process's replica of one Raft group. It must outlive the Tasks that it returns.
+//
+// Every Task fails with kNotLeader if the operation certainly had no effect; Error::detail then
+// holds the leader's address, if one is known. It fails with kUnavailable if leadership was lost
+// and the outcome is unknown. None waits indefinitely: a leader without a quorum steps down.
+class Group {
+ public:
+  virtual ~Group() = default;
+
+  // Replicates `command`, and returns the result of StateMachine::apply(). The command is appended
+  // before the Task first suspends, so commands apply in the order in which their Tasks started.
+  // Cancelling the Task does not withdraw the command. Fails with kBusy if too many bytes are
+  // uncommitted, and with kInvalidArgument above kMaxCommandSize.
+  virtual Task<Result<std::string>> propose(std::string command) = 0;
+
+  // Succeeds once a quorum has confirmed this leader after the Task started, and every command
+  // committed before then is applied. Concurrent calls share one round of messages.
+  virtual Task<Status> read_barrier() = 0;
+
+  // Whether this replica leads and has applied every command of earlier terms.
+  virtual bool is_leader() const = 0;
+
+  virtual uint64_t get_term() const = 0;
+
+  // Resumes after is_leader() has changed. It may have changed back by then, in a later term.
+  virtual Task<> wait_for_leadership_change() = 0;
+
+  // Returns the kNotLeader error that propose() returns on a follower.
+  virtual Error make_not_leader_error() const = 0;
+
+  virtual uint64_t get_applied_index() const = 0;
+
+  // Whether the applied state includes everything committed before this process started. It may
+  // still lag the leader. A replica answers no request from its state until this holds.
+  virtual bool can_answer() const = 0;
+
+  virtual GroupStatus get_status() const = 0;
+
+  // Hands leadership to the voter at `target`, and succeeds once this replica has stepped down.
+  // Proposals fail with kNotLeader meanwhile. Fails with kBusy if `target` is unreachable or
+  // recovering, and with kTimeout if it does not take over.
+  virtual Task<Status> transfer_leadership(Address target) = 0;
+
+  // Membership changes complete when they are applied, and succeed if they are already in effect.
+  // They fail with kBusy while another one is uncommitted.
+
+  // The process at `address` must open the group too.
+  virtual Task<Status> add_learner(Address address) = 0;
+
+  // Fails with kBusy until the learner has caught up.
+  virtual Task<Status> promote_learner(Address address) = 0;
+
+  // Fails with kConflict for the leader itself: transfer leadership first.
+  virtual Task<Status> remove_member(Address address) = 0;
+};
+
+}  // namespace caldera::raft

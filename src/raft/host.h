@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "raft/group.h"
+#include "raft/options.h"
+#include "raft/state_machine.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace caldera::rpc {
+class Server;
+}
+
+namespace caldera::raft {
+
+struct HostOptions {
+  // Where the other members reach this process's rpc::Server, spelled as in the member lists.
+  Address address;
+
+  ReplicaOptions replica;
+
+  // A group is checkpointed once the shared log has grown by this much, and by twice the size of
+  // all checkpoints, since its last checkpoint. It bounds the work of a restart.
+  uint64_t checkpoint_interval_bytes = 64 * kMiB;
+};
+
+// Runs all Raft groups of one process, on one thread, with one log on one Disk.
+class Host {
+ public:
+  // Recovers the groups on `disk`, and registers the Raft methods with `server`. A blank disk is
+  // formatted. So is a damaged one, whose replicas then rejoin their groups as empty ones. `disk`
+  // and `server` must outlive the Host, and `server` must not dispatch requests after it.
+  static Task<Result<std::unique_ptr<Host>>> open(Runtime runtime, Disk& disk, rpc::Server& server,
+                                                  HostOptions options);
+
+  virtual ~Host() = default;
+
+  // Starts this process's replica of group `id`, once. `state_machine` must be in its initial
+  // state; the stored checkpoint, if any, is restored into it before this returns. It and the Host
+  // must outlive the Group, which is destroyed only when the process stops. This may be called
+  // from another group's StateMachine::apply().
+  //
+  // `initial_members` must be the same in every process, and matters only while this replica is
+  // empty. The group forms when all of them are running and empty. Otherwise an empty replica
+  // waits for the leader, which replaces the previous member at its address with it.
+  virtual Result<std::unique_ptr<Group>> open_group(GroupId id, StateMachine& state_machine,
+                                                    std::vector<Address> initial_members) = 0;
+
+  // The groups that have entries on the disk and are not open yet. Opening them at once, with no
+  // `initial_members`, lets them recover without waiting for the cluster group.
+  virtual std::vector<GroupId> list_stored_groups() const = 0;
+
+  // Resumes when the disk has failed or is full. The Host then acknowledges nothing more, and the
+  // process must exit with this error.
+  virtual Task<Error> wait_for_failure() = 0;
+};
+
+}  // namespace caldera::raft

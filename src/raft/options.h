@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+#include "runtime/clock.h"
+
+namespace caldera::raft {
+
+// The settings of each replica. Only `recovery_grace_period` affects safety.
+struct ReplicaOptions {
+  Duration heartbeat_interval = 100ms;
+
+  // A follower that hears no leader for 1 to 1.5 times this long starts an election, and a leader
+  // that hears no quorum for twice this long steps down.
+  Duration election_timeout = 600ms;
+
+  // How long a majority that includes restarted replicas waits for the other voters, which may
+  // hold newer logs, before it treats them as failed.
+  Duration recovery_grace_period = 5s;
+
+  // Followers outside the fastest quorum get their entries in batches, this often. Zero sends
+  // every entry to every follower at once.
+  Duration lazy_replication_interval = 20ms;
+
+  // An entry that stays uncommitted for this long is sent to every follower.
+  Duration eager_replication_timeout = 3ms;
+
+  uint64_t max_append_bytes = 512 * kKiB;      // For one message.
+  uint64_t max_in_flight_bytes = 2 * kMiB;     // For one follower.
+  uint64_t max_uncommitted_bytes = 32 * kMiB;  // Proposals fail with kBusy above this.
+  uint64_t max_retained_bytes = 32 * kMiB;     // Applied entries kept for lagging followers.
+};
+
+}  // namespace caldera::raft

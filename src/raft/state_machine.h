@@ -1,0 +1,57 @@
+// The contract between a Raft group and the state that it replicates.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace caldera::raft {
+
+// The limit for one command and for one checkpoint piece.
+inline constexpr size_t kMaxCommandSize = 8 * kMiB;
+
+// The state at the moment of its capture, serialized piece by piece while later commands apply.
+// Several may exist at once, and any may be destroyed unfinished.
+class Checkpoint {
+ public:
+  virtual ~Checkpoint() = default;
+
+  // Returns the next piece, or nullopt after the last one. The event loop runs between calls, so a
+  // piece should take well under a millisecond to build: 64 to 256 KiB is typical.
+  virtual std::optional<std::string> read_piece() = 0;
+};
+
+// Builds a state from the pieces of one Checkpoint, beside the current state. Destroying it before
+// finish() changes nothing.
+class CheckpointRestorer {
+ public:
+  virtual ~CheckpointRestorer() = default;
+
+  // Receives the pieces in order, with their original boundaries and verified checksums.
+  virtual Status add_piece(std::string_view piece) = 0;
+
+  // Replaces the state machine's whole state. No Checkpoint of the old state exists at that time.
+  virtual Status finish() = 0;
+};
+
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a committed command, and returns the result for its proposer. It must be deterministic
+  // and must not call Group::propose(). `index` increases, with gaps. After a restart, the commands
+  // since the last checkpoint are applied again, to the restored state.
+  virtual std::string apply(uint64_t index, std::string_view command) = 0;
+
+  // Must be cheap: it copies references, not contents.
+  virtual std::unique_ptr<Checkpoint> capture_checkpoint() = 0;
+
+  virtual std::unique_ptr<CheckpointRestorer> begin_restore() = 0;
+};
+
+}  // namespace caldera::raft

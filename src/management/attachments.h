@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "management/context.h"
+#include "management/names.h"
+
+namespace caldera::management {
+
+struct AttachOptions {
+  // Absent: an existing attachment keeps its gateway, and new ones are spread over the running
+  // gateways.
+  std::optional<std::string> gateway;
+  bool is_forced = false;  // Replaces an existing attachment, and fences its holder.
+  bool is_shared = false;  // For volumes: all connections may write.
+};
+
+struct Attachment {
+  std::string name;  // VOLUME or VOLUME@SNAPSHOT.
+  std::string gateway;
+  std::string uri;  // Contains the attachment's secret.
+};
+
+// Returns the attachments in argument order. Repeating an attach returns the same URI. kConflict:
+// one is attached to another gateway or in another mode, and `is_forced` is not set.
+Task<Result<std::vector<Attachment>>> attach_volumes(Context context,
+                                                     std::vector<std::string> names,
+                                                     AttachOptions options);
+Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
+                                                       std::vector<SnapshotName> names,
+                                                       AttachOptions options);
+
+// Returns once no gateway can serve the old URIs. Succeeds for those that are already detached.
+Task<Status> detach_volumes(Context context, std::vector<std::string> names);
+Task<Status> detach_snapshots(Context context, std::vector<SnapshotName> names);
+
+}  // namespace caldera::management

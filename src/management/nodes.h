@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "management/context.h"
+
+namespace caldera::management {
+
+enum class NodeRole { kStorage, kMetadata, kGateway, kWorker };
+enum class NodeState { kActive, kDraining, kRetired };
+
+// Return "storage", "active", and so on.
+std::string_view format_node_role(NodeRole role);
+std::string_view format_node_state(NodeState state);
+
+struct NodeInfo {
+  std::string name;
+  NodeRole role = NodeRole::kStorage;
+  std::string host;     // Empty for gateways and workers.
+  std::string rack;     // Empty for gateways and workers.
+  std::string address;  // For a gateway, its NBD address. Empty for a worker.
+  NodeState state = NodeState::kActive;
+  bool is_up = false;
+
+  // For storage nodes.
+  NodeId id;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+};
+
+// Returns the registered nodes by role. A storage node's replaced disks are not listed.
+Task<Result<std::vector<NodeInfo>>> list_nodes(Context context);
+
+// Starts to move all fragments off the storage node `name`. kConflict: fewer than 11 hosts with an
+// active node would remain.
+Task<Status> start_drain(Context context, std::string name);
+
+// Returns once no map references the draining node `name`, and it is retired in every shard.
+Task<Status> wait_until_drained(Context context, std::string name);
+
+}  // namespace caldera::management

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "management/context.h"
+#include "management/names.h"
+
+namespace caldera::management {
+
+struct SnapshotInfo {
+  std::string volume;
+  std::string name;
+  WallTime created_at;
+  uint64_t size_bytes = 0;
+  std::optional<std::string> gateway;  // Absent if the snapshot is detached.
+};
+
+// The snapshots of volumes in one shard are taken at one instant.
+Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names);
+
+// Takes the snapshot `snapshot` of every volume, and returns the number of volumes.
+Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot);
+
+// Returns the snapshots of `volume`, or of all volumes, sorted by volume name and then by age.
+Task<Result<std::vector<SnapshotInfo>>> list_snapshots(Context context,
+                                                       std::optional<std::string> volume);
+
+// Makes the volume show the snapshot, and keeps all snapshots. kConflict: the volume is attached.
+Task<Status> roll_back_snapshot(Context context, SnapshotName name);
+
+// Clones keep their data. kConflict: a snapshot is attached.
+Task<Status> delete_snapshots(Context context, std::vector<SnapshotName> names);
+
+}  // namespace caldera::management

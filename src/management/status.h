@@ -1,0 +1,54 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "management/context.h"
+#include "management/nodes.h"
+
+namespace caldera::management {
+
+enum class Health {
+  kOk,
+  kDegraded,     // Serving, with less redundancy or a node down.
+  kUnavailable,  // A metadata group has no leader, writes stall, or data cannot be read.
+};
+
+// Returns "ok", "degraded" or "unavailable".
+std::string_view format_health(Health health);
+
+struct ClusterStatus {
+  Health health = Health::kUnavailable;
+  std::vector<std::string> problems;  // Sentences for operators. Empty if `health` is kOk.
+
+  // Sums over the storage nodes that are not retired.
+  uint64_t raw_capacity_bytes = 0;
+  uint64_t raw_used_bytes = 0;
+
+  uint64_t degraded_chunk_count = 0;  // Chunks and segments with fewer than 11 usable fragments.
+  uint64_t volume_count = 0;
+  uint32_t shard_count = 0;
+  uint32_t usable_host_count = 0;  // Hosts with a storage node that is active and up.
+
+  // How many more failures leave all data readable, writes possible, and the metadata available.
+  uint32_t tolerated_data_failure_count = 0;
+  uint32_t tolerated_write_failure_count = 0;
+  uint32_t tolerated_metadata_failure_count = 0;
+
+  std::vector<NodeInfo> nodes;
+};
+
+// How long get_status() waits for a metadata leader before it reports kUnavailable.
+inline constexpr Duration kStatusTimeout = 3s;
+
+// Returns by the deadline, and within about twice kStatusTimeout. The figures that a group without
+// a leader would have supplied are 0.
+Task<ClusterStatus> get_status(Context context);
+
+// Returns once the cluster accepts writes, and each of `node_names` has registered and is up. With
+// fewer than 11 storage hosts it waits only for the nodes and the metadata groups. The error at the
+// deadline says what is still missing.
+Task<Status> wait_until_ready(Context context, std::vector<std::string> node_names);
+
+}  // namespace caldera::management

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/clock.h"
+
+namespace caldera {
+
+// The options of the cluster group's leader. None affects how a log entry is applied.
+struct ClusterOptions {
+  // How often a metadata node sends its heartbeat and loads the cluster view.
+  Duration heartbeat_interval = 1s;
+
+  // A node is down after this much silence, which is measured in steps of `liveness_interval`.
+  Duration node_timeout = 3s;
+  Duration liveness_interval = 250ms;
+
+  // A storage node that returns from a third or later outage, each within `flap_window` of the one
+  // before, is reported down for one more `flap_delay_step` each time, up to `max_flap_delay`.
+  Duration flap_window = 60s;
+  Duration flap_delay_step = 2s;
+  Duration max_flap_delay = 10s;
+
+  // How often the leader retries the retirement of draining and replaced nodes in the shards.
+  Duration retirement_interval = 500ms;
+
+  // New volumes go to one shard until it has this many more than the emptiest shard.
+  uint32_t max_shard_imbalance = 256;
+};
+
+}  // namespace caldera

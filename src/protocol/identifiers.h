@@ -13,6 +13,9 @@ using ShardId = StrongId<struct ShardTag, uint32_t>;
 // The index of the log entry that opened the session in its shard.
 using SessionId = StrongId<struct SessionTag, uint64_t>;
 
+// Assigned by the cluster group; never 0 and never reused.
+using VolumeId = StrongId<struct VolumeTag, uint64_t>;
+
 // Unique within a shard, and never reused.
 using MapId = StrongId<struct MapTag, uint64_t>;
 using AttachmentId = StrongId<struct AttachmentTag, uint64_t>;

@@ -1,0 +1,109 @@
+// A block map as a shard stores it.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <optional>
+#include <vector>
+
+#include "metadata/shard/copy_on_write_table.h"
+#include "protocol/map_types.h"
+
+namespace caldera {
+
+// Chunks, sorted by identifier.
+class ChunkTable {
+ public:
+  auto begin() const { return chunks_.begin(); }
+  auto end() const { return chunks_.end(); }
+  size_t size() const { return chunks_.size(); }
+  bool empty() const { return chunks_.empty(); }
+
+  const Chunk* find(ObjectId id) const;
+
+  // Requires that `chunk.id` is absent.
+  void insert(Chunk chunk);
+
+  // Both require that the identifier is present.
+  void replace(Chunk chunk);
+  Chunk extract(ObjectId id);
+
+  // Totals over all chunks, page chunks included.
+  uint64_t get_stored_block_count() const { return stored_block_count_; }
+  uint64_t get_live_block_count() const { return live_block_count_; }
+
+ private:
+  std::vector<Chunk>::iterator get_position(ObjectId id);
+
+  std::vector<Chunk> chunks_;
+  uint64_t stored_block_count_ = 0;
+  uint64_t live_block_count_ = 0;
+};
+
+// Blocks that may hide blocks of older runs, which live counts do not yet reflect.
+struct OverwriteCounts {
+  uint64_t written_block_count = 0;
+  uint64_t zeroed_block_count = 0;
+
+  OverwriteCounts& operator+=(const OverwriteCounts& other);
+};
+
+struct StoredRun {
+  Run run;
+  OverwriteCounts overwrites;  // Zero for the oldest run.
+};
+
+struct RangeState {
+  std::vector<StoredRun> runs;  // Oldest first, and never empty.
+  ChunkTable chunks;
+  // MapState::release_count as of the last compaction of all runs.
+  uint64_t compacted_release_count = 0;
+
+  // Returns what was destaged since the last compaction that included the oldest run.
+  OverwriteCounts get_overwrite_counts() const;
+};
+
+struct TailSegment {
+  Segment segment;
+  Version last_version;  // Of the newest tail entry in it.
+};
+
+struct MapState {
+  MapId id;
+  uint64_t block_count = 0;  // Entries lie below this block.
+  uint64_t range_block_count = 0;
+  std::optional<MapReference> parent;
+  VolumeId pin_owner;  // For a clone: the name of its pin on `parent`. Otherwise 0.
+
+  bool is_writable = true;  // Whether a volume shows the newest version.
+  Epoch epoch;
+  SessionId holder;  // The session that may commit under `epoch`, or 0.
+  Version version;
+  Version destaged_version;
+  uint64_t edit_count = 0;
+
+  // The number of snapshots and child maps that retain each version.
+  boost::container::flat_map<Version, uint32_t> retained_versions;
+  // Incremented when a version stops being retained, or the map stops being writable.
+  uint64_t release_count = 0;
+
+  std::vector<MapEntry> tail;  // Element I has version destaged_version + I + 1.
+  std::vector<TailSegment> segments;
+  ChunkTable tail_chunks;
+  CopyOnWriteTable<uint64_t, RangeState> ranges;  // By range index.
+
+  // Whether a version was released since the last compaction of all runs of `range`.
+  bool has_released_versions(const RangeState& range) const {
+    return range.compacted_release_count != release_count;
+  }
+
+  // Counts the blocks of all segments and chunks.
+  uint64_t get_stored_block_count() const;
+};
+
+proto::MapHeader make_map_header(const MapState& map);
+proto::MapRoot make_map_root(const MapState& map);
+
+// Has no runs and no chunks if the range is empty.
+proto::Range make_range_message(const MapState& map, uint64_t range_index);
+
+}  // namespace caldera

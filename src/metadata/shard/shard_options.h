@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+#include "protocol/geometry.h"
+#include "runtime/clock.h"
+
+namespace caldera {
+
+// The options of a shard's leader. None affects how a log entry is applied.
+struct ShardOptions {
+  // Recorded in each map at its creation.
+  uint64_t range_block_count = 64 * kGiB / kBlockSize;
+
+  // Must be equal on all replicas: a new leader waits for the leases of its predecessor.
+  Duration lease_duration = 3s;
+  Duration renewal_delay = 500ms;
+  // A silent session is closed after this time, or after lease_duration if that is longer.
+  Duration session_timeout = 10s;
+  Duration maintenance_interval = 500ms;
+
+  // Segments on a node that has been down for this long are destaged.
+  Duration node_down_delay = 5s;
+  // Above this total, the longest tails are destaged.
+  uint64_t tail_entry_budget = 4'000'000;
+
+  // The approximate number of items in a page of a listing.
+  size_t page_size = 8192;
+  // Further unreferenced fragments are left to the sweeps of their nodes.
+  size_t max_pending_deletion_count = 2'000'000;
+};
+
+}  // namespace caldera

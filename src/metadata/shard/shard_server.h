@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "metadata/shard/shard_options.h"
+#include "metadata/shard/shard_view.h"
+#include "protocol/cluster_client.h"
+
+namespace caldera {
+
+namespace raft {
+class Host;
+}
+namespace rpc {
+class Server;
+}
+
+class Shard;
+
+// Hosts the shard replicas of one metadata process. It registers the methods of shard_methods.h and
+// volume_methods.h, and routes each request by its `shard` field. A request for a shard that is not
+// open fails with kNotLeader.
+class ShardServer {
+ public:
+  // The arguments must outlive this object. `cluster` must track storage nodes.
+  ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster, ShardOptions options);
+  ~ShardServer();
+
+  // Starts this process's replica of `shard`, as the Raft group with the same number, unless it is
+  // already open. `members` are the addresses of the group's initial replicas.
+  Task<Status> open_shard(ShardId shard, std::vector<Address> members);
+
+  // Returns nullptr if `shard` is not open. The view is valid for the lifetime of this object.
+  ShardView* find_shard(ShardId shard);
+
+ private:
+  rpc::Server& server_;
+  raft::Host& host_;
+  ClusterClient& cluster_;
+  ShardOptions options_;
+  std::map<ShardId, std::unique_ptr<Shard>> shards_;
+};
+
+}  // namespace caldera

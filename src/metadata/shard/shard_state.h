@@ -1,0 +1,137 @@
+// The replicated state of a shard. Only the commands in commands.h modify it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "metadata/shard/map_state.h"
+#include "metadata/shard/reference_index.h"
+
+namespace caldera {
+
+struct SnapshotState {
+  std::string name;
+  MapId map;
+  Version version;
+  uint64_t size_bytes = 0;
+  int64_t created_at_ms = 0;
+  AttachmentId attachment;  // 0 if detached.
+};
+
+struct VolumeState {
+  std::string name;
+  uint64_t size_bytes = 0;
+  MapId map;
+  AttachmentId attachment;               // 0 if detached.
+  std::vector<SnapshotState> snapshots;  // Oldest first.
+};
+
+// A volume, or one of its snapshots if `snapshot` is not empty.
+struct AttachmentTarget {
+  VolumeId volume;
+  std::string snapshot;
+
+  friend auto operator<=>(const AttachmentTarget&, const AttachmentTarget&) = default;
+};
+
+struct AttachmentState {
+  AttachmentTarget target;
+  std::string gateway;
+  std::string secret;
+  bool is_shared = false;
+  // The newest hold, which is current if `is_held`.
+  bool is_held = false;
+  Epoch epoch;
+  SessionId session;
+  SessionId previous_session;  // Of the hold before it.
+};
+
+struct HoldId {
+  AttachmentId attachment;
+  Epoch epoch;
+
+  friend auto operator<=>(const HoldId&, const HoldId&) = default;
+};
+
+struct RevokedHold {
+  AttachmentTarget target;
+  bool is_expired = false;  // Whether no lease covers it any more.
+};
+
+struct SessionState {
+  std::string owner;
+  uint64_t watermark = 0;
+  std::map<HoldId, RevokedHold> revoked_holds;
+};
+
+// The version that a clone's creation retained.
+struct PinState {
+  MapId map;
+  Version version;
+  uint64_t size_bytes = 0;
+};
+
+struct CachedResponse {
+  std::string request_id;
+  std::string response;
+};
+
+// What a checkpoint stores. A copy is cheap, and later commands do not affect it.
+struct ShardTables {
+  uint64_t applied_index = 0;
+  uint64_t last_identifier = 0;  // Of maps and attachments.
+  CopyOnWriteTable<SessionId, SessionState> sessions;
+  CopyOnWriteTable<MapId, MapState> maps;
+  CopyOnWriteTable<VolumeId, VolumeState> volumes;
+  CopyOnWriteTable<AttachmentId, AttachmentState> attachments;
+  CopyOnWriteTable<VolumeId, PinState> pins;  // By clone.
+  // Pins in other shards whose clone's map is gone.
+  std::map<VolumeId, ShardId> pending_unpins;
+  // Identifiers below the watermark or in a tombstone set can no longer be created or pinned.
+  VolumeId creation_watermark;
+  std::set<VolumeId> volume_tombstones;
+  std::set<VolumeId> pin_tombstones;
+  std::set<NodeId> retired_nodes;
+  std::deque<std::shared_ptr<const CachedResponse>> responses;  // Oldest first.
+};
+
+// Receives events while a command is applied. It must not read or modify the state's maps.
+class ShardObserver {
+ public:
+  virtual ~ShardObserver() = default;
+
+  // The map was created, modified or dropped.
+  virtual void record_map_change(MapId map) = 0;
+  virtual void record_unreferenced_fragment(NodeId node, const FragmentId& fragment) = 0;
+  virtual void record_revocation(SessionId session, HoldId hold) = 0;
+  // A revoked hold was released or has expired.
+  virtual void record_hold_end() = 0;
+};
+
+struct ShardState : ShardTables {
+  explicit ShardState(ShardId shard_id) : shard(shard_id), references(shard_id) {}
+
+  ShardId shard;
+  ShardObserver* observer = nullptr;
+
+  // Derived from the tables.
+  ReferenceIndex references;
+  uint64_t tail_entry_count = 0;
+  std::set<std::pair<SessionId, AttachmentId>> current_holds;
+  std::multiset<AttachmentTarget> draining_targets;  // One for each unexpired revoked hold.
+
+  // Whether `fragment` may be deleted. Once true, it stays true.
+  bool is_garbage(const FragmentId& fragment) const;
+
+  // Whether the session of `object` can no longer add a reference to it.
+  bool is_settled(ObjectId object) const;
+
+  // Returns the referenced chunk `id`, or nullptr.
+  const Chunk* find_chunk(ObjectId id) const;
+};
+
+}  // namespace caldera

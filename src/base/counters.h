@@ -1,0 +1,28 @@
+// Process-wide statistics. They are write-only for roles, so they do not affect a simulation.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+namespace caldera {
+
+// A monotonic count. Define it at namespace scope: `const Counter kDiskReads("disk_reads");`.
+// Counters with equal names share one value.
+class Counter {
+ public:
+  explicit Counter(std::string_view name);
+
+  // Increments a slot of the calling thread, without a lock or an atomic read-modify-write.
+  void add(uint64_t amount = 1) const;
+
+ private:
+  size_t index_;
+};
+
+// Returns each counter's sum over all threads, including those that have exited.
+std::map<std::string, uint64_t> read_counters();
+
+}  // namespace caldera

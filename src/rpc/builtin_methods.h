@@ -1,0 +1,13 @@
+// The methods that every Server answers.
+#pragma once
+
+#include "rpc/method.h"
+#include "rpc/rpc.pb.h"
+
+namespace caldera::rpc {
+
+// Returns read_counters() of the server's process.
+inline constexpr Method<proto::GetCountersRequest, proto::GetCountersResponse> kGetCounters{
+    1, "get_counters"};
+
+}  // namespace caldera::rpc

@@ -1,0 +1,32 @@
+// The X.509 identities of a cluster: one certificate authority, and one certificate for each node
+// or client.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace caldera::rpc {
+
+// All fields are PEM text.
+struct Credentials {
+  std::string private_key;
+  std::string certificate;
+  std::string authority_certificate;  // Peers must present a certificate that it signed.
+};
+
+// Returns the self-signed credentials of a new cluster's certificate authority.
+Result<Credentials> generate_authority();
+
+// Returns new credentials that `authority` signs. `name` has 1 to 64 bytes and is informational.
+Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name);
+
+// Atomically and durably writes one PEM file with mode 0600.
+Status save_credentials(const Credentials& credentials, const std::filesystem::path& path);
+
+// Reads a file that save_credentials() wrote.
+Result<Credentials> load_credentials(const std::filesystem::path& path);
+
+}  // namespace caldera::rpc

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+
+#include "rpc/credentials.h"
+#include "runtime/network.h"
+
+namespace caldera::rpc {
+
+// Adds mutually authenticated TLS 1.3 to a Network. A peer is accepted if and only if the same
+// authority signed its certificate.
+//
+// connect() and accept() return before the handshake, which proceeds while the Stream is read. No
+// application data passes until it succeeds, and read_available() reports its failure. detach()
+// fails with kUnsupported.
+class TlsNetwork final : public Network {
+ public:
+  // `transport` must outlive the result. Fails with kInvalidArgument for unusable `credentials`.
+  static Result<std::unique_ptr<TlsNetwork>> create(Network& transport,
+                                                    const Credentials& credentials);
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override;
+  Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
+
+ private:
+  TlsNetwork(Network& transport, std::shared_ptr<SSL_CTX> context)
+      : transport_(transport), context_(std::move(context)) {}
+
+  Network& transport_;
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+}  // namespace caldera::rpc

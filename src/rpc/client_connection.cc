@@ -1,0 +1,204 @@
+#include "rpc/client_connection.h"
+
+#include "base/counters.h"
+#include "base/units.h"
+
+namespace caldera::rpc {
+namespace {
+
+// Equal to the first SYN retransmission timeout, so no attempt waits in an exponential backoff.
+constexpr Duration kConnectTimeout = 1s;
+
+// A live server sends a frame within kHeartbeatDelay of receiving a request.
+constexpr Duration kSilenceTimeout = 1500ms;
+
+constexpr Duration kReconnectBackoff = 20ms;
+
+// Twice this is below the server's idle timeout, so a request never races with the server's close.
+constexpr Duration kIdleCheckInterval = 30s;
+
+constexpr size_t kMaxStreamQueueBytes = 4 * kMiB;
+constexpr size_t kMaxQueuedNotificationBytes = 16 * kMiB;
+
+const Counter kNotificationsDropped("rpc_notifications_dropped");
+
+}  // namespace
+
+ClientConnection::Call::Call(ClientConnection& connection, uint64_t request_id,
+                             OutgoingFrame request)
+    : connection_(connection), request_id_(request_id) {
+  connection.calls_.emplace(request_id, this);
+  if (!connection.try_write(request)) {
+    request_.frame = std::move(request);
+    connection.enqueue_request(request_);
+  }
+}
+
+ClientConnection::Call::~Call() {
+  if (!result_) {
+    connection_.calls_.erase(request_id_);
+  }
+}
+
+void ClientConnection::Call::set_result(Result<IncomingFrame> result) {
+  result_ = std::move(result);
+  request_.unlink();
+  finished_.notify_all();
+}
+
+ClientConnection::ClientConnection(Address address)
+    : address_(std::move(address)),
+      silence_timer_([this] { close_connection(stream_ ? "no response" : "connect timeout"); }),
+      idle_timer_([this] { check_idle(); }) {}
+
+ClientConnection::~ClientConnection() { close_connection("the client was destroyed"); }
+
+Task<> ClientConnection::run(Network& network) {
+  silence_timer_.schedule_at(get_time() + kConnectTimeout);
+  idle_timer_.schedule_at(get_time() + kIdleCheckInterval);
+  TaskScope scope;
+  scope.spawn(connect_and_read(network));
+  while (!failure_) {
+    co_await closed_.wait();
+  }
+  scope.cancel_all();
+  stream_.reset();
+  if (is_refused_) {
+    co_await sleep_for(kReconnectBackoff);
+  }
+}
+
+void ClientConnection::send_notification(OutgoingFrame request) {
+  if (try_write(request)) {
+    return;
+  }
+  if (queued_notification_bytes_ >= kMaxQueuedNotificationBytes) {
+    kNotificationsDropped.add();
+    return;
+  }
+  queued_notification_bytes_ += request.get_size();
+  QueuedRequest& queued = queued_notifications_.emplace_back();
+  queued.frame = std::move(request);
+  queued.is_notification = true;
+  enqueue_request(queued);
+}
+
+Task<> ClientConnection::connect_and_read(Network& network) {
+  Result<std::unique_ptr<Stream>> stream = co_await network.connect(address_);
+  if (!stream) {
+    is_refused_ = true;
+    close_connection(stream.error().message);
+    co_return;
+  }
+  stream_ = *std::move(stream);
+  silence_timer_.cancel();
+  TaskScope writer;
+  writer.spawn(write_queued_requests());
+  const Status status = co_await read_replies();
+  is_refused_ = !has_received_frame_;
+  close_connection(status.error().message);
+}
+
+Task<Status> ClientConnection::read_replies() {
+  FrameReader reader(*stream_);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::optional<IncomingFrame> frame, reader.read_frame());
+    if (reader.take_progress()) {
+      silence_timer_.cancel();
+    }
+    if (frame) {
+      has_received_frame_ = true;
+      CO_RETURN_IF_ERROR(complete_call(*std::move(frame)));
+    } else {
+      co_await stream_->wait_readable();
+    }
+  }
+}
+
+Task<> ClientConnection::write_queued_requests() {
+  while (!failure_) {
+    if (queue_.empty()) {
+      co_await queue_changed_.wait();
+    } else if (stream_->get_queued_bytes() > kMaxStreamQueueBytes) {
+      co_await stream_->wait_writable(kMaxStreamQueueBytes);
+      co_await yield_to_loop();  // If the stream has failed, the reader closes the connection.
+    } else {
+      QueuedRequest& request = queue_.front();
+      request.unlink();
+      OutgoingFrame frame = std::move(request.frame);
+      if (request.is_notification) {
+        queued_notification_bytes_ -= frame.get_size();
+        queued_notifications_.pop_front();
+      }
+      expect_response();
+      write_frame(*stream_, std::move(frame));
+    }
+  }
+}
+
+Status ClientConnection::complete_call(IncomingFrame frame) {
+  const FrameKind kind = frame.header.kind;
+  if (kind == FrameKind::kHeartbeat) {
+    return {};
+  }
+  if (kind != FrameKind::kResponse && kind != FrameKind::kError) {
+    return make_error(ErrorCode::kCorrupt, "RPC frame has kind {}, expected a reply",
+                      std::to_underlying(kind));
+  }
+  const auto position = calls_.find(frame.header.request_id);
+  if (position == calls_.end()) {
+    return {};  // The call has timed out or was cancelled.
+  }
+  Call& call = *position->second;
+  calls_.erase(position);
+  if (kind == FrameKind::kError) {
+    call.set_result(std::unexpected(parse_error_body(frame.body)));
+  } else {
+    call.set_result(std::move(frame));
+  }
+  return {};
+}
+
+bool ClientConnection::try_write(OutgoingFrame& request) {
+  expect_response();
+  if (!stream_ || !queue_.empty() || stream_->get_queued_bytes() > kMaxStreamQueueBytes) {
+    return false;
+  }
+  write_frame(*stream_, std::move(request));
+  return true;
+}
+
+void ClientConnection::enqueue_request(QueuedRequest& request) {
+  queue_.push_back(request);
+  queue_changed_.notify_all();
+}
+
+void ClientConnection::expect_response() {
+  was_used_since_idle_check_ = true;
+  if (!silence_timer_.is_pending()) {
+    silence_timer_.schedule_at(get_time() + kSilenceTimeout);
+  }
+}
+
+void ClientConnection::check_idle() {
+  if (std::exchange(was_used_since_idle_check_, false) || !calls_.empty()) {
+    idle_timer_.schedule_at(get_time() + kIdleCheckInterval);
+  } else {
+    close_connection("idle timeout");
+  }
+}
+
+void ClientConnection::close_connection(std::string_view reason) {
+  if (failure_) {
+    return;
+  }
+  failure_ =
+      make_error(ErrorCode::kUnavailable, "connection to {} failed: {}", address_, reason).error();
+  for (const auto& [request_id, call] : calls_) {
+    call->set_result(std::unexpected(*failure_));
+  }
+  calls_.clear();
+  closed_.notify_all();
+}
+
+}  // namespace caldera::rpc

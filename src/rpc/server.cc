@@ -1,0 +1,93 @@
+#include "rpc/server.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "rpc/builtin_methods.h"
+#include "rpc/server_connection.h"
+
+namespace caldera::rpc {
+namespace {
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+const Counter kConnectionsRejected("rpc_connections_rejected");
+
+Task<Result<proto::GetCountersResponse>> get_counters(proto::GetCountersRequest /*request*/) {
+  proto::GetCountersResponse response;
+  for (const auto& [name, value] : read_counters()) {
+    proto::GetCountersResponse::Counter& counter = *response.add_counters();
+    counter.set_name(name);
+    counter.set_value(value);
+  }
+  co_return response;
+}
+
+Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream) {
+  ServerConnection connection(server, std::move(stream));
+  co_await connection.serve();
+}
+
+}  // namespace
+
+bool IncomingCall::parse_request(google::protobuf::MessageLite& body, Buffer& payload) {
+  const Status status = parse_body(std::exchange(body_, {}), body);
+  if (!status) {
+    send_error({ErrorCode::kInvalidArgument, status.error().message});
+  }
+  payload = std::move(payload_);
+  return status.has_value();
+}
+
+void IncomingCall::send_response(const google::protobuf::MessageLite& body, BufferChain payload) {
+  Result<OutgoingFrame> frame = encode_frame(
+      {.kind = FrameKind::kResponse, .request_id = request_id_}, body, std::move(payload));
+  frame ? connection_.send_reply(request_id_, *std::move(frame)) : send_error(frame.error());
+}
+
+void IncomingCall::send_error(const Error& error) {
+  connection_.send_reply(request_id_, encode_error_frame(request_id_, error));
+}
+
+Server::Server(Runtime runtime, ServerOptions options)
+    : state_(new ServerState{.network = runtime.network,
+                             .options = options,
+                             .request_bytes = Semaphore(options.max_request_bytes)}) {
+  handle(kGetCounters, get_counters);
+}
+
+Server::~Server() = default;
+
+Status Server::listen(const Address& address) {
+  CALDERA_ASSERT(state_->listener == nullptr);
+  ASSIGN_OR_RETURN(state_->listener, state_->network.listen(address));
+  state_->acceptor.spawn(accept_connections());
+  return {};
+}
+
+Address Server::get_address() const {
+  CALDERA_ASSERT(state_->listener != nullptr);
+  return state_->listener->get_address();
+}
+
+void Server::handle_untyped(uint16_t method_id, UntypedHandler handler) {
+  const bool is_new = state_->handlers.emplace(method_id, std::move(handler)).second;
+  CALDERA_ASSERT(is_new);
+}
+
+Task<> Server::accept_connections() {
+  // No request is dispatched inside listen(), so handlers may be registered after it.
+  co_await yield_to_loop();
+  while (true) {
+    Result<std::unique_ptr<Stream>> stream = co_await state_->listener->accept();
+    if (!stream) {
+      log_warning("rpc_accept_failed: address={} error={}", get_address(), stream.error());
+      co_await sleep_for(kAcceptRetryDelay);
+    } else if (state_->connections.size() >= state_->options.max_connection_count) {
+      kConnectionsRejected.add();
+    } else {
+      state_->connections.spawn(serve_connection(*state_, *std::move(stream)));
+    }
+  }
+}
+
+}  // namespace caldera::rpc

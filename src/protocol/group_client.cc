@@ -35,6 +35,9 @@ Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Er
       error.code != ErrorCode::kTimeout) {
     co_return std::unexpected(std::move(error));
   }
+  if (error.code != ErrorCode::kNotLeader && retry.options.has_unknown_attempt != nullptr) {
+    *retry.options.has_unknown_attempt = true;
+  }
   // A concurrent call may already have found a better replica.
   if (replicas_[leader_index_] == failed_replica) {
     const auto hint = std::ranges::find(replicas_, error.detail, format_address);

@@ -13,6 +13,8 @@ struct RetryOptions {
   // For the first attempt. It doubles after each timeout, up to a bound, so slow requests finish.
   Duration attempt_timeout = 1s;
   rpc::Lane lane = rpc::Lane::kForeground;
+  // If not null, set to true when an attempt ends with an unknown outcome.
+  bool* has_unknown_attempt = nullptr;
 };
 
 // Sends requests to the leader of one Raft group.

@@ -1,0 +1,122 @@
+#include "blockmap/block_fetcher.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "runtime/task_scope.h"
+
+namespace caldera {
+namespace {
+
+constexpr size_t kMaxConcurrentObjectReads = 64;
+
+// Larger reads are scans, which would only displace the cache's contents.
+constexpr size_t kMaxCachedReadBlockCount = 32;
+
+}  // namespace
+
+BlockFetcher::BlockFetcher(BlockReader& reader, size_t cache_size_bytes)
+    : reader_(reader), cache_(cache_size_bytes / kBlockSize) {}
+
+Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> locations,
+                                                     ReadPriority priority) {
+  size_t block_count = 0;
+  for (const Location& location : locations) {
+    block_count += location.entry.block_count;
+  }
+  BufferChain blocks(block_count);
+  boost::container::small_vector<Miss, 1> misses;
+  Buffer* output = blocks.data();
+  for (const Location& location : locations) {
+    for (uint32_t index = 0; index < location.entry.block_count; ++index, ++output) {
+      const Miss block{&location, location.entry.object_offset + index, output};
+      if (*output = find_block(block); output->empty()) {
+        misses.push_back(block);
+      }
+    }
+  }
+  if (misses.empty()) {
+    co_return blocks;
+  }
+
+  const auto get_object = [](const Miss& miss) {
+    return std::pair(miss.location->shard, miss.location->entry.object);
+  };
+  std::ranges::sort(misses, {}, [&](const Miss& miss) {
+    return std::pair(get_object(miss), miss.object_offset);
+  });
+  Status status;
+  TaskScope reads;
+  for (std::span<const Miss> rest(misses.data(), misses.size()); !rest.empty() && status;) {
+    const size_t count =
+        std::ranges::upper_bound(rest, get_object(rest.front()), {}, get_object) - rest.begin();
+    reads.spawn(read_object(rest.first(count), priority, status));
+    rest = rest.subspan(count);
+    while (reads.size() >= kMaxConcurrentObjectReads) {
+      co_await reads.wait_for_next();
+    }
+  }
+  co_await reads.join();
+  CO_RETURN_IF_ERROR(status);
+
+  if (priority == ReadPriority::kForeground && block_count <= kMaxCachedReadBlockCount) {
+    for (const Miss& miss : misses) {
+      // The copy releases the response that the block is a slice of.
+      cache_.insert(miss.get_key(), Buffer::copy_from(miss.output->get_bytes()));
+    }
+  }
+  co_return blocks;
+}
+
+Buffer BlockFetcher::find_block(const Miss& block) {
+  if (block.location->entry.kind == EntryKind::kZero) {
+    return zero_block_;
+  }
+  if (!block.location->data.empty()) {
+    return block.location->data;
+  }
+  const Buffer* cached = cache_.find(block.get_key());
+  return cached == nullptr ? Buffer() : *cached;
+}
+
+Task<> BlockFetcher::read_object(std::span<const Miss> misses, ReadPriority priority,
+                                 Status& status) {
+  const bool is_segment = misses.front().location->entry.kind == EntryKind::kJournal;
+  auto blocks =
+      co_await (is_segment ? read_segment(misses, priority) : read_chunk(misses, priority));
+  if (!blocks) {
+    status = std::unexpected(std::move(blocks.error()));
+    co_return;
+  }
+  for (size_t index = 0; index < misses.size(); ++index) {
+    *misses[index].output = std::move((*blocks)[index]);
+  }
+}
+
+Task<Result<std::vector<Buffer>>> BlockFetcher::read_segment(std::span<const Miss> misses,
+                                                             ReadPriority priority) {
+  std::vector<JournalBlock> blocks;
+  blocks.reserve(misses.size());
+  for (const Miss& miss : misses) {
+    blocks.push_back({miss.object_offset, miss.location->entry.checksum});
+  }
+  const Location& location = *misses.front().location;
+  co_return co_await reader_.read_segment(location.shard, *location.segment, blocks, priority);
+}
+
+Task<Result<std::vector<Buffer>>> BlockFetcher::read_chunk(std::span<const Miss> misses,
+                                                           ReadPriority priority) {
+  boost::container::small_vector<BlockSpan, 1> spans;
+  for (const Miss& miss : misses) {
+    if (spans.empty() ||
+        spans.back().first_block + spans.back().block_count != miss.object_offset) {
+      spans.push_back({.first_block = miss.object_offset});
+    }
+    ++spans.back().block_count;
+  }
+  const Location& location = *misses.front().location;
+  co_return co_await reader_.read_chunk(location.shard, *location.chunk,
+                                        {spans.data(), spans.size()}, priority);
+}
+
+}  // namespace caldera

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/lru_cache.h"
+#include "blockmap/location.h"
+#include "chunk/block_reader.h"
+
+namespace caldera {
+
+// Returns the data at resolved locations: from the write buffer, from a cache of immutable chunk
+// blocks that clones share, or from the storage nodes with one read for each object.
+class BlockFetcher {
+ public:
+  BlockFetcher(BlockReader& reader, size_t cache_size_bytes);
+
+  // Returns one Buffer for each block of `locations`, in order. No block of an object may occur
+  // twice. Fails as BlockReader does.
+  Task<Result<BufferChain>> fetch_blocks(std::span<const Location> locations,
+                                         ReadPriority priority);
+
+ private:
+  struct CacheKey {
+    ObjectId chunk;
+    ShardId shard;
+    uint32_t block_index = 0;
+
+    friend bool operator==(const CacheKey&, const CacheKey&) = default;
+    friend size_t hash_value(const CacheKey& key) {
+      return hash_value(FragmentId{key.chunk, key.shard, key.block_index});
+    }
+  };
+
+  // A block that must be read from the storage nodes.
+  struct Miss {
+    const Location* location;
+    uint32_t object_offset;
+    Buffer* output;
+
+    CacheKey get_key() const { return {location->entry.object, location->shard, object_offset}; }
+  };
+
+  Buffer find_block(const Miss& block);
+  Task<> read_object(std::span<const Miss> misses, ReadPriority priority, Status& status);
+  Task<Result<std::vector<Buffer>>> read_segment(std::span<const Miss> misses,
+                                                 ReadPriority priority);
+  Task<Result<std::vector<Buffer>>> read_chunk(std::span<const Miss> misses, ReadPriority priority);
+
+  BlockReader& reader_;
+  LruCache<CacheKey, Buffer> cache_;
+  Buffer zero_block_ = Buffer::allocate_zeroed(kBlockSize);
+};
+
+}  // namespace caldera

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/lru_cache.h"
+#include "blockmap/block_fetcher.h"
+#include "blockmap/run_reader.h"
+#include "blockmap/tail.h"
+#include "chunk/object_io.h"
+
+namespace caldera {
+
+class MapView;
+
+// What the MapViews of one thread share. It must outlive them.
+struct MapContext {
+  // A view's cache generation, and a range index.
+  using RangeKey = std::pair<uint64_t, uint64_t>;
+
+  MapContext(ObjectIo& object_io, size_t map_cache_size, size_t block_cache_size)
+      : io(object_io),
+        runs(io.reader, map_cache_size / 2),
+        blocks(io.reader, block_cache_size),
+        ranges(map_cache_size / 2) {}
+
+  ObjectIo& io;
+  RunReader runs;
+  BlockFetcher blocks;
+  LruCache<RangeKey, std::shared_ptr<const Range>> ranges;
+  uint64_t last_cache_generation = 0;
+
+  std::map<MapReference, std::weak_ptr<MapView>> snapshot_views;
+  TailUsage head_usage;
+  TailUsage snapshot_usage;
+};
+
+}  // namespace caldera

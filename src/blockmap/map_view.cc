@@ -1,0 +1,301 @@
+#include "blockmap/map_view.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/scope_exit.h"
+#include "protocol/shard_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr Version kHeadVersion(std::numeric_limits<uint64_t>::max());
+constexpr Duration kRetryStep = 10ms;
+constexpr Duration kMaxRetryDelay = 250ms;
+
+struct BlockInterval {
+  uint64_t first_block;
+  uint64_t end_block;
+};
+
+// Returns the smallest interval that holds every block of `interval` that `locations` lack.
+// `locations` are ascending, disjoint and within `interval`.
+BlockInterval find_uncovered_interval(BlockInterval interval, const LocationList& locations) {
+  for (const Location& location : locations) {
+    if (location.entry.first_block != interval.first_block) {
+      break;
+    }
+    interval.first_block = location.entry.get_end_block();
+  }
+  for (auto location = locations.rbegin();
+       interval.first_block < interval.end_block && location != locations.rend() &&
+       location->entry.get_end_block() == interval.end_block;
+       ++location) {
+    interval.end_block = location->entry.first_block;
+  }
+  return interval;
+}
+
+// Adds to `upper` the parts of `lower` that it does not cover. Both are ascending and disjoint.
+void fill_gaps(LocationList& upper, LocationList lower) {
+  if (upper.empty()) {
+    upper = std::move(lower);
+    return;
+  }
+  LocationList merged;
+  auto next_upper = upper.begin();
+  uint64_t covered_end = 0;
+  for (const Location& location : lower) {
+    const uint64_t end_block = location.entry.get_end_block();
+    for (covered_end = std::max(covered_end, location.entry.first_block);
+         covered_end < end_block;) {
+      const uint64_t upper_first =
+          next_upper == upper.end() ? end_block : next_upper->entry.first_block;
+      if (upper_first <= covered_end) {
+        covered_end = std::max(covered_end, next_upper->entry.get_end_block());
+        merged.push_back(std::move(*next_upper++));
+      } else {
+        merged.push_back(location);
+        merged.back().entry = location.entry.get_overlap(covered_end, upper_first);
+        covered_end = merged.back().entry.get_end_block();
+      }
+    }
+  }
+  std::move(next_upper, upper.end(), std::back_inserter(merged));
+  upper = std::move(merged);
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<MapView>>> MapView::load_head(MapContext& context, ShardId shard,
+                                                          MapId map) {
+  auto view = std::make_shared<MapView>(context, MapReference{shard, map, kHeadVersion});
+  CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view->load_root(true));
+  view->epoch_ = Epoch(header.epoch());
+  co_return view;
+}
+
+Task<Result<std::shared_ptr<MapView>>> MapView::load_snapshot(MapContext& context,
+                                                              MapReference snapshot) {
+  std::shared_ptr<MapView> view = context.snapshot_views[snapshot].lock();
+  if (!view) {
+    context.snapshot_views[snapshot] = view = std::make_shared<MapView>(context, snapshot);
+  }
+  if (view->range_block_count_ == 0) {
+    CO_RETURN_IF_ERROR(co_await view->load_root(true));
+  }
+  co_return view;
+}
+
+MapView::MapView(MapContext& context, MapReference reference)
+    : context_(context),
+      reference_(reference),
+      tail_(reference.shard, is_head() ? context.head_usage : context.snapshot_usage) {}
+
+MapView::~MapView() {
+  drop_cached_ranges();
+  context_.snapshot_views.erase(reference_);
+}
+
+Task<Result<BufferChain>> MapView::read_blocks(uint64_t first_block, uint64_t end_block) {
+  for (Attempts attempts;;) {
+    LocationList locations;
+    Status status = co_await resolve(first_block, end_block, locations);
+    if (status) {
+      auto blocks = co_await context_.blocks.fetch_blocks({locations.data(), locations.size()},
+                                                          ReadPriority::kForeground);
+      if (blocks) {
+        co_return blocks;
+      }
+      status = std::unexpected(std::move(blocks.error()));
+    }
+    CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, std::move(status.error())));
+  }
+}
+
+Task<Result<LocationList>> MapView::find_locations(uint64_t first_block, uint64_t end_block) {
+  for (Attempts attempts;;) {
+    LocationList locations;
+    Status status = co_await resolve(first_block, end_block, locations);
+    if (status) {
+      co_return locations;
+    }
+    CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, std::move(status.error())));
+  }
+}
+
+void MapView::observe_edit_count(uint64_t edit_count) {
+  if (edit_count > edit_count_) {
+    edit_count_ = edit_count;
+    drop_cached_ranges();
+  }
+}
+
+Status MapView::apply_destage(Version last_version, const proto::DestageResponse& response) {
+  // The response covers its own edit, so only other edits make the remaining ranges stale.
+  observe_edit_count(response.header().edit_count() - 1);
+  edit_count_ = std::max(edit_count_, response.header().edit_count());
+  for (const proto::Range& range : response.ranges()) {
+    range_indexes_.insert(range.index());
+    context_.ranges.erase({cache_generation_, range.index()});
+    if (!range.runs().empty()) {
+      RETURN_IF_ERROR(cache_range(range));
+    }
+  }
+  tail_.remove_prefix(last_version);
+  return {};
+}
+
+Task<Result<proto::MapHeader>> MapView::load_header() const {
+  proto::LoadMapRequest request;
+  request.set_map(reference_.map.value);
+  return context_.io.cluster.call_shard(reference_.shard, methods::kLoadMapHeader, request);
+}
+
+bool MapView::is_head() const { return reference_.version == kHeadVersion; }
+
+Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
+  proto::LoadMapRequest request;
+  request.set_map(reference_.map.value);
+  CO_ASSIGN_OR_RETURN(const proto::MapRoot root, co_await context_.io.cluster.call_shard(
+                                                     reference_.shard, methods::kLoadMap, request));
+  const proto::MapHeader& header = root.header();
+  if (!is_head() &&
+      !std::ranges::binary_search(header.snapshot_versions(), reference_.version.value)) {
+    co_return make_error(ErrorCode::kNotFound, "map {}.{} no longer retains version {}",
+                         reference_.shard, reference_.map, reference_.version);
+  }
+  if (is_head() && !is_first_load && Epoch(header.epoch()) != epoch_) {
+    co_return make_error(ErrorCode::kFenced, "map {}.{} has epoch {}, expected {}",
+                         reference_.shard, reference_.map, header.epoch(), epoch_);
+  }
+  // A writer's own tail is newer than any that the shard can send.
+  CO_RETURN_IF_ERROR(is_head() && !is_first_load ? tail_.update_chunks(root)
+                                                 : tail_.load(root, reference_.version));
+  drop_cached_ranges();
+  range_indexes_.insert(root.range_indexes().begin(), root.range_indexes().end());
+  range_block_count_ = header.range_block_count();
+  if (header.has_parent()) {
+    parent_reference_ = from_proto(header.parent());
+  }
+  co_return header;
+}
+
+Task<Status> MapView::resolve(uint64_t first_block, uint64_t end_block, LocationList& locations) {
+  // The tail comes first: a destage only moves entries from it to the runs, so none is missed.
+  tail_.find_locations(first_block, end_block, locations);
+  BlockInterval gap = find_uncovered_interval({first_block, end_block}, locations);
+  if (gap.first_block < gap.end_block) {
+    LocationList lower;
+    CO_RETURN_IF_ERROR(co_await resolve_in_runs(gap.first_block, gap.end_block, lower));
+    fill_gaps(locations, std::move(lower));
+    gap = find_uncovered_interval({first_block, end_block}, locations);
+  }
+  if (gap.first_block < gap.end_block) {
+    LocationList lower;
+    if (parent_reference_) {
+      if (!parent_) {
+        CO_ASSIGN_OR_RETURN(parent_, co_await load_snapshot(context_, *parent_reference_));
+      }
+      CO_RETURN_IF_ERROR(co_await parent_->resolve(gap.first_block, gap.end_block, lower));
+    } else {
+      const auto block_count = static_cast<uint32_t>(gap.end_block - gap.first_block);
+      lower.push_back({.entry = {.first_block = gap.first_block, .block_count = block_count}});
+    }
+    fill_gaps(locations, std::move(lower));
+  }
+  co_return Status();
+}
+
+Task<Status> MapView::resolve_in_runs(uint64_t first_block, uint64_t end_block,
+                                      LocationList& locations) {
+  for (uint64_t index = first_block / range_block_count_; index * range_block_count_ < end_block;
+       ++index) {
+    if (!range_indexes_.contains(index)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const auto range, co_await load_range(index));
+    CO_ASSIGN_OR_RETURN(
+        const auto entries,
+        co_await context_.runs.find_entries(*range, reference_.version,
+                                            std::max(first_block, index * range_block_count_),
+                                            std::min(end_block, (index + 1) * range_block_count_)));
+    for (const MapEntry& entry : entries) {
+      locations.push_back({.entry = entry, .shard = reference_.shard});
+      if (entry.kind == EntryKind::kChunk) {
+        CO_ASSIGN_OR_RETURN(const Chunk* const chunk, range->get_chunk(entry.object));
+        locations.back().chunk = {range, chunk};
+      }
+    }
+  }
+  co_return Status();
+}
+
+// Returns a state of the range that includes every entry that has left the tail.
+Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_index) {
+  while (true) {
+    if (const auto* range = context_.ranges.find({cache_generation_, range_index})) {
+      co_return *range;
+    }
+    if (!loading_range_indexes_.insert(range_index).second) {
+      co_await range_loaded_.wait();
+      continue;
+    }
+    const ScopeExit end_load([&] {
+      loading_range_indexes_.erase(range_index);
+      range_loaded_.notify_all();
+    });
+    proto::LoadRangeRequest request;
+    request.set_map(reference_.map.value);
+    request.set_range_index(range_index);
+    CO_ASSIGN_OR_RETURN(auto response, co_await context_.io.cluster.call_shard(
+                                           reference_.shard, methods::kLoadRange, request));
+    if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
+      observe_edit_count(response.header().edit_count());
+      response.mutable_range()->set_index(range_index);
+      co_return cache_range(response.range());
+    }
+  }
+}
+
+Result<std::shared_ptr<const Range>> MapView::cache_range(const proto::Range& message) {
+  ASSIGN_OR_RETURN(Range parsed, parse_range(reference_.shard, message));
+  const size_t size_bytes = 2 * (message.ByteSizeLong() + parsed.chunks.size() * sizeof(Chunk));
+  auto range = std::make_shared<const Range>(std::move(parsed));
+  context_.ranges.insert({cache_generation_, message.index()}, range, sizeof(Range) + size_bytes);
+  return range;
+}
+
+void MapView::drop_cached_ranges() {
+  for (const uint64_t index : range_indexes_) {
+    context_.ranges.erase({cache_generation_, index});
+  }
+  cache_generation_ = ++context_.last_cache_generation;
+}
+
+// A location that an edit has replaced looks like lost data. Data is only reported as lost if an
+// attempt fails while no edit changes this map or its ancestors.
+Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
+  const size_t failure_count = attempts.failure_count++;
+  if (failure_count == 0) {
+    for (MapView* view = this; view != nullptr; view = view->parent_.get()) {
+      view->drop_cached_ranges();
+    }
+    co_return Status();
+  }
+  co_await sleep_for(std::min<Duration>(kRetryStep * (failure_count - 1), kMaxRetryDelay));
+  uint64_t edit_count = 0;
+  bool is_settled = true;
+  for (MapView* view = this; view != nullptr; view = view->parent_.get()) {
+    CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view->load_root(false));
+    edit_count += header.edit_count();
+    is_settled &= Version(header.destaged_version()) == view->tail_.get_base_version();
+  }
+  if (error.code != ErrorCode::kUnavailable && attempts.settled_edit_count == edit_count) {
+    co_return std::unexpected(std::move(error));
+  }
+  attempts.settled_edit_count = is_settled ? std::optional(edit_count) : std::nullopt;
+  co_return Status();
+}
+
+}  // namespace caldera

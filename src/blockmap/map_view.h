@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "blockmap/map_context.h"
+#include "protocol/shard.pb.h"
+
+namespace caldera {
+
+// Reads one version of a map: a snapshot, or the newest version for the map's only writer. It holds
+// the tail, and loads ranges and the parent's view on first use.
+class MapView {
+ public:
+  // The caller must hold the map's current epoch, and report its commits and destages to the view.
+  static Task<Result<std::shared_ptr<MapView>>> load_head(MapContext& context, ShardId shard,
+                                                          MapId map);
+
+  // Readers of one snapshot share a view.
+  static Task<Result<std::shared_ptr<MapView>>> load_snapshot(MapContext& context,
+                                                              MapReference snapshot);
+
+  MapView(MapContext& context, MapReference reference);
+  ~MapView();
+
+  // Returns one Buffer for each block of [first_block, end_block), as of some moment during the
+  // call. Waits while nodes are unreachable. Fails if data is lost or the version is gone.
+  Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
+
+  // Returns ascending locations that cover [first_block, end_block), with kZero for unmapped
+  // blocks. Waits and fails as read_blocks() does.
+  Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
+
+  // Drops cached ranges if `edit_count` shows that the shard has newer ones.
+  void observe_edit_count(uint64_t edit_count);
+
+  // Applies the response to a destage of the entries up to `last_version`. A range without runs in
+  // `response` is loaded on its next use.
+  Status apply_destage(Version last_version, const proto::DestageResponse& response);
+
+  Task<Result<proto::MapHeader>> load_header() const;
+
+  MapContext& get_context() const { return context_; }
+  MapId get_map() const { return reference_.map; }
+  Epoch get_epoch() const { return epoch_; }  // As of the load.
+  uint64_t get_range_block_count() const { return range_block_count_; }
+  Tail& get_tail() { return tail_; }
+
+ private:
+  // Retry state of one read.
+  struct Attempts {
+    size_t failure_count = 0;
+    std::optional<uint64_t> settled_edit_count;
+  };
+
+  bool is_head() const;
+  Task<Result<proto::MapHeader>> load_root(bool is_first_load);
+  Task<Status> resolve(uint64_t first_block, uint64_t end_block, LocationList& locations);
+  Task<Status> resolve_in_runs(uint64_t first_block, uint64_t end_block, LocationList& locations);
+  Task<Result<std::shared_ptr<const Range>>> load_range(uint64_t range_index);
+  Result<std::shared_ptr<const Range>> cache_range(const proto::Range& message);
+  void drop_cached_ranges();
+  Task<Status> prepare_retry(Attempts& attempts, Error error);
+
+  MapContext& context_;
+  MapReference reference_;
+  Tail tail_;
+  Epoch epoch_;
+  uint64_t range_block_count_ = 0;
+  uint64_t edit_count_ = 0;
+  uint64_t cache_generation_ = 0;
+  HashSet<uint64_t> range_indexes_;  // The ranges that may have runs.
+  HashSet<uint64_t> loading_range_indexes_;
+  WaitQueue range_loaded_;
+  std::optional<MapReference> parent_reference_;
+  std::shared_ptr<MapView> parent_;
+};
+
+}  // namespace caldera

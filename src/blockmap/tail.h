@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "base/hash_map.h"
+#include "blockmap/location.h"
+#include "protocol/map.pb.h"
+#include "runtime/clock.h"
+
+namespace caldera {
+
+// The memory and the journal space that tails use.
+struct TailUsage {
+  uint64_t entry_count = 0;
+  uint64_t buffered_block_count = 0;
+  uint64_t extent_block_count = 0;  // The blocks that kZero and kChunk entries cover.
+};
+
+// A copy of a map's recent entries, indexed by block. The data that it keeps for journaled blocks
+// is the map's part of the write buffer.
+class Tail {
+ public:
+  struct Item {
+    MapEntry entry;
+    Buffer data;  // For kJournal. Empty if the block is dead or was written by another process.
+    Instant append_time;
+    // A later entry replaced this journal block, with no snapshot in between. Later snapshots
+    // cannot be in between either, so no version will ever show it.
+    bool is_dead = false;
+  };
+
+  // Changes of this tail's usage are also applied to `total_usage`, which must outlive it.
+  Tail(ShardId shard, TailUsage& total_usage);
+  Tail(const Tail&) = delete;
+  Tail& operator=(const Tail&) = delete;
+  ~Tail();
+
+  // Replaces the contents with the entries of `root` up to `last_version`. Fails with kCorrupt.
+  Status load(const proto::MapRoot& root, Version last_version);
+
+  // Takes over the placements of the chunks in `root`, which a repair may have changed.
+  Status update_chunks(const proto::MapRoot& root);
+
+  // An entry's object must be added before the entry. Adding it again has no effect.
+  void add_segment(const Segment& segment);
+  void add_chunk(Chunk chunk);
+
+  // `entry` must have the next version. `last_snapshot_version` is at least the version of every
+  // snapshot below it.
+  void append(const MapEntry& entry, Buffer data, Version last_snapshot_version);
+
+  // Removes the entries up to `version`, and the objects that only they reference.
+  void remove_prefix(Version version);
+
+  // Appends the newest entries within [first_block, end_block) to `locations`, ascending.
+  void find_locations(uint64_t first_block, uint64_t end_block, LocationList& locations) const;
+
+  // `entry` is an entry of this tail, or a part of one.
+  Location get_location(const MapEntry& entry) const;
+
+  // The tail holds the versions in (base version, last version].
+  Version get_base_version() const { return base_version_; }
+  Version get_last_version() const { return base_version_ + items_.size(); }
+  const std::deque<Item>& get_items() const { return items_; }
+  const TailUsage& get_usage() const { return usage_; }
+
+ private:
+  // The part of an entry that is not yet overwritten. The key is its first block.
+  struct Interval {
+    uint64_t end_block;
+    Version version;
+  };
+  using Index = absl::btree_map<uint64_t, Interval>;
+
+  struct Object {
+    std::shared_ptr<const Segment> segment;
+    std::shared_ptr<const Chunk> chunk;
+    Version last_version;
+  };
+
+  size_t get_item_index(Version version) const { return version - base_version_ - 1; }
+  Index::const_iterator find_first_overlap(uint64_t first_block) const;
+  void insert_interval(const MapEntry& entry, Version last_snapshot_version);
+  void split_interval(uint64_t block);
+  void mark_overwritten(Version version, Version last_snapshot_version);
+  void remove_intervals(const MapEntry& entry);
+  void add_usage(const Item& item, int64_t sign);
+
+  ShardId shard_;
+  Version base_version_;
+  std::deque<Item> items_;
+  Index index_;
+  HashMap<ObjectId, Object> objects_;
+  TailUsage usage_;
+  TailUsage& total_usage_;
+};
+
+}  // namespace caldera

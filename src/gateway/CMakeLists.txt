@@ -1,0 +1,1 @@
+add_caldera_module(gateway caldera_blockmap caldera_nbd)

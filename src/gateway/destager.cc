@@ -1,0 +1,157 @@
+#include "gateway/destager.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "blockmap/destage.h"
+#include "gateway/shard_session.h"
+
+namespace caldera {
+namespace {
+
+// Destaging starts at this share of a budget, and writes wait at the whole budget.
+constexpr double kStartPressure = 0.85;
+
+// Below this share of free space, the journal budget shrinks in proportion.
+constexpr double kAmpleSpaceFraction = 0.1;
+constexpr double kMinJournalBudgetFraction = 0.05;
+
+// Zero and chunk entries cost little memory, but delay the reclamation of what they replace.
+constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
+
+constexpr size_t kMaxPrefixEntryCount = 16 * 1024;
+constexpr Duration kTimerInterval = 250ms;
+constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kMinScanInterval = 1ms;
+
+const Tail& get_tail(const Hold& hold) { return hold.view->get_tail(); }
+
+}  // namespace
+
+Destager::Destager(MapContext& context, const GatewayOptions& options)
+    : context_(context),
+      options_(options.destage),
+      buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)) {
+  timer_.spawn(run_timer());
+}
+
+void Destager::add_hold(std::shared_ptr<Hold> hold) { entries_.push_back({std::move(hold)}); }
+
+bool Destager::has_room(const Hold& hold) const {
+  const TailUsage& usage = get_tail(hold).get_usage();
+  return usage.entry_count < options_.max_tail_entry_count &&
+         (get_pressure(context_.head_usage) < 1 ||
+          get_pressure(usage) * static_cast<double>(entries_.size()) < 1 - kStartPressure);
+}
+
+void Destager::check_budgets(const Hold& hold) {
+  const bool is_tight = get_pressure(context_.head_usage) >= kStartPressure ||
+                        get_tail(hold).get_usage().entry_count >= options_.max_tail_entry_count / 2;
+  if (is_tight && destages_.size() < options_.max_concurrency && !start_callback_.is_pending()) {
+    start_callback_.schedule_at(next_pressure_scan_time_);
+  }
+}
+
+void Destager::request_all() {
+  for (const Entry& entry : entries_) {
+    entry.hold->is_destage_requested = true;
+  }
+  start_callback_.schedule_last();
+}
+
+double Destager::get_pressure(const TailUsage& usage) const {
+  return std::max(
+      static_cast<double>(usage.buffered_block_count) / static_cast<double>(buffer_block_budget_),
+      static_cast<double>(usage.entry_count) / journal_entry_budget_);
+}
+
+bool Destager::is_due(const Hold& hold, Instant now) const {
+  const Tail& tail = get_tail(hold);
+  const TailUsage& usage = tail.get_usage();
+  const Duration age = now - tail.get_items().front().append_time;
+  const Duration idle_time = now - tail.get_items().back().append_time;
+  return hold.is_destage_requested || age >= options_.max_entry_age ||
+         usage.entry_count >= options_.max_tail_entry_count * 3 / 4 ||
+         (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
+         (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
+          idle_time >= options_.idle_delay);
+}
+
+// Returns 0 if the tail should stay. Tails that fill a chunk go oldest first, so that the nodes'
+// logs empty in order. Smaller ones wait longer in proportion, because a destage has a fixed cost.
+double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instant now) const {
+  const Tail& tail = get_tail(*entry.hold);
+  if (tail.get_items().empty()) {
+    entry.hold->is_destage_requested = false;
+    return 0;
+  }
+  if (entry.is_running || entry.hold->is_ended || now < entry.retry_time ||
+      !(is_under_pressure || is_due(*entry.hold, now))) {
+    return 0;
+  }
+  const Duration age = now - tail.get_items().front().append_time + 1ns;
+  const uint64_t size = std::min<uint64_t>(tail.get_usage().entry_count, options_.max_block_count);
+  return static_cast<double>(age.count()) * static_cast<double>(size);
+}
+
+void Destager::start_destages() {
+  const Instant now = get_time();
+  next_pressure_scan_time_ = now + kMinScanInterval;
+  std::erase_if(entries_,
+                [](const Entry& entry) { return entry.hold->is_ended && !entry.is_running; });
+  while (destages_.size() < options_.max_concurrency) {
+    // Each further concurrent destage needs more pressure.
+    const double threshold = kStartPressure + (1 - kStartPressure) *
+                                                  static_cast<double>(destages_.size()) /
+                                                  static_cast<double>(options_.max_concurrency);
+    const bool is_under_pressure = get_pressure(context_.head_usage) >= threshold;
+    Entry* best = nullptr;
+    double best_priority = 0;
+    for (Entry& entry : entries_) {
+      if (const double priority = get_priority(entry, is_under_pressure, now);
+          priority > best_priority) {
+        best = &entry;
+        best_priority = priority;
+      }
+    }
+    if (best == nullptr) {
+      return;
+    }
+    destages_.spawn(run_destage(*best));
+  }
+}
+
+Task<> Destager::run_destage(Entry& entry) {
+  entry.is_running = true;
+  Hold& hold = *entry.hold;
+  const Version last_version =
+      choose_destage_prefix(get_tail(hold), kMaxPrefixEntryCount, options_.max_block_count);
+  co_await hold.segments.seal_segments();
+  const Status status =
+      co_await destage_prefix(*hold.view, hold.session->get_session(), last_version);
+  is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
+  if (!status) {
+    entry.retry_time = get_time() + kRetryDelay;
+    if (!hold.is_ended && !is_out_of_space_) {
+      log_warning("destage failed: map={}: {}", hold.view->get_map(), status.error());
+    }
+  }
+  entry.is_running = false;
+  destage_finished_.notify_all();
+  start_callback_.schedule_last();
+}
+
+Task<> Destager::run_timer() {
+  while (true) {
+    const double space_factor =
+        std::clamp(context_.io.nodes.get_free_space_fraction() / kAmpleSpaceFraction,
+                   kMinJournalBudgetFraction, 1.0);
+    journal_entry_budget_ =
+        static_cast<double>(buffer_block_budget_ * options_.journal_to_buffer_ratio) * space_factor;
+    start_destages();
+    destage_finished_.notify_all();
+    co_await sleep_for(kTimerInterval);
+  }
+}
+
+}  // namespace caldera

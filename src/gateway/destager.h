@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "gateway/hold.h"
+#include "gateway/options.h"
+
+namespace caldera {
+
+// Keeps the tails of a thread's volumes within the write buffer and the journal budget. It destages
+// as late as they allow, because a block that is overwritten first is never destaged.
+class Destager {
+ public:
+  Destager(MapContext& context, const GatewayOptions& options);
+
+  // Destages `hold` until it ends.
+  void add_hold(std::shared_ptr<Hold> hold);
+
+  // Whether `hold` may start a write. A volume with a small tail always may, so that a busy volume
+  // cannot starve it.
+  bool has_room(const Hold& hold) const;
+
+  // Resumes when has_room() may have changed.
+  WaitQueue::Awaiter wait_for_room() { return destage_finished_.wait(); }
+
+  // Whether the last destage failed for lack of space.
+  bool is_out_of_space() const { return is_out_of_space_; }
+
+  // Call after a commit to `hold`. Starts a destage if a budget is nearly used.
+  void check_budgets(const Hold& hold);
+
+  // Destages every tail, which frees the journal's space.
+  void request_all();
+
+ private:
+  struct Entry {
+    std::shared_ptr<Hold> hold;
+    bool is_running = false;
+    Instant retry_time;
+  };
+
+  // Returns the used share of the tighter budget.
+  double get_pressure(const TailUsage& usage) const;
+  bool is_due(const Hold& hold, Instant now) const;
+  double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
+  void start_destages();
+  Task<> run_destage(Entry& entry);
+  Task<> run_timer();
+
+  MapContext& context_;
+  DestageOptions options_;
+  uint64_t buffer_block_budget_;
+  double journal_entry_budget_ = 0;
+  std::list<Entry> entries_;
+  bool is_out_of_space_ = false;
+  Instant next_pressure_scan_time_;
+  WaitQueue destage_finished_;
+  Callback start_callback_{[this] { start_destages(); }};
+  TaskScope destages_;
+  TaskScope timer_;
+};
+
+}  // namespace caldera

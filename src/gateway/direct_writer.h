@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "chunk/chunk_writer.h"
+#include "gateway/committer.h"
+
+namespace caldera {
+
+// Stores large writes in chunks, so that their data is written once, and passes them to the
+// Committer. Writes of one hold that wait together share a chunk.
+class DirectWriter {
+ public:
+  DirectWriter(ChunkWriter& writer, Committer& committer);
+
+  // `write` lies within one range, and fits in one chunk.
+  void submit(PendingWrite& write);
+
+ private:
+  struct Queue {
+    std::deque<PendingWrite*> waiting;
+    size_t active_chunk_count = 0;
+  };
+  using QueueKey = std::tuple<ShardId, MapId, Epoch, uint64_t>;  // A hold and a range index.
+
+  void start_chunks();
+  Task<> write_chunk(Queue& queue);
+
+  ChunkWriter& writer_;
+  Committer& committer_;
+  std::map<QueueKey, Queue> queues_;
+  Callback start_callback_{[this] { start_chunks(); }};
+  TaskScope chunks_;
+};
+
+}  // namespace caldera

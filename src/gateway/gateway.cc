@@ -1,0 +1,94 @@
+#include "gateway/gateway.h"
+
+#include "base/log.h"
+#include "protocol/cluster_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr uint64_t kRequestMemorySize = 256 * kMiB;
+constexpr size_t kMaxConnectionCount = 65536;
+constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kStopTimeout = 1s;
+
+}  // namespace
+
+size_t get_owner_thread(std::string_view export_name, size_t thread_count) {
+  const Result<ExportName> name = parse_export_name(export_name);
+  return name ? (name->attachment.value + name->shard.value) % thread_count : 0;
+}
+
+Gateway::Gateway(Runtime runtime, GatewayOptions options, size_t thread_index, size_t thread_count)
+    : options_(std::move(options)),
+      thread_index_(thread_index),
+      thread_count_(thread_count),
+      cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}),
+      io_(cluster_),
+      maps_(io_, options_.map_cache_size, options_.read_cache_size),
+      sessions_(cluster_, options_.name),
+      write_path_(maps_, options_),
+      request_memory_(kRequestMemorySize) {}
+
+void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
+  if (connections_.size() >= kMaxConnectionCount) {
+    log_warning("NBD connection refused: peer={} limit={}", stream->get_peer_name(),
+                kMaxConnectionCount);
+    return;
+  }
+  connections_.spawn(serve_connection(std::move(stream), std::move(handshake)));
+}
+
+Task<> Gateway::send_heartbeats(Address nbd_address) {
+  proto::ServiceHeartbeatRequest request;
+  request.set_role(proto::ServiceHeartbeatRequest::ROLE_GATEWAY);
+  request.set_name(options_.name);
+  request.set_nbd_address(format_address(nbd_address));
+  while (true) {
+    if (const auto result =
+            co_await cluster_.get_cluster_group().call(methods::kServiceHeartbeat, request);
+        !result) {
+      log_warning("heartbeat refused: {}", result.error());
+    }
+    co_await sleep_for(kHeartbeatInterval);
+  }
+}
+
+Task<> Gateway::stop() {
+  connections_.cancel_all();
+  co_await sessions_.close_sessions(get_time() + kStopTimeout);
+}
+
+Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
+  const Status status = co_await nbd::serve_connection(*stream, std::move(handshake),
+                                                       std::bind_front(&Gateway::open_device, this),
+                                                       {.shared_memory = request_memory_});
+  if (!status) {
+    log_debug("NBD connection ended: peer={}: {}", stream->get_peer_name(), status.error());
+  }
+}
+
+Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string export_name) {
+  CO_ASSIGN_OR_RETURN(ExportName name, parse_export_name(export_name));
+  if (get_owner_thread(export_name, thread_count_) != thread_index_) {
+    co_return make_error(ErrorCode::kUnsupported, "use a new connection for each export");
+  }
+  const std::string key = format_export_name(name);
+  std::shared_ptr<OpenVolume> open_volume = volumes_[key].lock();
+  if (!open_volume) {
+    const VolumeContext context{options_, maps_, sessions_, write_path_};
+    volumes_[key] = open_volume = std::make_shared<OpenVolume>(context, std::move(name));
+    volume_tasks_.spawn(run_volume(key, open_volume));
+  }
+  CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.describe());
+  co_return std::make_unique<VolumeDevice>(std::move(open_volume), description);
+}
+
+Task<> Gateway::run_volume(std::string key, std::shared_ptr<OpenVolume> open_volume) {
+  co_await open_volume->volume.run(
+      [&] { return open_volume.use_count() > 1 || !open_volume->writer.is_idle(); });
+  volumes_.erase(key);
+  // The write path refers to the writes in progress, which now end soon.
+  co_await open_volume->writer.wait_until_idle();
+}
+
+}  // namespace caldera

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "gateway/volume_device.h"
+#include "nbd/server.h"
+
+namespace caldera {
+
+// Returns the index of the thread that serves `export_name`. Attachments that were created in
+// sequence are spread evenly.
+size_t get_owner_thread(std::string_view export_name, size_t thread_count);
+
+// One thread of a gateway. It has its own connections, sessions and buffers, and serves the exports
+// that get_owner_thread() assigns to it.
+class Gateway {
+ public:
+  Gateway(Runtime runtime, GatewayOptions options, size_t thread_index = 0,
+          size_t thread_count = 1);
+
+  // Takes over a connection whose client has named an export.
+  void add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);
+
+  // Reports this gateway to the cluster until it is cancelled. One thread of a process runs it.
+  Task<> send_heartbeats(Address nbd_address);
+
+  // Closes all connections and releases all volumes, so that another process can open them at once.
+  Task<> stop();
+
+ private:
+  Task<> serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);
+  Task<Result<std::unique_ptr<nbd::BlockDevice>>> open_device(std::string export_name);
+  Task<> run_volume(std::string key, std::shared_ptr<OpenVolume> open_volume);
+
+  GatewayOptions options_;
+  size_t thread_index_;
+  size_t thread_count_;
+  ClusterClient cluster_;
+  ObjectIo io_;
+  MapContext maps_;
+  SessionTable sessions_;
+  WritePath write_path_;
+  Semaphore request_memory_;
+  HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By canonical export name.
+  TaskScope volume_tasks_;
+  TaskScope connections_;
+};
+
+}  // namespace caldera

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "blockmap/map_view.h"
+#include "gateway/segment_list.h"
+
+namespace caldera {
+
+class ShardSession;
+
+// The right to serve one attachment under one epoch, and the state that is valid for that long.
+// A hold ends when it is revoked, when its session closes, or when a commit is rejected. Its volume
+// then opens a new one, whose epoch stops every commit of this one that may still be in transit.
+struct Hold : ListHook, std::enable_shared_from_this<Hold> {
+  void end() {
+    is_ended = true;
+    state_changed->notify_all();
+  }
+
+  std::shared_ptr<ShardSession> session;
+  AttachmentId attachment;
+  Epoch epoch;
+  std::shared_ptr<MapView> view;
+  std::shared_ptr<WaitQueue> state_changed;  // The volume's.
+  bool is_ended = false;
+
+  // The version of the last entry that was sent in a commit.
+  Version sent_version;
+  // The map's version when this hold ended. The next hold of the same volume determines it.
+  std::optional<Version> final_version;
+
+  SegmentList segments;
+  bool is_destage_requested = false;  // The shard asks for the whole tail.
+};
+
+}  // namespace caldera

@@ -1,0 +1,230 @@
+#include "gateway/journal_writer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/log.h"
+#include "gateway/shard_session.h"
+#include "protocol/storage_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr FragmentMask kAllFragments = (1U << kFragmentCount) - 1;
+constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
+constexpr Duration kRetryStep = 20ms;
+constexpr Duration kMaxRetryDelay = 250ms;
+
+// Hedges are limited to a share of the batches, so that overload does not amplify itself.
+constexpr double kHedgeCreditPerBatch = 0.02;
+constexpr double kMaxHedgeCredit = 16;
+constexpr int kHedgeDelayFactor = 5;
+// Without credit, a batch is hedged after this long.
+constexpr Duration kMaxHedgeDelay = 1s;
+
+// A placement is replaced after it has filled this part of its smallest node's free space, within
+// bounds, so that nodes fill evenly.
+constexpr uint64_t kPlacementSpaceDivisor = 32;
+constexpr uint64_t kMinPlacementBudget = 64 * kKiB;
+constexpr uint64_t kMaxPlacementBudget = 1 * kGiB;
+
+// The first retries are immediate, because each can replace one failed node.
+Duration get_retry_delay(size_t retry_count) {
+  return retry_count < kParityFragmentCount
+             ? Duration::zero()
+             : std::min<Duration>(kRetryStep * retry_count, kMaxRetryDelay);
+}
+
+bool has_live_hold(JournalBatch& batch) {
+  return std::ranges::any_of(batch.get_groups(), [](auto& group) { return !group.hold->is_ended; });
+}
+
+}  // namespace
+
+JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options)
+    : io_(io), committer_(committer), options_(options), hedge_credit_(kMaxHedgeCredit) {}
+
+void JournalWriter::submit(PendingWrite& write) {
+  waiting_.push_back(&write);
+  start_callback_.schedule_last();
+}
+
+void JournalWriter::start_batches() {
+  while (!waiting_.empty() && batches_.size() < options_.max_batches_in_flight) {
+    std::vector<PendingWrite*> writes;
+    for (uint32_t block_count = 0;
+         !waiting_.empty() && block_count < options_.max_batch_block_count; waiting_.pop_front()) {
+      writes.push_back(waiting_.front());
+      block_count += writes.back()->block_count;
+    }
+    batches_.spawn(run_batch(std::move(writes)));
+  }
+}
+
+Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
+  JournalBatch batch(writes);
+  if (auto groups = co_await store_batch(batch)) {
+    for (size_t index = 0; index < groups->size(); ++index) {
+      (*groups)[index].writes = std::move(batch.get_groups()[index].writes);
+      committer_.submit(std::move((*groups)[index]));
+    }
+  } else {
+    for (PendingWrite* write : writes) {
+      write->finish(groups.error().code == ErrorCode::kNoSpace
+                        ? PendingWrite::Outcome::kNoSpace
+                        : PendingWrite::Outcome::kNotApplied);
+    }
+  }
+  start_callback_.schedule_last();
+}
+
+// Returns where each group is stored. Fails with kNoSpace, or with kFenced if no hold is left.
+Task<Result<std::vector<StoredWrites>>> JournalWriter::store_batch(JournalBatch& batch) {
+  hedge_credit_ = std::min(hedge_credit_ + kHedgeCreditPerBatch, kMaxHedgeCredit);
+  std::list<Attempt> attempts;
+  TaskScope appends;
+  size_t retry_count = 0;
+  Instant retry_time = Instant::min();
+  while (has_live_hold(batch)) {
+    const auto complete = std::ranges::find(attempts, kAllFragments, &Attempt::durable_fragments);
+    if (complete != attempts.end()) {
+      record_latency(get_time() - complete->start_time);
+      co_return std::move(complete->groups);
+    }
+    if (!attempts.empty() && !attempts.back().has_failed && !try_hedge(attempts.back())) {
+      co_await appends.wait_for_next(get_time() + get_hedge_delay() / 2);
+      continue;
+    }
+    if (get_time() < retry_time) {
+      co_await appends.wait_for_next(retry_time);
+      continue;
+    }
+    if (attempts.size() == kMaxAttemptCount) {
+      appends.cancel_all();
+      attempts.clear();
+    }
+    const Status status = start_attempt(batch, attempts, appends);
+    if (has_error(status, ErrorCode::kNoSpace) &&
+        std::ranges::all_of(attempts, &Attempt::has_failed)) {
+      co_return std::unexpected(status.error());
+    }
+    retry_time = get_time() + get_retry_delay(retry_count++);
+  }
+  co_return make_error(ErrorCode::kFenced, "every hold of the batch has ended");
+}
+
+Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& attempts,
+                                    TaskScope& appends) {
+  RETURN_IF_ERROR(update_placement());
+  placement_budget_bytes_ -= int64_t{batch.get_block_count()} * kCellSize;
+  Attempt& attempt = attempts.emplace_back(placement_);
+  attempt.start_time = get_time();
+  attempt.groups.reserve(batch.get_groups().size());
+  std::array<proto::AppendRequest, kFragmentCount> requests;
+  for (proto::AppendRequest& request : requests) {
+    request.mutable_extents()->reserve(batch.get_groups().size() * sizeof(AppendExtent));
+  }
+  for (const JournalBatch::Group& group : batch.get_groups()) {
+    std::shared_ptr<OpenSegment> segment = group.hold->segments.get_open_segment(
+        group.hold->session->get_session(), placement_, options_.max_segment_block_count);
+    const uint32_t offset = segment->block_count;
+    segment->block_count += group.block_count;
+    const ShardId shard = group.hold->session->get_session().get_shard();
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      append_record(*requests[index].mutable_extents(),
+                    AppendExtent{.fragment = {segment->id, shard, index},
+                                 .offset = offset * kCellSize,
+                                 .length = group.block_count * kCellSize,
+                                 .checksum = group.checksums[index]});
+    }
+    attempt.groups.push_back(
+        {.hold = group.hold, .segment = std::move(segment), .segment_offset = offset});
+  }
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    appends.spawn(append_cells(attempt, index, std::move(requests[index]), batch.get_cells(index)));
+  }
+  return {};
+}
+
+Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::AppendRequest request,
+                                   Buffer cells) {
+  const NodeId node = (*attempt.placement)[index];
+  const auto result = co_await io_.cluster.call_node(node, methods::kAppend, std::move(request),
+                                                     {std::move(cells)});
+  // A conflict only shows that an earlier append to the segment was lost.
+  if (!has_error(result, ErrorCode::kConflict)) {
+    io_.nodes.record_write(node, result);
+  }
+  if (result) {
+    attempt.durable_fragments |= 1U << index;
+    co_return;
+  }
+  log_debug("append failed: node={}: {}", node, result.error());
+  attempt.has_failed = true;
+  if (placement_ == attempt.placement) {
+    placement_ = nullptr;
+  }
+}
+
+// Returns whether `attempt` is late because of a few nodes that another placement can avoid.
+bool JournalWriter::try_hedge(const Attempt& attempt) {
+  const Duration age = get_time() - attempt.start_time;
+  const bool is_straggler =
+      std::popcount(attempt.durable_fragments) >= int{kDataFragmentCount} && hedge_credit_ >= 1;
+  if (age < (is_straggler ? get_hedge_delay() : kMaxHedgeDelay)) {
+    return false;
+  }
+  std::vector<NodeId> late_nodes;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    if ((attempt.durable_fragments >> index & 1) == 0) {
+      late_nodes.push_back((*attempt.placement)[index]);
+    }
+  }
+  const auto placement = io_.nodes.choose_placement(proto::SPACE_CLASS_USER, late_nodes);
+  if (!placement) {
+    return false;
+  }
+  for (const NodeId node : late_nodes) {
+    io_.nodes.record_failure(node);
+  }
+  if (!placement_ || std::ranges::find_first_of(*placement_, late_nodes) != placement_->end()) {
+    set_placement(*placement);
+  }
+  hedge_credit_ = std::max(hedge_credit_ - 1, 0.0);
+  return true;
+}
+
+Status JournalWriter::update_placement() {
+  const auto accepts_writes = [&](NodeId node) { return io_.nodes.accepts_writes(node); };
+  // If no placement is free of suspects, the current one is kept for a while.
+  if (placement_ && placement_budget_bytes_ > 0 &&
+      (std::ranges::all_of(*placement_, accepts_writes) || get_time() < placement_review_time_)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const Placement placement, io_.nodes.choose_placement(proto::SPACE_CLASS_USER));
+  set_placement(placement);
+  return {};
+}
+
+void JournalWriter::set_placement(const Placement& placement) {
+  placement_ = std::make_shared<const Placement>(placement);
+  uint64_t budget = kMaxPlacementBudget;
+  bool has_suspect = false;
+  for (const NodeId node : placement) {
+    const proto::NodeSpace& space = io_.cluster.find_storage_node(node)->info.space();
+    budget = std::min(budget, space.user_available_bytes() / kPlacementSpaceDivisor);
+    has_suspect |= !io_.nodes.accepts_writes(node);
+  }
+  placement_budget_bytes_ = static_cast<int64_t>(std::max(budget, kMinPlacementBudget));
+  placement_review_time_ = get_time() + (has_suspect ? kMaxHedgeDelay : Duration::zero());
+}
+
+void JournalWriter::record_latency(Duration latency) {
+  mean_latency_ += (std::min(latency, get_hedge_delay()) - mean_latency_) / 16;
+}
+
+Duration JournalWriter::get_hedge_delay() const {
+  return std::clamp(kHedgeDelayFactor * mean_latency_, options_.min_hedge_delay, kMaxHedgeDelay);
+}
+
+}  // namespace caldera

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "chunk/object_io.h"
+#include "gateway/committer.h"
+#include "gateway/journal_batch.h"
+#include "gateway/options.h"
+
+namespace caldera {
+
+// Appends the small writes of all of a thread's volumes to their segments, with one message for
+// each node and batch, and passes them to the Committer once 11 of 11 nodes have them.
+//
+// If a node fails or is late, the batch is written again, to fresh segments on other nodes. The
+// first complete attempt is committed, and the others are garbage.
+class JournalWriter {
+ public:
+  JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options);
+
+  void submit(PendingWrite& write);
+
+ private:
+  // One transmission of a batch to 11 nodes.
+  struct Attempt {
+    std::shared_ptr<const Placement> placement;
+    std::vector<StoredWrites> groups;
+    Instant start_time;
+    FragmentMask durable_fragments = 0;
+    bool has_failed = false;
+  };
+
+  void start_batches();
+  Task<> run_batch(std::vector<PendingWrite*> writes);
+  Task<Result<std::vector<StoredWrites>>> store_batch(JournalBatch& batch);
+  Status start_attempt(JournalBatch& batch, std::list<Attempt>& attempts, TaskScope& appends);
+  Task<> append_cells(Attempt& attempt, uint32_t index, proto::AppendRequest request, Buffer cells);
+  bool try_hedge(const Attempt& attempt);
+
+  Status update_placement();
+  void set_placement(const Placement& placement);
+  void record_latency(Duration latency);
+  Duration get_hedge_delay() const;
+
+  ObjectIo& io_;
+  Committer& committer_;
+  JournalOptions options_;
+  std::deque<PendingWrite*> waiting_;
+
+  std::shared_ptr<const Placement> placement_;  // Of all open segments.
+  int64_t placement_budget_bytes_ = 0;          // What each node may still get from it.
+  Instant placement_review_time_;
+
+  Duration mean_latency_ = 1ms;
+  double hedge_credit_ = 0;
+
+  Callback start_callback_{[this] { start_batches(); }};
+  TaskScope batches_;
+};
+
+}  // namespace caldera

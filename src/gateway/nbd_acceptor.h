@@ -1,0 +1,16 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "nbd/handshake.h"
+#include "runtime/network.h"
+
+namespace caldera {
+
+using ConnectionHandler = std::function<Task<>(std::unique_ptr<Stream>, nbd::Handshake)>;
+
+// Accepts NBD clients until it is cancelled, and passes each to `handler` once it names an export.
+Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler handler);
+
+}  // namespace caldera

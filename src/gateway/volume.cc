@@ -1,0 +1,189 @@
+#include "gateway/volume.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace caldera {
+namespace {
+
+constexpr Duration kOpenRetryDelay = 50ms;
+constexpr size_t kHolderTokenSize = 16;
+
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kBusy || error.code == ErrorCode::kSessionClosed;
+}
+
+}  // namespace
+
+Volume::Volume(VolumeContext context, ExportName export_name)
+    : context_(context), export_name_(std::move(export_name)), holder_token_(kHolderTokenSize, 0) {
+  context_.maps.io.cluster.get_runtime().random.generate_secret(
+      std::as_writable_bytes(std::span(holder_token_)));
+}
+
+Task<> Volume::run(std::function<bool()> is_in_use) {
+  Instant last_use_time = get_time();
+  while (!failure_) {
+    if (!hold_ || hold_->is_ended || finished_open_count_ < required_open_count_) {
+      const uint64_t open_count = ++started_open_count_;
+      if (Status status = co_await open_hold()) {
+        finished_open_count_ = open_count;
+      } else if (is_transient(status.error())) {
+        co_await sleep_for(kOpenRetryDelay);
+      } else {
+        failure_ = std::move(status.error());
+      }
+      state_changed_->notify_all();
+      continue;
+    }
+    co_await state_changed_->wait_for(context_.options.idle_volume_timeout / 2);
+    if (is_in_use()) {
+      last_use_time = get_time();
+    } else if (get_time() - last_use_time >= context_.options.idle_volume_timeout) {
+      failure_ = Error{ErrorCode::kFenced, "the volume was idle, and has been closed"};
+    }
+  }
+  if (hold_) {
+    log_info("volume closed: name={:?}: {}", description_.name(), *failure_);
+    hold_->end();
+    hold_->session->start_release(hold_->attachment, hold_->epoch);
+    hold_ = nullptr;
+  }
+  state_changed_->notify_all();
+}
+
+Task<Result<proto::OpenAttachmentResponse>> Volume::describe() {
+  const uint64_t required_count = required_open_count_ = started_open_count_ + 1;
+  state_changed_->notify_all();
+  while (!failure_ && finished_open_count_ < required_count) {
+    co_await state_changed_->wait();
+  }
+  if (failure_) {
+    co_return std::unexpected(*failure_);
+  }
+  co_return description_;
+}
+
+Task<Result<BufferChain>> Volume::read_blocks(uint64_t first_block, uint64_t end_block) {
+  return read_view(&MapView::read_blocks, first_block, end_block);
+}
+
+Task<Result<LocationList>> Volume::find_locations(uint64_t first_block, uint64_t end_block) {
+  return read_view(&MapView::find_locations, first_block, end_block);
+}
+
+Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buffer data) {
+  for (uint64_t block = first_block; block < end_block;) {
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<Hold> hold, co_await wait_for_hold());
+    PendingWrite write{.hold = std::move(hold), .first_block = block};
+    write.block_count = end_block - block;
+    if (!data.empty()) {
+      const uint64_t range_size = write.hold->view->get_range_block_count();
+      write.block_count = std::min<uint64_t>(
+          {write.block_count, range_size - block % range_size, kMaxChunkBlockCount});
+      write.data =
+          data.get_slice((block - first_block) * kBlockSize, write.block_count * kBlockSize);
+    }
+    const PendingWrite::Outcome outcome = co_await context_.write_path.write_blocks(write);
+    if (outcome == PendingWrite::Outcome::kNoSpace) {
+      co_return make_error(ErrorCode::kNoSpace, "the cluster has no space");
+    }
+    if (outcome == PendingWrite::Outcome::kUnknown && !co_await wait_for_hold()) {
+      co_return make_error(ErrorCode::kUnavailable, "fenced while a commit was unanswered");
+    }
+    if (outcome == PendingWrite::Outcome::kApplied ||
+        (outcome == PendingWrite::Outcome::kUnknown &&
+         write.last_version <= write.hold->final_version.value())) {
+      block += write.block_count;
+    }
+  }
+  co_return Status();
+}
+
+// Opens the attachment again, which only refreshes the description while the hold is current.
+Task<Status> Volume::open_hold() {
+  if (hold_ && hold_->is_ended) {
+    co_await hold_->session->release_hold(hold_->attachment, hold_->epoch);
+  }
+  CO_ASSIGN_OR_RETURN(const auto session,
+                      co_await context_.sessions.get_session(export_name_.shard));
+  proto::OpenAttachmentRequest request;
+  request.set_attachment(export_name_.attachment.value);
+  request.set_secret(export_name_.secret);
+  request.set_gateway(context_.options.name);
+  request.set_holder_token(holder_token_);
+  request.set_is_resume(hold_ != nullptr);
+  CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));
+  if (hold_ && hold_->epoch == opened.hold->epoch) {
+    description_ = std::move(opened.description);
+    co_return Status();
+  }
+  if (hold_) {
+    hold_->end();
+  }
+  if (Status status = co_await load_view(*opened.hold, opened.description); !status) {
+    if (opened.hold->is_ended) {
+      co_return make_error(ErrorCode::kBusy, "the hold ended while its map was loading");
+    }
+    session->start_release(opened.hold->attachment, opened.hold->epoch);
+    co_return status;
+  }
+  if (hold_) {
+    hold_->final_version = opened.hold->sent_version;
+  }
+  hold_ = std::move(opened.hold);
+  description_ = std::move(opened.description);
+  log_info("volume opened: name={:?} epoch={}", description_.name(), hold_->epoch);
+  co_return Status();
+}
+
+Task<Status> Volume::load_view(Hold& hold, const proto::OpenAttachmentResponse& description) {
+  const MapId map(description.map());
+  if (description.has_snapshot_version()) {
+    const MapReference snapshot{export_name_.shard, map, Version(description.snapshot_version())};
+    CO_ASSIGN_OR_RETURN(hold.view, co_await MapView::load_snapshot(context_.maps, snapshot));
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(hold.view,
+                      co_await MapView::load_head(context_.maps, export_name_.shard, map));
+  if (hold.view->get_epoch() != hold.epoch) {
+    hold.end();
+    co_return make_error(ErrorCode::kFenced, "epoch {} has been replaced", hold.epoch);
+  }
+  hold.sent_version = hold.view->get_tail().get_last_version();
+  context_.write_path.add_hold(hold.shared_from_this());
+  co_return Status();
+}
+
+Task<Result<std::shared_ptr<Hold>>> Volume::wait_for_hold() {
+  while (!failure_ && (!hold_ || hold_->is_ended)) {
+    co_await state_changed_->wait();
+  }
+  if (failure_) {
+    co_return std::unexpected(*failure_);
+  }
+  co_return hold_;
+}
+
+// A lease that is valid after the request arrived shows that no other gateway has written yet.
+template <typename T>
+Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
+                                  uint64_t first_block, uint64_t end_block) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<Hold> hold, co_await wait_for_hold());
+    if (!hold->session->get_session().has_lease()) {
+      co_await hold->session->wait_for_renewal();
+      continue;
+    }
+    Result<T> result = co_await (*hold->view.*read)(first_block, end_block);
+    if (has_error(result, ErrorCode::kFenced)) {
+      hold->end();
+    }
+    if (result || !hold->is_ended) {
+      co_return result;
+    }
+  }
+}
+
+}  // namespace caldera

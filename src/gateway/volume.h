@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "gateway/shard_session.h"
+#include "gateway/write_path.h"
+#include "protocol/export_name.h"
+
+namespace caldera {
+
+// What the volumes of one gateway thread share.
+struct VolumeContext {
+  const GatewayOptions& options;
+  MapContext& maps;
+  SessionTable& sessions;
+  WritePath& write_path;
+};
+
+// An attached volume or snapshot, in units of whole blocks. It keeps a hold on its attachment, and
+// replaces the hold when it ends, so that requests wait through a fault. Once the attachment is
+// revoked or another process has opened it, every request fails with kFenced.
+class Volume {
+ public:
+  Volume(VolumeContext context, ExportName export_name);
+
+  // Holds the attachment until the volume is fenced or `is_in_use` has been false for the idle
+  // timeout.
+  Task<> run(std::function<bool()> is_in_use);
+
+  // Returns the attachment's description as of some moment during the call.
+  Task<Result<proto::OpenAttachmentResponse>> describe();
+
+  Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
+  Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
+
+  // Writes `data`, or zeros if it is empty, exactly once. Fails with kUnavailable if the volume was
+  // fenced while the outcome was unknown.
+  Task<Status> write_blocks(uint64_t first_block, uint64_t end_block, Buffer data);
+
+ private:
+  Task<Status> open_hold();
+  Task<Status> load_view(Hold& hold, const proto::OpenAttachmentResponse& description);
+  Task<Result<std::shared_ptr<Hold>>> wait_for_hold();
+  template <typename T>
+  Task<Result<T>> read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
+                            uint64_t first_block, uint64_t end_block);
+
+  VolumeContext context_;
+  ExportName export_name_;
+  std::string holder_token_;  // Lets the shard tell whether another holder came in between.
+  std::shared_ptr<Hold> hold_;
+  std::optional<Error> failure_;
+
+  proto::OpenAttachmentResponse description_;
+  uint64_t started_open_count_ = 0;
+  uint64_t finished_open_count_ = 0;
+  uint64_t required_open_count_ = 0;
+  std::shared_ptr<WaitQueue> state_changed_ = std::make_shared<WaitQueue>();
+};
+
+}  // namespace caldera

@@ -1,0 +1,71 @@
+#include "gateway/volume_device.h"
+
+#include <algorithm>
+
+namespace caldera {
+namespace {
+
+// A block status request advances in steps of this many blocks, and ends early once it has seen as
+// many map entries.
+constexpr uint64_t kAllocationStepBlockCount = 8192;
+
+}  // namespace
+
+VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
+                           const proto::OpenAttachmentResponse& description)
+    : open_volume_(std::move(open_volume)),
+      info_{.description = description.name(),
+            .size_bytes = description.size_bytes(),
+            .is_read_only = description.has_snapshot_version(),
+            .allows_multiple_connections =
+                description.is_shared() || description.has_snapshot_version()},
+      writer_serial_(description.is_shared() ? 0 : ++open_volume_->opened_connection_count) {}
+
+Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
+  const uint64_t end = offset + length;
+  CO_ASSIGN_OR_RETURN(BufferChain blocks,
+                      co_await open_volume_->volume.read_blocks(offset / kBlockSize,
+                                                                divide_round_up(end, kBlockSize)));
+  if (const size_t last_length = end % kBlockSize; last_length != 0) {
+    blocks.back() = blocks.back().get_slice(0, last_length);
+  }
+  if (const size_t skipped = offset % kBlockSize; skipped != 0) {
+    blocks.front() = blocks.front().get_slice(skipped, blocks.front().size() - skipped);
+  }
+  co_return blocks;
+}
+
+Task<Status> VolumeDevice::write(uint64_t offset, Buffer data) {
+  const size_t length = data.size();
+  return open_volume_->writer.write(writer_serial_, offset, length, std::move(data));
+}
+
+Task<Status> VolumeDevice::write_zeroes(uint64_t offset, uint64_t length) {
+  return open_volume_->writer.write(writer_serial_, offset, length, {});
+}
+
+Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(uint64_t offset,
+                                                                              uint64_t length) {
+  const uint64_t end = offset + length;
+  std::vector<nbd::AllocationExtent> extents;
+  for (size_t location_count = 0; offset < end && location_count < kAllocationStepBlockCount;) {
+    const uint64_t first_block = offset / kBlockSize;
+    const uint64_t end_block =
+        std::min(first_block + kAllocationStepBlockCount, divide_round_up(end, kBlockSize));
+    CO_ASSIGN_OR_RETURN(const LocationList locations,
+                        co_await open_volume_->volume.find_locations(first_block, end_block));
+    location_count += locations.size();
+    for (const Location& location : locations) {
+      const bool is_allocated = location.entry.kind != EntryKind::kZero;
+      if (extents.empty() || extents.back().is_allocated != is_allocated) {
+        extents.push_back({.is_allocated = is_allocated});
+      }
+      const uint64_t location_end = std::min(end, location.entry.get_end_block() * kBlockSize);
+      extents.back().length += location_end - offset;
+      offset = location_end;
+    }
+  }
+  co_return extents;
+}
+
+}  // namespace caldera

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/volume_writer.h"
+#include "nbd/block_device.h"
+
+namespace caldera {
+
+// The state that all connections to one attachment share.
+struct OpenVolume {
+  OpenVolume(VolumeContext context, ExportName export_name)
+      : volume(context, std::move(export_name)), writer(volume) {}
+
+  Volume volume;
+  VolumeWriter writer;
+  uint64_t opened_connection_count = 0;
+};
+
+// Presents an OpenVolume to one NBD connection.
+class VolumeDevice final : public nbd::BlockDevice {
+ public:
+  VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
+               const proto::OpenAttachmentResponse& description);
+
+  const nbd::DeviceInfo& get_info() const override { return info_; }
+  Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) override;
+  Task<Status> write(uint64_t offset, Buffer data) override;
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length) override;
+  Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t offset,
+                                                                  uint64_t length) override;
+
+ private:
+  std::shared_ptr<OpenVolume> open_volume_;
+  nbd::DeviceInfo info_;
+  uint64_t writer_serial_;  // Equal for all connections of a shared attachment.
+};
+
+}  // namespace caldera

@@ -1,0 +1,95 @@
+#include "gateway/volume_writer.h"
+
+#include <algorithm>
+
+namespace caldera {
+
+Task<Status> VolumeWriter::write(uint64_t writer_serial, uint64_t offset, uint64_t length,
+                                 Buffer data) {
+  if (writer_serial < writer_serial_) {
+    co_return make_error(ErrorCode::kPermissionDenied, "a newer connection has written the volume");
+  }
+  if (std::exchange(writer_serial_, writer_serial) != writer_serial) {
+    open_patch_groups_.clear();
+  }
+
+  // A partial first block, whole blocks, and a partial last block.
+  boost::container::static_vector<Future<Status>, 3> parts;
+  for (uint64_t position = offset, end = offset + length; position < end;) {
+    const uint64_t block = position / kBlockSize;
+    const auto block_offset = static_cast<uint32_t>(position % kBlockSize);
+    const bool is_partial = block_offset != 0 || end - position < kBlockSize;
+    const uint64_t size = is_partial ? std::min<uint64_t>(kBlockSize - block_offset, end - position)
+                                     : round_down(end - position, kBlockSize);
+    Buffer slice = data.empty() ? Buffer() : data.get_slice(position - offset, size);
+    if (is_partial) {
+      parts.push_back(
+          start_patch(block, {block_offset, static_cast<uint32_t>(size), std::move(slice)}));
+    } else {
+      modifications_.spawn(run_block_write(block, block + size / kBlockSize, std::move(slice),
+                                           parts.emplace_back()));
+    }
+    position += size;
+  }
+  Status status;
+  for (const Future<Status>& part : parts) {
+    if (Status part_status = co_await part.wait();
+        !part_status && !has_error(status, ErrorCode::kUnavailable)) {
+      status = std::move(part_status);
+    }
+  }
+  co_return status;
+}
+
+Future<Status> VolumeWriter::start_patch(uint64_t block, Patch patch) {
+  const auto [position, is_new] = open_patch_groups_.try_emplace(block);
+  if (is_new) {
+    position->second = std::make_shared<PatchGroup>();
+  }
+  const std::shared_ptr<PatchGroup> group = position->second;
+  group->patches.push_back(std::move(patch));
+  if (is_new) {
+    modifications_.spawn(run_patches(block, group));
+  }
+  return group->result;
+}
+
+Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> group) {
+  BlockLocks::Lock lock(locks_, block, block + 1, BlockLocks::Mode::kExclusive, writer_serial_);
+  // Patches that arrived together join the group during this yield.
+  co_await yield_to_loop();
+  co_await lock.wait_until_granted();
+  const auto old_data = co_await volume_.read_blocks(block, block + 1);
+  if (const auto position = open_patch_groups_.find(block);
+      position != open_patch_groups_.end() && position->second == group) {
+    open_patch_groups_.erase(position);
+  }
+  if (!old_data) {
+    group->result.set_value(std::unexpected(old_data.error()));
+    co_return;
+  }
+  const Buffer data = Buffer::copy_from(old_data->front().get_bytes());
+  for (const Patch& patch : group->patches) {
+    const MutableByteSpan destination = data.get_bytes().subspan(patch.offset, patch.length);
+    if (patch.data.empty()) {
+      std::ranges::fill(destination, std::byte{0});
+    } else {
+      copy_bytes(patch.data.get_bytes(), destination);
+    }
+  }
+  const bool is_zero =
+      std::ranges::all_of(data.get_bytes(), [](std::byte value) { return value == std::byte{0}; });
+  group->result.set_value(
+      co_await volume_.write_blocks(block, block + 1, is_zero ? Buffer() : data));
+}
+
+Task<> VolumeWriter::run_block_write(uint64_t first_block, uint64_t end_block, Buffer data,
+                                     Future<Status> result) {
+  BlockLocks::Lock lock(locks_, first_block, end_block, BlockLocks::Mode::kShared, writer_serial_);
+  if (!lock.is_granted()) {
+    co_await lock.wait_until_granted();
+  }
+  result.set_value(co_await volume_.write_blocks(first_block, end_block, std::move(data)));
+}
+
+}  // namespace caldera

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <vector>
+
+#include "gateway/block_locks.h"
+#include "gateway/volume.h"
+#include "runtime/future.h"
+
+namespace caldera {
+
+// Applies byte-granular modifications from a volume's connections. A modification continues when
+// its connection ends, and is ordered before whatever a later connection writes.
+class VolumeWriter {
+ public:
+  explicit VolumeWriter(Volume& volume) : volume_(volume) {}
+
+  // Writes `data` at `offset`, or `length` zeros if `data` is empty. Fails with kPermissionDenied
+  // if a connection with a higher `writer_serial` has written.
+  Task<Status> write(uint64_t writer_serial, uint64_t offset, uint64_t length, Buffer data);
+
+  bool is_idle() const { return modifications_.empty(); }
+  Task<> wait_until_idle() { return modifications_.join(); }
+
+ private:
+  // A modification of part of a block.
+  struct Patch {
+    uint32_t offset;
+    uint32_t length;
+    Buffer data;  // Empty for zeros.
+  };
+
+  // The patches of one block that share a read-modify-write.
+  struct PatchGroup {
+    std::vector<Patch> patches;
+    Future<Status> result;
+  };
+
+  Future<Status> start_patch(uint64_t block, Patch patch);
+  Task<> run_patches(uint64_t block, std::shared_ptr<PatchGroup> group);
+  Task<> run_block_write(uint64_t first_block, uint64_t end_block, Buffer data,
+                         Future<Status> result);
+
+  Volume& volume_;
+  uint64_t writer_serial_ = 0;
+  BlockLocks locks_;
+  HashMap<uint64_t, std::shared_ptr<PatchGroup>> open_patch_groups_;
+  TaskScope modifications_;
+};
+
+}  // namespace caldera

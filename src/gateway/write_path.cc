@@ -1,0 +1,84 @@
+#include "gateway/write_path.h"
+
+#include <algorithm>
+
+namespace caldera {
+namespace {
+
+using Outcome = PendingWrite::Outcome;
+
+constexpr Duration kNoSpaceRetryDelay = 50ms;
+
+// As free space falls from this share to zero, the time per block rises to the maximum, which gives
+// reclamation time to catch up.
+constexpr double kThrottleSpaceFraction = 0.02;
+constexpr Duration kMaxTimePerBlock = 100us;
+
+}  // namespace
+
+WritePath::WritePath(MapContext& context, const GatewayOptions& options)
+    : nodes_(context.io.nodes),
+      direct_write_block_count_(options.direct_write_block_count),
+      no_space_timeout_(options.no_space_timeout),
+      journal_(context.io, committer_, options.journal),
+      direct_writer_(context.io.writer, committer_),
+      destager_(context, options) {}
+
+Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
+  const Hold& hold = *write.hold;
+  if (!write.data.empty() && nodes_.get_free_space_fraction() < kThrottleSpaceFraction) {
+    co_await sleep_until(reserve_admission_time(write.block_count));
+  }
+  for (std::optional<Instant> no_space_deadline; !hold.is_ended;) {
+    // Zeros need no buffer, and may be the only way to free space.
+    if (destager_.has_room(hold) || (write.data.empty() && destager_.is_out_of_space())) {
+      submit(write);
+      while (!write.outcome) {
+        co_await write.finished.wait();
+      }
+      if (write.outcome != Outcome::kNoSpace) {
+        destager_.check_budgets(hold);
+        co_return *write.outcome;
+      }
+    } else if (!destager_.is_out_of_space()) {
+      destager_.check_budgets(hold);
+      co_await destager_.wait_for_room();
+      continue;
+    }
+
+    const Instant now = get_time();
+    if (now < fail_fast_end_time_) {
+      co_return Outcome::kNoSpace;
+    }
+    if (!no_space_deadline) {
+      no_space_deadline = now + no_space_timeout_;
+      destager_.request_all();
+    } else if (now >= *no_space_deadline) {
+      fail_fast_end_time_ = now + no_space_timeout_ / 10;
+      co_return Outcome::kNoSpace;
+    }
+    co_await sleep_for(kNoSpaceRetryDelay);
+  }
+  co_return Outcome::kNotApplied;
+}
+
+void WritePath::submit(PendingWrite& write) {
+  write.outcome.reset();
+  if (write.data.empty()) {
+    committer_.submit({.hold = write.hold, .writes = {&write}});
+  } else if (write.block_count >= direct_write_block_count_) {
+    direct_writer_.submit(write);
+  } else {
+    journal_.submit(write);
+  }
+}
+
+Instant WritePath::reserve_admission_time(uint32_t block_count) {
+  const double scarcity = 1 - nodes_.get_free_space_fraction() / kThrottleSpaceFraction;
+  const Instant admission_time = std::max(next_admission_time_, get_time());
+  next_admission_time_ = admission_time + std::chrono::duration_cast<Duration>(
+                                              kMaxTimePerBlock * block_count * scarcity * scarcity);
+  return admission_time;
+}
+
+}  // namespace caldera

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "gateway/destager.h"
+#include "gateway/direct_writer.h"
+#include "gateway/journal_writer.h"
+
+namespace caldera {
+
+// Takes writes of whole blocks from all volumes of a thread through admission, storage and commit.
+class WritePath {
+ public:
+  WritePath(MapContext& context, const GatewayOptions& options);
+
+  // Call once for each hold that may be written.
+  void add_hold(std::shared_ptr<Hold> hold) { destager_.add_hold(std::move(hold)); }
+
+  // Waits for buffer and disk space, and returns when the outcome is known or the hold has ended.
+  // A write with data lies within one range, and fits in one chunk.
+  Task<PendingWrite::Outcome> write_blocks(PendingWrite& write);
+
+ private:
+  void submit(PendingWrite& write);
+  Instant reserve_admission_time(uint32_t block_count);
+
+  NodeSelector& nodes_;
+  uint32_t direct_write_block_count_;
+  Duration no_space_timeout_;
+  Instant next_admission_time_;
+  Instant fail_fast_end_time_;  // Until then, a write without space fails at once.
+  Committer committer_;
+  JournalWriter journal_;
+  DirectWriter direct_writer_;
+  Destager destager_;
+};
+
+}  // namespace caldera

@@ -1,0 +1,136 @@
+#include "rpc/credentials.h"
+
+#include <fcntl.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/units.h"
+#include "rpc/openssl_support.h"
+#include "runtime/uring/file_descriptor.h"
+
+namespace caldera::rpc {
+namespace {
+
+constexpr size_t kMaxFileSize = 64 * kKiB;
+
+// Certificates are always valid, so a wrong clock or a missed renewal cannot stop a cluster.
+constexpr const char* kValidityStart = "19700101000000Z";
+constexpr const char* kValidityEnd = "99991231235959Z";
+
+template <typename WriteFunction>
+std::string encode_pem(WriteFunction write_function) {
+  const BioPointer output(BIO_new(BIO_s_mem()));
+  write_function(output.get());
+  char* text = nullptr;
+  const size_t length = BIO_get_mem_data(output.get(), &text);
+  return {text, length};
+}
+
+bool add_extension(X509* certificate, int identifier, const char* value) {
+  const std::unique_ptr<X509_EXTENSION, OpensslDeleter<X509_EXTENSION_free>> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, identifier, value));
+  return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
+bool set_identity(X509* certificate, const char* name_field, std::string_view name, EVP_PKEY* key) {
+  uint64_t serial_number = 0;
+  return RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number)) == 1 &&
+         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) == 1 &&
+         X509_set_version(certificate, X509_VERSION_3) == 1 &&
+         ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidityStart) == 1 &&
+         ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kValidityEnd) == 1 &&
+         X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), name_field, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(name.data()),
+                                    static_cast<int>(name.size()), -1, 0) == 1 &&
+         X509_set_pubkey(certificate, key) == 1;
+}
+
+// Returns a new key and its certificate, which is a self-signed authority if `issuer` is null.
+Result<Credentials> generate_credentials(std::string_view name, const ParsedCredentials* issuer) {
+  const bool is_authority = issuer == nullptr;
+  const KeyPointer key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  const CertificatePointer owner(X509_new());
+  X509* certificate = owner.get();
+  X509* issuer_certificate = is_authority ? certificate : issuer->certificate.get();
+  EVP_PKEY* issuer_key = is_authority ? key.get() : issuer->private_key.get();
+  if (!key || !owner || !set_identity(certificate, is_authority ? "O" : "CN", name, key.get()) ||
+      !add_extension(certificate, NID_basic_constraints,
+                     is_authority ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE") ||
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) != 1 ||
+      X509_sign(certificate, issuer_key, EVP_sha256()) == 0) {
+    return take_openssl_error(ErrorCode::kInvalidArgument,
+                              fmt::format("create certificate for name {:?}", name));
+  }
+  return Credentials{
+      .private_key = encode_pem([&](BIO* output) {
+        PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+      }),
+      .certificate = encode_pem([&](BIO* output) { PEM_write_bio_X509(output, certificate); }),
+      .authority_certificate =
+          encode_pem([&](BIO* output) { PEM_write_bio_X509(output, issuer_certificate); })};
+}
+
+// Removes and returns the first PEM block of `text`, or all of `text` if it has only one.
+std::string take_pem_block(std::string_view& text) {
+  constexpr std::string_view kBlockStart = "-----BEGIN ";
+  const std::string_view block = text.substr(0, text.find(kBlockStart, text.find(kBlockStart) + 1));
+  text.remove_prefix(block.size());
+  return std::string(block);
+}
+
+}  // namespace
+
+Result<Credentials> generate_authority() {
+  return generate_credentials("Caldera cluster authority", nullptr);
+}
+
+Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name) {
+  ASSIGN_OR_RETURN(const ParsedCredentials issuer, parse_credentials(authority));
+  if (X509_check_ca(issuer.certificate.get()) == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot issue a certificate for name {:?}: the issuer is not an authority",
+                      name);
+  }
+  return generate_credentials(name, &issuer);
+}
+
+Status save_credentials(const Credentials& credentials, const std::filesystem::path& path) {
+  const std::string text =
+      credentials.private_key + credentials.certificate + credentials.authority_certificate;
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));  // Has mode 0600.
+  if (!file.is_open()) {
+    return make_file_error("create credentials file", path);
+  }
+  errno = ENOSPC;  // The cause of a short write, which does not set errno.
+  if (::write(file.get_value(), text.data(), text.size()) != std::ssize(text) ||
+      ::fsync(file.get_value()) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    const Status failure = make_file_error("write credentials file", path);
+    ::unlink(temporary_path.c_str());
+    return failure;
+  }
+  return sync_parent_directory(path);
+}
+
+Result<Credentials> load_credentials(const std::filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string contents(kMaxFileSize, '\0');
+  const ssize_t length =
+      file.is_open() ? ::read(file.get_value(), contents.data(), contents.size()) : -1;
+  if (length < 0) {
+    return make_file_error("read credentials file", path);
+  }
+  std::string_view text(contents.data(), length);
+  Credentials credentials{take_pem_block(text), take_pem_block(text), take_pem_block(text)};
+  if (const Result<ParsedCredentials> parsed = parse_credentials(credentials); !parsed) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid credentials file {}: {}", path.string(),
+                      parsed.error());
+  }
+  return credentials;
+}
+
+}  // namespace caldera::rpc

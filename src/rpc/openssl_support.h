@@ -1,0 +1,36 @@
+// Ownership, errors and PEM parsing for OpenSSL objects.
+#pragma once
+
+#include <openssl/evp.h>
+#include <openssl/x509.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "rpc/credentials.h"
+
+namespace caldera::rpc {
+
+template <auto kFreeFunction>
+struct OpensslDeleter {
+  void operator()(auto* object) const { kFreeFunction(object); }
+};
+
+using BioPointer = std::unique_ptr<BIO, OpensslDeleter<BIO_free>>;
+using CertificatePointer = std::unique_ptr<X509, OpensslDeleter<X509_free>>;
+using KeyPointer = std::unique_ptr<EVP_PKEY, OpensslDeleter<EVP_PKEY_free>>;
+
+// Returns an Error with the oldest reason in the thread's OpenSSL error queue, and empties it.
+std::unexpected<Error> take_openssl_error(ErrorCode code, std::string_view operation);
+
+struct ParsedCredentials {
+  KeyPointer private_key;
+  CertificatePointer certificate;
+  CertificatePointer authority_certificate;
+};
+
+// Fails with kInvalidArgument unless the key, the certificate and its authority belong together.
+Result<ParsedCredentials> parse_credentials(const Credentials& credentials);
+
+}  // namespace caldera::rpc

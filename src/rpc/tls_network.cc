@@ -1,0 +1,70 @@
+#include "rpc/tls_network.h"
+
+#include <openssl/ssl.h>
+
+#include "rpc/openssl_support.h"
+#include "rpc/tls_stream.h"
+
+namespace caldera::rpc {
+namespace {
+
+constexpr const char* kCipherSuites =
+    "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(std::unique_ptr<Listener> transport, std::shared_ptr<SSL_CTX> context)
+      : transport_(std::move(transport)), context_(std::move(context)) {}
+
+  Task<Result<std::unique_ptr<Stream>>> accept() override {
+    CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, co_await transport_->accept());
+    co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kServer, std::move(stream));
+  }
+
+  Address get_address() const override { return transport_->get_address(); }
+
+ private:
+  std::unique_ptr<Listener> transport_;
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+bool configure_context(SSL_CTX* context, const ParsedCredentials& credentials) {
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // OpenSSL's read-ahead stays off: it moves all buffered input for every record, and the
+  // transport already reads ahead. An idle connection frees its record buffers.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  return SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1 &&
+         SSL_CTX_set_num_tickets(context, 0) == 1 &&
+         SSL_CTX_use_certificate(context, credentials.certificate.get()) == 1 &&
+         SSL_CTX_use_PrivateKey(context, credentials.private_key.get()) == 1 &&
+         X509_STORE_add_cert(SSL_CTX_get_cert_store(context),
+                             credentials.authority_certificate.get()) == 1;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
+                                                       const Credentials& credentials) {
+  ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  if (!context || !configure_context(context.get(), parsed)) {
+    return take_openssl_error(ErrorCode::kInvalidArgument, "configure TLS");
+  }
+  return std::unique_ptr<TlsNetwork>(new TlsNetwork(transport, std::move(context)));
+}
+
+Result<std::unique_ptr<Listener>> TlsNetwork::listen(const Address& address) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, transport_.listen(address));
+  return std::make_unique<TlsListener>(std::move(listener), context_);
+}
+
+Task<Result<std::unique_ptr<Stream>>> TlsNetwork::connect(Address address) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
+                      co_await transport_.connect(std::move(address)));
+  co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kClient, std::move(stream));
+}
+
+}  // namespace caldera::rpc

@@ -1,0 +1,208 @@
+#include "rpc/tls_stream.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/units.h"
+
+namespace caldera::rpc {
+namespace {
+
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kRecordOverhead = 22;  // The header, the content type and the tag.
+constexpr size_t kMaxCiphertextBufferSize = 256 * kKiB;
+
+// Encryption runs only this far ahead of the transport, so that ciphertext stays in the CPU cache.
+constexpr size_t kMaxTransportQueueBytes = 512 * kKiB;
+
+// Far below the limit of 2^24.5 records for one AES-GCM key, which OpenSSL does not enforce.
+constexpr uint64_t kRecordsPerKey = 65536;
+
+}  // namespace
+
+TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport)
+    : transport_(std::move(transport)),
+      ssl_(SSL_new(&context)),
+      flush_([this] { encrypt_output(); }) {
+  BIO* bio = BIO_new(get_bio_method());
+  CALDERA_ASSERT(ssl_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  side == Side::kClient ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+  advance_handshake();
+}
+
+const BIO_METHOD* TlsStream::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* result = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "caldera stream");
+    BIO_meth_set_read_ex(result, [](BIO* bio, char* data, size_t length, size_t* read_count) {
+      auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      *read_count = stream.read_ciphertext(std::as_writable_bytes(std::span(data, length)));
+      BIO_set_retry_read(bio);  // A failure of the transport is reported through `failure_`.
+      return *read_count > 0 ? 1 : 0;
+    });
+    BIO_meth_set_write_ex(result, [](BIO* bio, const char* data, size_t length, size_t* written) {
+      static_cast<TlsStream*>(BIO_get_data(bio))->append_ciphertext(to_bytes({data, length}));
+      *written = length;
+      return 1;
+    });
+    BIO_meth_set_ctrl(
+        result, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return result;
+  }();
+  return method;
+}
+
+Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
+  if (!is_established_ && !failure_) {
+    advance_handshake();
+  }
+  size_t byte_count = 0;
+  if (is_established_ && !failure_ && !destination.empty()) {
+    if (SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &byte_count) == 1) {
+      return byte_count;
+    }
+    if (!SSL_want_read(ssl_.get())) {
+      set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS connection ended").error());
+    }
+  }
+  if (failure_) {
+    return std::unexpected(*failure_);
+  }
+  return 0;
+}
+
+Task<> TlsStream::wait_readable() { return transport_->wait_readable(); }
+
+void TlsStream::write(Buffer buffer) {
+  if (!failure_ && !buffer.empty()) {
+    plaintext_bytes_ += buffer.size();
+    plaintext_.push_back(std::move(buffer));
+    flush_.schedule_last();
+  }
+}
+
+size_t TlsStream::get_queued_bytes() const {
+  return plaintext_bytes_ + transport_->get_queued_bytes();
+}
+
+Task<> TlsStream::wait_writable(size_t queued_bytes_limit) {
+  while (!failure_ && plaintext_bytes_ > queued_bytes_limit) {
+    co_await output_progress_.wait();
+  }
+  if (!failure_) {
+    co_await transport_->wait_writable(queued_bytes_limit - plaintext_bytes_);
+  }
+}
+
+Task<Result<DetachedStream>> TlsStream::detach() {
+  co_return make_error(ErrorCode::kUnsupported, "the TLS connection to {} cannot be detached",
+                       get_peer_name());
+}
+
+size_t TlsStream::read_ciphertext(MutableByteSpan destination) {
+  const Result<size_t> byte_count = transport_->read_available(destination);
+  if (!byte_count) {
+    set_failure(byte_count.error());
+  }
+  return byte_count.value_or(0);
+}
+
+void TlsStream::append_ciphertext(ByteSpan ciphertext) {
+  if (ciphertext.size() > ciphertext_.size() - ciphertext_length_) {
+    send_ciphertext();
+    const size_t remaining_size =
+        plaintext_bytes_ + divide_round_up(plaintext_bytes_, kRecordSize) * kRecordOverhead;
+    ciphertext_ =
+        Buffer::allocate(std::clamp(ciphertext.size() + remaining_size, ciphertext.size(),
+                                    std::max(ciphertext.size(), kMaxCiphertextBufferSize)));
+  }
+  copy_bytes(ciphertext, ciphertext_.get_bytes().subspan(ciphertext_length_));
+  ciphertext_length_ += ciphertext.size();
+}
+
+void TlsStream::send_ciphertext() {
+  if (ciphertext_length_ > 0) {
+    transport_->write(
+        std::exchange(ciphertext_, {}).get_slice(0, std::exchange(ciphertext_length_, 0)));
+  }
+}
+
+void TlsStream::advance_handshake() {
+  is_established_ = SSL_do_handshake(ssl_.get()) == 1;
+  send_ciphertext();
+  if (is_established_) {
+    flush_.schedule_last();
+  } else if (!SSL_want_read(ssl_.get())) {
+    set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS handshake failed").error());
+  }
+}
+
+void TlsStream::encrypt_output() {
+  if (!is_established_ || !output_resumer_.empty()) {
+    return;
+  }
+  while (plaintext_bytes_ > 0 && !failure_ &&
+         transport_->get_queued_bytes() < kMaxTransportQueueBytes) {
+    encrypt_record();
+  }
+  send_ciphertext();
+  output_progress_.notify_all();
+  if (plaintext_bytes_ > 0 && !failure_) {
+    output_resumer_.spawn(resume_output_when_writable());
+  }
+}
+
+// Each record is as long as possible. One that spans several Buffers is gathered first.
+void TlsStream::encrypt_record() {
+  const size_t record_size = std::min(plaintext_bytes_, kRecordSize);
+  std::array<std::byte, kRecordSize> gathered;
+  Buffer piece = take_plaintext(record_size);
+  ByteSpan record = piece.get_bytes();
+  if (record.size() < record_size) {
+    copy_bytes(record, gathered);
+    for (size_t length = record.size(); length < record_size; length += piece.size()) {
+      piece = take_plaintext(record_size - length);
+      copy_bytes(piece.get_bytes(), std::span(gathered).subspan(length));
+    }
+    record = std::span(gathered).first(record_size);
+  }
+  size_t written = 0;
+  if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) != 1 ||
+      (++record_count_ % kRecordsPerKey == 0 &&
+       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)) {
+    set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS write failed").error());
+  }
+}
+
+Buffer TlsStream::take_plaintext(size_t max_length) {
+  Buffer piece = std::move(plaintext_.front());
+  if (piece.size() > max_length) {
+    plaintext_.front() = piece.get_slice(max_length, piece.size() - max_length);
+    piece = piece.get_slice(0, max_length);
+  } else {
+    plaintext_.pop_front();
+  }
+  plaintext_bytes_ -= piece.size();
+  return piece;
+}
+
+Task<> TlsStream::resume_output_when_writable() {
+  const size_t limit = kMaxTransportQueueBytes / 2;
+  co_await transport_->wait_writable(limit);
+  if (transport_->get_queued_bytes() >= kMaxTransportQueueBytes) {
+    set_failure({ErrorCode::kUnavailable, "the connection failed while sending"});
+  } else {
+    flush_.schedule_last();
+  }
+}
+
+void TlsStream::set_failure(Error error) {
+  if (!failure_) {
+    failure_ = std::move(error);
+    output_progress_.notify_all();
+  }
+}
+
+}  // namespace caldera::rpc

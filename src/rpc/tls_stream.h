@@ -1,0 +1,60 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "rpc/openssl_support.h"
+#include "runtime/network.h"
+#include "runtime/task_scope.h"
+
+namespace caldera::rpc {
+
+// One TLS connection over another Stream. See TlsNetwork.
+class TlsStream final : public Stream {
+ public:
+  enum class Side { kClient, kServer };
+
+  TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport);
+
+  Result<size_t> read_available(MutableByteSpan destination) override;
+  Task<> wait_readable() override;
+  void write(Buffer buffer) override;
+  size_t get_queued_bytes() const override;
+  Task<> wait_writable(size_t queued_bytes_limit) override;
+  Task<Result<DetachedStream>> detach() override;
+  std::string get_peer_name() const override { return transport_->get_peer_name(); }
+
+ private:
+  // The BIO through which OpenSSL reaches `transport_`.
+  static const BIO_METHOD* get_bio_method();
+  size_t read_ciphertext(MutableByteSpan destination);
+  void append_ciphertext(ByteSpan ciphertext);
+  void send_ciphertext();
+
+  void advance_handshake();
+  void encrypt_output();
+  void encrypt_record();
+  Buffer take_plaintext(size_t max_length);
+  Task<> resume_output_when_writable();
+  void set_failure(Error error);
+
+  std::unique_ptr<Stream> transport_;
+  std::unique_ptr<SSL, OpensslDeleter<SSL_free>> ssl_;
+  bool is_established_ = false;
+  std::optional<Error> failure_;
+
+  std::deque<Buffer> plaintext_;
+  size_t plaintext_bytes_ = 0;
+  Buffer ciphertext_;  // Holds `ciphertext_length_` bytes of records that are not yet queued.
+  size_t ciphertext_length_ = 0;
+  uint64_t record_count_ = 0;
+
+  WaitQueue output_progress_;
+  Callback flush_;
+  TaskScope output_resumer_;
+};
+
+}  // namespace caldera::rpc

@@ -1,0 +1,153 @@
+#include "runtime/uring/ring.h"
+
+#include <poll.h>
+
+#include <cstring>
+
+#include "base/assert.h"
+#include "base/counters.h"
+#include "base/scope_exit.h"
+#include "runtime/wait.h"
+
+namespace caldera::uring {
+namespace {
+
+// The largest queues that fit in two pages. Recent kernels charge them to RLIMIT_MEMLOCK, which all
+// processes of a user share, so the usual 8 MiB admit 1,024 loops. A full submission queue costs
+// one extra system call, and the kernel keeps overflowing completions.
+constexpr unsigned kSubmissionQueueSize = 64;
+constexpr unsigned kCompletionQueueSize = 128;
+
+const Counter kLoopIterations("loop_iterations");
+
+// Other failures of io_uring_enter() are programming errors.
+void check_enter_result(int result) {
+  CALDERA_ASSERT(result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN ||
+                 result == -EBUSY);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Ring>> Ring::create() {
+  io_uring_params parameters{.cq_entries = kCompletionQueueSize,
+                             .flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
+                                      IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE};
+  io_uring ring{};
+  if (const int result = io_uring_queue_init_params(kSubmissionQueueSize, &ring, &parameters);
+      result < 0) {
+    return make_system_error(-result, "set up io_uring (requires Linux 6.1 and locked memory)");
+  }
+  return std::unique_ptr<Ring>(new Ring(ring));
+}
+
+Ring::~Ring() {
+  io_uring_sqe* entry = allocate_entry();
+  io_uring_prep_cancel(entry, nullptr, IORING_ASYNC_CANCEL_ANY);
+  io_uring_sqe_set_data(entry, nullptr);
+  while (in_flight_count_ > 0) {
+    poll(std::nullopt);
+  }
+  io_uring_queue_exit(&ring_);
+}
+
+io_uring_sqe* Ring::allocate_entry() {
+  while (io_uring_sq_space_left(&ring_) == 0) {
+    check_enter_result(io_uring_submit(&ring_));
+    collect_completions();
+  }
+  return io_uring_get_sqe(&ring_);
+}
+
+void Ring::start_operation(io_uring_sqe* entry, Operation& operation, std::shared_ptr<void> owner) {
+  CALDERA_ASSERT(!operation.is_in_flight() && owner != nullptr);
+  io_uring_sqe_set_data(entry, &operation);
+  operation.owner_ = std::move(owner);
+  ++in_flight_count_;
+}
+
+void Ring::cancel_operation(Operation& operation) {
+  if (operation.is_in_flight()) {
+    io_uring_sqe* entry = allocate_entry();
+    io_uring_prep_cancel(entry, &operation, 0);
+    io_uring_sqe_set_data(entry, nullptr);
+  }
+}
+
+Task<int> Ring::execute_entry(io_uring_sqe entry, std::shared_ptr<void> owner) {
+  struct Request {
+    std::shared_ptr<void> owner;
+    int result = 0;
+    WaitQueue finished;
+    Operation operation{[this](int value) {
+      result = value;
+      finished.notify_all();
+    }};
+  };
+  const auto request = std::make_shared<Request>();
+  request->owner = std::move(owner);
+  io_uring_sqe* queued_entry = allocate_entry();
+  std::memcpy(queued_entry, &entry, sizeof(entry));
+  start_operation(queued_entry, request->operation, request);
+  const ScopeExit cancel([&] { cancel_operation(request->operation); });
+  co_await request->finished.wait();
+  co_return request->result;
+}
+
+Task<int> Ring::wait_readable(int descriptor, std::shared_ptr<void> owner) {
+  io_uring_sqe entry{};
+  io_uring_prep_poll_add(&entry, descriptor, POLLIN);
+  return execute_entry(entry, std::move(owner));
+}
+
+void Ring::run_before_submit(Runnable& runnable) {
+  if (!runnable.is_pending()) {
+    before_submit_.push_back(runnable);
+  }
+}
+
+void Ring::poll(std::optional<Duration> timeout) {
+  kLoopIterations.add();
+  while (!before_submit_.empty()) {
+    Runnable& runnable = before_submit_.front();
+    runnable.cancel();
+    runnable.run();
+  }
+  if (!completions_.empty() || (timeout && *timeout <= Duration::zero())) {
+    check_enter_result(io_uring_submit_and_get_events(&ring_));
+  } else if (timeout) {
+    __kernel_timespec limit{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
+    io_uring_cqe* first = nullptr;
+    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first, 1, &limit, nullptr));
+  } else {
+    check_enter_result(io_uring_submit_and_wait(&ring_, 1));
+  }
+  collect_completions();
+  dispatch_completions();
+}
+
+void Ring::collect_completions() {
+  // Peeking at an empty queue enters the kernel only if completions have overflowed.
+  io_uring_cqe* entry = nullptr;
+  while (io_uring_peek_cqe(&ring_, &entry) == 0 && entry != nullptr) {
+    if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry))) {
+      completions_.push_back({operation, entry->res, (entry->flags & IORING_CQE_F_MORE) == 0});
+    }
+    io_uring_cqe_seen(&ring_, entry);
+  }
+}
+
+void Ring::dispatch_completions() {
+  // A handler that starts an operation may append to `completions_`.
+  for (size_t index = 0; index < completions_.size(); ++index) {
+    const auto [operation, result, is_final] = completions_[index];
+    std::shared_ptr<void> owner;
+    if (is_final) {
+      owner = std::move(operation->owner_);
+      --in_flight_count_;
+    }
+    operation->handler_(result);
+  }
+  completions_.clear();
+}
+
+}  // namespace caldera::uring

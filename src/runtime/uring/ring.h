@@ -1,0 +1,81 @@
+#pragma once
+
+#include <liburing.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/scheduler.h"
+#include "runtime/task.h"
+
+namespace caldera::uring {
+
+// The io_uring instance of one thread.
+class Ring {
+ public:
+  // A reusable request slot. The handler receives the result of each completion.
+  class Operation {
+   public:
+    explicit Operation(std::move_only_function<void(int)> handler) : handler_(std::move(handler)) {}
+    Operation(const Operation&) = delete;
+    Operation& operator=(const Operation&) = delete;
+
+    // False inside the handler of the final completion.
+    bool is_in_flight() const { return owner_ != nullptr; }
+
+   private:
+    friend class Ring;
+
+    std::move_only_function<void(int)> handler_;
+    std::shared_ptr<void> owner_;
+  };
+
+  static Result<std::unique_ptr<Ring>> create();
+
+  // Cancels the operations in flight, and waits until the kernel has released their memory.
+  ~Ring();
+
+  // Returns an entry for an io_uring_prep_*() call, which start_operation() must follow.
+  io_uring_sqe* allocate_entry();
+
+  // `owner` holds `operation` and all that `entry` refers to. It lives until the final completion.
+  void start_operation(io_uring_sqe* entry, Operation& operation, std::shared_ptr<void> owner);
+
+  // The handler still runs, usually with -ECANCELED. Has no effect unless `operation` is in flight.
+  void cancel_operation(Operation& operation);
+
+  // Starts a copy of `entry` and returns its result. Destroying the Task cancels the operation.
+  Task<int> execute_entry(io_uring_sqe entry, std::shared_ptr<void> owner);
+
+  // Resumes when `descriptor` is readable or has failed. `owner` keeps it open.
+  Task<int> wait_readable(int descriptor, std::shared_ptr<void> owner);
+
+  // Runs `runnable` at the start of the next poll(), after all other work of this iteration.
+  void run_before_submit(Runnable& runnable);
+
+  // Submits the new entries, waits up to `timeout` for a completion, and runs the handlers.
+  void poll(std::optional<Duration> timeout);
+
+ private:
+  struct Completion {
+    Operation* operation;
+    int result;
+    bool is_final;
+  };
+
+  explicit Ring(const io_uring& ring) : ring_(ring) {}
+
+  // Moves the completions out of the kernel's queue, so that it rarely overflows.
+  void collect_completions();
+  void dispatch_completions();
+
+  io_uring ring_;
+  size_t in_flight_count_ = 0;
+  IntrusiveList<Runnable> before_submit_;
+  std::vector<Completion> completions_;
+};
+
+}  // namespace caldera::uring

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "runtime/network.h"
+#include "runtime/uring/file_descriptor.h"
+#include "runtime/uring/ring.h"
+#include "runtime/uring/socket_address.h"
+
+namespace caldera::uring {
+
+// Plain TCP and Unix sockets.
+class SocketNetwork final : public Network {
+ public:
+  // Outgoing connections of the same address family are bound to `source`.
+  SocketNetwork(Ring& ring, std::optional<SocketAddress> source)
+      : ring_(ring), source_(source), resolver_(ring) {}
+
+  // Blocks the thread to resolve a host name. Replaces a Unix socket that has no listener.
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override;
+  Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
+
+  Ring& get_ring() const { return ring_; }
+
+ private:
+  Task<Result<FileDescriptor>> connect_socket(SocketAddress target);
+
+  Ring& ring_;
+  std::optional<SocketAddress> source_;
+  Resolver resolver_;
+};
+
+}  // namespace caldera::uring

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/disk.h"
+#include "runtime/semaphore.h"
+#include "runtime/task_scope.h"
+#include "wal/extent_allocator.h"
+
+namespace caldera::wal {
+
+// Immutable, checksummed bytes in extents. Copies share the extents, which are freed with the last
+// copy. A part survives a restart only if the committed Checkpoint lists it.
+struct BlobPart {
+  SharedAllocation allocation;
+  uint32_t length = 0;
+  uint32_t checksum = 0;
+};
+
+// A large value, written and read one part (of about 1 MiB) at a time.
+using Blob = std::vector<BlobPart>;
+
+// The allocatable part of a Disk: everything after the superblocks.
+class DiskSpace {
+ public:
+  // If `growth_step` is not 0, the disk grows by multiples of it whenever it is full.
+  DiskSpace(Disk& disk, uint64_t growth_step);
+
+  Disk& get_disk() const { return disk_; }
+  ExtentAllocator& get_allocator() const { return *allocator_; }
+
+  // Fails with kNoSpace, unless the disk may grow. Await apply_growth() before writing.
+  Result<SharedAllocation> allocate(uint64_t size);
+
+  // Takes ownership of the extents that a recovered structure names. Fails with kCorrupt unless
+  // they are free.
+  Result<SharedAllocation> claim(ExtentList extents);
+
+  // Grows the disk until it holds every allocation.
+  Task<Status> apply_growth();
+
+  // Stores `data`, which is durable once a Checkpoint that lists the part is committed. Does not
+  // copy page-aligned data. Safe to cancel: the extents are not reused while the write is in
+  // flight.
+  Task<Result<BlobPart>> write_blob_part(Buffer data);
+
+  // Fails with kCorrupt if the checksum does not match.
+  Task<Result<Buffer>> read_blob_part(BlobPart part) const;
+
+ private:
+  Task<Result<BlobPart>> store_blob_part(Buffer data);
+
+  Disk& disk_;
+  uint64_t growth_step_;
+  uint64_t allocatable_end_;  // Above the disk's size while growth is pending.
+  std::shared_ptr<ExtentAllocator> allocator_ = std::make_shared<ExtentAllocator>();
+  Semaphore growth_lock_{1};
+  TaskScope writes_;
+};
+
+}  // namespace caldera::wal

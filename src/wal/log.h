@@ -1,0 +1,137 @@
+// A group-committed log with checkpoints, on one Disk. The layout is in docs/formats/wal.md.
+//
+//   auto log = co_await Log::open(disk, random, options);   // or Log::format() after kCorrupt
+//   ... load log->get_checkpoint() ...
+//   co_await log->replay(apply_record);
+//   log->append(record);  co_await log->wait_until_durable(log->get_end());
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "runtime/random.h"
+#include "wal/batch.h"
+#include "wal/disk_space.h"
+#include "wal/superblock.h"
+#include "wal/zone_table.h"
+
+namespace caldera::wal {
+
+struct LogOptions {
+  Owner owner = Owner::kStorageNode;
+  // The unit in which the log takes and returns space: a multiple of kPageSize, and at least
+  // kMinZoneSize. Used when formatting only. An empty log occupies up to three zones.
+  uint32_t zone_size = 4 * kMiB;
+  // If not 0, a full disk grows by this many bytes, and append() never fails with kNoSpace.
+  uint64_t growth_step = 0;
+};
+
+// The state from which the owner recovers: `header` and `blobs`, then the records from
+// `replay_position` on. It is empty on a new disk.
+struct Checkpoint {
+  std::string header;
+  std::vector<Blob> blobs;
+  LogPosition replay_position = 0;  // A result of Log::start_checkpoint().
+};
+
+enum class ReplayOutcome {
+  // Every record that was reported durable has been replayed. Damage to the last group commit is
+  // indistinguishable from a torn write, and also gives this outcome.
+  kComplete,
+  // Durable records were lost, and those before the first lost one have been replayed. append()
+  // fails until a checkpoint that was started after the replay has been committed.
+  kDamaged,
+};
+
+class Log {
+ public:
+  // `payload` is valid during the call. An error ends the replay.
+  using RecordHandler = std::function<Status(LogPosition position, ByteSpan payload)>;
+
+  // Loads the checkpoint, or formats a blank disk. Leaves the disk untouched when it fails with
+  // kUnsupported (another format version), kInvalidArgument (other data, or another owner) or
+  // kCorrupt (both superblocks or the manifest are damaged).
+  static Task<Result<std::unique_ptr<Log>>> open(Disk& disk, Random& random, LogOptions options);
+
+  // Discards the contents of `disk`, and returns an empty log with a new UUID.
+  static Task<Result<std::unique_ptr<Log>>> format(Disk& disk, Random& random, LogOptions options);
+
+  // Passes the records since the checkpoint to `handler`, in order. Call it exactly once, after
+  // open() or format(), and before anything that writes.
+  Task<Result<ReplayOutcome>> replay(RecordHandler handler);
+
+  // Copies the concatenation of `parts` into the next group commit, which starts at the end of the
+  // loop iteration or after the previous one. Returns the position of the payload's first byte. A
+  // record of any size below 1 GiB survives a crash whole or not at all, and only with all earlier
+  // records. The caller bounds get_end() - get_durable_end(). Fails with kNoSpace, or with the
+  // error that failed the log.
+  Result<LogPosition> append(std::span<const ByteSpan> parts);
+  Result<LogPosition> append(ByteSpan payload) { return append(std::span(&payload, 1)); }
+
+  LogPosition get_end() const { return end_; }
+  LogPosition get_durable_end() const { return durable_end_; }
+
+  // Resumes once everything before `position` is durable, or the log has failed.
+  Task<Status> wait_until_durable(LogPosition position);
+
+  // Resumes once a write of the log or of a checkpoint has failed. The failure is permanent.
+  Task<Error> wait_for_failure();
+
+  // Reads durable bytes in place, without verifying them. Fails with kNotFound if their zone has
+  // been released.
+  Task<Result<Buffer>> read(LogPosition position, uint32_t length) const;
+
+  // Ends the current group commit, and returns a position from which a replay yields exactly the
+  // records that are appended after this call.
+  LogPosition start_checkpoint();
+
+  // Makes the blobs and all appended records durable, and atomically switches to `checkpoint`. Then
+  // releases the zones before its replay position, except for those whose indexes are in the
+  // ascending `retained_zones`. One call at a time; cancel it only to destroy the Log. Fails with
+  // kNoSpace, which changes nothing, or with the error that failed the log.
+  Task<Status> commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t> retained_zones = {});
+
+  const Checkpoint& get_checkpoint() const { return checkpoint_; }
+  const Uuid& get_uuid() const { return superblock_.uuid; }
+  const ZoneTable& get_zones() const { return zones_; }
+
+  // For blobs, and for the owner's own extents.
+  DiskSpace& get_space() { return space_; }
+
+ private:
+  Log(Disk& disk, Random& random, const LogOptions& options, Superblock superblock);
+
+  Status add_zone();
+  LogPosition add_record(RecordType type, std::span<const ByteSpan> parts);
+  void seal_batch();
+  Task<> write_batches();
+  Task<Status> write_batch(SealedBatch batch);
+  Status apply_batch(LogPosition position, ByteSpan batch, const RecordHandler& handler);
+  Task<Status> switch_superblock(Superblock superblock);
+  void fail_log(Error error);
+
+  Random& random_;
+  Superblock superblock_;
+  DiskSpace space_;
+  ZoneTable zones_;
+  Checkpoint checkpoint_;
+  Blob manifest_parts_;
+  LogPosition end_ = 0;
+  LogPosition durable_end_ = 0;
+  LogPosition batch_limit_ = 0;  // The end of the zones that sealed batches have announced.
+  bool is_writable_ = false;
+  Status status_;
+  std::optional<BatchBuilder> open_batch_;
+  std::deque<SealedBatch> sealed_batches_;
+  WaitQueue progress_;
+  WaitQueue failure_;
+  Callback start_writer_;
+  TaskScope writer_;
+};
+
+}  // namespace caldera::wal

@@ -47,6 +47,7 @@ class BatchBuilder {
   LogPosition position_;
   uint32_t length_ = 0;
   BufferChain blocks_;
+  MutableByteSpan unused_;  // The rest of the last block.
 };
 
 struct ParsedRecord {
@@ -55,7 +56,7 @@ struct ParsedRecord {
   ByteSpan payload;
 };
 
-uint64_t get_total_size(std::span<const ByteSpan> parts);
+uint64_t get_payload_size(std::span<const ByteSpan> parts);
 
 // Returns the header at the start of `page` if it was written for `position` under `nonce`.
 std::optional<BatchHeader> parse_batch_header(ByteSpan page, uint64_t nonce, LogPosition position);

@@ -6,7 +6,6 @@
 //   log->append(record);  co_await log->wait_until_durable(log->get_end());
 #pragma once
 
-#include <array>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -82,6 +81,9 @@ class Log {
   // Resumes once a write of the log or of a checkpoint has failed. The failure is permanent.
   Task<Error> wait_for_failure();
 
+  // Fails the log, for an owner whose own write to the disk has failed.
+  void fail_log(Error error);
+
   // Reads durable bytes in place, without verifying them. Fails with kNotFound if their zone has
   // been released.
   Task<Result<Buffer>> read(LogPosition position, uint32_t length) const;
@@ -106,6 +108,8 @@ class Log {
  private:
   Log(Disk& disk, Random& random, const LogOptions& options, Superblock superblock);
 
+  Task<Status> load_checkpoint();
+  void renew_nonce();
   Status add_zone();
   LogPosition add_record(RecordType type, std::span<const ByteSpan> parts);
   void seal_batch();
@@ -113,7 +117,6 @@ class Log {
   Task<Status> write_batch(SealedBatch batch);
   Status apply_batch(LogPosition position, ByteSpan batch, const RecordHandler& handler);
   Task<Status> switch_superblock(Superblock superblock);
-  void fail_log(Error error);
 
   Random& random_;
   Superblock superblock_;
@@ -123,7 +126,7 @@ class Log {
   Blob manifest_parts_;
   LogPosition end_ = 0;
   LogPosition durable_end_ = 0;
-  LogPosition batch_limit_ = 0;  // The end of the zones that sealed batches have announced.
+  LogPosition batch_limit_ = 0;  // The end of the zones that preceded the open batch.
   bool is_writable_ = false;
   Status status_;
   std::optional<BatchBuilder> open_batch_;

@@ -13,6 +13,10 @@ using LogPosition = uint64_t;
 
 inline constexpr uint32_t kMinZoneSize = 4 * kPageSize;
 
+constexpr bool is_valid_zone_size(uint32_t size) {
+  return size >= kMinZoneSize && size % kPageSize == 0;
+}
+
 // Maps log positions to extents. Zone N holds the positions from N * zone_size.
 class ZoneTable {
  public:

@@ -1,0 +1,106 @@
+#include "wal/batch.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/units.h"
+#include "wal/extent_io.h"
+
+namespace caldera::wal {
+namespace {
+
+// A batch is assembled in blocks, so that growth never copies. Each block doubles the last.
+constexpr size_t kFirstBlockSize = 16 * kKiB;
+constexpr size_t kMaxBlockSize = 4 * kMiB;
+
+uint32_t finish_checksum(const BatchHeader& header, uint32_t records_checksum) {
+  return compute_checksum(get_record_bytes(header).first(offsetof(BatchHeader, checksum)),
+                          records_checksum);
+}
+
+}  // namespace
+
+BatchBuilder::BatchBuilder(LogPosition position)
+    : position_(position),
+      length_(sizeof(BatchHeader)),
+      blocks_{Buffer::allocate(kFirstBlockSize)},
+      unused_(blocks_.back().get_bytes().subspan(length_)) {}
+
+LogPosition BatchBuilder::add_record(RecordType type, std::span<const ByteSpan> parts) {
+  append_bytes(
+      get_record_bytes(RecordHeader{static_cast<uint32_t>(get_payload_size(parts)), type}));
+  const LogPosition payload_position = get_end();
+  for (const ByteSpan part : parts) {
+    append_bytes(part);
+  }
+  return payload_position;
+}
+
+void BatchBuilder::append_bytes(ByteSpan bytes) {
+  length_ += bytes.size();
+  while (!bytes.empty()) {
+    if (unused_.empty()) {
+      blocks_.push_back(Buffer::allocate(std::min(2 * blocks_.back().size(), kMaxBlockSize)));
+      unused_ = blocks_.back().get_bytes();
+    }
+    const size_t count = std::min(bytes.size(), unused_.size());
+    copy_bytes(bytes.first(count), unused_);
+    bytes = bytes.subspan(count);
+    unused_ = unused_.subspan(count);
+  }
+}
+
+SealedBatch BatchBuilder::seal(uint64_t nonce) && {
+  uint32_t checksum = 0;
+  for (const Buffer& piece :
+       slice_chain(blocks_, sizeof(BatchHeader), length_ - sizeof(BatchHeader))) {
+    checksum = compute_checksum(piece.get_bytes(), checksum);
+  }
+  BatchHeader header{.nonce = nonce, .position = position_, .length = length_};
+  header.checksum = finish_checksum(header, checksum);
+  copy_bytes(get_record_bytes(header), blocks_.front().get_bytes());
+  const uint64_t padded_length = round_up(length_, kPageSize);
+  std::ranges::fill(unused_.first(padded_length - length_), std::byte{0});
+  return {position_, slice_chain(blocks_, 0, padded_length)};
+}
+
+uint64_t get_payload_size(std::span<const ByteSpan> parts) {
+  uint64_t size = 0;
+  for (const ByteSpan part : parts) {
+    size += part.size();
+  }
+  return size;
+}
+
+std::optional<BatchHeader> parse_batch_header(ByteSpan page, uint64_t nonce, LogPosition position) {
+  const auto header = load_record<BatchHeader>(page);
+  if (header.nonce != nonce || header.position != position || header.length < sizeof(header)) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+bool is_batch_intact(ByteSpan batch) {
+  const auto header = load_record<BatchHeader>(batch);
+  return header.checksum ==
+         finish_checksum(header, compute_checksum(batch.subspan(sizeof(header))));
+}
+
+Result<std::vector<ParsedRecord>> parse_batch_records(ByteSpan batch) {
+  std::vector<ParsedRecord> records;
+  for (size_t offset = sizeof(BatchHeader); offset < batch.size();) {
+    const size_t payload_offset = offset + sizeof(RecordHeader);
+    if (payload_offset > batch.size() ||
+        load_record<RecordHeader>(batch.subspan(offset)).length > batch.size() - payload_offset) {
+      return make_error(ErrorCode::kCorrupt, "record at offset {} exceeds batch length {}", offset,
+                        batch.size());
+    }
+    const auto header = load_record<RecordHeader>(batch.subspan(offset));
+    records.push_back({header.type, static_cast<uint32_t>(payload_offset),
+                       batch.subspan(payload_offset, header.length)});
+    offset = payload_offset + header.length;
+  }
+  return records;
+}
+
+}  // namespace caldera::wal

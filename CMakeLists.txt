@@ -11,7 +11,8 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 enable_testing()
 
-file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt
+     bench/*/CMakeLists.txt)
 foreach(module_file IN LISTS module_files)
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

@@ -1,0 +1,2 @@
+add_executable(rpc_benchmark EXCLUDE_FROM_ALL rpc_benchmark.cc)
+target_link_libraries(rpc_benchmark PRIVATE caldera_rpc)

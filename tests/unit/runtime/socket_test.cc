@@ -1,0 +1,133 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/counters.h"
+#include "base/units.h"
+#include "runtime/uring/event_loop.h"
+
+namespace caldera {
+namespace {
+
+Task<> sleep_briefly() { co_await sleep_for(20ms); }
+
+Task<Result<std::string>> read_text(Stream& stream, size_t length) {
+  std::string text(length, '\0');
+  CO_RETURN_IF_ERROR(co_await stream.read_exactly(std::as_writable_bytes(std::span(text))));
+  co_return text;
+}
+
+void write_text(Stream& stream, std::string_view text) {
+  stream.write(Buffer::copy_from(to_bytes(text)));
+}
+
+class SocketTest : public testing::Test {
+ protected:
+  struct Pair {
+    std::unique_ptr<Stream> client;
+    std::unique_ptr<Stream> server;
+  };
+
+  Pair connect_pair() {
+    auto client = loop->run(network.connect(listener->get_address())).value();
+    return {std::move(client), loop->run(listener->accept()).value()};
+  }
+
+  std::unique_ptr<EventLoop> loop = EventLoop::create({.source_host = "127.0.0.9"}).value();
+  Network& network = loop->get_network();
+  std::unique_ptr<Listener> listener = network.listen({"127.0.0.1", 0}).value();
+};
+
+TEST_F(SocketTest, UsesSourceHost) {
+  EXPECT_TRUE(connect_pair().server->get_peer_name().starts_with("127.0.0.9:"));
+}
+
+TEST_F(SocketTest, ResolvesHostName) {
+  EXPECT_TRUE(loop->run(network.connect({"localhost", listener->get_address().port})));
+}
+
+TEST_F(SocketTest, ReleasesAddressOnListenerDestruction) {
+  const Address address = listener->get_address();
+  EXPECT_FALSE(network.listen(address));
+  EXPECT_FALSE(loop->run(run_until_deadline(listener->accept(), get_time() + 1ms)));
+  listener = nullptr;
+  listener = network.listen(address).value();
+}
+
+TEST_F(SocketTest, KeepsUnreadInputInKernelAndHandlesShortWrites) {
+  const auto [client, server] = connect_pair();
+  std::string expected;
+  for (size_t index = 0; expected.size() < 48 * kMiB; ++index) {
+    const std::string piece(index * 7 % 20000 + 1, static_cast<char>(index));
+    write_text(*client, piece);
+    expected += piece;
+  }
+  const uint64_t received_bytes = read_counters().at("network_bytes_received");
+  loop->run(sleep_briefly());
+  EXPECT_GT(client->get_queued_bytes(), 0);
+  EXPECT_EQ(read_counters().at("network_bytes_received"), received_bytes);
+  EXPECT_TRUE(loop->run(read_text(*server, expected.size())) == expected);
+  loop->run(client->wait_writable(0));
+}
+
+TEST_F(SocketTest, DeliversLastBytesBeforeEnd) {
+  auto [client, server] = connect_pair();
+  write_text(*client, "last");
+  client = nullptr;
+  loop->run(sleep_briefly());
+  EXPECT_EQ(loop->run(read_text(*server, 4)).value(), "last");
+  EXPECT_TRUE(has_error(loop->run(read_text(*server, 1)), ErrorCode::kUnavailable));
+}
+
+TEST_F(SocketTest, WakesBlockedWriterWhenPeerCloses) {
+  auto [client, server] = connect_pair();
+  client->write(Buffer::allocate_zeroed(48 * kMiB));
+  loop->run(sleep_briefly());
+  server = nullptr;
+  loop->run(client->wait_writable(0));
+  EXPECT_TRUE(has_error(loop->run(read_text(*client, 1)), ErrorCode::kUnavailable));
+}
+
+TEST_F(SocketTest, ServesMoreConnectionsThanCompletionQueueHolds) {
+  std::vector<Pair> pairs(400);
+  std::ranges::generate(pairs, [&] { return connect_pair(); });
+  for (const std::string_view text : {"one", "two", "six"}) {
+    for (const Pair& pair : pairs) {
+      write_text(*pair.client, text);
+    }
+    for (const Pair& pair : pairs) {
+      ASSERT_EQ(loop->run(read_text(*pair.server, 3)).value(), text);
+    }
+  }
+}
+
+TEST_F(SocketTest, MovesStreamWithUnreadInputToAnotherThread) {
+  auto [client, server] = connect_pair();
+  write_text(*client, "first second");
+  ASSERT_TRUE(loop->run(read_text(*server, 6)));
+  write_text(*server, "before ");
+  DetachedStream detached = loop->run(server->detach()).value();
+  server = nullptr;
+  const std::jthread thread([&] {
+    const auto other_loop = EventLoop::create().value();
+    const std::unique_ptr<Stream> stream = detached(other_loop->get_network());
+    write_text(*stream, other_loop->run(read_text(*stream, 12)).value());
+  });
+  write_text(*client, " third");
+  EXPECT_EQ(loop->run(read_text(*client, 19)).value(), "before second third");
+}
+
+TEST_F(SocketTest, ServesUnixSocket) {
+  const Address address{fmt::format("{}caldera-{}.sock", testing::TempDir(), getpid())};
+  listener = network.listen(address).value();
+  const auto [client, server] = connect_pair();
+  write_text(*client, "unix");
+  EXPECT_EQ(loop->run(read_text(*server, 4)).value(), "unix");
+  EXPECT_FALSE(network.listen(address));
+  listener = nullptr;
+  EXPECT_TRUE(has_error(loop->run(network.connect(address)), ErrorCode::kUnavailable));
+}
+
+}  // namespace
+}  // namespace caldera

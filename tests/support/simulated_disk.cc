@@ -1,0 +1,203 @@
+#include "support/simulated_disk.h"
+
+#include <array>
+
+#include "runtime/future.h"
+
+namespace caldera {
+namespace {
+
+constexpr size_t kPageSize = kIoAlignment;
+
+}  // namespace
+
+SimulatedDisk::SimulatedDisk(EventQueue& events, uint64_t seed, SimulatedDiskOptions options)
+    : events_(events), random_(seed), options_(options), image_{.size = options.size} {}
+
+Task<Result<Buffer>> SimulatedDisk::read(uint64_t offset, uint32_t length) {
+  CALDERA_ASSERT(offset % options_.sector_size == 0 && length % options_.sector_size == 0);
+  ++counters_.read_count;
+  counters_.read_bytes += length;
+  CO_RETURN_IF_ERROR(co_await run_operation([] { return Status(); }));
+  if (are_reads_failing_ || offset > image_.size || length > image_.size - offset) {
+    co_return make_error(ErrorCode::kIo, "read failed: offset={} length={} disk_size={}", offset,
+                         length, image_.size);
+  }
+  co_return read_directly(offset, length);
+}
+
+Task<Status> SimulatedDisk::write(uint64_t offset, BufferChain data, Durability durability) {
+  const size_t length = get_total_size(data);
+  CALDERA_ASSERT(offset % kIoAlignment == 0 && offset + length <= image_.size);
+  for (const Buffer& buffer : data) {
+    CALDERA_ASSERT(reinterpret_cast<uintptr_t>(buffer.data()) % kIoAlignment == 0);
+    CALDERA_ASSERT(buffer.size() % kIoAlignment == 0);
+  }
+  CO_RETURN_IF_ERROR(has_failed_ ? check_writable() : Status());
+  counters_.written_bytes += length;
+  const uint64_t write_id = ++counters_.write_count;
+  pending_writes_.emplace(write_id, PendingWrite{offset, std::move(data)});
+  co_return co_await run_operation([this, write_id, durability] {
+    Status status = check_writable();
+    apply_write(pending_writes_.extract(write_id).mapped(),
+                status ? durability : Durability::kVolatile);
+    return status;
+  });
+}
+
+Task<Status> SimulatedDisk::sync() {
+  ++counters_.sync_count;
+  co_return co_await run_operation([this, last_sequence = applied_write_count_]() -> Status {
+    RETURN_IF_ERROR(check_writable());
+    for (auto& [page_index, versions] : volatile_pages_) {
+      std::erase_if(versions, [&](const PageVersion& version) {
+        return version.overwrite_sequence <= last_sequence;
+      });
+    }
+    std::erase_if(volatile_pages_, [](const auto& entry) { return entry.second.empty(); });
+    return {};
+  });
+}
+
+Task<Status> SimulatedDisk::grow(uint64_t size) {
+  return run_operation([this, size]() -> Status {
+    if (size > std::max(image_.size, options_.max_size)) {
+      return make_error(ErrorCode::kNoSpace, "cannot grow the disk: size={} max_size={}", size,
+                        options_.max_size);
+    }
+    image_.size = std::max(image_.size, size);
+    return {};
+  });
+}
+
+void SimulatedDisk::close() {
+  for (const auto& [write_id, write] : std::exchange(pending_writes_, {})) {
+    apply_write(write, Durability::kVolatile);
+  }
+  ++close_count_;
+  has_failed_ = false;
+}
+
+void SimulatedDisk::lose_power() {
+  close();
+  // The rate varies so that both complete writes and complete losses are likely.
+  static constexpr std::array kDamageProbabilities = {0.0, 0.1, 0.5, 1.0};
+  const double probability = kDamageProbabilities[random_.draw_below(kDamageProbabilities.size())];
+  for (const auto& [page_index, versions] : std::exchange(volatile_pages_, {})) {
+    if (!random_.draw_bool(probability)) {
+      continue;
+    }
+    if (random_.draw_bool(0.5)) {
+      set_page(page_index, versions.front().content.get_bytes());
+    } else {
+      revert_sectors(page_index, versions);
+    }
+  }
+}
+
+void SimulatedDisk::set_latency(Duration minimum, Duration maximum) {
+  options_.min_latency = minimum;
+  options_.max_latency = maximum;
+}
+
+void SimulatedDisk::corrupt_byte(uint64_t offset) {
+  const Buffer content = read_directly(offset, 1);
+  *content.data() ^= static_cast<std::byte>(1U << random_.draw_below(8));
+  write_directly(offset, content.get_bytes());
+}
+
+void SimulatedDisk::corrupt_random_byte() {
+  if (!image_.pages.empty()) {
+    const auto page = std::next(image_.pages.begin(), random_.draw_below(image_.pages.size()));
+    corrupt_byte(page->first * kPageSize + random_.draw_below(kPageSize));
+  }
+}
+
+Buffer SimulatedDisk::read_directly(uint64_t offset, size_t length) const {
+  Buffer result = Buffer::allocate(length);
+  for (MutableByteSpan output = result.get_bytes(); !output.empty();) {
+    const size_t step = std::min(output.size(), kPageSize - offset % kPageSize);
+    copy_bytes(get_page(offset / kPageSize).get_bytes().subspan(offset % kPageSize, step), output);
+    output = output.subspan(step);
+    offset += step;
+  }
+  return result;
+}
+
+void SimulatedDisk::write_directly(uint64_t offset, ByteSpan bytes) {
+  const uint64_t start = round_down(offset, kPageSize);
+  const Buffer pages = read_directly(start, round_up(offset + bytes.size(), kPageSize) - start);
+  copy_bytes(bytes, pages.get_bytes().subspan(offset - start));
+  apply_write({start, {pages}}, Durability::kDurable);
+}
+
+void SimulatedDisk::restore_image(Image image) {
+  close();
+  volatile_pages_.clear();
+  image_ = std::move(image);
+}
+
+Task<Status> SimulatedDisk::run_operation(std::move_only_function<Status()> action) {
+  const Future<Status> completion;
+  const Duration latency = random_.draw_duration(options_.min_latency, options_.max_latency);
+  events_.schedule_at(events_.get_time() + latency, [this, completion, close_count = close_count_,
+                                                     action = std::move(action)]() mutable {
+    completion.set_value(
+        close_count == close_count_ ? action() : make_error(ErrorCode::kIo, "the disk was closed"));
+  });
+  return completion.wait();
+}
+
+Status SimulatedDisk::check_writable() {
+  has_failed_ |= std::exchange(is_failure_pending_, false);
+  if (has_failed_) {
+    return make_error(ErrorCode::kIo, "injected write failure");
+  }
+  return {};
+}
+
+void SimulatedDisk::apply_write(const PendingWrite& write, Durability durability) {
+  ++applied_write_count_;
+  uint64_t page_index = write.offset / kPageSize;
+  for (const Buffer& buffer : write.data) {
+    for (size_t offset = 0; offset < buffer.size(); offset += kPageSize, ++page_index) {
+      if (durability == Durability::kDurable) {
+        volatile_pages_.erase(page_index);
+      } else {
+        volatile_pages_[page_index].push_back({applied_write_count_, get_page(page_index)});
+      }
+      set_page(page_index, buffer.get_bytes().subspan(offset, kPageSize));
+    }
+  }
+}
+
+Buffer SimulatedDisk::get_page(uint64_t page_index) const {
+  const auto page = image_.pages.find(page_index);
+  return page == image_.pages.end() ? zero_page_ : page->second;
+}
+
+void SimulatedDisk::set_page(uint64_t page_index, ByteSpan content) {
+  if (std::memcmp(content.data(), zero_page_.data(), kPageSize) == 0) {
+    image_.pages.erase(page_index);
+  } else {
+    image_.pages[page_index] = Buffer::copy_from(content);
+  }
+}
+
+void SimulatedDisk::revert_sectors(uint64_t page_index, const std::vector<PageVersion>& versions) {
+  const Buffer page = Buffer::copy_from(get_page(page_index).get_bytes());
+  for (size_t offset = 0; offset < kPageSize; offset += options_.sector_size) {
+    if (random_.draw_bool(0.5)) {
+      continue;
+    }
+    const Buffer& old_page = versions[random_.draw_below(versions.size())].content;
+    const size_t kept_length =
+        random_.draw_bool(0.25) ? random_.draw_below(options_.sector_size) : 0;
+    const size_t start = offset + kept_length;
+    copy_bytes(old_page.get_bytes().subspan(start, options_.sector_size - kept_length),
+               page.get_bytes().subspan(start));
+  }
+  set_page(page_index, page.get_bytes());
+}
+
+}  // namespace caldera

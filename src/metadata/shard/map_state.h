@@ -49,13 +49,13 @@ struct OverwriteCounts {
 
 struct StoredRun {
   Run run;
-  OverwriteCounts overwrites;  // Zero for the oldest run.
+  OverwriteCounts overwrites;  // Zero if no older run existed when it was written.
 };
 
 struct RangeState {
   std::vector<StoredRun> runs;  // Oldest first, and never empty.
   ChunkTable chunks;
-  // MapState::release_count as of the last compaction of all runs.
+  // MapState::release_count as of the last compaction that included the oldest run.
   uint64_t compacted_release_count = 0;
 
   // Returns what was destaged since the last compaction that included the oldest run.
@@ -91,7 +91,7 @@ struct MapState {
   ChunkTable tail_chunks;
   CopyOnWriteTable<uint64_t, RangeState> ranges;  // By range index.
 
-  // Whether a version was released since the last compaction of all runs of `range`.
+  // Whether a version was released since the last compaction of the oldest run of `range`.
   bool has_released_versions(const RangeState& range) const {
     return range.compacted_release_count != release_count;
   }

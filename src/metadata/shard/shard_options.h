@@ -28,6 +28,8 @@ struct ShardOptions {
 
   // The approximate number of items in a page of a listing.
   size_t page_size = 8192;
+  // Deletions are collected for this long, and then sent in one batch for each node.
+  Duration deletion_interval = 50ms;
   // Further unreferenced fragments are left to the sweeps of their nodes.
   size_t max_pending_deletion_count = 2'000'000;
 };

@@ -24,7 +24,8 @@ class Shard;
 // open fails with kNotLeader.
 class ShardServer {
  public:
-  // The arguments must outlive this object. `cluster` must track storage nodes.
+  // `host` and `cluster` must outlive this object. `server` must be destroyed before it, which
+  // cancels the running handlers. `cluster` must track storage nodes.
   ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster, ShardOptions options);
   ~ShardServer();
 
@@ -36,6 +37,21 @@ class ShardServer {
   ShardView* find_shard(ShardId shard);
 
  private:
+  void register_data_methods();
+  void register_management_methods();
+
+  // Registers `handler(Shard&, Request)`, which returns a Task.
+  template <typename Request, typename Response, typename Handler>
+  void route_method(rpc::Method<Request, Response> method, Handler handler);
+
+  // Registers a method that proposes its request as `command`.
+  template <typename Request, typename Response, typename Command>
+  void route_command(rpc::Method<Request, Response> method, Command command);
+
+  // Registers a method that calls a function of queries.h after a read barrier.
+  template <typename Request, typename Response, typename Query>
+  void route_query(rpc::Method<Request, Response> method, Query query);
+
   rpc::Server& server_;
   raft::Host& host_;
   ClusterClient& cluster_;

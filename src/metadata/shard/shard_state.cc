@@ -1,6 +1,13 @@
 #include "metadata/shard/shard_state.h"
 
+#include <algorithm>
+
 namespace caldera {
+
+const SnapshotState* VolumeState::find_snapshot(std::string_view snapshot_name) const {
+  const auto position = std::ranges::find(snapshots, snapshot_name, &SnapshotState::name);
+  return position == snapshots.end() ? nullptr : &*position;
+}
 
 bool ShardState::is_garbage(const FragmentId& fragment) const {
   return fragment.shard == shard && !references.find_object(fragment) &&
@@ -21,6 +28,80 @@ const Chunk* ShardState::find_chunk(ObjectId id) const {
   const MapState& map = maps.get(owner->map);
   return owner->table == ObjectOwner::kTailChunks ? map.tail_chunks.find(id)
                                                   : map.ranges.get(owner->table).chunks.find(id);
+}
+
+std::vector<AttachmentId> ShardState::list_held_attachments(SessionId session) const {
+  std::vector<AttachmentId> held;
+  for (auto hold = current_holds.lower_bound({session, AttachmentId()});
+       hold != current_holds.end() && hold->first == session; ++hold) {
+    held.push_back(hold->second);
+  }
+  return held;
+}
+
+std::string ShardState::format_target(const AttachmentTarget& target) const {
+  const std::string& volume = volumes.get(target.volume).name;
+  return target.snapshot.empty() ? volume : fmt::format("{}@{}", volume, target.snapshot);
+}
+
+Status ShardState::check_detached(AttachmentId id) const {
+  if (const AttachmentState* const attachment = attachments.find(id)) {
+    return make_error(ErrorCode::kConflict, "{} is attached at {}",
+                      format_target(attachment->target), attachment->gateway);
+  }
+  return {};
+}
+
+Result<const SessionState*> ShardState::get_session(SessionId id) const {
+  if (const SessionState* const session = sessions.find(id)) {
+    return session;
+  }
+  return make_error(ErrorCode::kSessionClosed, "session {} of shard {} is closed", id, shard);
+}
+
+Result<const MapState*> ShardState::get_map(MapId id) const {
+  if (const MapState* const map = maps.find(id)) {
+    return map;
+  }
+  return make_error(ErrorCode::kNotFound, "map {} does not exist in shard {}", id, shard);
+}
+
+Result<const VolumeState*> ShardState::get_volume(VolumeId id) const {
+  if (const VolumeState* const volume = volumes.find(id)) {
+    return volume;
+  }
+  return make_error(ErrorCode::kNotFound, "volume {} does not exist in shard {}", id, shard);
+}
+
+Result<const SnapshotState*> ShardState::get_snapshot(const proto::Target& target) const {
+  ASSIGN_OR_RETURN(const VolumeState* const volume, get_volume(VolumeId(target.volume())));
+  if (const SnapshotState* const snapshot = volume->find_snapshot(target.snapshot())) {
+    return snapshot;
+  }
+  return make_error(ErrorCode::kNotFound, "snapshot {}@{} does not exist", volume->name,
+                    target.snapshot());
+}
+
+AttachmentTarget from_proto(const proto::Target& message) {
+  return {VolumeId(message.volume()), message.snapshot()};
+}
+
+proto::Target to_proto(const AttachmentTarget& target) {
+  proto::Target message;
+  message.set_volume(target.volume.value);
+  message.set_snapshot(target.snapshot);
+  return message;
+}
+
+HoldId from_proto(const proto::Hold& message) {
+  return {AttachmentId(message.attachment()), Epoch(message.epoch())};
+}
+
+proto::Hold to_proto(HoldId hold) {
+  proto::Hold message;
+  message.set_attachment(hold.attachment.value);
+  message.set_epoch(hold.epoch.value);
+  return message;
 }
 
 }  // namespace caldera

@@ -10,6 +10,8 @@
 
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
+#include "protocol/shard.pb.h"
+#include "protocol/volume.pb.h"
 
 namespace caldera {
 
@@ -28,6 +30,8 @@ struct VolumeState {
   MapId map;
   AttachmentId attachment;               // 0 if detached.
   std::vector<SnapshotState> snapshots;  // Oldest first.
+
+  const SnapshotState* find_snapshot(std::string_view snapshot_name) const;
 };
 
 // A volume, or one of its snapshots if `snapshot` is not empty.
@@ -132,6 +136,27 @@ struct ShardState : ShardTables {
 
   // Returns the referenced chunk `id`, or nullptr.
   const Chunk* find_chunk(ObjectId id) const;
+
+  std::vector<AttachmentId> list_held_attachments(SessionId session) const;
+
+  // Returns VOLUME or VOLUME@SNAPSHOT. The volume must exist.
+  std::string format_target(const AttachmentTarget& target) const;
+
+  // Fails with kConflict, naming the gateway, if the attachment `id` exists.
+  Status check_detached(AttachmentId id) const;
+
+  // Fails with kSessionClosed.
+  Result<const SessionState*> get_session(SessionId id) const;
+
+  // These fail with kNotFound.
+  Result<const MapState*> get_map(MapId id) const;
+  Result<const VolumeState*> get_volume(VolumeId id) const;
+  Result<const SnapshotState*> get_snapshot(const proto::Target& target) const;
 };
+
+AttachmentTarget from_proto(const proto::Target& message);
+proto::Target to_proto(const AttachmentTarget& target);
+HoldId from_proto(const proto::Hold& message);
+proto::Hold to_proto(HoldId hold);
 
 }  // namespace caldera

@@ -1,0 +1,197 @@
+#include <algorithm>
+
+#include "metadata/shard/commands.h"
+#include "metadata/shard/mutations.h"
+#include "protocol/export_name.h"
+
+namespace caldera::commands {
+namespace {
+
+// Takes the same time wherever the first difference is.
+bool are_secrets_equal(std::string_view left, std::string_view right) {
+  if (left.size() != right.size()) {
+    return false;
+  }
+  int difference = 0;
+  for (size_t index = 0; index < left.size(); ++index) {
+    difference |= left[index] ^ right[index];
+  }
+  return difference == 0;
+}
+
+// Returns the field that names the attachment of `target`.
+Result<AttachmentId*> get_attachment_field(ShardState& state, const proto::Target& target) {
+  const VolumeId id(target.volume());
+  if (target.snapshot().empty()) {
+    RETURN_IF_ERROR(state.get_volume(id));
+    return &state.volumes.get_mutable(id).attachment;
+  }
+  RETURN_IF_ERROR(state.get_snapshot(target));
+  std::vector<SnapshotState>& snapshots = state.volumes.get_mutable(id).snapshots;
+  return &std::ranges::find(snapshots, target.snapshot(), &SnapshotState::name)->attachment;
+}
+
+// Fences the holder's commits at once. Its reads may continue until it drains.
+void revoke_hold(ShardState& state, AttachmentId id) {
+  end_hold(state, id);
+  const AttachmentState& attachment = state.attachments.get(id);
+  const HoldId hold{id, attachment.epoch};
+  state.sessions.get_mutable(attachment.session).revoked_holds[hold] = {attachment.target};
+  state.draining_targets.insert(attachment.target);
+  if (state.observer != nullptr) {
+    state.observer->record_revocation(attachment.session, hold);
+  }
+}
+
+void begin_hold(ShardState& state, AttachmentId id, SessionId session) {
+  AttachmentState& attachment = state.attachments.get_mutable(id);
+  attachment.is_held = true;
+  attachment.previous_session = std::exchange(attachment.session, session);
+  state.current_holds.emplace(session, id);
+  if (!attachment.target.snapshot.empty()) {
+    attachment.epoch = attachment.epoch + 1;
+    return;
+  }
+  MapState& map = modify_map(state, state.volumes.get(attachment.target.volume).map);
+  map.epoch = map.epoch + 1;
+  map.holder = session;
+  attachment.epoch = map.epoch;
+}
+
+void remove_attachment(ShardState& state, AttachmentId& field) {
+  if (const AttachmentState* const attachment = state.attachments.find(field)) {
+    if (attachment->is_held) {
+      revoke_hold(state, field);
+    }
+    state.attachments.erase(std::exchange(field, AttachmentId()));
+  }
+}
+
+Status attach_target(ShardState& state, const proto::AttachRequest& request,
+                     const proto::AttachRequest::Item& item,
+                     proto::AttachResponse::Attachment& result) {
+  if (item.gateway().empty() || item.secret().size() != kAttachmentSecretSize) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "attach needs a gateway and a secret of {} bytes: gateway='{}' secret_size={}",
+        kAttachmentSecretSize, item.gateway(), item.secret().size());
+  }
+  ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, item.target()));
+  const AttachmentState* attachment = state.attachments.find(*field);
+  if (attachment == nullptr || (request.force() && attachment->secret != item.secret())) {
+    remove_attachment(state, *field);
+    *field = AttachmentId(++state.last_identifier);
+    attachment = &state.attachments.insert(*field, {.target = from_proto(item.target()),
+                                                    .gateway = item.gateway(),
+                                                    .secret = item.secret(),
+                                                    .is_shared = request.is_shared()});
+  }
+  result.set_gateway(attachment->gateway);
+  if (attachment->gateway != item.gateway()) {
+    return state.check_detached(*field);
+  }
+  result.set_attachment(field->value);
+  result.set_secret(attachment->secret);
+  result.set_is_shared(attachment->is_shared);
+  return {};
+}
+
+Status detach_target(ShardState& state, const proto::Target& target) {
+  ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, target));
+  remove_attachment(state, *field);
+  return {};
+}
+
+proto::OpenAttachmentResponse describe_hold(const ShardState& state,
+                                            const AttachmentState& attachment) {
+  const VolumeState& volume = state.volumes.get(attachment.target.volume);
+  proto::OpenAttachmentResponse response;
+  response.set_epoch(attachment.epoch.value);
+  response.set_previous_session(attachment.previous_session.value);
+  response.set_name(state.format_target(attachment.target));
+  response.set_is_shared(attachment.is_shared);
+  if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
+    response.set_size_bytes(snapshot->size_bytes);
+    response.set_map(snapshot->map.value);
+    response.set_snapshot_version(snapshot->version.value);
+  } else {
+    response.set_size_bytes(volume.size_bytes);
+    response.set_map(volume.map.value);
+  }
+  return response;
+}
+
+void expire_hold(ShardState& state, SessionState& session, HoldId hold) {
+  const auto position = session.revoked_holds.find(hold);
+  if (position != session.revoked_holds.end() && !position->second.is_expired) {
+    position->second.is_expired = true;
+    finish_draining(state, position->second.target);
+  }
+}
+
+}  // namespace
+
+Result<proto::AttachResponse> attach_targets(ShardState& state,
+                                             const proto::AttachRequest& request) {
+  proto::AttachResponse response;
+  for (const proto::AttachRequest::Item& item : request.items()) {
+    proto::AttachResponse::Attachment& result = *response.add_attachments();
+    *result.mutable_status() = to_item_status(attach_target(state, request, item, result));
+  }
+  return response;
+}
+
+Result<proto::BatchResponse> detach_targets(ShardState& state,
+                                            const proto::TargetsRequest& request) {
+  return apply_batch(state, request.targets(), detach_target);
+}
+
+Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
+                                                      const proto::OpenAttachmentRequest& request) {
+  const SessionId session(request.session());
+  const AttachmentId id(request.attachment());
+  RETURN_IF_ERROR(state.get_session(session));
+  const AttachmentState* const attachment = state.attachments.find(id);
+  if (attachment == nullptr || !are_secrets_equal(attachment->secret, request.secret()) ||
+      attachment->gateway != request.gateway()) {
+    return make_error(ErrorCode::kFenced, "attachment {} of shard {} is not current at gateway {}",
+                      id, state.shard, request.gateway());
+  }
+  if (!attachment->is_held || attachment->session != session) {
+    const AttachmentTarget target = attachment->target;
+    if (attachment->is_held) {
+      revoke_hold(state, id);
+    }
+    if (state.draining_targets.contains(target)) {
+      return make_error(ErrorCode::kBusy, "the previous hold on {} is not yet released or expired",
+                        state.format_target(target));
+    }
+    begin_hold(state, id, session);
+  }
+  return describe_hold(state, state.attachments.get(id));
+}
+
+Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldRequest& request) {
+  const SessionId id(request.session());
+  const HoldId hold = from_proto(request.hold());
+  RETURN_IF_ERROR(state.get_session(id));
+  if (state.current_holds.contains({id, hold.attachment}) &&
+      state.attachments.get(hold.attachment).epoch == hold.epoch) {
+    end_hold(state, hold.attachment);
+  }
+  SessionState& session = state.sessions.get_mutable(id);
+  expire_hold(state, session, hold);
+  session.revoked_holds.erase(hold);
+  return proto::Empty();
+}
+
+Result<proto::Empty> expire_holds(ShardState& state, const proto::shard_log::ExpireHolds& request) {
+  if (SessionState* const session = state.sessions.find_mutable(SessionId(request.session()))) {
+    for (const proto::Hold& hold : request.holds()) {
+      expire_hold(state, *session, from_proto(hold));
+    }
+  }
+  return proto::Empty();
+}
+
+}  // namespace caldera::commands

@@ -1,0 +1,216 @@
+#include <deque>
+#include <functional>
+
+#include "metadata/shard/checkpoint.h"
+#include "metadata/shard/shard_log.pb.h"
+
+namespace caldera {
+namespace {
+
+using proto::shard_log::CheckpointRecord;
+
+constexpr size_t kPieceSize = 64 * kKiB;
+
+CheckpointRecord make_globals_record(const ShardTables& tables) {
+  CheckpointRecord record;
+  proto::shard_log::Globals& output = *record.mutable_globals();
+  output.set_applied_index(tables.applied_index);
+  output.set_last_identifier(tables.last_identifier);
+  output.set_creation_watermark(tables.creation_watermark.value);
+  for (const VolumeId volume : tables.volume_tombstones) {
+    output.add_volume_tombstones(volume.value);
+  }
+  for (const VolumeId clone : tables.pin_tombstones) {
+    output.add_pin_tombstones(clone.value);
+  }
+  for (const NodeId node : tables.retired_nodes) {
+    output.add_retired_nodes(node.value);
+  }
+  for (const auto& [clone, shard] : tables.pending_unpins) {
+    auto& unpin = *output.add_pending_unpins();
+    unpin.set_clone(clone.value);
+    unpin.set_shard(shard.value);
+  }
+  return record;
+}
+
+CheckpointRecord make_record(SessionId id, const SessionState& session) {
+  CheckpointRecord record;
+  proto::shard_log::SessionRecord& output = *record.mutable_session();
+  output.set_id(id.value);
+  output.set_owner(session.owner);
+  output.set_watermark(session.watermark);
+  for (const auto& [hold, revoked] : session.revoked_holds) {
+    auto& element = *output.add_revoked_holds();
+    *element.mutable_hold() = to_proto(hold);
+    *element.mutable_target() = to_proto(revoked.target);
+    element.set_is_expired(revoked.is_expired);
+  }
+  return record;
+}
+
+CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
+  CheckpointRecord record;
+  proto::shard_log::MapRecord& output = *record.mutable_map();
+  *output.mutable_root() = make_map_root(map);
+  output.set_block_count(map.block_count);
+  output.set_pin_owner(map.pin_owner.value);
+  output.set_holder(map.holder.value);
+  output.set_release_count(map.release_count);
+  for (const auto& [version, reference_count] : map.retained_versions) {
+    output.add_retention_counts(reference_count);
+  }
+  for (const TailSegment& segment : map.segments) {
+    output.add_segment_last_versions(segment.last_version.value);
+  }
+  return record;
+}
+
+CheckpointRecord make_range_record(const MapState& map, uint64_t range_index) {
+  const RangeState& range = map.ranges.get(range_index);
+  CheckpointRecord record;
+  proto::shard_log::RangeRecord& output = *record.mutable_range();
+  output.set_map(map.id.value);
+  *output.mutable_range() = make_range_message(map, range_index);
+  output.set_compacted_release_count(range.compacted_release_count);
+  for (const StoredRun& run : range.runs) {
+    output.add_written_block_counts(run.overwrites.written_block_count);
+    output.add_zeroed_block_counts(run.overwrites.zeroed_block_count);
+  }
+  return record;
+}
+
+CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
+  CheckpointRecord record;
+  proto::shard_log::VolumeRecord& output = *record.mutable_volume();
+  output.set_id(id.value);
+  output.set_name(volume.name);
+  output.set_size_bytes(volume.size_bytes);
+  output.set_map(volume.map.value);
+  output.set_attachment(volume.attachment.value);
+  for (const SnapshotState& snapshot : volume.snapshots) {
+    auto& element = *output.add_snapshots();
+    element.set_name(snapshot.name);
+    element.set_map(snapshot.map.value);
+    element.set_version(snapshot.version.value);
+    element.set_size_bytes(snapshot.size_bytes);
+    element.set_created_at_ms(snapshot.created_at_ms);
+    element.set_attachment(snapshot.attachment.value);
+  }
+  return record;
+}
+
+CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment) {
+  CheckpointRecord record;
+  proto::shard_log::AttachmentRecord& output = *record.mutable_attachment();
+  output.set_id(id.value);
+  *output.mutable_target() = to_proto(attachment.target);
+  output.set_gateway(attachment.gateway);
+  output.set_secret(attachment.secret);
+  output.set_is_shared(attachment.is_shared);
+  output.set_is_held(attachment.is_held);
+  output.set_epoch(attachment.epoch.value);
+  output.set_session(attachment.session.value);
+  output.set_previous_session(attachment.previous_session.value);
+  return record;
+}
+
+CheckpointRecord make_record(VolumeId clone, const PinState& pin) {
+  CheckpointRecord record;
+  proto::shard_log::PinRecord& output = *record.mutable_pin();
+  output.set_clone(clone.value);
+  output.set_map(pin.map.value);
+  output.set_version(pin.version.value);
+  output.set_size_bytes(pin.size_bytes);
+  return record;
+}
+
+CheckpointRecord make_response_record(const CachedResponse& cached) {
+  CheckpointRecord record;
+  record.mutable_response()->set_request_id(cached.request_id);
+  record.mutable_response()->set_response(cached.response);
+  return record;
+}
+
+class CheckpointWriter final : public raft::Checkpoint {
+ public:
+  explicit CheckpointWriter(ShardTables tables) : tables_(std::move(tables)) {
+    append_record(output_, kShardCheckpointVersion);
+    write_record(make_globals_record(tables_));
+    add_table(tables_.sessions);
+    add_table(tables_.maps);
+    add_table(tables_.volumes);
+    add_table(tables_.attachments);
+    add_table(tables_.pins);
+    cursors_.push_back(make_cursor(tables_.responses, [this](const auto& cached) {
+      write_record(make_response_record(*cached));
+    }));
+  }
+
+  std::optional<std::string> read_piece() override {
+    if (output_.size() - read_offset_ < kPieceSize) {
+      output_.erase(0, std::exchange(read_offset_, 0));
+    }
+    while (output_.size() < kPieceSize && !cursors_.empty()) {
+      if (!cursors_.front()()) {
+        cursors_.pop_front();
+      }
+    }
+    if (output_.empty()) {
+      return std::nullopt;
+    }
+    std::string piece = output_.substr(read_offset_, kPieceSize);
+    read_offset_ += piece.size();
+    return piece;
+  }
+
+ private:
+  // Writes the next element of a container, or returns false after the last one.
+  using Cursor = std::move_only_function<bool()>;
+
+  template <typename Container, typename Function>
+  static Cursor make_cursor(const Container& container, Function write_element) {
+    return [position = container.begin(), end = container.end(), write_element]() mutable {
+      if (position == end) {
+        return false;
+      }
+      write_element(*position++);
+      return true;
+    };
+  }
+
+  template <typename Key, typename Value>
+  void add_table(const CopyOnWriteTable<Key, Value>& table) {
+    cursors_.push_back(make_cursor(table, [this](const auto& element) {
+      write_record(make_record(element.first, *element.second));
+      if constexpr (std::is_same_v<Value, MapState>) {
+        add_ranges(*element.second);
+      }
+    }));
+  }
+
+  // The ranges of a map directly follow its record.
+  void add_ranges(const MapState& map) {
+    cursors_.push_front(make_cursor(map.ranges, [this, &map](const auto& element) {
+      write_record(make_range_record(map, element.first));
+    }));
+  }
+
+  void write_record(const CheckpointRecord& record) {
+    append_record(output_, static_cast<uint32_t>(record.ByteSizeLong()));
+    record.AppendToString(&output_);
+  }
+
+  ShardTables tables_;
+  std::deque<Cursor> cursors_;
+  std::string output_;
+  size_t read_offset_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<raft::Checkpoint> make_checkpoint_writer(ShardTables tables) {
+  return std::make_unique<CheckpointWriter>(std::move(tables));
+}
+
+}  // namespace caldera

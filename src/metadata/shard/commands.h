@@ -1,0 +1,108 @@
+// The commands of a shard's log. Each is a deterministic function of the state and a message whose
+// contract is in shard.proto or volume.proto. It validates an edit fully before it changes
+// anything.
+#pragma once
+
+#include <tuple>
+
+#include "metadata/shard/shard_log.pb.h"
+#include "metadata/shard/shard_state.h"
+#include "protocol/shard.pb.h"
+#include "protocol/volume.pb.h"
+
+namespace caldera::commands {
+
+// session_commands.cc
+Result<proto::OpenSessionResponse> open_session(ShardState& state,
+                                                const proto::OpenSessionRequest& request);
+Result<proto::Empty> advance_watermark(ShardState& state,
+                                       const proto::RenewSessionRequest& request);
+Result<proto::Empty> close_session(ShardState& state, const proto::CloseSessionRequest& request);
+
+// attachment_commands.cc
+Result<proto::AttachResponse> attach_targets(ShardState& state,
+                                             const proto::AttachRequest& request);
+Result<proto::BatchResponse> detach_targets(ShardState& state,
+                                            const proto::TargetsRequest& request);
+Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
+                                                      const proto::OpenAttachmentRequest& request);
+Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldRequest& request);
+Result<proto::Empty> expire_holds(ShardState& state, const proto::shard_log::ExpireHolds& request);
+
+// commit_command.cc
+Result<proto::CommitResponse> commit_entries(ShardState& state,
+                                             const proto::CommitRequest& request);
+
+// destage_command.cc and compact_command.cc
+Result<proto::Empty> destage_tail(ShardState& state, const proto::DestageRequest& request);
+Result<proto::Empty> compact_runs(ShardState& state, const proto::CompactRequest& request);
+
+// repair_commands.cc
+Result<proto::Empty> repair_chunk(ShardState& state, const proto::RepairRequest& request);
+Result<proto::Empty> mark_missing(ShardState& state, const proto::ReportMissingRequest& request);
+Result<proto::BatchResponse> retire_nodes(ShardState& state,
+                                          const proto::RetireNodesRequest& request);
+
+// volume_commands.cc
+Result<proto::BatchResponse> create_volumes(ShardState& state,
+                                            const proto::CreateVolumesRequest& request);
+Result<proto::BatchResponse> delete_volumes(ShardState& state,
+                                            const proto::DeleteVolumesRequest& request);
+Result<proto::BatchResponse> resize_volumes(ShardState& state,
+                                            const proto::ResizeVolumesRequest& request);
+Result<proto::BatchResponse> rename_volumes(ShardState& state,
+                                            const proto::RenameVolumesRequest& request);
+Result<proto::BatchResponse> rollback_volumes(ShardState& state,
+                                              const proto::TargetsRequest& request);
+
+// snapshot_commands.cc
+Result<proto::CreateSnapshotsResponse> create_snapshots(
+    ShardState& state, const proto::CreateSnapshotsRequest& request);
+Result<proto::BatchResponse> delete_snapshots(ShardState& state,
+                                              const proto::TargetsRequest& request);
+Result<proto::PinSnapshotsResponse> pin_snapshots(ShardState& state,
+                                                  const proto::PinSnapshotsRequest& request);
+Result<proto::Empty> unpin_snapshots(ShardState& state,
+                                     const proto::UnpinSnapshotsRequest& request);
+// Removes pending unpins that the parent's shard has confirmed.
+Result<proto::Empty> confirm_unpins(ShardState& state, const proto::UnpinSnapshotsRequest& request);
+
+template <typename Request, typename Response>
+struct Command {
+  uint8_t type;  // Part of the log format.
+  Result<Response> (*apply)(ShardState&, const Request&);
+};
+
+inline constexpr Command kOpenSession{1, open_session};
+inline constexpr Command kAdvanceWatermark{2, advance_watermark};
+inline constexpr Command kCloseSession{3, close_session};
+inline constexpr Command kAttach{4, attach_targets};
+inline constexpr Command kDetach{5, detach_targets};
+inline constexpr Command kOpenAttachment{6, open_attachment};
+inline constexpr Command kReleaseHold{7, release_hold};
+inline constexpr Command kExpireHolds{8, expire_holds};
+inline constexpr Command kCommit{9, commit_entries};
+inline constexpr Command kDestage{10, destage_tail};
+inline constexpr Command kCompact{11, compact_runs};
+inline constexpr Command kRepair{12, repair_chunk};
+inline constexpr Command kMarkMissing{13, mark_missing};
+inline constexpr Command kRetireNodes{14, retire_nodes};
+inline constexpr Command kCreateVolumes{15, create_volumes};
+inline constexpr Command kDeleteVolumes{16, delete_volumes};
+inline constexpr Command kResizeVolumes{17, resize_volumes};
+inline constexpr Command kRenameVolumes{18, rename_volumes};
+inline constexpr Command kRollbackVolumes{19, rollback_volumes};
+inline constexpr Command kCreateSnapshots{20, create_snapshots};
+inline constexpr Command kDeleteSnapshots{21, delete_snapshots};
+inline constexpr Command kPinSnapshots{22, pin_snapshots};
+inline constexpr Command kUnpinSnapshots{23, unpin_snapshots};
+inline constexpr Command kConfirmUnpins{24, confirm_unpins};
+
+inline constexpr std::tuple kAllCommands{
+    kOpenSession,     kAdvanceWatermark, kCloseSession,   kAttach,          kDetach,
+    kOpenAttachment,  kReleaseHold,      kExpireHolds,    kCommit,          kDestage,
+    kCompact,         kRepair,           kMarkMissing,    kRetireNodes,     kCreateVolumes,
+    kDeleteVolumes,   kResizeVolumes,    kRenameVolumes,  kRollbackVolumes, kCreateSnapshots,
+    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots, kConfirmUnpins};
+
+}  // namespace caldera::commands

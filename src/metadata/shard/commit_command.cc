@@ -1,0 +1,216 @@
+#include <algorithm>
+#include <limits>
+
+#include "base/log.h"
+#include "metadata/shard/commands.h"
+#include "metadata/shard/mutations.h"
+#include "metadata/shard/reference_validator.h"
+
+namespace caldera::commands {
+namespace {
+
+using Outcome = proto::CommitResponse::Outcome;
+
+// Validates one MapCommit, and then appends it. It allocates only for a new segment or chunk.
+class TailAppender {
+ public:
+  TailAppender(ShardState& state, MapState& map, const proto::CommitRequest& request,
+               const proto::MapCommit& commit)
+      : state_(state),
+        map_(map),
+        request_(request),
+        commit_(commit),
+        validator_(state),
+        segment_id_{SessionId(request.session()), commit.segment_sequence()},
+        entry_count_(commit.entries().size() / sizeof(CommitEntry)) {}
+
+  Status validate_commit() {
+    for (const proto::Chunk& message : commit_.chunks()) {
+      ASSIGN_OR_RETURN(Chunk chunk, validator_.claim_chunk(message));
+      chunks_.push_back({.chunk = std::move(chunk)});
+    }
+    for (size_t index = 0; index < entry_count_; ++index) {
+      const CommitEntry entry = load_entry(index);
+      if (!record_entry(entry, map_.version + (index + 1))) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "entry {} is invalid: kind={} first_block={} block_count={} object_offset={}", index,
+            std::to_underlying(entry.kind), entry.first_block, entry.block_count,
+            entry.object_offset);
+      }
+    }
+    for (const NewChunk& added : chunks_) {
+      if (!added.range_index) {
+        return make_error(ErrorCode::kInvalidArgument, "chunk {} has no entry", added.chunk.id);
+      }
+    }
+    return segment_block_count_ == 0 ? Status() : validate_segment();
+  }
+
+  void append_commit() {
+    for (size_t index = 0; index < entry_count_; ++index) {
+      map_.version = map_.version + 1;
+      map_.tail.push_back(make_map_entry(load_entry(index), map_.version));
+    }
+    state_.tail_entry_count += entry_count_;
+    if (new_segment_) {
+      state_.references.add_segment(*new_segment_, map_.id);
+      segment_ = &map_.segments.emplace_back(*new_segment_);
+    }
+    if (segment_ != nullptr) {
+      segment_->segment.block_count = std::max(segment_->segment.block_count, segment_block_count_);
+      segment_->last_version = segment_last_version_;
+    }
+    for (NewChunk& added : chunks_) {
+      add_chunk(state_, map_, ObjectOwner::kTailChunks, std::move(added.chunk));
+    }
+  }
+
+ private:
+  struct NewChunk {
+    Chunk chunk;
+    std::optional<uint64_t> range_index;
+  };
+
+  CommitEntry load_entry(size_t index) const {
+    return load_record<CommitEntry>(
+        to_bytes(commit_.entries()).subspan(index * sizeof(CommitEntry)));
+  }
+
+  // Notes what `entry` uses of its object, and returns whether it is valid.
+  bool record_entry(const CommitEntry& entry, Version version) {
+    if (entry.block_count == 0 || entry.first_block >= map_.block_count ||
+        entry.block_count > map_.block_count - entry.first_block) {
+      return false;
+    }
+    switch (entry.kind) {
+      case EntryKind::kZero:
+        return true;
+      case EntryKind::kJournal:
+        segment_block_count_ = std::max(segment_block_count_, entry.object_offset + 1);
+        segment_last_version_ = version;
+        return entry.block_count == 1 && entry.object_offset < std::numeric_limits<uint32_t>::max();
+      case EntryKind::kChunk:
+        return entry.chunk_index < chunks_.size() && record_chunk_entry(entry, version);
+    }
+    return false;
+  }
+
+  bool record_chunk_entry(const CommitEntry& entry, Version version) {
+    NewChunk& added = chunks_[entry.chunk_index];
+    const uint64_t first_range = entry.first_block / map_.range_block_count;
+    const uint64_t last_range =
+        (entry.first_block + entry.block_count - 1) / map_.range_block_count;
+    added.chunk.version = version;
+    added.range_index = added.range_index.value_or(first_range);
+    return added.range_index == first_range && first_range == last_range &&
+           uint64_t{entry.object_offset} + entry.block_count <= added.chunk.block_count;
+  }
+
+  Status validate_segment() {
+    // The open segment is nearly always the newest one.
+    const auto position =
+        std::find_if(map_.segments.rbegin(), map_.segments.rend(),
+                     [&](const TailSegment& entry) { return entry.segment.id == segment_id_; });
+    if (position != map_.segments.rend()) {
+      segment_ = &*position;
+      return state_.retired_nodes.empty() ? Status()
+                                          : validator_.check_nodes(segment_->segment.placement);
+    }
+    const uint32_t index = commit_.placement_index();
+    if (std::cmp_greater_equal(index, request_.placements_size()) ||
+        request_.placements(index).nodes_size() != kFragmentCount) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "placement_index={} does not name a placement of {} nodes", index,
+                        kFragmentCount);
+    }
+    new_segment_ = Segment{.id = segment_id_};
+    std::ranges::transform(request_.placements(index).nodes(), new_segment_->placement.begin(),
+                           [](uint32_t node) { return NodeId(node); });
+    return validator_.claim_segment(*new_segment_);
+  }
+
+  MapEntry make_map_entry(const CommitEntry& entry, Version version) const {
+    MapEntry result{.first_block = entry.first_block,
+                    .version = version,
+                    .block_count = entry.block_count,
+                    .kind = entry.kind};
+    if (entry.kind != EntryKind::kZero) {
+      result.object =
+          entry.kind == EntryKind::kJournal ? segment_id_ : chunks_[entry.chunk_index].chunk.id;
+      result.object_offset = entry.object_offset;
+      result.checksum = entry.checksum;
+    }
+    return result;
+  }
+
+  ShardState& state_;
+  MapState& map_;
+  const proto::CommitRequest& request_;
+  const proto::MapCommit& commit_;
+  ReferenceValidator validator_;
+  ObjectId segment_id_;
+  size_t entry_count_;
+  std::vector<NewChunk> chunks_;
+  uint32_t segment_block_count_ = 0;
+  Version segment_last_version_;
+  TailSegment* segment_ = nullptr;
+  std::optional<Segment> new_segment_;
+};
+
+Outcome commit_to_map(ShardState& state, MapState& map, const proto::CommitRequest& request,
+                      const proto::MapCommit& commit) {
+  if (map.epoch.value != commit.epoch() || map.holder.value != request.session()) {
+    return proto::CommitResponse::FENCED;
+  }
+  if (commit.base_version() > map.version.value) {
+    return proto::CommitResponse::OUT_OF_ORDER;
+  }
+  if (commit.entries().size() % sizeof(CommitEntry) != 0) {
+    return proto::CommitResponse::REJECTED;
+  }
+  if (commit.base_version() < map.version.value) {
+    const uint64_t last_version =
+        commit.base_version() + commit.entries().size() / sizeof(CommitEntry);
+    return last_version <= map.version.value ? proto::CommitResponse::APPLIED
+                                             : proto::CommitResponse::REJECTED;
+  }
+  TailAppender appender(state, map, request, commit);
+  if (const Status status = appender.validate_commit(); !status) {
+    log_debug("commit rejected: shard={} map={}: {}", state.shard, map.id, status.error());
+    return proto::CommitResponse::REJECTED;
+  }
+  appender.append_commit();
+  if (state.observer != nullptr) {
+    state.observer->record_map_change(map.id);
+  }
+  return proto::CommitResponse::APPLIED;
+}
+
+uint64_t get_last_snapshot_version(const MapState& map) {
+  return map.retained_versions.empty() ? 0 : map.retained_versions.rbegin()->first.value;
+}
+
+}  // namespace
+
+Result<proto::CommitResponse> commit_entries(ShardState& state,
+                                             const proto::CommitRequest& request) {
+  const SessionId session(request.session());
+  RETURN_IF_ERROR(state.get_session(session));
+  proto::CommitResponse response;
+  response.mutable_outcomes()->Reserve(request.commits_size());
+  response.mutable_last_snapshot_versions()->Reserve(request.commits_size());
+  response.mutable_edit_counts()->Reserve(request.commits_size());
+  for (const proto::MapCommit& commit : request.commits()) {
+    MapState* const map = state.maps.find_mutable(MapId(commit.map()));
+    response.add_outcomes(map == nullptr ? proto::CommitResponse::FENCED
+                                         : commit_to_map(state, *map, request, commit));
+    response.add_last_snapshot_versions(map == nullptr ? 0 : get_last_snapshot_version(*map));
+    response.add_edit_counts(map == nullptr ? 0 : map->edit_count);
+  }
+  // Last, so that the watermark may pass the objects of this request.
+  raise_watermark(state, session, request.watermark());
+  return response;
+}
+
+}  // namespace caldera::commands

@@ -1,0 +1,84 @@
+#include "metadata/shard/deletion_pusher.h"
+
+#include "base/log.h"
+#include "protocol/storage_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr size_t kMaxBatchSize = 4096;
+
+}  // namespace
+
+DeletionPusher::DeletionPusher(const ShardState& state, ClusterClient& cluster,
+                               const ShardOptions& options)
+    : state_(state), cluster_(cluster), options_(options) {
+  tasks_.spawn(run_dispatch_loop());
+}
+
+void DeletionPusher::add_fragment(NodeId node, const FragmentId& fragment) {
+  if (fragment_count_ < options_.max_pending_deletion_count) {
+    ++fragment_count_;
+    candidates_[fragment.object].push_back({node, fragment.index});
+    candidate_added_.notify_all();
+  }
+}
+
+Task<> DeletionPusher::run_dispatch_loop() {
+  while (true) {
+    while (candidates_.empty()) {
+      co_await candidate_added_.wait();
+    }
+    co_await sleep_for(options_.deletion_interval);
+    queue_settled_objects();
+  }
+}
+
+void DeletionPusher::queue_settled_objects() {
+  std::vector<NodeId> idle_nodes;
+  for (auto position = candidates_.begin(); position != candidates_.end();) {
+    const ObjectId object = position->first;
+    if (!state_.is_settled(object)) {
+      position = candidates_.lower_bound({object.session + 1, 0});
+      continue;
+    }
+    for (const Candidate& candidate : position->second) {
+      const FragmentId fragment{object, state_.shard, candidate.index};
+      // A segment may have been referenced again before it settled.
+      if (!state_.is_garbage(fragment) || state_.retired_nodes.contains(candidate.node)) {
+        --fragment_count_;
+        continue;
+      }
+      if (!queues_.contains(candidate.node)) {
+        idle_nodes.push_back(candidate.node);
+      }
+      queues_[candidate.node].push_back(fragment);
+    }
+    position = candidates_.erase(position);
+  }
+  for (const NodeId node : idle_nodes) {
+    tasks_.spawn(send_deletions(node));
+  }
+}
+
+Task<> DeletionPusher::send_deletions(NodeId node) {
+  std::deque<FragmentId>& queue = queues_.at(node);
+  while (!queue.empty()) {
+    proto::DeleteRequest request;
+    for (size_t count = 0; count < kMaxBatchSize && !queue.empty(); ++count) {
+      append_record(*request.mutable_fragments(), queue.front());
+      queue.pop_front();
+      --fragment_count_;
+    }
+    const auto response = co_await cluster_.call_node(node, methods::kDelete, std::move(request),
+                                                      {}, {.lane = rpc::Lane::kBulk});
+    if (!response) {
+      log_debug("deletions not pushed: shard={} node={}: {}", state_.shard, node, response.error());
+      break;
+    }
+  }
+  fragment_count_ -= queue.size();
+  queues_.erase(node);
+}
+
+}  // namespace caldera

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "metadata/shard/shard_options.h"
+#include "metadata/shard/shard_state.h"
+#include "protocol/cluster_client.h"
+
+namespace caldera {
+
+// Tells storage nodes to delete unreferenced fragments, once they are garbage. It only saves time:
+// the sweep of a node finds whatever a full queue, a failed call or a leader change loses.
+class DeletionPusher {
+ public:
+  DeletionPusher(const ShardState& state, ClusterClient& cluster, const ShardOptions& options);
+
+  // Does not read the state, so it may be called while a command is applied.
+  void add_fragment(NodeId node, const FragmentId& fragment);
+
+ private:
+  struct Candidate {
+    NodeId node;
+    uint32_t index = 0;
+  };
+
+  Task<> run_dispatch_loop();
+  void queue_settled_objects();
+  Task<> send_deletions(NodeId node);
+
+  const ShardState& state_;
+  ClusterClient& cluster_;
+  const ShardOptions& options_;
+  // Objects that wait for their session's watermark to pass them.
+  std::map<ObjectId, std::vector<Candidate>> candidates_;
+  // Garbage. A node has an entry while its send_deletions() runs.
+  std::map<NodeId, std::deque<FragmentId>> queues_;
+  size_t fragment_count_ = 0;  // In `candidates_` and `queues_`.
+  WaitQueue candidate_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

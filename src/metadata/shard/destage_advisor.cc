@@ -1,0 +1,76 @@
+#include "metadata/shard/destage_advisor.h"
+
+#include <algorithm>
+
+namespace caldera {
+
+void DestageAdvisor::refresh_conditions() {
+  refresh_unusable_nodes();
+  tail_limit_ = compute_tail_limit();
+}
+
+std::vector<MapId> DestageAdvisor::list_maps_to_destage(SessionId session) const {
+  std::vector<MapId> maps;
+  if (tail_limit_ == kNoTailLimit && unusable_nodes_.empty() &&
+      state_.references.get_incomplete_object_count() == 0) {
+    return maps;
+  }
+  for (const AttachmentId attachment : state_.list_held_attachments(session)) {
+    const AttachmentTarget& target = state_.attachments.get(attachment).target;
+    if (!target.snapshot.empty()) {
+      continue;
+    }
+    const MapState& map = state_.maps.get(state_.volumes.get(target.volume).map);
+    if (map.tail.size() >= tail_limit_ ||
+        std::ranges::any_of(map.segments,
+                            [&](const TailSegment& entry) { return is_degraded(entry.segment); })) {
+      maps.push_back(map.id);
+    }
+  }
+  return maps;
+}
+
+void DestageAdvisor::refresh_unusable_nodes() {
+  const Instant now = get_time();
+  HashMap<NodeId, Instant> down_times;
+  unusable_nodes_.clear();
+  for (const auto& [id, fragment_count] : state_.references.get_fragment_counts()) {
+    const StorageNode* const node = cluster_.find_storage_node(id);
+    bool is_unusable = state_.retired_nodes.contains(id) ||
+                       (node != nullptr && node->info.state() != proto::NODE_STATE_ACTIVE);
+    if (node != nullptr && !node->info.is_up()) {
+      down_times[id] = down_times_.try_emplace(id, now).first->second;
+      is_unusable = is_unusable || now - down_times[id] >= options_.node_down_delay;
+    }
+    if (is_unusable) {
+      unusable_nodes_.insert(id);
+    }
+  }
+  down_times_ = std::move(down_times);
+}
+
+// Selects the fewest tails whose removal brings the total to the budget.
+size_t DestageAdvisor::compute_tail_limit() const {
+  if (state_.tail_entry_count <= options_.tail_entry_budget) {
+    return kNoTailLimit;
+  }
+  std::vector<size_t> lengths;
+  for (const auto& [id, map] : state_.maps) {
+    lengths.push_back(map->tail.size());
+  }
+  std::ranges::sort(lengths, std::greater());
+  uint64_t remaining_count = state_.tail_entry_count;
+  size_t index = 0;
+  while (remaining_count > options_.tail_entry_budget) {
+    remaining_count -= lengths[index++];
+  }
+  return lengths[index - 1];
+}
+
+bool DestageAdvisor::is_degraded(const Segment& segment) const {
+  return segment.missing_fragments != 0 || std::ranges::any_of(segment.placement, [&](NodeId node) {
+           return unusable_nodes_.contains(node);
+         });
+}
+
+}  // namespace caldera

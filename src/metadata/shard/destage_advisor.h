@@ -1,0 +1,40 @@
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "metadata/shard/shard_options.h"
+#include "metadata/shard/shard_state.h"
+#include "protocol/cluster_client.h"
+
+namespace caldera {
+
+// Chooses the held maps that their gateways should destage at once.
+class DestageAdvisor {
+ public:
+  DestageAdvisor(const ShardState& state, const ClusterClient& cluster, const ShardOptions& options)
+      : state_(state), cluster_(cluster), options_(options) {}
+
+  // Samples the states of the nodes and the total length of the tails.
+  void refresh_conditions();
+
+  // Returns the maps of `session` that have a degraded segment, or one of the longest tails of a
+  // shard that is over its budget.
+  std::vector<MapId> list_maps_to_destage(SessionId session) const;
+
+ private:
+  static constexpr size_t kNoTailLimit = std::numeric_limits<size_t>::max();
+
+  void refresh_unusable_nodes();
+  size_t compute_tail_limit() const;
+  bool is_degraded(const Segment& segment) const;
+
+  const ShardState& state_;
+  const ClusterClient& cluster_;
+  const ShardOptions& options_;
+  HashMap<NodeId, Instant> down_times_;
+  HashSet<NodeId> unusable_nodes_;    // Only nodes with referenced fragments.
+  size_t tail_limit_ = kNoTailLimit;  // A tail of at least this length is destaged.
+};
+
+}  // namespace caldera

@@ -1,0 +1,176 @@
+#include <algorithm>
+#include <span>
+
+#include "metadata/shard/commands.h"
+#include "metadata/shard/mutations.h"
+#include "metadata/shard/run_edit.h"
+
+namespace caldera::commands {
+namespace {
+
+struct DestagePlan {
+  std::map<uint64_t, NewRun> runs;  // By range index.
+  std::set<ObjectId> removed_chunks;
+  std::map<ObjectId, uint64_t> moved_chunks;  // With their range indexes.
+};
+
+std::span<const MapEntry> get_tail_prefix(const MapState& map, Version last_version) {
+  return std::span(map.tail).first(last_version - map.destaged_version);
+}
+
+Status check_interval(const MapState& map, const proto::DestageRequest& request) {
+  if (map.epoch.value != request.epoch() ||
+      (map.holder != SessionId() && map.holder.value != request.session())) {
+    return make_error(ErrorCode::kFenced,
+                      "map {} has epoch={} holder={}, and the destage has epoch={} session={}",
+                      map.id, map.epoch, map.holder, request.epoch(), request.session());
+  }
+  if (map.destaged_version.value != request.base_version()) {
+    return make_error(ErrorCode::kConflict,
+                      "base_version={} is not the destaged version {} of map {}",
+                      request.base_version(), map.destaged_version, map.id);
+  }
+  if (request.last_version() <= request.base_version() ||
+      request.last_version() > map.version.value) {
+    return make_error(ErrorCode::kInvalidArgument, "last_version={} is not in ({}, {}]",
+                      request.last_version(), request.base_version(), map.version);
+  }
+  return {};
+}
+
+Status plan_runs(const ShardState& state, const MapState& map, const proto::DestageRequest& request,
+                 DestagePlan& plan) {
+  ReferenceValidator validator(state);
+  const uint64_t range_count = divide_round_up(map.block_count, map.range_block_count);
+  for (const proto::Range& range : request.additions()) {
+    if (range.index() >= range_count || plan.runs.contains(range.index()) ||
+        range.runs_size() != 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "range {} must be below {}, occur once and have one run: run_count={}",
+                        range.index(), range_count, range.runs_size());
+    }
+    const proto::Run& run = range.runs(0);
+    if (run.base_version() < request.base_version() ||
+        run.last_version() > request.last_version()) {
+      return make_error(ErrorCode::kInvalidArgument, "run interval ({}, {}] is not within ({}, {}]",
+                        run.base_version(), run.last_version(), request.base_version(),
+                        request.last_version());
+    }
+    ASSIGN_OR_RETURN(plan.runs[range.index()], claim_run(validator, run, range.chunks()));
+  }
+  return {};
+}
+
+Status plan_tail_chunks(const MapState& map, const proto::DestageRequest& request,
+                        DestagePlan& plan) {
+  const Version last_version(request.last_version());
+  for (const MapEntry& entry : get_tail_prefix(map, last_version)) {
+    if (entry.kind != EntryKind::kChunk) {
+      continue;
+    }
+    if (map.tail_chunks.find(entry.object)->version > last_version) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "last_version={} splits the entries of chunk {}", last_version,
+                        entry.object);
+    }
+    plan.moved_chunks[entry.object] = entry.first_block / map.range_block_count;
+  }
+  for (const proto::ObjectId& message : request.removed_chunks()) {
+    const ObjectId id = from_proto(message);
+    if (plan.moved_chunks.erase(id) == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "removed chunk {} is not a tail chunk of the interval", id);
+    }
+    plan.removed_chunks.insert(id);
+  }
+  for (const auto& [id, range_index] : plan.moved_chunks) {
+    const auto added = plan.runs.find(range_index);
+    if (added == plan.runs.end() ||
+        !added->second.run.contains(map.tail_chunks.find(id)->version)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "tail chunk {} is not removed, and no new run of range {} covers it", id,
+                        range_index);
+    }
+  }
+  return {};
+}
+
+// Counts the blocks that the zero entries in `entries` cover in each range of `plan`.
+std::map<uint64_t, uint64_t> count_zeroed_blocks(const MapState& map,
+                                                 std::span<const MapEntry> entries,
+                                                 const DestagePlan& plan) {
+  std::map<uint64_t, uint64_t> counts;
+  const uint64_t size = map.range_block_count;
+  for (const MapEntry& entry : entries) {
+    if (entry.kind != EntryKind::kZero) {
+      continue;
+    }
+    for (auto added = plan.runs.lower_bound(entry.first_block / size);
+         added != plan.runs.end() && added->first * size < entry.get_end_block(); ++added) {
+      counts[added->first] +=
+          entry.get_overlap(added->first * size, (added->first + 1) * size).block_count;
+    }
+  }
+  return counts;
+}
+
+void add_run(ShardState& state, MapState& map, uint64_t range_index, NewRun added,
+             uint64_t zeroed_block_count) {
+  OverwriteCounts overwrites;
+  if (map.ranges.contains(range_index)) {
+    overwrites.zeroed_block_count = zeroed_block_count;
+    for (const Chunk& chunk : added.chunks) {
+      overwrites.written_block_count += added.run.contains(chunk.version) ? chunk.block_count : 0;
+    }
+  } else {
+    map.ranges.insert(range_index, {.compacted_release_count = map.release_count});
+  }
+  map.ranges.get_mutable(range_index).runs.push_back({std::move(added.run), overwrites});
+  for (Chunk& chunk : added.chunks) {
+    add_chunk(state, map, range_index, std::move(chunk));
+  }
+}
+
+void apply_plan(ShardState& state, MapState& map, Version last_version, DestagePlan plan) {
+  for (const ObjectId id : plan.removed_chunks) {
+    remove_chunk(state, map, id);
+  }
+  for (const auto& [id, range_index] : plan.moved_chunks) {
+    Chunk chunk = map.tail_chunks.extract(id);
+    state.references.remove_chunk(chunk);
+    plan.runs[range_index].chunks.push_back(std::move(chunk));
+  }
+  const std::span<const MapEntry> prefix = get_tail_prefix(map, last_version);
+  std::map<uint64_t, uint64_t> zeroed_block_counts = count_zeroed_blocks(map, prefix, plan);
+  for (auto& [range_index, added] : plan.runs) {
+    add_run(state, map, range_index, std::move(added), zeroed_block_counts[range_index]);
+  }
+  remove_segments(state, map, last_version);
+  state.tail_entry_count -= prefix.size();
+  // A new vector, so that an idle map does not keep the capacity of its longest tail.
+  map.tail = std::vector(map.tail.begin() + prefix.size(), map.tail.end());
+  map.destaged_version = last_version;
+  ++map.edit_count;
+}
+
+}  // namespace
+
+Result<proto::Empty> destage_tail(ShardState& state, const proto::DestageRequest& request) {
+  RETURN_IF_ERROR(state.get_session(SessionId(request.session())));
+  const MapState* const current = state.maps.find(MapId(request.map()));
+  if (current == nullptr) {
+    return make_error(ErrorCode::kFenced, "map {} does not exist in shard {}", request.map(),
+                      state.shard);
+  }
+  RETURN_IF_ERROR(check_interval(*current, request));
+  RETURN_IF_ERROR(check_assumptions(*current, request.assumptions()));
+  DestagePlan plan;
+  RETURN_IF_ERROR(plan_runs(state, *current, request, plan));
+  RETURN_IF_ERROR(plan_tail_chunks(*current, request, plan));
+
+  apply_plan(state, modify_map(state, current->id), Version(request.last_version()),
+             std::move(plan));
+  return proto::Empty();
+}
+
+}  // namespace caldera::commands

@@ -1,0 +1,103 @@
+#include "metadata/shard/lease_tracker.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace caldera {
+
+LeaseTracker::LeaseTracker(ShardReplica& replica, const ShardOptions& options)
+    : replica_(replica), options_(options), term_(replica.get_leader_term()) {
+  for (const auto& [id, session] : replica_.get_state().sessions) {
+    for (const auto& [hold, revoked] : session->revoked_holds) {
+      record_revocation(id, hold);
+    }
+  }
+  tasks_.spawn(run_expiry_loop());
+  tasks_.spawn(run_timeout_loop());
+}
+
+Status LeaseTracker::record_renewal(SessionId session) {
+  SessionTimers& timers = sessions_[session];
+  if (timers.is_closing) {
+    return make_error(ErrorCode::kUnavailable, "session {} is being closed", session);
+  }
+  timers.silent_duration = {};
+  return {};
+}
+
+void LeaseTracker::record_lease(SessionId session, Instant arrival_time) {
+  Instant& start_time = sessions_[session].lease_start_time;
+  start_time = std::max(start_time, arrival_time);
+}
+
+void LeaseTracker::record_revocation(SessionId session, HoldId hold) {
+  const Instant start_time = std::max(term_start_time_, sessions_[session].lease_start_time);
+  expiry_times_.emplace(start_time + options_.lease_duration, SessionHold(session, hold));
+  hold_revoked_.notify_all();
+}
+
+Task<> LeaseTracker::run_expiry_loop() {
+  while (is_term_current()) {
+    for (auto& [session, request] : take_expired_holds()) {
+      request.set_session(session.value);
+      tasks_.spawn(propose_expiry(std::move(request)));
+    }
+    co_await hold_revoked_.wait_until(expiry_times_.empty() ? Instant::max()
+                                                            : expiry_times_.begin()->first);
+  }
+}
+
+std::map<SessionId, proto::shard_log::ExpireHolds> LeaseTracker::take_expired_holds() {
+  std::map<SessionId, proto::shard_log::ExpireHolds> requests;
+  const Instant now = get_time();
+  while (!expiry_times_.empty() && expiry_times_.begin()->first <= now) {
+    const auto [id, hold] = expiry_times_.extract(expiry_times_.begin()).mapped();
+    const SessionState* const session = replica_.get_state().sessions.find(id);
+    if (session != nullptr && session->revoked_holds.contains(hold)) {
+      *requests[id].add_holds() = to_proto(hold);
+    }
+  }
+  return requests;
+}
+
+Task<> LeaseTracker::propose_expiry(proto::shard_log::ExpireHolds request) {
+  while (is_term_current() && !co_await replica_.propose(commands::kExpireHolds, request)) {
+    co_await sleep_for(options_.maintenance_interval);
+  }
+}
+
+Task<> LeaseTracker::run_timeout_loop() {
+  // A renewal may arrive just before a tick, so the first interval does not count.
+  const Duration timeout =
+      std::max(options_.session_timeout, options_.lease_duration) + options_.maintenance_interval;
+  while (true) {
+    co_await sleep_for(options_.maintenance_interval);
+    const ShardState& state = replica_.get_state();
+    std::erase_if(sessions_,
+                  [&](const auto& entry) { return !state.sessions.contains(entry.first); });
+    std::vector<SessionId> silent_sessions;
+    for (const auto& [id, session] : state.sessions) {
+      SessionTimers& timers = sessions_[id];
+      timers.silent_duration += options_.maintenance_interval;
+      if (timers.silent_duration >= timeout && !std::exchange(timers.is_closing, true)) {
+        log_info("closing silent session: shard={} session={} owner={}", state.shard, id,
+                 session->owner);
+        silent_sessions.push_back(id);
+      }
+    }
+    for (const SessionId id : silent_sessions) {
+      tasks_.spawn(propose_close(id));
+    }
+  }
+}
+
+Task<> LeaseTracker::propose_close(SessionId session) {
+  proto::CloseSessionRequest request;
+  request.set_session(session.value);
+  while (is_term_current() && !co_await replica_.propose(commands::kCloseSession, request)) {
+    co_await sleep_for(options_.maintenance_interval);
+  }
+}
+
+}  // namespace caldera

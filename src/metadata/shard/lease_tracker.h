@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/shard/shard_options.h"
+#include "metadata/shard/shard_replica.h"
+#include "runtime/task_scope.h"
+
+namespace caldera {
+
+// The timers of one leader term: it expires revoked holds and closes silent sessions, and does
+// neither while a lease may cover them.
+//
+// A lease starts before its request arrives. Each request that an earlier leader answered arrived
+// before this term began, so every session is treated as renewed at construction.
+class LeaseTracker {
+ public:
+  LeaseTracker(ShardReplica& replica, const ShardOptions& options);
+
+  // Resets the timeout of the open session `session`. Fails with kUnavailable if its closing has
+  // been proposed: it must get no further lease.
+  Status record_renewal(SessionId session);
+
+  // Records a lease for a request that arrived at `arrival_time`. Its response must list every hold
+  // that has been revoked so far.
+  void record_lease(SessionId session, Instant arrival_time);
+
+  void record_revocation(SessionId session, HoldId hold);
+
+ private:
+  struct SessionTimers {
+    Instant lease_start_time = Instant::min();
+    // Advances by one maintenance interval at a time, so a pause of this process does not count.
+    Duration silent_duration{};
+    bool is_closing = false;
+  };
+
+  using SessionHold = std::pair<SessionId, HoldId>;
+
+  Task<> run_expiry_loop();
+  Task<> run_timeout_loop();
+  std::map<SessionId, proto::shard_log::ExpireHolds> take_expired_holds();
+  Task<> propose_expiry(proto::shard_log::ExpireHolds request);
+  Task<> propose_close(SessionId session);
+
+  // The timers of this term say nothing about the leases of a later one.
+  bool is_term_current() const { return replica_.get_leader_term() == term_; }
+
+  ShardReplica& replica_;
+  const ShardOptions& options_;
+  uint64_t term_;
+  Instant term_start_time_ = get_time();
+  std::map<SessionId, SessionTimers> sessions_;
+  std::multimap<Instant, SessionHold> expiry_times_;
+  WaitQueue hold_revoked_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

@@ -1,0 +1,174 @@
+#include "metadata/shard/mutations.h"
+
+namespace caldera {
+namespace {
+
+ChunkTable& get_chunk_table(MapState& map, uint64_t table) {
+  return table == ObjectOwner::kTailChunks ? map.tail_chunks : map.ranges.get_mutable(table).chunks;
+}
+
+void report_unreferenced(const ShardState& state, NodeId node, const FragmentId& fragment) {
+  if (state.observer != nullptr) {
+    state.observer->record_unreferenced_fragment(node, fragment);
+  }
+}
+
+void unreference_chunk(ShardState& state, const Chunk& chunk) {
+  state.references.remove_chunk(chunk);
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    report_unreferenced(state, chunk.placement[index], chunk.get_fragment_id(state.shard, index));
+  }
+}
+
+void unreference_objects(ShardState& state, MapState& map) {
+  remove_segments(state, map, map.version);
+  for (const Chunk& chunk : map.tail_chunks) {
+    unreference_chunk(state, chunk);
+  }
+  for (const auto& [index, range] : map.ranges) {
+    for (const Chunk& chunk : range->chunks) {
+      unreference_chunk(state, chunk);
+    }
+  }
+  state.tail_entry_count -= map.tail.size();
+}
+
+void decrement_retention(MapState& map, Version version) {
+  if (--map.retained_versions.at(version) == 0) {
+    map.retained_versions.erase(version);
+    ++map.release_count;
+  }
+}
+
+// Returns whether the pin existed.
+bool erase_pin(ShardState& state, VolumeId clone) {
+  const bool has_pin = state.pins.contains(clone);
+  state.pins.erase(clone);
+  if (clone >= state.creation_watermark) {
+    state.pin_tombstones.insert(clone);
+  }
+  return has_pin;
+}
+
+// Drops the map `id` if it is unused, and then each ancestor in this shard that only it retained.
+void drop_unused_maps(ShardState& state, MapId id) {
+  while (true) {
+    MapState& map = modify_map(state, id);
+    if (map.is_writable || !map.retained_versions.empty()) {
+      return;
+    }
+    unreference_objects(state, map);
+    const std::optional<MapReference> parent = map.parent;
+    const VolumeId pin_owner = map.pin_owner;
+    state.maps.erase(id);
+    if (!parent) {
+      return;
+    }
+    if (parent->shard != state.shard) {
+      state.pending_unpins.emplace(pin_owner, parent->shard);
+      return;
+    }
+    if (pin_owner != VolumeId() && !erase_pin(state, pin_owner)) {
+      return;
+    }
+    id = parent->map;
+    decrement_retention(modify_map(state, id), parent->version);
+  }
+}
+
+}  // namespace
+
+MapState& modify_map(ShardState& state, MapId id) {
+  if (state.observer != nullptr) {
+    state.observer->record_map_change(id);
+  }
+  return state.maps.get_mutable(id);
+}
+
+void add_chunk(ShardState& state, MapState& map, uint64_t table, Chunk chunk) {
+  state.references.add_chunk(chunk, {map.id, table});
+  get_chunk_table(map, table).insert(std::move(chunk));
+}
+
+void remove_chunk(ShardState& state, MapState& map, ObjectId id) {
+  const uint64_t table = state.references.find_owner(id)->table;
+  unreference_chunk(state, get_chunk_table(map, table).extract(id));
+}
+
+void replace_chunk(ShardState& state, const Chunk& chunk) {
+  const ObjectOwner owner = *state.references.find_owner(chunk.id);
+  ChunkTable& table = get_chunk_table(modify_map(state, owner.map), owner.table);
+  const Chunk& previous = *table.find(chunk.id);
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    const FragmentId fragment = previous.get_fragment_id(state.shard, index);
+    if (fragment != chunk.get_fragment_id(state.shard, index)) {
+      report_unreferenced(state, previous.placement[index], fragment);
+    }
+  }
+  state.references.remove_chunk(previous);
+  state.references.add_chunk(chunk, owner);
+  table.replace(chunk);
+}
+
+void remove_segments(ShardState& state, MapState& map, Version version) {
+  const auto is_destaged = [&](const TailSegment& entry) { return entry.last_version <= version; };
+  for (const TailSegment& entry : map.segments) {
+    if (!is_destaged(entry)) {
+      continue;
+    }
+    state.references.remove_segment(entry.segment);
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      report_unreferenced(state, entry.segment.placement[index],
+                          {entry.segment.id, state.shard, index});
+    }
+  }
+  std::erase_if(map.segments, is_destaged);
+}
+
+void retain_version(ShardState& state, MapId map, Version version) {
+  ++modify_map(state, map).retained_versions[version];
+}
+
+void release_version(ShardState& state, MapId map, Version version) {
+  decrement_retention(modify_map(state, map), version);
+  drop_unused_maps(state, map);
+}
+
+void make_map_unwritable(ShardState& state, MapId map) {
+  MapState& modified = modify_map(state, map);
+  modified.is_writable = false;
+  ++modified.release_count;
+  drop_unused_maps(state, map);
+}
+
+void release_pin(ShardState& state, VolumeId clone) {
+  if (const PinState* const pin = state.pins.find(clone)) {
+    release_version(state, pin->map, pin->version);
+  }
+  erase_pin(state, clone);
+}
+
+void raise_watermark(ShardState& state, SessionId session, uint64_t watermark) {
+  uint64_t& current = state.sessions.get_mutable(session).watermark;
+  current = std::max(current, watermark);
+}
+
+void end_hold(ShardState& state, AttachmentId attachment) {
+  AttachmentState& modified = state.attachments.get_mutable(attachment);
+  modified.is_held = false;
+  state.current_holds.erase({modified.session, attachment});
+  if (modified.target.snapshot.empty()) {
+    MapState& map = modify_map(state, state.volumes.get(modified.target.volume).map);
+    map.epoch = map.epoch + 1;
+    map.holder = SessionId();
+  }
+}
+
+void finish_draining(ShardState& state, const AttachmentTarget& target) {
+  state.draining_targets.erase(state.draining_targets.find(target));
+  if (state.observer != nullptr) {
+    state.observer->record_hold_end();
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,41 @@
+#include "metadata/shard/commands.h"
+#include "metadata/shard/mutations.h"
+
+namespace caldera::commands {
+
+Result<proto::OpenSessionResponse> open_session(ShardState& state,
+                                                const proto::OpenSessionRequest& request) {
+  state.sessions.insert(SessionId(state.applied_index), {.owner = request.owner()});
+  proto::OpenSessionResponse response;
+  response.set_session(state.applied_index);
+  return response;
+}
+
+Result<proto::Empty> advance_watermark(ShardState& state,
+                                       const proto::RenewSessionRequest& request) {
+  const SessionId session(request.session());
+  RETURN_IF_ERROR(state.get_session(session));
+  raise_watermark(state, session, request.watermark());
+  return proto::Empty();
+}
+
+// The holds end without draining: the client or the leader has established that the lease is over.
+Result<proto::Empty> close_session(ShardState& state, const proto::CloseSessionRequest& request) {
+  const SessionId id(request.session());
+  const SessionState* const session = state.sessions.find(id);
+  if (session == nullptr) {
+    return proto::Empty();
+  }
+  for (const AttachmentId attachment : state.list_held_attachments(id)) {
+    end_hold(state, attachment);
+  }
+  for (const auto& [hold, revoked] : session->revoked_holds) {
+    if (!revoked.is_expired) {
+      finish_draining(state, revoked.target);
+    }
+  }
+  state.sessions.erase(id);
+  return proto::Empty();
+}
+
+}  // namespace caldera::commands

@@ -1,0 +1,161 @@
+#include "metadata/shard/shard.h"
+
+#include <algorithm>
+
+#include "metadata/shard/queries.h"
+#include "metadata/shard/statistics.h"
+
+namespace caldera {
+namespace {
+
+bool has_draining_hold(const SessionState& session) {
+  return std::ranges::any_of(session.revoked_holds,
+                             [](const auto& entry) { return !entry.second.is_expired; });
+}
+
+}  // namespace
+
+Shard::Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options)
+    : cluster_(cluster), options_(options), replica_(id) {}
+
+Status Shard::start_replica(raft::Host& host, std::vector<Address> members) {
+  RETURN_IF_ERROR(replica_.open_group(host, std::move(members)));
+  tasks_.spawn(follow_leadership());
+  return {};
+}
+
+uint64_t Shard::get_leader_term() const {
+  return leader_ && leader_->get_term() == replica_.get_leader_term() ? leader_->get_term() : 0;
+}
+
+std::vector<MapId> Shard::take_changed_maps() {
+  return leader_ ? leader_->take_changed_maps() : std::vector<MapId>();
+}
+
+Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessionRequest request) {
+  const Instant arrival_time = get_time();
+  const Instant response_time = arrival_time + (request.is_urgent() ? 0s : options_.renewal_delay);
+  const SessionId id(request.session());
+  CO_RETURN_IF_ERROR(co_await confirm_renewal(request));
+  while (get_time() < response_time && get_leader_term() != 0) {
+    const SessionState* const session = get_state().sessions.find(id);
+    if (session == nullptr || has_draining_hold(*session)) {
+      break;
+    }
+    co_await holds_changed_.wait_until(response_time);
+  }
+  co_return grant_lease(id, arrival_time);
+}
+
+Task<Status> Shard::confirm_renewal(const proto::RenewSessionRequest& request) {
+  const SessionId id(request.session());
+  const SessionState* const session = get_state().sessions.find(id);
+  if (session != nullptr && request.watermark() > session->watermark) {
+    CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kAdvanceWatermark, request));
+  } else {
+    CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  }
+  CO_RETURN_IF_ERROR(get_state().get_session(id));
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  co_return leader->get_leases().record_renewal(id);
+}
+
+Result<proto::RenewSessionResponse> Shard::grant_lease(SessionId id, Instant arrival_time) {
+  ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  ASSIGN_OR_RETURN(const SessionState* const session, get_state().get_session(id));
+  leader->get_leases().record_lease(id, arrival_time);
+  proto::RenewSessionResponse response;
+  response.set_lease_duration_ms(options_.lease_duration / 1ms);
+  for (const auto& [hold, revoked] : session->revoked_holds) {
+    *response.add_revoked_holds() = to_proto(hold);
+  }
+  for (const MapId map : leader->get_destage_advisor().list_maps_to_destage(id)) {
+    response.add_maps_to_destage(map.value);
+  }
+  return response;
+}
+
+// The ranges are serialized here, and not by the command, so that followers do not pay for them.
+Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest request) {
+  CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kDestage, request));
+  const MapState* const map = get_state().maps.find(MapId(request.map()));
+  if (map == nullptr || map->destaged_version.value != request.last_version()) {
+    co_return make_error(ErrorCode::kFenced,
+                         "map {} was dropped or destaged again after last_version={}",
+                         request.map(), request.last_version());
+  }
+  proto::DestageResponse response;
+  *response.mutable_header() = make_map_header(*map);
+  for (const proto::Range& range : request.additions()) {
+    *response.add_ranges() = make_range_message(*map, range.index());
+  }
+  co_return response;
+}
+
+Task<Result<proto::FindGarbageResponse>> Shard::find_garbage(proto::FindGarbageRequest request) {
+  if (!replica_.get_group().can_answer()) {
+    co_return std::unexpected(replica_.get_group().make_not_leader_error());
+  }
+  co_return queries::find_garbage(get_state(), request);
+}
+
+Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesRequest request) {
+  request.set_range_block_count(options_.range_block_count);
+  return replica_.propose(commands::kCreateVolumes, request);
+}
+
+Task<Result<proto::AttachResponse>> Shard::attach_targets(proto::AttachRequest request) {
+  CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kAttach, request));
+  for (const proto::AttachRequest::Item& item : request.items()) {
+    CO_RETURN_IF_ERROR(co_await wait_until_drained(from_proto(item.target())));
+  }
+  co_return response;
+}
+
+Task<Result<proto::BatchResponse>> Shard::detach_targets(proto::TargetsRequest request) {
+  CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kDetach, request));
+  for (const proto::Target& target : request.targets()) {
+    CO_RETURN_IF_ERROR(co_await wait_until_drained(from_proto(target)));
+  }
+  co_return response;
+}
+
+Task<Result<proto::ShardStatistics>> Shard::get_statistics(
+    proto::GetShardStatisticsRequest /*request*/) {
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  co_return co_await collect_statistics(get_state(), cluster_, options_.page_size);
+}
+
+Result<ShardLeader*> Shard::get_leader() {
+  if (get_leader_term() == 0) {
+    return std::unexpected(replica_.get_group().make_not_leader_error());
+  }
+  return &*leader_;
+}
+
+Task<Status> Shard::wait_until_drained(AttachmentTarget target) {
+  while (get_state().draining_targets.contains(target)) {
+    if (get_leader_term() == 0) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "shard {} changed its leader before the hold on volume {} ended",
+                           get_state().shard, target.volume);
+    }
+    co_await holds_changed_.wait();
+  }
+  co_return Status();
+}
+
+Task<> Shard::follow_leadership() {
+  while (true) {
+    if (get_leader_term() == 0) {
+      leader_.reset();
+      if (replica_.get_leader_term() != 0) {
+        leader_.emplace(replica_, cluster_, options_, holds_changed_);
+      }
+      holds_changed_.notify_all();
+    }
+    co_await replica_.get_group().wait_for_leadership_change();
+  }
+}
+
+}  // namespace caldera

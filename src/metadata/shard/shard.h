@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "metadata/shard/shard_leader.h"
+#include "metadata/shard/shard_view.h"
+
+namespace caldera {
+
+// One replica of a shard, with the requests that are more than one command or one query.
+class Shard final : public ShardView {
+ public:
+  // `cluster` and `options` must outlive this object.
+  Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options);
+
+  // Must succeed before any other method is called.
+  Status start_replica(raft::Host& host, std::vector<Address> members);
+
+  ShardReplica& get_replica() { return replica_; }
+
+  const ShardState& get_state() const override { return replica_.get_state(); }
+  uint64_t get_leader_term() const override;
+  std::vector<MapId> take_changed_maps() override;
+
+  Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
+  Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
+  Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
+  Task<Result<proto::BatchResponse>> create_volumes(proto::CreateVolumesRequest request);
+  Task<Result<proto::AttachResponse>> attach_targets(proto::AttachRequest request);
+  Task<Result<proto::BatchResponse>> detach_targets(proto::TargetsRequest request);
+  Task<Result<proto::ShardStatistics>> get_statistics(proto::GetShardStatisticsRequest request);
+
+ private:
+  // Fails with kNotLeader. The result is valid until the next suspension.
+  Result<ShardLeader*> get_leader();
+
+  // Confirms leadership after the arrival of `request`, and logs its watermark if that advanced.
+  Task<Status> confirm_renewal(const proto::RenewSessionRequest& request);
+  Result<proto::RenewSessionResponse> grant_lease(SessionId id, Instant arrival_time);
+
+  // Resumes when no revoked hold can serve reads of `target`. Fails with kUnavailable if this
+  // replica stops leading first.
+  Task<Status> wait_until_drained(AttachmentTarget target);
+
+  Task<> follow_leadership();
+
+  ClusterClient& cluster_;
+  const ShardOptions& options_;
+  ShardReplica replica_;
+  WaitQueue holds_changed_;  // Also notified when leadership changes.
+  std::optional<ShardLeader> leader_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

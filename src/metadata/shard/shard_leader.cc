@@ -1,0 +1,83 @@
+#include "metadata/shard/shard_leader.h"
+
+#include <algorithm>
+
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr Duration kUnpinTimeout = 5s;
+
+}  // namespace
+
+ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
+                         WaitQueue& holds_changed)
+    : replica_(replica),
+      cluster_(cluster),
+      options_(options),
+      holds_changed_(holds_changed),
+      term_(replica.get_leader_term()),
+      leases_(replica, options),
+      deletions_(replica.get_state(), cluster, options),
+      destage_advisor_(replica.get_state(), cluster, options) {
+  replica_.set_observer(this);
+  tasks_.spawn(run_advisor_loop());
+  tasks_.spawn(run_unpin_loop());
+}
+
+ShardLeader::~ShardLeader() { replica_.set_observer(nullptr); }
+
+std::vector<MapId> ShardLeader::take_changed_maps() {
+  std::vector<MapId> maps(changed_maps_.begin(), changed_maps_.end());
+  changed_maps_.clear();
+  std::ranges::sort(maps);
+  return maps;
+}
+
+void ShardLeader::record_map_change(MapId map) { changed_maps_.insert(map); }
+
+void ShardLeader::record_unreferenced_fragment(NodeId node, const FragmentId& fragment) {
+  deletions_.add_fragment(node, fragment);
+}
+
+void ShardLeader::record_revocation(SessionId session, HoldId hold) {
+  leases_.record_revocation(session, hold);
+  holds_changed_.notify_all();
+}
+
+void ShardLeader::record_hold_end() { holds_changed_.notify_all(); }
+
+Task<> ShardLeader::run_advisor_loop() {
+  while (true) {
+    destage_advisor_.refresh_conditions();
+    co_await sleep_for(options_.maintenance_interval);
+  }
+}
+
+Task<> ShardLeader::run_unpin_loop() {
+  while (true) {
+    co_await sleep_for(options_.maintenance_interval);
+    std::map<ShardId, proto::UnpinSnapshotsRequest> requests;
+    for (const auto& [clone, parent_shard] : replica_.get_state().pending_unpins) {
+      if (std::cmp_less(requests[parent_shard].clones_size(), options_.page_size)) {
+        requests[parent_shard].add_clones(clone.value);
+      }
+    }
+    TaskScope calls;
+    for (auto& [parent_shard, request] : requests) {
+      calls.spawn(release_pins(parent_shard, std::move(request)));
+    }
+    co_await calls.join();
+  }
+}
+
+// After a failure the pins stay pending, and the next iteration repeats the request.
+Task<> ShardLeader::release_pins(ShardId parent_shard, proto::UnpinSnapshotsRequest request) {
+  if (co_await cluster_.call_shard(parent_shard, methods::kUnpinSnapshots, request,
+                                   {.deadline = get_time() + kUnpinTimeout})) {
+    (void)co_await replica_.propose(commands::kConfirmUnpins, request);
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "metadata/shard/deletion_pusher.h"
+#include "metadata/shard/destage_advisor.h"
+#include "metadata/shard/lease_tracker.h"
+
+namespace caldera {
+
+// The volatile state and the background work of a replica during one term as leader.
+class ShardLeader final : private ShardObserver {
+ public:
+  // Notifies `holds_changed` whenever a hold is revoked, released or expired.
+  ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
+              WaitQueue& holds_changed);
+  ~ShardLeader() override;
+
+  uint64_t get_term() const { return term_; }
+  LeaseTracker& get_leases() { return leases_; }
+  const DestageAdvisor& get_destage_advisor() const { return destage_advisor_; }
+
+  // See ShardView.
+  std::vector<MapId> take_changed_maps();
+
+ private:
+  void record_map_change(MapId map) override;
+  void record_unreferenced_fragment(NodeId node, const FragmentId& fragment) override;
+  void record_revocation(SessionId session, HoldId hold) override;
+  void record_hold_end() override;
+
+  Task<> run_advisor_loop();
+  Task<> run_unpin_loop();
+  Task<> release_pins(ShardId parent_shard, proto::UnpinSnapshotsRequest request);
+
+  ShardReplica& replica_;
+  ClusterClient& cluster_;
+  const ShardOptions& options_;
+  WaitQueue& holds_changed_;
+  uint64_t term_;
+  HashSet<MapId> changed_maps_;
+  LeaseTracker leases_;
+  DeletionPusher deletions_;
+  DestageAdvisor destage_advisor_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

@@ -1,0 +1,121 @@
+#include "metadata/shard/shard_server.h"
+
+#include <functional>
+
+#include "metadata/shard/queries.h"
+#include "metadata/shard/shard.h"
+#include "protocol/shard_methods.h"
+#include "protocol/volume_methods.h"
+#include "rpc/server.h"
+
+namespace caldera {
+namespace {
+
+// The client then tries another replica.
+template <typename Response>
+Task<Result<Response>> reject_unknown_shard(ShardId shard) {
+  co_return make_error(ErrorCode::kNotLeader, "shard {} is not open on this metadata node", shard);
+}
+
+template <typename Response, typename Request, typename Query>
+Task<Result<Response>> run_query(ShardReplica& replica, Request request, Query query,
+                                 size_t page_size) {
+  CO_RETURN_IF_ERROR(co_await replica.get_group().read_barrier());
+  if constexpr (std::invocable<Query, const ShardState&, const Request&, size_t>) {
+    co_return query(replica.get_state(), request, page_size);
+  } else {
+    co_return query(replica.get_state(), request);
+  }
+}
+
+}  // namespace
+
+ShardServer::ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster,
+                         ShardOptions options)
+    : server_(server), host_(host), cluster_(cluster), options_(options) {
+  register_data_methods();
+  register_management_methods();
+}
+
+ShardServer::~ShardServer() = default;
+
+Task<Status> ShardServer::open_shard(ShardId shard, std::vector<Address> members) {
+  if (!shards_.contains(shard)) {
+    auto opened = std::make_unique<Shard>(shard, cluster_, options_);
+    CO_RETURN_IF_ERROR(opened->start_replica(host_, std::move(members)));
+    shards_.emplace(shard, std::move(opened));
+  }
+  co_return Status();
+}
+
+ShardView* ShardServer::find_shard(ShardId shard) {
+  const auto position = shards_.find(shard);
+  return position == shards_.end() ? nullptr : position->second.get();
+}
+
+template <typename Request, typename Response, typename Handler>
+void ShardServer::route_method(rpc::Method<Request, Response> method, Handler handler) {
+  server_.handle(method, [this, handler](Request request) -> Task<Result<Response>> {
+    const ShardId id(request.shard());
+    const auto position = shards_.find(id);
+    if (position == shards_.end()) {
+      return reject_unknown_shard<Response>(id);
+    }
+    return std::invoke(handler, *position->second, std::move(request));
+  });
+}
+
+template <typename Request, typename Response, typename Command>
+void ShardServer::route_command(rpc::Method<Request, Response> method, Command command) {
+  route_method(method, [command](Shard& shard, const Request& request) {
+    return shard.get_replica().propose(command, request);
+  });
+}
+
+template <typename Request, typename Response, typename Query>
+void ShardServer::route_query(rpc::Method<Request, Response> method, Query query) {
+  route_method(method, [this, query](Shard& shard, Request request) {
+    return run_query<Response>(shard.get_replica(), std::move(request), query, options_.page_size);
+  });
+}
+
+void ShardServer::register_data_methods() {
+  route_command(methods::kOpenSession, commands::kOpenSession);
+  route_method(methods::kRenewSession, &Shard::renew_session);
+  route_command(methods::kCloseSession, commands::kCloseSession);
+  route_command(methods::kOpenAttachment, commands::kOpenAttachment);
+  route_command(methods::kReleaseHold, commands::kReleaseHold);
+  route_command(methods::kCommit, commands::kCommit);
+  route_query(methods::kLoadMap, queries::load_map);
+  route_query(methods::kLoadMapHeader, queries::load_map_header);
+  route_query(methods::kLoadRange, queries::load_range);
+  route_method(methods::kDestage, &Shard::destage_tail);
+  route_command(methods::kCompact, commands::kCompact);
+  route_command(methods::kRepair, commands::kRepair);
+  route_method(methods::kFindGarbage, &Shard::find_garbage);
+  route_query(methods::kListReferences, queries::list_references);
+  route_command(methods::kReportMissing, commands::kMarkMissing);
+}
+
+void ShardServer::register_management_methods() {
+  route_method(methods::kCreateVolumes, &Shard::create_volumes);
+  route_command(methods::kDeleteVolumes, commands::kDeleteVolumes);
+  route_query(methods::kGetVolumes, queries::get_volumes);
+  route_query(methods::kListVolumes, queries::list_volumes);
+  route_command(methods::kResizeVolumes, commands::kResizeVolumes);
+  route_command(methods::kRenameVolumes, commands::kRenameVolumes);
+  route_command(methods::kRollbackVolumes, commands::kRollbackVolumes);
+  route_command(methods::kCreateSnapshots, commands::kCreateSnapshots);
+  route_command(methods::kDeleteSnapshots, commands::kDeleteSnapshots);
+  route_query(methods::kGetSnapshots, queries::get_snapshots);
+  route_query(methods::kListSnapshots, queries::list_snapshots);
+  route_command(methods::kPinSnapshots, commands::kPinSnapshots);
+  route_command(methods::kUnpinSnapshots, commands::kUnpinSnapshots);
+  route_method(methods::kAttach, &Shard::attach_targets);
+  route_method(methods::kDetach, &Shard::detach_targets);
+  route_method(methods::kGetShardStatistics, &Shard::get_statistics);
+  route_query(methods::kListMaps, queries::list_maps);
+  route_command(methods::kRetireNodes, commands::kRetireNodes);
+}
+
+}  // namespace caldera

@@ -1,0 +1,110 @@
+#include "metadata/shard/shard_state_machine.h"
+
+#include <algorithm>
+
+#include "metadata/shard/checkpoint.h"
+
+namespace caldera {
+namespace {
+
+constexpr char kCommandFormatVersion = 1;
+constexpr size_t kCommandHeaderSize = 2;
+
+// These bound the replicated response cache, so they are part of the log format.
+constexpr size_t kMaxCachedResponseCount = 4096;
+constexpr size_t kMaxCachedResponseBytes = 16 * kMiB;
+
+std::string encode_error(const Error& error) {
+  return static_cast<char>(error.code) + error.message;
+}
+
+template <typename Response>
+std::string encode_result(const Result<Response>& response) {
+  if (!response) {
+    return encode_error(response.error());
+  }
+  std::string result(1, '\0');
+  response->AppendToString(&result);
+  return result;
+}
+
+// Returns the cached result of `request_id`, or calls `apply_command` and caches its result.
+std::string apply_once(ShardState& state, std::string request_id,
+                       const std::function<std::string()>& apply_command) {
+  size_t cached_bytes = 0;
+  for (const auto& cached : state.responses) {
+    if (cached->request_id == request_id) {
+      return cached->response;
+    }
+    cached_bytes += cached->request_id.size() + cached->response.size();
+  }
+  while (state.responses.size() >= kMaxCachedResponseCount ||
+         cached_bytes > kMaxCachedResponseBytes) {
+    cached_bytes -=
+        state.responses.front()->request_id.size() + state.responses.front()->response.size();
+    state.responses.pop_front();
+  }
+  state.responses.push_back(
+      std::make_shared<CachedResponse>(std::move(request_id), apply_command()));
+  return state.responses.back()->response;
+}
+
+}  // namespace
+
+ShardStateMachine::ShardStateMachine(ShardId shard) : state_(shard) {
+  std::apply([this](auto... command) { (add_handler(command), ...); }, commands::kAllCommands);
+}
+
+template <typename Request, typename Response>
+void ShardStateMachine::add_handler(commands::Command<Request, Response> command) {
+  // Parsing into the same message each time reuses its memory.
+  handlers_[command.type] = [this, command, request = Request()](std::string_view body) mutable {
+    if (!request.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+      return encode_error(
+          {ErrorCode::kCorrupt, fmt::format("malformed command: type={}", command.type)});
+    }
+    const auto apply_command = [&] { return encode_result(command.apply(state_, request)); };
+    if constexpr (requires { request.request_id(); }) {
+      if (!request.request_id().empty()) {
+        return apply_once(state_, static_cast<char>(command.type) + request.request_id(),
+                          apply_command);
+      }
+    }
+    return apply_command();
+  };
+}
+
+std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
+  // A replica that skipped a command of a newer release would diverge from the others.
+  CALDERA_ASSERT(command.size() >= kCommandHeaderSize && command[0] == kCommandFormatVersion);
+  Handler& handler = handlers_[static_cast<uint8_t>(command[1])];
+  CALDERA_ASSERT(handler != nullptr);
+  state_.applied_index = index;
+  return handler(command.substr(kCommandHeaderSize));
+}
+
+std::unique_ptr<raft::Checkpoint> ShardStateMachine::capture_checkpoint() {
+  return make_checkpoint_writer(state_);
+}
+
+std::unique_ptr<raft::CheckpointRestorer> ShardStateMachine::begin_restore() {
+  return make_checkpoint_restorer(state_);
+}
+
+std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request) {
+  std::string command{kCommandFormatVersion, static_cast<char>(type)};
+  request.AppendToString(&command);
+  return command;
+}
+
+Status decode_result(std::string_view result, google::protobuf::MessageLite& response) {
+  CALDERA_ASSERT(!result.empty());
+  const std::string_view body = result.substr(1);
+  if (result[0] != '\0') {
+    return std::unexpected(Error{static_cast<ErrorCode>(result[0]), std::string(body)});
+  }
+  CALDERA_ASSERT(response.ParseFromArray(body.data(), static_cast<int>(body.size())));
+  return {};
+}
+
+}  // namespace caldera

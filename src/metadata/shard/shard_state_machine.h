@@ -1,0 +1,42 @@
+// Connects the commands and checkpoints of a shard to Raft. docs/formats/shard.md has the
+// encodings.
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "metadata/shard/commands.h"
+#include "raft/state_machine.h"
+
+namespace caldera {
+
+class ShardStateMachine final : public raft::StateMachine {
+ public:
+  explicit ShardStateMachine(ShardId shard);
+
+  const ShardState& get_state() const { return state_; }
+
+  // `observer` may be nullptr.
+  void set_observer(ShardObserver* observer) { state_.observer = observer; }
+
+  std::string apply(uint64_t index, std::string_view command) override;
+  std::unique_ptr<raft::Checkpoint> capture_checkpoint() override;
+  std::unique_ptr<raft::CheckpointRestorer> begin_restore() override;
+
+ private:
+  using Handler = std::move_only_function<std::string(std::string_view)>;
+
+  template <typename Request, typename Response>
+  void add_handler(commands::Command<Request, Response> command);
+
+  ShardState state_;
+  std::array<Handler, 256> handlers_;  // By command type.
+};
+
+// Returns the log entry that applies the command `type` to `request`.
+std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request);
+
+// Parses the result of ShardStateMachine::apply() into `response`, or returns its error.
+Status decode_result(std::string_view result, google::protobuf::MessageLite& response);
+
+}  // namespace caldera

@@ -1,0 +1,85 @@
+#include "metadata/shard/statistics.h"
+
+#include <algorithm>
+
+#include "metadata/shard/queries.h"
+
+namespace caldera {
+namespace {
+
+// Returns the nodes with referenced fragments that are down or retired.
+HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterClient& cluster) {
+  HashSet<NodeId> nodes;
+  for (const auto& [id, fragment_count] : state.references.get_fragment_counts()) {
+    const StorageNode* const node = cluster.find_storage_node(id);
+    if (state.retired_nodes.contains(id) ||
+        (node != nullptr &&
+         (!node->info.is_up() || node->info.state() == proto::NODE_STATE_RETIRED))) {
+      nodes.insert(id);
+    }
+  }
+  return nodes;
+}
+
+// Returns the number of objects that it examined.
+size_t count_degraded_objects(const MapState& map, const HashSet<NodeId>& unavailable_nodes,
+                              proto::ShardStatistics& statistics) {
+  size_t examined_count = 0;
+  const auto is_degraded = [&](const auto& object) {
+    ++examined_count;
+    return object.missing_fragments != 0 || std::ranges::any_of(object.placement, [&](NodeId node) {
+             return unavailable_nodes.contains(node);
+           });
+  };
+  uint64_t chunk_count = std::ranges::count_if(map.tail_chunks, is_degraded);
+  for (const auto& [index, range] : map.ranges) {
+    chunk_count += std::ranges::count_if(range->chunks, is_degraded);
+  }
+  const uint64_t segment_count =
+      std::ranges::count_if(map.segments, is_degraded, &TailSegment::segment);
+  statistics.set_degraded_chunk_count(statistics.degraded_chunk_count() + chunk_count);
+  statistics.set_degraded_segment_count(statistics.degraded_segment_count() + segment_count);
+  return examined_count;
+}
+
+proto::ShardStatistics get_counts(const ShardState& state) {
+  proto::ShardStatistics statistics;
+  statistics.set_volume_count(state.volumes.size());
+  for (const auto& [id, volume] : state.volumes) {
+    statistics.set_snapshot_count(statistics.snapshot_count() + volume->snapshots.size());
+  }
+  statistics.set_map_count(state.maps.size());
+  statistics.set_session_count(state.sessions.size());
+  statistics.set_chunk_count(state.references.get_chunk_count());
+  statistics.set_segment_count(state.references.get_segment_count());
+  statistics.set_tail_entry_count(state.tail_entry_count);
+  for (const auto& [node, fragment_count] : state.references.get_fragment_counts()) {
+    proto::ShardStatistics::NodeReferences& references = *statistics.add_nodes();
+    references.set_node(node.value);
+    references.set_fragment_count(fragment_count);
+  }
+  return statistics;
+}
+
+}  // namespace
+
+Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
+                                                const ClusterClient& cluster, size_t page_size) {
+  proto::ShardStatistics statistics = get_counts(state);
+  const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster);
+  const bool has_degraded_objects =
+      !unavailable_nodes.empty() || state.references.get_incomplete_object_count() != 0;
+  const auto add_map = [&](MapId /*id*/, const MapState& map) {
+    statistics.set_stored_bytes(statistics.stored_bytes() +
+                                map.get_stored_block_count() * kBlockSize);
+    return 1 +
+           (has_degraded_objects ? count_degraded_objects(map, unavailable_nodes, statistics) : 0);
+  };
+  uint64_t cursor = 0;
+  while ((cursor = queries::visit_page(state.maps, MapId(cursor), page_size, add_map)) != 0) {
+    co_await yield_to_loop();
+  }
+  co_return statistics;
+}
+
+}  // namespace caldera

@@ -1,0 +1,148 @@
+#include "metadata/shard/commands.h"
+#include "metadata/shard/mutations.h"
+
+namespace caldera::commands {
+namespace {
+
+// NBD offsets are signed 64-bit integers in most clients.
+constexpr uint64_t kMaxVolumeSize = uint64_t{1} << 62;
+
+Status check_size(uint64_t size_bytes, uint64_t min_size_bytes) {
+  if (size_bytes < min_size_bytes || size_bytes > kMaxVolumeSize) {
+    return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not in [{}, {}]", size_bytes,
+                      min_size_bytes, kMaxVolumeSize);
+  }
+  return {};
+}
+
+MapState& create_map(ShardState& state, uint64_t size_bytes, uint64_t range_block_count) {
+  const MapId id(++state.last_identifier);
+  state.maps.insert(id, {.id = id,
+                         .block_count = divide_round_up(size_bytes, kBlockSize),
+                         .range_block_count = range_block_count});
+  return modify_map(state, id);
+}
+
+// The pin of a parent in another shard cannot be checked here.
+Status check_parent(const ShardState& state, VolumeId clone, const MapReference& parent) {
+  const PinState* const pin = state.pins.find(clone);
+  if (parent.shard == ShardId() ||
+      (parent.shard == state.shard &&
+       (pin == nullptr || pin->map != parent.map || pin->version != parent.version))) {
+    return make_error(ErrorCode::kConflict,
+                      "version {} of map {} in shard {} is not pinned for volume {}",
+                      parent.version, parent.map, parent.shard, clone);
+  }
+  return {};
+}
+
+Status create_volume(ShardState& state, const proto::CreateVolumesRequest::Item& item,
+                     uint64_t range_block_count) {
+  const VolumeId id(item.volume());
+  if (state.volumes.contains(id)) {
+    return {};
+  }
+  if (id == VolumeId() || id < state.creation_watermark || state.volume_tombstones.contains(id)) {
+    return make_error(ErrorCode::kConflict, "volume {} with identifier {} was deleted or aborted",
+                      item.name(), id);
+  }
+  RETURN_IF_ERROR(check_size(item.size_bytes(), 1));
+  if (item.has_parent()) {
+    RETURN_IF_ERROR(check_parent(state, id, from_proto(item.parent())));
+  }
+  MapState& map = create_map(state, item.size_bytes(), range_block_count);
+  if (item.has_parent()) {
+    map.parent = from_proto(item.parent());
+    map.pin_owner = id;
+  }
+  state.volumes.insert(id, {.name = item.name(), .size_bytes = item.size_bytes(), .map = map.id});
+  return {};
+}
+
+Status delete_volume(ShardState& state, uint64_t identifier) {
+  const VolumeId id(identifier);
+  if (const VolumeState* const volume = state.volumes.find(id)) {
+    RETURN_IF_ERROR(state.check_detached(volume->attachment));
+    for (const SnapshotState& snapshot : volume->snapshots) {
+      RETURN_IF_ERROR(state.check_detached(snapshot.attachment));
+    }
+    for (const SnapshotState& snapshot : volume->snapshots) {
+      release_version(state, snapshot.map, snapshot.version);
+    }
+    make_map_unwritable(state, volume->map);
+    state.volumes.erase(id);
+  }
+  state.volume_tombstones.insert(id);
+  return {};
+}
+
+Status resize_volume(ShardState& state, const proto::ResizeVolumesRequest::Item& item) {
+  const VolumeId id(item.volume());
+  ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
+  RETURN_IF_ERROR(check_size(item.size_bytes(), volume->size_bytes));
+  modify_map(state, volume->map).block_count = divide_round_up(item.size_bytes(), kBlockSize);
+  state.volumes.get_mutable(id).size_bytes = item.size_bytes();
+  return {};
+}
+
+Status rename_volume(ShardState& state, const proto::RenameVolumesRequest::Item& item) {
+  const VolumeId id(item.volume());
+  RETURN_IF_ERROR(state.get_volume(id));
+  state.volumes.get_mutable(id).name = item.name();
+  return {};
+}
+
+Status rollback_volume(ShardState& state, const proto::Target& target) {
+  const VolumeId id(target.volume());
+  ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(target));
+  RETURN_IF_ERROR(state.check_detached(state.volumes.get(id).attachment));
+  MapState& map =
+      create_map(state, snapshot->size_bytes, state.maps.get(snapshot->map).range_block_count);
+  map.parent = MapReference{state.shard, snapshot->map, snapshot->version};
+  retain_version(state, snapshot->map, snapshot->version);
+  const uint64_t size_bytes = snapshot->size_bytes;
+  VolumeState& volume = state.volumes.get_mutable(id);
+  volume.size_bytes = size_bytes;
+  make_map_unwritable(state, std::exchange(volume.map, map.id));
+  return {};
+}
+
+}  // namespace
+
+Result<proto::BatchResponse> create_volumes(ShardState& state,
+                                            const proto::CreateVolumesRequest& request) {
+  if (request.range_block_count() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "range_block_count is 0");
+  }
+  return apply_batch(state, request.items(), [&](ShardState& modified, const auto& item) {
+    return create_volume(modified, item, request.range_block_count());
+  });
+}
+
+Result<proto::BatchResponse> delete_volumes(ShardState& state,
+                                            const proto::DeleteVolumesRequest& request) {
+  proto::BatchResponse response = apply_batch(state, request.volumes(), delete_volume);
+  state.creation_watermark =
+      std::max(state.creation_watermark, VolumeId(request.creation_watermark()));
+  for (std::set<VolumeId>* const tombstones : {&state.volume_tombstones, &state.pin_tombstones}) {
+    tombstones->erase(tombstones->begin(), tombstones->lower_bound(state.creation_watermark));
+  }
+  return response;
+}
+
+Result<proto::BatchResponse> resize_volumes(ShardState& state,
+                                            const proto::ResizeVolumesRequest& request) {
+  return apply_batch(state, request.items(), resize_volume);
+}
+
+Result<proto::BatchResponse> rename_volumes(ShardState& state,
+                                            const proto::RenameVolumesRequest& request) {
+  return apply_batch(state, request.items(), rename_volume);
+}
+
+Result<proto::BatchResponse> rollback_volumes(ShardState& state,
+                                              const proto::TargetsRequest& request) {
+  return apply_batch(state, request.targets(), rollback_volume);
+}
+
+}  // namespace caldera::commands

@@ -1,0 +1,117 @@
+#include "metadata/shard/queries.h"
+#include "protocol/volume_methods.h"
+
+namespace caldera::queries {
+namespace {
+
+uint64_t compute_stored_bytes(const ShardState& state, const VolumeState& volume) {
+  std::set<MapId> maps{volume.map};
+  for (const SnapshotState& snapshot : volume.snapshots) {
+    maps.insert(snapshot.map);
+  }
+  uint64_t block_count = 0;
+  for (const MapId map : maps) {
+    block_count += state.maps.get(map).get_stored_block_count();
+  }
+  return block_count * kBlockSize;
+}
+
+proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const VolumeState& volume) {
+  proto::VolumeInfo info;
+  info.set_volume(id.value);
+  info.set_name(volume.name);
+  info.set_size_bytes(volume.size_bytes);
+  if (const AttachmentState* const attachment = state.attachments.find(volume.attachment)) {
+    info.set_gateway(attachment->gateway);
+    info.set_is_shared(attachment->is_shared);
+  }
+  info.set_snapshot_count(volume.snapshots.size());
+  info.set_stored_bytes(compute_stored_bytes(state, volume));
+  info.set_map(volume.map.value);
+  if (const std::optional<MapReference>& parent = state.maps.get(volume.map).parent) {
+    *info.mutable_parent() = to_proto(*parent);
+  }
+  return info;
+}
+
+proto::SnapshotInfo describe_snapshot(const ShardState& state, VolumeId volume,
+                                      const SnapshotState& snapshot) {
+  proto::SnapshotInfo info;
+  info.set_volume(volume.value);
+  info.set_volume_name(state.volumes.get(volume).name);
+  info.set_name(snapshot.name);
+  info.set_created_at_ms(snapshot.created_at_ms);
+  info.set_size_bytes(snapshot.size_bytes);
+  if (const AttachmentState* const attachment = state.attachments.find(snapshot.attachment)) {
+    info.set_gateway(attachment->gateway);
+  }
+  *info.mutable_reference() = to_proto(MapReference{state.shard, snapshot.map, snapshot.version});
+  return info;
+}
+
+template <typename T>
+proto::ItemStatus get_item_status(const Result<T>& result) {
+  return to_item_status(result ? Status() : std::unexpected(result.error()));
+}
+
+}  // namespace
+
+Result<proto::GetVolumesResponse> get_volumes(const ShardState& state,
+                                              const proto::GetVolumesRequest& request) {
+  proto::GetVolumesResponse response;
+  for (const uint64_t id : request.volumes()) {
+    const Result<const VolumeState*> volume = state.get_volume(VolumeId(id));
+    *response.add_statuses() = get_item_status(volume);
+    *response.add_volumes() =
+        volume ? describe_volume(state, VolumeId(id), **volume) : proto::VolumeInfo();
+  }
+  return response;
+}
+
+Result<proto::GetSnapshotsResponse> get_snapshots(const ShardState& state,
+                                                  const proto::TargetsRequest& request) {
+  proto::GetSnapshotsResponse response;
+  for (const proto::Target& target : request.targets()) {
+    const Result<const SnapshotState*> snapshot = state.get_snapshot(target);
+    *response.add_statuses() = get_item_status(snapshot);
+    *response.add_snapshots() =
+        snapshot ? describe_snapshot(state, VolumeId(target.volume()), **snapshot)
+                 : proto::SnapshotInfo();
+  }
+  return response;
+}
+
+Result<proto::ListVolumesResponse> list_volumes(const ShardState& state,
+                                                const proto::ListVolumesRequest& request,
+                                                size_t page_size) {
+  proto::ListVolumesResponse response;
+  const auto add_volume = [&](VolumeId id, const VolumeState& volume) {
+    *response.add_volumes() = describe_volume(state, id, volume);
+    return 1;
+  };
+  response.set_next_start_after(
+      visit_page(state.volumes, VolumeId(request.start_after()), page_size, add_volume));
+  return response;
+}
+
+Result<proto::ListSnapshotsResponse> list_snapshots(const ShardState& state,
+                                                    const proto::ListSnapshotsRequest& request,
+                                                    size_t page_size) {
+  proto::ListSnapshotsResponse response;
+  const auto add_snapshots = [&](VolumeId id, const VolumeState& volume) {
+    for (const SnapshotState& snapshot : volume.snapshots) {
+      *response.add_snapshots() = describe_snapshot(state, id, snapshot);
+    }
+    return volume.snapshots.size();
+  };
+  if (const VolumeId id(request.volume()); id != VolumeId()) {
+    ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
+    add_snapshots(id, *volume);
+  } else {
+    response.set_next_start_after(
+        visit_page(state.volumes, VolumeId(request.start_after()), page_size, add_snapshots));
+  }
+  return response;
+}
+
+}  // namespace caldera::queries

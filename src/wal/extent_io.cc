@@ -54,6 +54,10 @@ Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, Buff
         disk.write(range.offset, slice_chain(pages, consumed, range.length), durability));
     consumed += range.length;
   }
+  co_return co_await wait_for_writes(std::move(writes));
+}
+
+Task<Status> wait_for_writes(std::vector<Task<Status>> writes) {
   for (const Status& status : co_await wait_for_all(std::move(writes))) {
     CO_RETURN_IF_ERROR(Status(status));
   }

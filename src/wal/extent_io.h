@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "runtime/disk.h"
 #include "wal/extent_allocator.h"
@@ -15,6 +16,9 @@ Task<Result<Buffer>> read_extents(Disk& disk, ExtentList extents, uint64_t offse
 // Writes the page-aligned `pages` at `offset`, in one write for each extent that they touch.
 Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, BufferChain pages,
                            Disk::Durability durability);
+
+// Runs `writes` concurrently until all have completed, and returns the first error.
+Task<Status> wait_for_writes(std::vector<Task<Status>> writes);
 
 // Returns `data`, padded with zeros to whole pages. If `data` is aligned, only its last partial
 // page is copied.

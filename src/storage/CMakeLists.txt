@@ -1,0 +1,1 @@
+add_caldera_module(storage caldera_protocol caldera_wal)

@@ -1,0 +1,122 @@
+#include "storage/fragment_index.h"
+
+#include <algorithm>
+
+namespace caldera::storage {
+
+LocatedExtent locate_extent(const FragmentId& id, const SegmentFragment& segment, size_t index) {
+  const uint32_t offset = index == 0 ? 0 : segment[index - 1].end_offset;
+  const SegmentExtent& extent = segment[index];
+  return {{id, offset, extent.end_offset - offset, extent.checksum}, extent.position};
+}
+
+size_t find_extent_index(const SegmentFragment& segment, uint32_t offset) {
+  return std::ranges::upper_bound(segment, offset, {}, &SegmentExtent::end_offset) -
+         segment.begin();
+}
+
+const ChunkFragment* FragmentIndex::find_chunk(const FragmentId& id) const {
+  const auto position = chunks_.find(id);
+  return position == chunks_.end() ? nullptr : &position->second;
+}
+
+const SegmentFragment* FragmentIndex::find_segment(const FragmentId& id) const {
+  const auto position = segments_.find(id);
+  return position == segments_.end() ? nullptr : &position->second;
+}
+
+uint32_t FragmentIndex::get_length(const FragmentId& id) const {
+  if (const SegmentFragment* segment = find_segment(id)) {
+    return segment->back().end_offset;
+  }
+  const ChunkFragment* chunk = find_chunk(id);
+  return chunk == nullptr ? 0 : chunk->length;
+}
+
+std::vector<FragmentLength> FragmentIndex::list_fragments(std::optional<FragmentId> start_after,
+                                                          size_t limit) const {
+  std::vector<FragmentLength> page;
+  auto chunk = seek_after(chunks_, start_after);
+  auto segment = seek_after(segments_, start_after);
+  while (page.size() < limit && (chunk != chunks_.end() || segment != segments_.end())) {
+    if (segment == segments_.end() || (chunk != chunks_.end() && chunk->first < segment->first)) {
+      page.push_back({chunk->first, chunk->second.length});
+      ++chunk;
+    } else {
+      page.push_back({segment->first, segment->second.back().end_offset});
+      ++segment;
+    }
+  }
+  return page;
+}
+
+void FragmentIndex::insert_chunk(const FragmentId& id, ChunkFragment chunk) {
+  erase_fragment(id);
+  used_bytes_ += wal::get_total_length(chunk.extents);
+  extent_count_ += chunk.extents.size();
+  chunks_.emplace(id, std::move(chunk));
+}
+
+void FragmentIndex::apply_extent(const LocatedExtent& located) {
+  const AppendExtent& extent = located.extent;
+  const SegmentExtent entry{located.position, extent.offset + extent.length, extent.checksum};
+  const auto position = segments_.find(extent.fragment);
+  if (position == segments_.end()) {
+    if (extent.offset != 0 || chunks_.contains(extent.fragment)) {
+      return;
+    }
+    segments_.emplace(extent.fragment, SegmentFragment{entry});
+  } else if (SegmentFragment& segment = position->second;
+             extent.offset == segment.back().end_offset) {
+    segment.push_back(entry);
+  } else {
+    const size_t index = find_extent_index(segment, extent.offset);
+    if (index == segment.size()) {
+      return;
+    }
+    const LocatedExtent previous = locate_extent(extent.fragment, segment, index);
+    if (previous.extent.offset != extent.offset || previous.extent.length != extent.length) {
+      return;
+    }
+    account_extent(previous, -1);
+    segment[index] = entry;
+  }
+  account_extent(located, 1);
+}
+
+wal::ExtentList FragmentIndex::erase_fragment(const FragmentId& id) {
+  if (const auto segment = segments_.extract(id)) {
+    for (size_t index = 0; index < segment.mapped().size(); ++index) {
+      account_extent(locate_extent(id, segment.mapped(), index), -1);
+    }
+  } else if (const auto chunk = chunks_.extract(id)) {
+    used_bytes_ -= wal::get_total_length(chunk.mapped().extents);
+    extent_count_ -= chunk.mapped().extents.size();
+    return std::move(chunk.mapped().extents);
+  }
+  return {};
+}
+
+uint64_t FragmentIndex::get_live_bytes(uint64_t zone_index) const {
+  const auto position = live_bytes_by_zone_.find(zone_index);
+  return position == live_bytes_by_zone_.end() ? 0 : position->second;
+}
+
+void FragmentIndex::account_extent(const LocatedExtent& located, int sign) {
+  used_bytes_ += sign * int64_t{located.extent.length};
+  extent_count_ += sign;
+  const wal::LogPosition end = located.position + located.extent.length;
+  uint64_t overhead = sizeof(AppendExtent);
+  for (wal::LogPosition start = located.position; start < end;) {
+    const uint64_t zone_index = start / zone_size_;
+    const uint64_t length = std::min(end, (zone_index + 1) * zone_size_) - start;
+    uint64_t& live_bytes = live_bytes_by_zone_[zone_index];
+    live_bytes += sign * static_cast<int64_t>(length + std::exchange(overhead, 0));
+    if (live_bytes == 0) {
+      live_bytes_by_zone_.erase(zone_index);
+    }
+    start += length;
+  }
+}
+
+}  // namespace caldera::storage

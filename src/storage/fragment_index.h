@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/hash_map.h"
+#include "protocol/storage_methods.h"
+#include "wal/zone_table.h"
+
+namespace caldera::storage {
+
+struct ChunkFragment {
+  wal::ExtentList extents;
+  uint32_t length = 0;
+  uint32_t seed = 0;  // Of its row checksums.
+};
+
+// The data of one append, which lies in the log. It starts where the previous extent ends.
+struct SegmentExtent {
+  wal::LogPosition position = 0;
+  uint32_t end_offset = 0;  // Within the fragment.
+  uint32_t checksum = 0;
+};
+static_assert(sizeof(SegmentExtent) == 16);
+
+// Never empty.
+using SegmentFragment = std::vector<SegmentExtent>;
+
+// An append and the position of its data.
+struct LocatedExtent {
+  AppendExtent extent;
+  wal::LogPosition position = 0;
+};
+
+LocatedExtent locate_extent(const FragmentId& id, const SegmentFragment& segment, size_t index);
+
+// Returns the index of the extent that holds the byte at `offset`, or segment.size().
+size_t find_extent_index(const SegmentFragment& segment, uint32_t offset);
+
+// The locations of a node's fragments. Every change is idempotent, so a log can be replayed over a
+// checkpoint that already reflects a part of it. Pointers are valid until the next change.
+class FragmentIndex {
+ public:
+  template <typename Fragment>
+  using Map = absl::btree_map<FragmentId, Fragment>;
+
+  explicit FragmentIndex(uint32_t zone_size) : zone_size_(zone_size) {}
+
+  const Map<ChunkFragment>& get_chunks() const { return chunks_; }
+  const Map<SegmentFragment>& get_segments() const { return segments_; }
+  const ChunkFragment* find_chunk(const FragmentId& id) const;
+  const SegmentFragment* find_segment(const FragmentId& id) const;
+
+  // Returns 0 for an absent fragment.
+  uint32_t get_length(const FragmentId& id) const;
+
+  // Returns up to `limit` fragments, in ascending order.
+  std::vector<FragmentLength> list_fragments(std::optional<FragmentId> start_after,
+                                             size_t limit) const;
+
+  // Replaces any fragment of that name.
+  void insert_chunk(const FragmentId& id, ChunkFragment chunk);
+
+  // Extends the segment if the extent starts at its end, and moves the extent if the segment
+  // already has it. Otherwise does nothing.
+  void apply_extent(const LocatedExtent& located);
+
+  // Returns the disk extents that the fragment owned, which the caller must free.
+  wal::ExtentList erase_fragment(const FragmentId& id);
+
+  // The bytes that fragments occupy.
+  uint64_t get_used_bytes() const { return used_bytes_; }
+
+  // The disk extents of chunks plus the extents of segments.
+  uint64_t get_extent_count() const { return extent_count_; }
+
+  // The bytes that copying the segment data out of the zone would append to the log.
+  uint64_t get_live_bytes(uint64_t zone_index) const;
+
+ private:
+  // Adds the extent to the totals if `sign` is 1, and subtracts it if `sign` is -1.
+  void account_extent(const LocatedExtent& located, int sign);
+
+  uint32_t zone_size_;
+  Map<ChunkFragment> chunks_;
+  Map<SegmentFragment> segments_;
+  HashMap<uint64_t, uint64_t> live_bytes_by_zone_;
+  uint64_t used_bytes_ = 0;
+  uint64_t extent_count_ = 0;
+};
+
+// Returns the position in `fragments` after `cursor`, or the first one if there is no cursor.
+template <typename Fragment>
+auto seek_after(const FragmentIndex::Map<Fragment>& fragments, std::optional<FragmentId> cursor) {
+  return cursor ? fragments.upper_bound(*cursor) : fragments.begin();
+}
+
+}  // namespace caldera::storage

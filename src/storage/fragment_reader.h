@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "storage/store_state.h"
+
+namespace caldera::storage {
+
+// Checks whole rows of a chunk fragment. Fails with kCorrupt.
+Status verify_rows(const FragmentId& id, ByteSpan rows, uint32_t seed, uint32_t first_row_index);
+
+// Reads fragments, coalescing ranges that lie close together on the disk.
+class FragmentReader {
+ public:
+  explicit FragmentReader(StoreState& state) : state_(state) {}
+
+  // Returns the concatenation of `ranges`, whose offsets must not decrease. Verifies a segment's
+  // data, but not a chunk's. Fails with kInvalidArgument, kNotFound, kCorrupt or kIo.
+  Task<Result<BufferChain>> read_fragment(FragmentId id, std::span<const ByteRange> ranges,
+                                          IoPriority priority);
+
+  // Checks every checksum of a fragment. Fails with kNotFound, kCorrupt or kIo.
+  Task<Status> verify_fragment(FragmentId id);
+
+  // Returns the concatenated, unverified data of `extents`. Fails with kNotFound if one of their
+  // zones has been released.
+  Task<Result<Buffer>> read_log_extents(std::span<const LocatedExtent> extents,
+                                        IoPriority priority);
+
+ private:
+  struct Range {
+    uint64_t offset = 0;
+    uint32_t length = 0;
+  };
+
+  // Consecutive Ranges that are read together.
+  struct Transfer {
+    Range range;
+    std::span<const Range> members;
+  };
+
+  using ReadFunction = std::function<Task<Result<Buffer>>(Range)>;
+  using ConsumeFunction = std::function<void(Buffer)>;
+
+  Task<Result<BufferChain>> read_chunk(FragmentId id, ChunkFragment chunk,
+                                       std::span<const ByteRange> ranges, IoPriority priority);
+  Task<Result<BufferChain>> read_segment(FragmentId id, std::span<const ByteRange> ranges,
+                                         IoPriority priority);
+
+  std::vector<Range> split_ranges(std::span<const ByteRange> ranges) const;
+
+  // Passes the data of each of `ranges` to `consume`, in order.
+  Task<Status> read_ranges(std::span<const Range> ranges, IoPriority priority, ReadFunction read,
+                           ConsumeFunction consume);
+  Transfer plan_transfer(std::span<const Range> ranges) const;
+  Task<Result<Buffer>> run_transfer(Range range, IoPriority priority, const ReadFunction& read);
+
+  StoreState& state_;
+};
+
+}  // namespace caldera::storage

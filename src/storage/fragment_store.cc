@@ -1,0 +1,257 @@
+#include "storage/fragment_store.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "protocol/geometry.h"
+#include "storage/checkpoint.h"
+#include "wal/extent_io.h"
+#include "wal/run_to_completion.h"
+
+namespace caldera::storage {
+namespace {
+
+using LogResult = Result<std::unique_ptr<wal::Log>>;
+
+Task<Result<std::unique_ptr<FragmentStore>>> recover_store(LogResult opened, StoreOptions options) {
+  CO_ASSIGN_OR_RETURN(auto log, std::move(opened));
+  auto state = std::make_unique<StoreState>(std::move(log), options);
+  CO_RETURN_IF_ERROR(co_await recover_state(*state));
+  co_return std::make_unique<FragmentStore>(std::move(state));
+}
+
+template <typename T>
+bool indicates_damage(const Result<T>& result) {
+  return has_error(result, ErrorCode::kCorrupt) || has_error(result, ErrorCode::kIo);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<FragmentStore>>> FragmentStore::open(Disk& disk, Random& random,
+                                                                 StoreOptions options) {
+  const wal::LogOptions log_options{.owner = wal::Owner::kStorageNode,
+                                    .zone_size = choose_zone_size(disk.get_size())};
+  auto store = co_await recover_store(co_await wal::Log::open(disk, random, log_options), options);
+  if (!has_error(store, ErrorCode::kCorrupt)) {
+    co_return store;
+  }
+  log_error("disk is damaged, formatting it as a new node: {}", store.error());
+  co_return co_await recover_store(co_await wal::Log::format(disk, random, log_options), options);
+}
+
+FragmentStore::FragmentStore(std::unique_ptr<StoreState> state)
+    : state_(std::move(state)),
+      reader_(*state_),
+      cleaner_(*state_, std::bind_front(&FragmentStore::drop_if_damaged, this)) {}
+
+Task<Status> FragmentStore::append_extents(std::span<const AppendExtent> extents, ByteSpan data) {
+  CO_RETURN_IF_ERROR(accept_extents(extents, data));
+  co_return co_await state_->log->wait_until_durable(state_->log->get_end());
+}
+
+Status FragmentStore::accept_extents(std::span<const AppendExtent> extents, ByteSpan data) {
+  const uint64_t backlog_bytes = state_->log->get_end() - state_->log->get_durable_end();
+  if (backlog_bytes > state_->options.max_log_backlog_bytes) {
+    return make_error(ErrorCode::kBusy, "log backlog of {} bytes exceeds {}", backlog_bytes,
+                      state_->options.max_log_backlog_bytes);
+  }
+  RETURN_IF_ERROR(validate_extents(extents, data));
+  RETURN_IF_ERROR(check_space(proto::SPACE_CLASS_USER, extents.size_bytes() + data.size()));
+  RETURN_IF_ERROR(state_->log_extents(extents, data));
+  state_->pacer.record_foreground_io();
+  for (const AppendExtent& extent : extents) {
+    if (extent.offset == 0) {
+      observers_.on_created(extent.fragment);
+    }
+  }
+  return {};
+}
+
+Status FragmentStore::validate_extents(std::span<const AppendExtent> extents, ByteSpan data) {
+  RETURN_IF_ERROR(validate_extent_lengths(extents, data.size()));
+  request_lengths_.clear();
+  for (const AppendExtent& extent : extents) {
+    const auto [entry, is_first] = request_lengths_.try_emplace(extent.fragment, 0);
+    uint32_t& length = entry->second;
+    if (is_first) {
+      if (const SegmentFragment* segment = state_->index.find_segment(extent.fragment)) {
+        length = segment->back().end_offset;
+      } else if (state_->index.find_chunk(extent.fragment) != nullptr) {
+        return make_error(ErrorCode::kConflict, "fragment {} belongs to a chunk", extent.fragment);
+      }
+    }
+    if (extent.offset != length) {
+      return make_error(ErrorCode::kConflict, "append at offset {} to fragment {} of length {}",
+                        extent.offset, extent.fragment, length);
+    }
+    if (compute_checksum(data.first(extent.length)) != extent.checksum) {
+      return make_error(ErrorCode::kCorrupt, "append has a wrong checksum: fragment={} offset={}",
+                        extent.fragment, extent.offset);
+    }
+    length += extent.length;
+    data = data.subspan(extent.length);
+  }
+  return {};
+}
+
+Status FragmentStore::check_space(proto::SpaceClass space_class, uint64_t size) {
+  cleaner_.notify_change();
+  const uint64_t available_bytes = state_->get_space_state().get_available_bytes(space_class);
+  if (size > available_bytes) {
+    return make_error(ErrorCode::kNoSpace,
+                      "node {} is full: space_class={} requested_bytes={} available_bytes={}",
+                      state_->identity.node, proto::SpaceClass_Name(space_class), size,
+                      available_bytes);
+  }
+  return {};
+}
+
+Task<Status> FragmentStore::put_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
+                                      Buffer rows) {
+  if (rows.empty() || rows.size() % kRowSize != 0 || !proto::SpaceClass_IsValid(space_class)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "put is invalid: fragment={} length={} row_size={} space_class={}", id,
+                         rows.size(), kRowSize, static_cast<int>(space_class));
+  }
+  CO_RETURN_IF_ERROR(verify_rows(id, rows.get_bytes(), seed, 0));
+  const uint32_t length = rows.size();
+  if (state_->index.get_length(id) == 0) {
+    CO_RETURN_IF_ERROR(co_await wal::run_to_completion(
+        operations_, store_chunk(id, seed, space_class, std::move(rows))));
+  }
+  co_return co_await confirm_chunk(id, seed, length);
+}
+
+// Makes the rows durable, and only then logs their location.
+Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
+                                        Buffer rows) {
+  const uint32_t length = rows.size();
+  CO_RETURN_IF_ERROR(check_space(space_class, round_up(length, wal::kPageSize)));
+  CO_ASSIGN_OR_RETURN(const auto allocation, state_->log->get_space().allocate(length));
+  const IoPriority priority =
+      space_class == proto::SPACE_CLASS_USER ? IoPriority::kForeground : IoPriority::kBackground;
+  if (Status status = co_await write_rows(allocation->get_extents(), std::move(rows), priority);
+      !status) {
+    state_->log->fail_log(status.error());
+    co_return status;
+  }
+  if (state_->index.get_length(id) != 0) {
+    co_return Status();  // A concurrent request has stored it.
+  }
+  std::string record;
+  append_fragment_record(record, id, ChunkFragment{allocation->get_extents(), length, seed});
+  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(record)));
+  state_->index.insert_chunk(id, {allocation->release_extents(), length, seed});
+  observers_.on_created(id);
+  co_return Status();
+}
+
+// One durable write, or for a large background transfer, paced pieces and one sync.
+Task<Status> FragmentStore::write_rows(const wal::ExtentList& extents, Buffer rows,
+                                       IoPriority priority) {
+  const BufferChain pages = wal::pad_to_pages(std::move(rows));
+  const uint64_t size = get_total_size(pages);
+  const uint64_t piece_size = state_->options.max_transfer_size;
+  if (priority == IoPriority::kForeground || size <= piece_size) {
+    co_return co_await write_piece(extents, 0, pages, priority, Disk::Durability::kDurable);
+  }
+  std::vector<Task<Status>> writes;
+  for (uint64_t offset = 0; offset < size; offset += piece_size) {
+    writes.push_back(write_piece(extents, offset, wal::slice_chain(pages, offset, piece_size),
+                                 priority, Disk::Durability::kVolatile));
+  }
+  CO_RETURN_IF_ERROR(co_await wal::wait_for_writes(std::move(writes)));
+  co_return co_await state_->log->get_space().get_disk().sync();
+}
+
+Task<Status> FragmentStore::write_piece(const wal::ExtentList& extents, uint64_t offset,
+                                        BufferChain pages, IoPriority priority,
+                                        Disk::Durability durability) {
+  const Semaphore::Permit permit =
+      co_await state_->pacer.admit_transfer(priority, get_total_size(pages));
+  co_return co_await wal::write_extents(state_->log->get_space().get_disk(), extents, offset,
+                                        std::move(pages), durability);
+}
+
+// Resumes once the indexed fragment `id` is durable, if it is the expected one.
+Task<Status> FragmentStore::confirm_chunk(FragmentId id, uint32_t seed, uint32_t length) {
+  const ChunkFragment* chunk = state_->index.find_chunk(id);
+  if (chunk == nullptr || chunk->length != length || chunk->seed != seed) {
+    co_return make_error(ErrorCode::kConflict,
+                         "fragment {} differs from the put: length={} stored_length={}", id, length,
+                         state_->index.get_length(id));
+  }
+  co_return co_await state_->log->wait_until_durable(state_->log->get_end());
+}
+
+Task<Result<BufferChain>> FragmentStore::read_fragment(FragmentId id,
+                                                       std::span<const ByteRange> ranges,
+                                                       IoPriority priority) {
+  if (priority == IoPriority::kForeground) {
+    state_->pacer.record_foreground_io();
+  }
+  Result<BufferChain> data = co_await reader_.read_fragment(id, ranges, priority);
+  if (indicates_damage(data)) {
+    co_await wal::run_to_completion(operations_, drop_if_damaged(id));
+  }
+  co_return data;
+}
+
+Task<bool> FragmentStore::drop_if_damaged(FragmentId id) {
+  // The second attempt keeps a transient read error from costing redundancy.
+  Status status = co_await reader_.verify_fragment(id);
+  if (indicates_damage(status)) {
+    status = co_await reader_.verify_fragment(id);
+  }
+  if (!indicates_damage(status)) {
+    co_return false;
+  }
+  log_warning("dropping damaged fragment: fragment={} error={}", id, status.error());
+  observers_.on_damaged(id);
+  // If the deletion fails, the fragment stays and a later check finds it again.
+  (void)co_await delete_fragments({id});
+  co_return true;
+}
+
+Task<Status> FragmentStore::delete_fragments(std::vector<FragmentId> fragments) {
+  return wal::run_to_completion(operations_, erase_fragments(std::move(fragments)));
+}
+
+Task<Status> FragmentStore::erase_fragments(std::vector<FragmentId> fragments) {
+  std::erase_if(fragments, [&](const FragmentId& id) { return get_index().get_length(id) == 0; });
+  // Bounded records keep a large deletion within the reserve: each one frees space for the next.
+  const size_t batch_size = state_->log->get_zones().get_zone_size() / 2 / sizeof(FragmentId);
+  std::span<const FragmentId> remaining = fragments;
+  do {
+    const auto batch = remaining.first(std::min(batch_size, remaining.size()));
+    remaining = remaining.subspan(batch.size());
+    if (!batch.empty()) {
+      CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_delete_record(batch))));
+    }
+    std::vector<wal::Extent> extents;
+    for (const FragmentId& id : batch) {
+      const wal::ExtentList owned = state_->index.erase_fragment(id);
+      extents.insert(extents.end(), owned.begin(), owned.end());
+    }
+    // Until the record is durable, a restart brings the fragments back.
+    CO_RETURN_IF_ERROR(co_await state_->log->wait_until_durable(state_->log->get_end()));
+    state_->log->get_space().get_allocator().free(extents);
+    cleaner_.notify_change();
+  } while (!remaining.empty());
+  co_return Status();
+}
+
+proto::NodeSpace FragmentStore::get_space() const {
+  const SpaceState state = state_->get_space_state();
+  proto::NodeSpace space;
+  space.set_capacity_bytes(state.capacity_bytes);
+  space.set_used_bytes(state_->index.get_used_bytes());
+  space.set_user_available_bytes(state.get_available_bytes(proto::SPACE_CLASS_USER));
+  return space;
+}
+
+Task<Status> FragmentStore::store_identity(NodeIdentity identity) {
+  state_->identity = std::move(identity);
+  return wal::run_to_completion(operations_, write_checkpoint(*state_));
+}
+
+}  // namespace caldera::storage

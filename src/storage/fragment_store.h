@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "storage/fragment_reader.h"
+#include "storage/log_cleaner.h"
+#include "storage/store_state.h"
+
+namespace caldera::storage {
+
+// Named fragments on one Disk. Segment fragments lie in the log, and chunk fragments in extents.
+// Every operation is safe to cancel. A failed write or sync fails the store permanently.
+class FragmentStore {
+ public:
+  struct Observers {
+    std::function<void(const FragmentId&)> on_created = [](const FragmentId&) {};
+    std::function<void(const FragmentId&)> on_damaged = [](const FragmentId&) {};
+  };
+
+  // Recovers `disk`. Formats it if it is blank, or if its superblocks or checkpoint are damaged.
+  // Otherwise fails as wal::Log::open().
+  static Task<Result<std::unique_ptr<FragmentStore>>> open(Disk& disk, Random& random,
+                                                           StoreOptions options = {});
+
+  explicit FragmentStore(std::unique_ptr<StoreState> state);
+
+  // Appends all `extents` or none, and resumes once they and all earlier appends are durable. They
+  // are accepted before the first suspension, so appends to one fragment can be pipelined. Fails
+  // with kInvalidArgument, kCorrupt, kConflict, kNoSpace or kBusy.
+  Task<Status> append_extents(std::span<const AppendExtent> extents, ByteSpan data);
+
+  // Durably stores a chunk fragment. Succeeds if it is already stored. Fails with kInvalidArgument,
+  // kCorrupt, kConflict or kNoSpace.
+  Task<Status> put_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class, Buffer rows);
+
+  // As FragmentReader::read_fragment(). Drops the fragment if it turns out to be damaged.
+  Task<Result<BufferChain>> read_fragment(FragmentId id, std::span<const ByteRange> ranges,
+                                          IoPriority priority);
+
+  // Durably deletes those of `fragments` that exist.
+  Task<Status> delete_fragments(std::vector<FragmentId> fragments);
+
+  // Verifies a fragment. Returns true if it was damaged, and has been dropped.
+  Task<bool> drop_if_damaged(FragmentId id);
+
+  const FragmentIndex& get_index() const { return state_->index; }
+  proto::NodeSpace get_space() const;
+
+  const wal::Uuid& get_disk_uuid() const { return state_->log->get_uuid(); }
+  const NodeIdentity& get_identity() const { return state_->identity; }
+  Task<Status> store_identity(NodeIdentity identity);
+
+  void set_observers(Observers observers) { observers_ = std::move(observers); }
+  Task<Error> wait_for_failure() { return state_->log->wait_for_failure(); }
+
+ private:
+  Status accept_extents(std::span<const AppendExtent> extents, ByteSpan data);
+  Status validate_extents(std::span<const AppendExtent> extents, ByteSpan data);
+  Status check_space(proto::SpaceClass space_class, uint64_t size);
+  Task<Status> store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class, Buffer rows);
+  Task<Status> write_rows(const wal::ExtentList& extents, Buffer rows, IoPriority priority);
+  Task<Status> write_piece(const wal::ExtentList& extents, uint64_t offset, BufferChain pages,
+                           IoPriority priority, Disk::Durability durability);
+  Task<Status> confirm_chunk(FragmentId id, uint32_t seed, uint32_t length);
+  Task<Status> erase_fragments(std::vector<FragmentId> fragments);
+
+  std::unique_ptr<StoreState> state_;
+  FragmentReader reader_;
+  Observers observers_;
+  HashMap<FragmentId, uint32_t> request_lengths_;  // Reused by validate_extents().
+  TaskScope operations_;                           // Those that outlive a cancelled caller.
+  LogCleaner cleaner_;
+};
+
+}  // namespace caldera::storage

@@ -1,0 +1,220 @@
+#include "storage/log_cleaner.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "storage/checkpoint.h"
+
+namespace caldera::storage {
+namespace {
+
+// Garbage in sparse zones, in zones: below the minimum it is always tolerated, and above the
+// maximum never.
+constexpr uint64_t kMinGarbageZones = 2;
+constexpr uint64_t kMaxGarbageZones = 256;
+
+constexpr uint64_t kMaxRelocatedZones = 4;  // Live bytes for each pass, in zones.
+
+// Unless space is short, a checkpoint is written when it releases this many zones and this many
+// times its own size, or when the replay would be kReplayFactor times as long.
+constexpr uint64_t kReleasedZonesPerCheckpoint = 16;
+constexpr uint64_t kReleasedBytesPerCheckpointByte = 8;
+constexpr uint64_t kReplayFactor = 4;
+
+constexpr size_t kExtentsPerYield = 16384;
+
+uint64_t get_checkpoint_spacing(const SpaceState& space) {
+  return std::max(kReleasedZonesPerCheckpoint * space.zone_size,
+                  kReleasedBytesPerCheckpointByte * space.checkpoint_size);
+}
+
+bool touches_zones(const wal::ZoneTable& table, const LocatedExtent& located,
+                   const HashSet<uint64_t>& zones) {
+  const uint64_t last = table.get_zone_index(located.position + located.extent.length - 1);
+  for (uint64_t index = table.get_zone_index(located.position); index <= last; ++index) {
+    if (zones.contains(index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+LogCleaner::LogCleaner(StoreState& state, CheckFunction check_fragment)
+    : state_(state), check_fragment_(std::move(check_fragment)) {
+  tasks_.spawn(run_cleaning_loop());
+}
+
+void LogCleaner::notify_change() {
+  has_changes_ = true;
+  changed_.notify_all();
+}
+
+Task<> LogCleaner::run_cleaning_loop() {
+  for (;;) {
+    while (!has_changes_) {
+      co_await changed_.wait();
+    }
+    co_await sleep_for(state_.options.cleaning_interval);
+    has_changes_ = false;
+    const Status status = co_await clean_log();
+    if (has_error(status, ErrorCode::kIo)) {
+      state_.log->fail_log(status.error());
+    } else if (!status) {
+      log_warning("log cleaning failed: {}", status.error());
+    }
+  }
+}
+
+Task<Status> LogCleaner::clean_log() {
+  LogUsage usage = measure_usage();
+  if (should_relocate(usage)) {
+    const uint64_t previous_garbage_bytes = usage.sparse_garbage_bytes;
+    CO_RETURN_IF_ERROR(co_await relocate_zones(choose_zones(std::move(usage))));
+    usage = measure_usage();
+    has_changes_ |= usage.sparse_garbage_bytes < previous_garbage_bytes;
+  }
+  if (should_checkpoint(usage)) {
+    CO_RETURN_IF_ERROR(co_await write_checkpoint(state_));
+    has_changes_ = true;
+  }
+  co_return Status();
+}
+
+LogCleaner::LogUsage LogCleaner::measure_usage() const {
+  const wal::ZoneTable& zones = state_.log->get_zones();
+  const uint64_t zone_size = zones.get_zone_size();
+  LogUsage usage;
+  for (const auto& [index, allocation] : zones.get_allocations()) {
+    if (index >= zones.get_zone_index(state_.log->get_end())) {
+      break;
+    }
+    const uint64_t live_bytes = state_.index.get_live_bytes(index);
+    if (live_bytes == 0) {
+      usage.empty_zone_bytes += zone_size;
+    } else if (live_bytes < zone_size * 3 / 4) {
+      usage.sparse_garbage_bytes += zone_size - live_bytes;
+      usage.sparse_zones.push_back({live_bytes, index});
+    }
+  }
+  return usage;
+}
+
+bool LogCleaner::should_relocate(const LogUsage& usage) const {
+  const SpaceState space = state_.get_space_state();
+  const uint64_t spare_bytes =
+      space.get_available_bytes(proto::SPACE_CLASS_USER) + usage.empty_zone_bytes;
+  return usage.sparse_garbage_bytes > std::clamp(spare_bytes / 2,
+                                                 kMinGarbageZones * space.zone_size,
+                                                 kMaxGarbageZones * space.zone_size);
+}
+
+bool LogCleaner::should_checkpoint(const LogUsage& usage) const {
+  const SpaceState space = state_.get_space_state();
+  const uint64_t spacing = get_checkpoint_spacing(space);
+  const uint64_t tolerated_bytes =
+      std::min(spacing, space.get_available_bytes(proto::SPACE_CLASS_USER) / 4);
+  const uint64_t replay_bytes =
+      state_.log->get_durable_end() -
+      std::min(state_.log->get_durable_end(), state_.log->get_checkpoint().replay_position);
+  return usage.empty_zone_bytes > tolerated_bytes || replay_bytes > kReplayFactor * spacing;
+}
+
+// Returns the sparsest zones whose live bytes fit the budget of one pass.
+HashSet<uint64_t> LogCleaner::choose_zones(LogUsage usage) const {
+  const SpaceState space = state_.get_space_state();
+  uint64_t budget = std::min(kMaxRelocatedZones * space.zone_size, space.get_relocation_budget());
+  std::ranges::sort(usage.sparse_zones);
+  HashSet<uint64_t> zones;
+  for (const ZoneUsage& zone : usage.sparse_zones) {
+    if (zone.live_bytes > budget) {
+      break;
+    }
+    budget -= zone.live_bytes;
+    zones.insert(zone.index);
+  }
+  return zones;
+}
+
+// Returns the extents in `zones`, in log order.
+Task<std::vector<LocatedExtent>> LogCleaner::find_extents(HashSet<uint64_t> zones) const {
+  const auto& segments = state_.index.get_segments();
+  std::vector<LocatedExtent> extents;
+  size_t visited_count = 0;
+  for (auto position = segments.begin(); position != segments.end();) {
+    const auto& [id, segment] = *position++;
+    for (size_t index = 0; index < segment.size(); ++index) {
+      const LocatedExtent located = locate_extent(id, segment, index);
+      if (touches_zones(state_.log->get_zones(), located, zones)) {
+        extents.push_back(located);
+      }
+    }
+    visited_count += segment.size();
+    if (visited_count >= kExtentsPerYield) {
+      const FragmentId cursor = id;
+      co_await yield_to_loop();
+      position = segments.upper_bound(cursor);
+      visited_count = 0;
+    }
+  }
+  std::ranges::sort(extents, {}, &LocatedExtent::position);
+  co_return extents;
+}
+
+Task<Status> LogCleaner::relocate_zones(HashSet<uint64_t> zones) {
+  const std::vector<LocatedExtent> extents = co_await find_extents(std::move(zones));
+  const uint64_t group_limit =
+      std::min(state_.options.max_transfer_size, state_.log->get_zones().get_zone_size());
+  for (std::span remaining(extents); !remaining.empty();) {
+    size_t count = 0;
+    uint64_t size = 0;
+    for (; count < remaining.size() && size < group_limit; ++count) {
+      size += sizeof(AppendExtent) + remaining[count].extent.length;
+    }
+    if (size > state_.get_space_state().get_relocation_budget()) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(co_await relocate_extents(remaining.first(count)));
+    remaining = remaining.subspan(count);
+  }
+  co_return Status();
+}
+
+// Copies the data with its original checksums, so any damage stays detectable.
+Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents) {
+  const Result<Buffer> data =
+      co_await FragmentReader(state_).read_log_extents(extents, IoPriority::kBackground);
+  if (!data) {
+    HashSet<FragmentId> checked;
+    for (const LocatedExtent& located : extents) {
+      if (checked.insert(located.extent.fragment).second) {
+        co_await check_fragment_(located.extent.fragment);
+      }
+    }
+    co_return Status();
+  }
+  std::vector<AppendExtent> survivors;
+  std::string surviving_data;
+  ByteSpan remaining = data->get_bytes();
+  for (const LocatedExtent& located : extents) {
+    if (is_current(located)) {
+      survivors.push_back(located.extent);
+      surviving_data.append(to_string_view(remaining.first(located.extent.length)));
+    }
+    remaining = remaining.subspan(located.extent.length);
+  }
+  CO_RETURN_IF_ERROR(state_.log_extents(survivors, to_bytes(surviving_data)));
+  co_return co_await state_.log->wait_until_durable(state_.log->get_end());
+}
+
+bool LogCleaner::is_current(const LocatedExtent& located) const {
+  const SegmentFragment* segment = state_.index.find_segment(located.extent.fragment);
+  if (segment == nullptr) {
+    return false;
+  }
+  const size_t index = find_extent_index(*segment, located.extent.offset);
+  return index < segment->size() && (*segment)[index].position == located.position;
+}
+
+}  // namespace caldera::storage

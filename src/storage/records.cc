@@ -1,0 +1,210 @@
+#include "storage/records.h"
+
+#include <limits>
+
+#include "protocol/geometry.h"
+
+namespace caldera::storage {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+enum class RecordType : uint32_t { kAppend = 1, kDelete = 2, kChunk = 3, kSegment = 4 };
+
+// Followed by a FragmentHeader for kChunk and kSegment, and by `count` array elements.
+struct RecordHeader {
+  RecordType type;
+  uint32_t count;
+};
+
+struct FragmentHeader {
+  FragmentId id;
+  uint32_t length;
+  uint32_t seed;  // 0 for a segment.
+};
+
+struct IdentityHeader {
+  uint32_t version;
+  NodeId node;
+};
+
+template <Record T>
+void append_array(std::string& output, std::span<const T> elements) {
+  output.append(to_string_view(std::as_bytes(elements)));
+}
+
+// Removes `count` records from the start of `input`.
+template <Record T>
+Result<std::vector<T>> consume_array(ByteSpan& input, size_t count) {
+  if (count > input.size() / sizeof(T)) {
+    return make_error(ErrorCode::kCorrupt, "{} elements of {} bytes exceed the remaining {} bytes",
+                      count, sizeof(T), input.size());
+  }
+  const ByteSpan bytes = input.first(count * sizeof(T));
+  input = input.subspan(bytes.size());
+  return parse_records<T>(to_string_view(bytes));
+}
+
+template <Record T>
+Result<T> consume_record(ByteSpan& input) {
+  ASSIGN_OR_RETURN(const auto records, consume_array<T>(input, 1));
+  return records.front();
+}
+
+// An append record extends to the end of `input`, which lies before `end_position`.
+Status apply_append(FragmentIndex& index, ByteSpan& input, uint32_t count,
+                    wal::LogPosition end_position) {
+  ASSIGN_OR_RETURN(const auto extents, consume_array<AppendExtent>(input, count));
+  if (const Status status = validate_extent_lengths(extents, input.size()); !status) {
+    return make_error(ErrorCode::kCorrupt, "append record is invalid: {}", status.error());
+  }
+  apply_extents(index, extents, end_position - input.size());
+  input = {};
+  return {};
+}
+
+Status apply_delete(FragmentIndex& index, ByteSpan& input, uint32_t count) {
+  ASSIGN_OR_RETURN(const auto fragments, consume_array<FragmentId>(input, count));
+  for (const FragmentId& id : fragments) {
+    index.erase_fragment(id);
+  }
+  return {};
+}
+
+Status apply_chunk(FragmentIndex& index, ByteSpan& input, uint32_t count) {
+  ASSIGN_OR_RETURN(const auto header, consume_record<FragmentHeader>(input));
+  ASSIGN_OR_RETURN(const auto extents, consume_array<wal::Extent>(input, count));
+  if (header.length == 0 || header.length % kRowSize != 0 ||
+      wal::get_total_length(extents) != round_up(header.length, wal::kPageSize)) {
+    return make_error(ErrorCode::kCorrupt, "chunk record is invalid: fragment={} length={}",
+                      header.id, header.length);
+  }
+  index.insert_chunk(header.id, {{extents.begin(), extents.end()}, header.length, header.seed});
+  return {};
+}
+
+Status apply_segment(FragmentIndex& index, ByteSpan& input, uint32_t count) {
+  ASSIGN_OR_RETURN(const auto header, consume_record<FragmentHeader>(input));
+  ASSIGN_OR_RETURN(const SegmentFragment segment, consume_array<SegmentExtent>(input, count));
+  for (size_t extent_index = 0; extent_index < segment.size(); ++extent_index) {
+    const LocatedExtent located = locate_extent(header.id, segment, extent_index);
+    if (segment[extent_index].end_offset <= located.extent.offset ||
+        located.extent.length > rpc::kMaxPayloadSize) {
+      return make_error(ErrorCode::kCorrupt, "segment record is invalid: fragment={} offset={}",
+                        header.id, located.extent.offset);
+    }
+    index.apply_extent(located);
+  }
+  return {};
+}
+
+Status apply_record(FragmentIndex& index, ByteSpan& input, wal::LogPosition end_position) {
+  ASSIGN_OR_RETURN(const auto header, consume_record<RecordHeader>(input));
+  switch (header.type) {
+    case RecordType::kAppend:
+      return apply_append(index, input, header.count, end_position);
+    case RecordType::kDelete:
+      return apply_delete(index, input, header.count);
+    case RecordType::kChunk:
+      return apply_chunk(index, input, header.count);
+    case RecordType::kSegment:
+      return apply_segment(index, input, header.count);
+  }
+  return make_error(ErrorCode::kCorrupt, "record type {} is unknown",
+                    std::to_underlying(header.type));
+}
+
+template <Record T>
+std::string encode_array_record(RecordType type, std::span<const T> elements) {
+  std::string output;
+  output.reserve(sizeof(RecordHeader) + elements.size_bytes());
+  append_record(output, RecordHeader{type, static_cast<uint32_t>(elements.size())});
+  append_array(output, elements);
+  return output;
+}
+
+}  // namespace
+
+std::string encode_append_prefix(std::span<const AppendExtent> extents) {
+  return encode_array_record(RecordType::kAppend, extents);
+}
+
+std::string encode_delete_record(std::span<const FragmentId> fragments) {
+  return encode_array_record(RecordType::kDelete, fragments);
+}
+
+void append_fragment_record(std::string& output, const FragmentId& id, const ChunkFragment& chunk) {
+  append_record(output,
+                RecordHeader{RecordType::kChunk, static_cast<uint32_t>(chunk.extents.size())});
+  append_record(output, FragmentHeader{id, chunk.length, chunk.seed});
+  append_array<wal::Extent>(output, chunk.extents);
+}
+
+void append_fragment_record(std::string& output, const FragmentId& id,
+                            const SegmentFragment& segment) {
+  append_record(output, RecordHeader{RecordType::kSegment, static_cast<uint32_t>(segment.size())});
+  append_record(output, FragmentHeader{id, segment.back().end_offset, 0});
+  append_array<SegmentExtent>(output, segment);
+}
+
+uint64_t get_checkpoint_size(const FragmentIndex& index) {
+  static_assert(sizeof(wal::Extent) == sizeof(SegmentExtent));
+  const uint64_t fragment_count = index.get_chunks().size() + index.get_segments().size();
+  return fragment_count * (sizeof(RecordHeader) + sizeof(FragmentHeader)) +
+         index.get_extent_count() * sizeof(SegmentExtent);
+}
+
+Status validate_extent_lengths(std::span<const AppendExtent> extents, uint64_t data_size) {
+  uint64_t total_length = 0;
+  for (const AppendExtent& extent : extents) {
+    if (extent.length == 0 ||
+        extent.length > std::numeric_limits<uint32_t>::max() - extent.offset) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "extent is invalid: fragment={} offset={} length={}", extent.fragment,
+                        extent.offset, extent.length);
+    }
+    total_length += extent.length;
+  }
+  if (total_length != data_size) {
+    return make_error(ErrorCode::kInvalidArgument, "extents total {} bytes, but the data has {}",
+                      total_length, data_size);
+  }
+  return {};
+}
+
+void apply_extents(FragmentIndex& index, std::span<const AppendExtent> extents,
+                   wal::LogPosition data_position) {
+  for (const AppendExtent& extent : extents) {
+    index.apply_extent({extent, data_position});
+    data_position += extent.length;
+  }
+}
+
+Status apply_records(FragmentIndex& index, wal::LogPosition position, ByteSpan records) {
+  const wal::LogPosition end_position = position + records.size();
+  while (!records.empty()) {
+    RETURN_IF_ERROR(apply_record(index, records, end_position));
+  }
+  return {};
+}
+
+std::string encode_identity(const NodeIdentity& identity) {
+  std::string header;
+  append_record(header, IdentityHeader{kFormatVersion, identity.node});
+  return header + identity.cluster_uuid;
+}
+
+Result<NodeIdentity> parse_identity(std::string_view header) {
+  if (header.empty()) {
+    return NodeIdentity();
+  }
+  ByteSpan input = to_bytes(header);
+  ASSIGN_OR_RETURN(const auto identity, consume_record<IdentityHeader>(input));
+  if (identity.version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "disk has storage format version {}, expected {}",
+                      identity.version, kFormatVersion);
+  }
+  return NodeIdentity{identity.node, std::string(to_string_view(input))};
+}
+
+}  // namespace caldera::storage

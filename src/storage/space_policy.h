@@ -1,0 +1,27 @@
+// Divides the free space of a disk. From the last byte upward, it is reserved for the next
+// checkpoint and for deletions, for the log cleaner, for compaction and repair, and for destaging.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/storage.pb.h"
+
+namespace caldera::storage {
+
+// Returns the log's zone size for a new disk of `capacity_bytes`.
+uint32_t choose_zone_size(uint64_t capacity_bytes);
+
+struct SpaceState {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t zone_size = 0;
+  uint64_t checkpoint_size = 0;  // Of a checkpoint that is written now.
+
+  // Returns how much a write of `space_class` may take.
+  uint64_t get_available_bytes(proto::SpaceClass space_class) const;
+
+  // Returns how much the log cleaner may copy before it has to release zones.
+  uint64_t get_relocation_budget() const;
+};
+
+}  // namespace caldera::storage

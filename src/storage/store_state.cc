@@ -1,0 +1,27 @@
+#include "storage/store_state.h"
+
+namespace caldera::storage {
+
+StoreState::StoreState(std::unique_ptr<wal::Log> opened_log, const StoreOptions& store_options)
+    : options(store_options),
+      log(std::move(opened_log)),
+      index(log->get_zones().get_zone_size()),
+      pacer(options.background_window_bytes) {}
+
+SpaceState StoreState::get_space_state() const {
+  const uint64_t checkpoint_size = get_checkpoint_size(index);
+  const uint64_t part_count = divide_round_up(checkpoint_size, options.checkpoint_part_size);
+  return {.capacity_bytes = log->get_space().get_disk().get_size(),
+          .free_bytes = log->get_space().get_allocator().get_free_bytes(),
+          .zone_size = log->get_zones().get_zone_size(),
+          .checkpoint_size = checkpoint_size + part_count * wal::kPageSize};
+}
+
+Status StoreState::log_extents(std::span<const AppendExtent> extents, ByteSpan data) {
+  const std::string prefix = encode_append_prefix(extents);
+  ASSIGN_OR_RETURN(const wal::LogPosition position, log->append({{to_bytes(prefix), data}}));
+  apply_extents(index, extents, position + prefix.size());
+  return {};
+}
+
+}  // namespace caldera::storage

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "storage/fragment_index.h"
+#include "storage/io_pacer.h"
+#include "storage/options.h"
+#include "storage/records.h"
+#include "storage/space_policy.h"
+#include "wal/log.h"
+
+namespace caldera::storage {
+
+// What the parts of a FragmentStore share. The index changes when a record is appended, before the
+// record is durable.
+struct StoreState {
+  StoreState(std::unique_ptr<wal::Log> opened_log, const StoreOptions& store_options);
+
+  SpaceState get_space_state() const;
+
+  // Appends `extents` with their concatenated `data` to the log, and applies them to the index.
+  Status log_extents(std::span<const AppendExtent> extents, ByteSpan data);
+
+  StoreOptions options;
+  std::unique_ptr<wal::Log> log;
+  FragmentIndex index;
+  NodeIdentity identity;
+  IoPacer pacer;
+  Semaphore checkpoint_lock{1};
+};
+
+}  // namespace caldera::storage

@@ -84,8 +84,8 @@ Task<Status> recover_state(StoreState& state) {
       CO_RETURN_IF_ERROR(apply_records(state.index, 0, records.get_bytes()));
     }
   }
-  CO_ASSIGN_OR_RETURN(const wal::ReplayOutcome outcome,
-                      co_await state.log->replay(std::bind_front(apply_records, std::ref(state.index))));
+  CO_ASSIGN_OR_RETURN(const wal::ReplayOutcome outcome, co_await state.log->replay(std::bind_front(
+                                                            apply_records, std::ref(state.index))));
   const size_t dropped_count = claim_fragments(state);
   if (outcome == wal::ReplayOutcome::kComplete && dropped_count == 0) {
     co_return Status();

@@ -100,9 +100,9 @@ Task<Result<BufferChain>> FragmentReader::read_chunk(FragmentId id, ChunkFragmen
   Disk& disk = state_.log->get_space().get_disk();
   BufferChain output;
   if (ranges.size() == 1 && priority == IoPriority::kForeground) {
-    CO_ASSIGN_OR_RETURN(output.emplace_back(), co_await wal::read_extents(disk, chunk.extents,
-                                                                          ranges[0].offset,
-                                                                          ranges[0].length));
+    CO_ASSIGN_OR_RETURN(
+        output.emplace_back(),
+        co_await wal::read_extents(disk, chunk.extents, ranges[0].offset, ranges[0].length));
   } else {
     const std::vector<Range> pieces = split_ranges(ranges);
     CO_RETURN_IF_ERROR(co_await read_ranges(
@@ -153,7 +153,8 @@ Task<Status> FragmentReader::verify_fragment(FragmentId id) {
     CO_ASSIGN_OR_RETURN(const BufferChain data,
                         co_await read_fragment(id, {&range, 1}, IoPriority::kBackground));
     if (seed) {
-      CO_RETURN_IF_ERROR(verify_rows(id, flatten_chain(data).get_bytes(), *seed, offset / kRowSize));
+      CO_RETURN_IF_ERROR(
+          verify_rows(id, flatten_chain(data).get_bytes(), *seed, offset / kRowSize));
     }
     offset += range.length;
   } while (offset < length);

@@ -43,8 +43,9 @@ FragmentStore::FragmentStore(std::unique_ptr<StoreState> state)
       reader_(*state_),
       cleaner_(*state_, std::bind_front(&FragmentStore::drop_if_damaged, this)) {}
 
-Task<Status> FragmentStore::append_extents(std::span<const AppendExtent> extents, ByteSpan data) {
-  CO_RETURN_IF_ERROR(accept_extents(extents, data));
+Task<Status> FragmentStore::append_extents(std::span<const AppendExtent> extents, Buffer data) {
+  CO_RETURN_IF_ERROR(accept_extents(extents, data.get_bytes()));
+  data = Buffer();  // The log holds the only copy from here on.
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());
 }
 

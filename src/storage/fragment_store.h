@@ -30,7 +30,7 @@ class FragmentStore {
   // Appends all `extents` or none, and resumes once they and all earlier appends are durable. They
   // are accepted before the first suspension, so appends to one fragment can be pipelined. Fails
   // with kInvalidArgument, kCorrupt, kConflict, kNoSpace or kBusy.
-  Task<Status> append_extents(std::span<const AppendExtent> extents, ByteSpan data);
+  Task<Status> append_extents(std::span<const AppendExtent> extents, Buffer data);
 
   // Durably stores a chunk fragment. Succeeds if it is already stored. Fails with kInvalidArgument,
   // kCorrupt, kConflict or kNoSpace.
@@ -60,7 +60,8 @@ class FragmentStore {
   Status accept_extents(std::span<const AppendExtent> extents, ByteSpan data);
   Status validate_extents(std::span<const AppendExtent> extents, ByteSpan data);
   Status check_space(proto::SpaceClass space_class, uint64_t size);
-  Task<Status> store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class, Buffer rows);
+  Task<Status> store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
+                           Buffer rows);
   Task<Status> write_rows(const wal::ExtentList& extents, Buffer rows, IoPriority priority);
   Task<Status> write_piece(const wal::ExtentList& extents, uint64_t offset, BufferChain pages,
                            IoPriority priority, Disk::Durability durability);

@@ -48,8 +48,8 @@ Result<NodeIdentity> parse_identity(std::string_view header);
 
 // Returns `records` as the value of a protobuf field.
 template <Record T>
-std::string_view view_records(const std::vector<T>& records) {
-  return to_string_view(std::as_bytes(std::span(records)));
+std::string encode_records(const std::vector<T>& records) {
+  return std::string(to_string_view(std::as_bytes(std::span(records))));
 }
 
 }  // namespace caldera::storage

@@ -1,0 +1,94 @@
+#include "storage/reconciler.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "protocol/shard_methods.h"
+
+namespace caldera::storage {
+namespace {
+
+// Further damaged fragments are left to the next pass.
+constexpr size_t kMaxDamagedFragmentCount = 4096;
+
+}  // namespace
+
+Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
+                       ReconcileOptions options)
+    : store_(store), cluster_(cluster), shard_(shard), options_(options) {
+  tasks_.spawn(run_passes());
+  tasks_.spawn(run_reports());
+}
+
+void Reconciler::report_damage(const FragmentId& id) {
+  if (damaged_fragments_.size() < kMaxDamagedFragmentCount) {
+    damaged_fragments_.push_back(id);
+    damage_found_.notify_all();
+  }
+  // The shard ignores the report if the commit that references the fragment is still in flight.
+  request_pass(get_time() + options_.second_pass_delay);
+}
+
+void Reconciler::request_pass(Instant time) {
+  next_pass_time_ = std::min(next_pass_time_, time);
+  pass_requested_.notify_all();
+}
+
+Task<> Reconciler::run_passes() {
+  for (Duration interval = options_.second_pass_delay;; interval = options_.pass_interval) {
+    next_pass_time_ = Instant::max();
+    for (Status status; !(status = co_await compare_references());) {
+      log_debug("reconciliation failed: shard={} error={}", shard_, status.error());
+      co_await sleep_for(options_.retry_interval);
+    }
+    request_pass(get_time() + interval);
+    while (get_time() < next_pass_time_) {
+      co_await pass_requested_.wait_until(next_pass_time_);
+    }
+  }
+}
+
+Task<> Reconciler::run_reports() {
+  for (;;) {
+    while (damaged_fragments_.empty()) {
+      co_await damage_found_.wait();
+    }
+    // After a failure, the pass that report_damage() requested finds the fragments.
+    (void)co_await report_missing(std::exchange(damaged_fragments_, {}));
+  }
+}
+
+// A listed length was durable on this node before the shard replied, and the index is read after
+// the reply. So a concurrent write is never reported. A concurrent deletion may be, but then the
+// fragment is no longer referenced, and the shard ignores it.
+Task<Status> Reconciler::compare_references() {
+  proto::ListReferencesRequest request;
+  request.set_node(store_.get_identity().node.value);
+  do {
+    CO_ASSIGN_OR_RETURN(const auto page,
+                        co_await cluster_.call_shard(shard_, methods::kListReferences, request));
+    CO_ASSIGN_OR_RETURN(const auto references, parse_records<FragmentLength>(page.fragments()));
+    std::vector<FragmentId> missing;
+    for (const auto& [id, length] : references) {
+      if (store_.get_index().get_length(id) < length) {
+        missing.push_back(id);
+      }
+    }
+    if (!missing.empty()) {
+      CO_RETURN_IF_ERROR(co_await report_missing(missing));
+    }
+    request.set_cursor(page.next_cursor());
+  } while (!request.cursor().empty());
+  co_return Status();
+}
+
+Task<Status> Reconciler::report_missing(const std::vector<FragmentId>& fragments) {
+  log_info("reporting missing fragments: shard={} fragment_count={}", shard_, fragments.size());
+  proto::ReportMissingRequest request;
+  request.set_fragments(encode_records(fragments));
+  CO_RETURN_IF_ERROR(
+      co_await cluster_.call_shard(shard_, methods::kReportMissing, std::move(request)));
+  co_return Status();
+}
+
+}  // namespace caldera::storage

@@ -1,0 +1,128 @@
+#include "storage/storage_node.h"
+
+#include "base/log.h"
+#include "protocol/cluster_methods.h"
+#include "storage/maintenance.h"
+#include "storage/storage_server.h"
+
+namespace caldera {
+namespace storage {
+namespace {
+
+// The node needs the view for the shards' addresses only, and they rarely change.
+constexpr Duration kViewRefreshInterval = 10s;
+
+// Keeps a node registered with the cluster group, and runs its Maintenance once the cluster has
+// proven to be its own.
+class ClusterMembership {
+ public:
+  ClusterMembership(Runtime runtime, FragmentStore& store, StorageOptions options)
+      : store_(store),
+        options_(std::move(options)),
+        cluster_(runtime, {.metadata_addresses = options_.metadata_addresses,
+                           .tracks_storage_nodes = false,
+                           .refresh_interval = kViewRefreshInterval}) {}
+
+  // Returns the error that the node cannot continue after.
+  Task<Error> run_until_failure() {
+    for (;;) {
+      const auto response = co_await cluster_.get_cluster_group().call(
+          methods::kRegisterStorageNode, describe_node());
+      if (response) {
+        if (const Status status = co_await adopt_identity(*response); !status) {
+          co_return status.error();
+        }
+        log_warning("heartbeat rejected: {}", co_await send_heartbeats());
+      } else if (has_error(response, ErrorCode::kInvalidArgument) ||
+                 has_error(response, ErrorCode::kPermissionDenied)) {
+        co_return response.error();
+      } else {
+        log_warning("registration failed: {}", response.error());
+      }
+      co_await sleep_for(options_.heartbeat_interval);
+    }
+  }
+
+ private:
+  proto::RegisterStorageNodeRequest describe_node() const {
+    proto::RegisterStorageNodeRequest request;
+    request.set_disk_uuid(std::string(to_string_view(store_.get_disk_uuid())));
+    request.set_name(options_.name);
+    request.set_host(options_.host);
+    request.set_rack(options_.rack);
+    request.set_address(format_address(options_.advertised_address));
+    *request.mutable_space() = store_.get_space();
+    return request;
+  }
+
+  Task<Status> adopt_identity(const proto::RegisterStorageNodeResponse& response) {
+    const NodeIdentity assigned{NodeId(response.node()), response.cluster_uuid()};
+    const NodeIdentity stored = store_.get_identity();
+    if (stored.node == NodeId()) {
+      CO_RETURN_IF_ERROR(co_await store_.store_identity(assigned));
+    } else if (stored != assigned) {
+      co_return make_error(
+          ErrorCode::kPermissionDenied,
+          "disk belongs to node {} of cluster {:02x}, but registered as node {} of "
+          "cluster {:02x}",
+          stored.node, fmt::join(to_bytes(stored.cluster_uuid), ""), assigned.node,
+          fmt::join(to_bytes(assigned.cluster_uuid), ""));
+    }
+    log_info("storage node registered: name={} node={} address={}", options_.name, assigned.node,
+             options_.advertised_address);
+    co_return Status();
+  }
+
+  // Returns the error with which the cluster group has rejected a heartbeat.
+  Task<Error> send_heartbeats() {
+    Maintenance maintenance(store_, cluster_, options_);
+    proto::StorageHeartbeatRequest request;
+    request.set_node(store_.get_identity().node.value);
+    for (;;) {
+      maintenance.track_shards();
+      co_await sleep_for(options_.heartbeat_interval);
+      *request.mutable_space() = store_.get_space();
+      const auto response = co_await cluster_.get_cluster_group().call(
+          methods::kStorageHeartbeat, request, {.deadline = get_time() + kHeartbeatTimeout});
+      if (!response && !has_error(response, ErrorCode::kUnavailable) &&
+          !has_error(response, ErrorCode::kBusy)) {
+        co_return response.error();
+      }
+    }
+  }
+
+  // Bounds the backoff of the retries, and the age of the space figures that they carry.
+  static constexpr Duration kHeartbeatTimeout = 5s;
+
+  FragmentStore& store_;
+  StorageOptions options_;
+  ClusterClient cluster_;
+};
+
+}  // namespace
+}  // namespace storage
+
+Task<Status> run_storage_node(Runtime runtime, Disk& disk, StorageOptions options) {
+  if (options.metadata_addresses.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "metadata_addresses is empty");
+  }
+  CO_ASSIGN_OR_RETURN(const auto store,
+                      co_await storage::FragmentStore::open(disk, runtime.random, options.store));
+  storage::StorageServer server(runtime, *store);
+  CO_RETURN_IF_ERROR(server.listen(options.listen_address));
+  if (options.advertised_address.host.empty()) {
+    options.advertised_address = server.get_address();
+  }
+  storage::ClusterMembership membership(runtime, *store, std::move(options));
+
+  std::optional<Error> error;
+  TaskScope tasks;
+  tasks.spawn(store_result(store->wait_for_failure(), error));
+  tasks.spawn(store_result(membership.run_until_failure(), error));
+  while (!error) {
+    co_await tasks.wait_for_next();
+  }
+  co_return std::unexpected(*error);
+}
+
+}  // namespace caldera

@@ -1,0 +1,116 @@
+#include "storage/storage_server.h"
+
+namespace caldera::storage {
+namespace {
+
+constexpr size_t kListPageSize = 16384;
+
+Result<FragmentId> parse_fragment_id(std::string_view bytes) {
+  if (bytes.size() != sizeof(FragmentId)) {
+    return make_error(ErrorCode::kInvalidArgument, "fragment name has {} bytes, expected {}",
+                      bytes.size(), sizeof(FragmentId));
+  }
+  return load_record<FragmentId>(to_bytes(bytes));
+}
+
+// A malformed request must not fail with kCorrupt, which tells the caller of damaged data.
+template <Record T>
+Result<std::vector<T>> parse_request_records(std::string_view bytes) {
+  auto records = parse_records<T>(bytes);
+  if (!records) {
+    records.error().code = ErrorCode::kInvalidArgument;
+  }
+  return records;
+}
+
+}  // namespace
+
+StorageServer::StorageServer(Runtime runtime, FragmentStore& store)
+    : store_(store), server_(runtime) {
+  server_.handle(methods::kAppend, std::bind_front(&StorageServer::handle_append, this));
+  server_.handle(methods::kPut, std::bind_front(&StorageServer::handle_put, this));
+  server_.handle(methods::kRead, std::bind_front(&StorageServer::handle_read, this));
+  server_.handle(methods::kDelete, std::bind_front(&StorageServer::handle_delete, this));
+  server_.handle(methods::kVerify, std::bind_front(&StorageServer::handle_verify, this));
+  server_.handle(methods::kListFragments, std::bind_front(&StorageServer::handle_list, this));
+}
+
+StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_append(
+    rpc::Received<proto::AppendRequest> request) {
+  CO_RETURN_IF_ERROR(check_node(request.body.node()));
+  CO_ASSIGN_OR_RETURN(const auto extents,
+                      parse_request_records<AppendExtent>(request.body.extents()));
+  CO_RETURN_IF_ERROR(co_await store_.append_extents(extents, std::move(request.payload)));
+  co_return make_write_reply();
+}
+
+StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_put(
+    rpc::Received<proto::PutRequest> request) {
+  CO_RETURN_IF_ERROR(check_node(request.body.node()));
+  CO_ASSIGN_OR_RETURN(const FragmentId id, parse_fragment_id(request.body.fragment()));
+  CO_RETURN_IF_ERROR(co_await store_.put_chunk(
+      id, request.body.fragment_seed(), request.body.space_class(), std::move(request.payload)));
+  co_return make_write_reply();
+}
+
+StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
+    rpc::Received<proto::ReadRequest> request) {
+  CO_RETURN_IF_ERROR(check_node(request.body.node()));
+  CO_ASSIGN_OR_RETURN(const FragmentId id, parse_fragment_id(request.body.fragment()));
+  CO_ASSIGN_OR_RETURN(const auto ranges, parse_request_records<ByteRange>(request.body.ranges()));
+  const IoPriority priority =
+      request.body.is_background() ? IoPriority::kBackground : IoPriority::kForeground;
+  rpc::Reply<proto::Empty> reply;
+  CO_ASSIGN_OR_RETURN(reply.payload, co_await store_.read_fragment(id, ranges, priority));
+  co_return reply;
+}
+
+Task<Result<proto::Empty>> StorageServer::handle_delete(proto::DeleteRequest request) {
+  CO_RETURN_IF_ERROR(check_node(request.node()));
+  CO_ASSIGN_OR_RETURN(auto fragments, parse_request_records<FragmentId>(request.fragments()));
+  CO_RETURN_IF_ERROR(co_await store_.delete_fragments(std::move(fragments)));
+  co_return proto::Empty();
+}
+
+Task<Result<proto::VerifyResponse>> StorageServer::handle_verify(proto::VerifyRequest request) {
+  CO_RETURN_IF_ERROR(check_node(request.node()));
+  CO_ASSIGN_OR_RETURN(const auto fragments, parse_request_records<FragmentId>(request.fragments()));
+  proto::VerifyResponse response;
+  for (const FragmentId& id : fragments) {
+    if (store_.get_index().get_length(id) != 0 && co_await store_.drop_if_damaged(id)) {
+      append_record(*response.mutable_corrupt_fragments(), id);
+    }
+  }
+  co_return response;
+}
+
+Task<Result<proto::ListFragmentsResponse>> StorageServer::handle_list(
+    proto::ListFragmentsRequest request) {
+  CO_RETURN_IF_ERROR(check_node(request.node()));
+  std::optional<FragmentId> start_after;
+  if (!request.start_after().empty()) {
+    CO_ASSIGN_OR_RETURN(start_after, parse_fragment_id(request.start_after()));
+  }
+  proto::ListFragmentsResponse response;
+  response.set_fragments(
+      encode_records(store_.get_index().list_fragments(start_after, kListPageSize)));
+  *response.mutable_space() = store_.get_space();
+  co_return response;
+}
+
+Status StorageServer::check_node(uint32_t requested_node) const {
+  const NodeId node = store_.get_identity().node;
+  if (node == NodeId() || node != NodeId(requested_node)) {
+    return make_error(ErrorCode::kUnavailable, "request for node {} reached node {}",
+                      requested_node, node);
+  }
+  return {};
+}
+
+rpc::Reply<proto::WriteResponse> StorageServer::make_write_reply() const {
+  rpc::Reply<proto::WriteResponse> reply;
+  *reply.body.mutable_space() = store_.get_space();
+  return reply;
+}
+
+}  // namespace caldera::storage

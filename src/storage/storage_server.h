@@ -1,0 +1,34 @@
+#pragma once
+
+#include "rpc/server.h"
+#include "storage/fragment_store.h"
+
+namespace caldera::storage {
+
+// Serves the methods of protocol/storage_methods.h from a FragmentStore.
+class StorageServer {
+ public:
+  StorageServer(Runtime runtime, FragmentStore& store);
+
+  Status listen(const Address& address) { return server_.listen(address); }
+  Address get_address() const { return server_.get_address(); }
+
+ private:
+  template <typename Response>
+  using ReplyTask = Task<Result<rpc::Reply<Response>>>;
+
+  ReplyTask<proto::WriteResponse> handle_append(rpc::Received<proto::AppendRequest> request);
+  ReplyTask<proto::WriteResponse> handle_put(rpc::Received<proto::PutRequest> request);
+  ReplyTask<proto::Empty> handle_read(rpc::Received<proto::ReadRequest> request);
+  Task<Result<proto::Empty>> handle_delete(proto::DeleteRequest request);
+  Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
+  Task<Result<proto::ListFragmentsResponse>> handle_list(proto::ListFragmentsRequest request);
+
+  Status check_node(uint32_t requested_node) const;
+  rpc::Reply<proto::WriteResponse> make_write_reply() const;
+
+  FragmentStore& store_;
+  rpc::Server server_;
+};
+
+}  // namespace caldera::storage

@@ -1,0 +1,1 @@
+add_caldera_module(bench caldera_nbd)

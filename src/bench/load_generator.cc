@@ -1,0 +1,204 @@
+#include "bench/load_generator.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace caldera::bench {
+namespace {
+
+constexpr uint32_t kPrefillRequestSize = kMiB;
+constexpr size_t kPrefillQueueDepth = 8;
+constexpr size_t kPrefillVolumeConcurrency = 2;
+constexpr Duration kConnectTimeout = 60s;
+
+// An open loop that is this far behind stops sending. Latency still counts from the intended time.
+constexpr size_t kMaxOperationsInFlight = 16384;
+
+uint32_t get_unit_size(const Workload& workload) {
+  uint32_t unit_size = nbd::kPreferredBlockSize;
+  for (const RequestSize& size : workload.sizes) {
+    unit_size = std::gcd(unit_size, size.bytes);
+  }
+  return unit_size;
+}
+
+template <typename Elements, typename Weight>
+std::discrete_distribution<size_t> create_distribution(const Elements& elements, Weight weight) {
+  std::vector<double> weights(elements.size());
+  std::ranges::transform(elements, weights.begin(), weight);
+  return {weights.begin(), weights.end()};
+}
+
+}  // namespace
+
+LoadGenerator::LoadGenerator(Runtime runtime, Workload workload)
+    : runtime_(runtime),
+      workload_(std::move(workload)),
+      unit_size_(get_unit_size(workload_)),
+      size_indexes_(create_distribution(workload_.sizes, &RequestSize::weight)) {}
+
+Task<Status> LoadGenerator::add_volume(nbd::Uri uri, double rate_share, std::string label) {
+  auto client = co_await run_until_deadline(nbd::Client::connect(runtime_.network, uri),
+                                            get_time() + kConnectTimeout);
+  if (!client || !*client) {
+    co_return make_error(ErrorCode::kUnavailable, "{}: cannot connect to {}: {}", label,
+                         uri.address, client ? client->error().message : "timeout");
+  }
+  const uint64_t size = (**client)->get_size();
+  const uint32_t max_length = std::ranges::max(workload_.sizes, {}, &RequestSize::bytes).bytes;
+  if (size < max_length) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{}: size {} is below the request size {}",
+                         label, size, max_length);
+  }
+  volumes_.push_back({.client = **std::move(client),
+                      .label = std::move(label),
+                      .rate_share = rate_share,
+                      .units = {size / unit_size_, workload_.block_skew},
+                      .verifier = {runtime_.random(), unit_size_}});
+  co_return Status();
+}
+
+Task<Status> LoadGenerator::prefill() {
+  for (Volume& volume : volumes_) {
+    for (size_t index = 0; index < kPrefillQueueDepth; ++index) {
+      while (operations_.size() >= kPrefillQueueDepth * kPrefillVolumeConcurrency) {
+        co_await operations_.wait_for_next();
+      }
+      operations_.spawn(prefill_volume(volume));
+    }
+  }
+  co_await operations_.join();
+  co_return status_;
+}
+
+Task<Result<PhaseStatistics>> LoadGenerator::run_phase(std::optional<double> rate) {
+  statistics_ = {.target_rate = rate, .elapsed = workload_.duration};
+  measurement_start_ = get_time() + workload_.warmup;
+  phase_end_ = measurement_start_ + workload_.duration;
+  if (rate) {
+    co_await run_open_loop(*rate);
+  } else {
+    for (uint32_t index = 0; index < workload_.queue_depth; ++index) {
+      for (Volume& volume : volumes_) {
+        operations_.spawn(run_closed_loop(volume));
+      }
+    }
+  }
+  co_await operations_.join();
+  CO_RETURN_IF_ERROR(Status(status_));
+  co_return std::move(statistics_);
+}
+
+Task<> LoadGenerator::prefill_volume(Volume& volume) {
+  const uint64_t size = round_down(volume.client->get_size(), unit_size_);
+  while (status_ && volume.next_offset < size) {
+    const uint64_t offset = volume.next_offset;
+    const uint32_t length = std::min<uint64_t>(kPrefillRequestSize, size - offset);
+    volume.next_offset += length;
+    record_status(volume, co_await write(volume, nbd::Command::kWrite, offset, length));
+  }
+}
+
+Task<> LoadGenerator::run_open_loop(double rate) {
+  auto volume_indexes = create_distribution(volumes_, &Volume::rate_share);
+  double total_share = 0;
+  for (const Volume& volume : volumes_) {
+    total_share += volume.rate_share;
+  }
+  std::exponential_distribution<double> gaps_ns(rate * total_share / workload_.burst_size / 1e9);
+  for (Instant send_time = get_time(); status_;) {
+    send_time += Duration(std::llround(gaps_ns(runtime_.random)));
+    if (send_time >= phase_end_) {
+      break;
+    }
+    if (send_time > get_time()) {
+      co_await sleep_until(send_time);
+    }
+    while (operations_.size() >= kMaxOperationsInFlight) {
+      co_await operations_.wait_for_next();
+    }
+    Volume& volume = volumes_[volume_indexes(runtime_.random)];
+    for (uint32_t index = 0; index < workload_.burst_size; ++index) {
+      operations_.spawn(run_operation(volume, send_time));
+    }
+  }
+}
+
+Task<> LoadGenerator::run_closed_loop(Volume& volume) {
+  for (Instant now = get_time(); status_ && now < phase_end_; now = get_time()) {
+    co_await run_operation(volume, now);
+  }
+}
+
+Task<> LoadGenerator::run_operation(Volume& volume, Instant send_time) {
+  const uint32_t length = workload_.sizes[size_indexes_(runtime_.random)].bytes;
+  const uint64_t last_offset = round_down(volume.client->get_size() - length, unit_size_);
+  uint64_t offset = volume.next_offset > last_offset ? 0 : volume.next_offset;
+  if (!workload_.is_sequential) {
+    offset = std::min(volume.units.draw_index(runtime_.random) * unit_size_, last_offset);
+  }
+  volume.next_offset = offset + length;
+
+  const double choice = runtime_.random.draw_fraction();
+  if (choice >= workload_.write_fraction + workload_.discard_fraction) {
+    record_status(volume, co_await read(volume, offset, length, send_time));
+    co_return;
+  }
+  const auto command =
+      choice < workload_.write_fraction ? nbd::Command::kWrite : nbd::Command::kWriteZeroes;
+  record_status(volume, co_await write(volume, command, offset, length));
+  record(&Latencies::writes, statistics_.written_bytes, length, send_time);
+  if (workload_.flush_interval != 0 && ++volume.write_count % workload_.flush_interval == 0) {
+    record_status(volume, co_await flush(volume));
+    statistics_.flush_count += send_time >= measurement_start_ ? 1 : 0;
+  }
+}
+
+Task<Status> LoadGenerator::read(Volume& volume, uint64_t offset, uint32_t length,
+                                 Instant send_time) {
+  const Verifier::Bounds bounds = volume.verifier.begin_read(offset, length);
+  CO_ASSIGN_OR_RETURN(const Buffer data,
+                      co_await volume.client->call(nbd::Command::kRead, offset, length));
+  record(&Latencies::reads, statistics_.read_bytes, length, send_time);
+  CO_ASSIGN_OR_RETURN(const bool is_checked,
+                      volume.verifier.end_read(offset, data.get_bytes(), bounds));
+  statistics_.unverified_read_count += !is_checked && send_time >= measurement_start_ ? 1 : 0;
+  co_return Status();
+}
+
+Task<Status> LoadGenerator::write(Volume& volume, nbd::Command command, uint64_t offset,
+                                  uint32_t length) {
+  Buffer data = Buffer::allocate(command == nbd::Command::kWrite ? length : 0);
+  const Verifier::Write write = volume.verifier.begin_write(offset, length, data.get_bytes());
+  CO_RETURN_IF_ERROR(co_await volume.client->call(command, offset, length, std::move(data)));
+  volume.verifier.end_write(write);
+  co_return Status();
+}
+
+Task<Status> LoadGenerator::flush(Volume& volume) {
+  if (volume.client->has_flag(nbd::kExportSendFlush)) {
+    CO_RETURN_IF_ERROR(co_await volume.client->call(nbd::Command::kFlush, 0, 0));
+  }
+  co_return Status();
+}
+
+void LoadGenerator::record(Histogram Latencies::* kind, uint64_t& byte_count, uint32_t length,
+                           Instant send_time) {
+  if (send_time < measurement_start_) {
+    return;
+  }
+  const Instant now = get_time();
+  const size_t index = (send_time - measurement_start_) / kTimelineInterval;
+  statistics_.timeline.resize(std::max(statistics_.timeline.size(), index + 1));
+  (statistics_.timeline[index].*kind).add((now - send_time).count());
+  statistics_.elapsed = std::max(statistics_.elapsed, now - measurement_start_);
+  byte_count += length;
+}
+
+void LoadGenerator::record_status(const Volume& volume, const Status& status) {
+  if (status_ && !status) {
+    status_ = make_error(status.error().code, "{}: {}", volume.label, status.error());
+  }
+}
+
+}  // namespace caldera::bench

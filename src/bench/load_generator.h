@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "bench/statistics.h"
+#include "bench/verifier.h"
+#include "bench/workload.h"
+#include "bench/zipf.h"
+#include "nbd/client.h"
+#include "runtime/runtime.h"
+
+namespace caldera::bench {
+
+// Drives any number of volumes from one thread. The first error or wrong read ends the load.
+class LoadGenerator {
+ public:
+  LoadGenerator(Runtime runtime, Workload workload);
+
+  // `rate_share` is the volume's part of an open loop's total rate. `label` names it in errors.
+  Task<Status> add_volume(nbd::Uri uri, double rate_share, std::string label);
+
+  Task<Status> prefill();
+
+  // Runs the warmup and the measurement: open loop at a total `rate`, otherwise closed loop.
+  Task<Result<PhaseStatistics>> run_phase(std::optional<double> rate);
+
+ private:
+  struct Volume {
+    std::unique_ptr<nbd::Client> client;
+    std::string label;
+    double rate_share;
+    ScatteredZipf units;
+    Verifier verifier;
+    uint64_t next_offset = 0;
+    uint64_t write_count = 0;
+  };
+
+  Task<> prefill_volume(Volume& volume);
+  Task<> run_open_loop(double rate);
+  Task<> run_closed_loop(Volume& volume);
+  Task<> run_operation(Volume& volume, Instant send_time);
+  Task<Status> read(Volume& volume, uint64_t offset, uint32_t length, Instant send_time);
+  static Task<Status> write(Volume& volume, nbd::Command command, uint64_t offset, uint32_t length);
+  static Task<Status> flush(Volume& volume);
+  void record(Histogram Latencies::* kind, uint64_t& byte_count, uint32_t length,
+              Instant send_time);
+  void record_status(const Volume& volume, const Status& status);
+
+  Runtime runtime_;
+  Workload workload_;
+  uint32_t unit_size_;
+  std::discrete_distribution<size_t> size_indexes_;
+  std::deque<Volume> volumes_;
+
+  Instant measurement_start_;
+  Instant phase_end_;
+  PhaseStatistics statistics_;
+  Status status_;
+  TaskScope operations_;
+};
+
+}  // namespace caldera::bench

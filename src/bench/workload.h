@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "runtime/clock.h"
+
+namespace caldera::bench {
+
+struct RequestSize {
+  uint32_t bytes = 0;  // A multiple of 512.
+  double weight = 1;
+};
+
+// What a load consists of. The defaults are uniform 4 KiB reads at queue depth 1.
+struct Workload {
+  double write_fraction = 0;
+  double discard_fraction = 0;  // Sent as WRITE_ZEROES, whose result is defined.
+  std::vector<RequestSize> sizes = {{4096}};
+  uint32_t flush_interval = 0;  // A flush follows every Nth write of a volume. 0: never.
+
+  // Zipf exponents. 0 is uniform. Popular blocks are scattered over the volume.
+  double volume_skew = 0;
+  double block_skew = 0;
+  bool is_sequential = false;
+
+  // Open loop: one phase for each total rate, in operations per second, with Poisson arrivals.
+  // If empty, one closed-loop phase with `queue_depth` requests in flight on each volume.
+  std::vector<double> rates;
+  uint32_t queue_depth = 1;
+  // Open loop: an arrival is this many requests to one volume.
+  uint32_t burst_size = 1;
+
+  bool prefills = false;  // Write every block first.
+  Duration warmup = 0s;   // Before each phase's measurement.
+  Duration duration = 10s;
+  size_t thread_count = 4;
+};
+
+// The mixed, skewed load of a VM host that docs/performance.md describes.
+inline Workload get_main_workload() {
+  return {.write_fraction = 0.7,
+          .sizes = {{4096, 95}, {16384, 4}, {65536, 1}},
+          .flush_interval = 8,
+          .volume_skew = 0.8,
+          .block_skew = 0.99,
+          .rates = {150'000},
+          .prefills = true,
+          .warmup = 60s,
+          .duration = 60s};
+}
+
+}  // namespace caldera::bench

@@ -1,0 +1,138 @@
+#include "nbd/client.h"
+
+#include "base/scope_exit.h"
+
+namespace caldera::nbd {
+namespace {
+
+constexpr uint32_t kMaxOptionReplyLength = 2 * kMaxStringLength;
+
+Task<Result<ExportDescriptor>> negotiate(Stream& stream, const std::string& export_name) {
+  Greeting greeting;
+  CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(greeting)));
+  if (greeting.magic != kGreetingMagic || greeting.option_magic != kOptionMagic ||
+      (greeting.flags & kHandshakeFixedNewstyle) == 0) {
+    co_return make_error(ErrorCode::kUnsupported, "the server does not speak fixed newstyle NBD");
+  }
+  std::string option;
+  append_record(option, BigUint32(export_name.size()));
+  option += export_name;
+  append_record(option, BigUint16(0));
+  std::string output;
+  append_record(output, BigUint32(kHandshakeFixedNewstyle));
+  append_record(output, OptionHeader{.option = std::to_underlying(Option::kGo),
+                                     .length = static_cast<uint32_t>(option.size())});
+  stream.write(Buffer::copy_from(to_bytes(output + option)));
+
+  for (ExportDescriptor descriptor{};;) {
+    OptionReplyHeader header;
+    CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));
+    if (header.magic != kOptionReplyMagic || header.length > kMaxOptionReplyLength) {
+      co_return make_error(ErrorCode::kCorrupt, "invalid NBD option reply");
+    }
+    const Buffer body = Buffer::allocate(header.length);
+    CO_RETURN_IF_ERROR(co_await stream.read_exactly(body.get_bytes()));
+    if ((header.type & kOptionErrorBit) != 0) {
+      co_return make_error(ErrorCode::kNotFound, "the server refused the export: {:?}",
+                           to_string_view(body.get_bytes()));
+    }
+    if (header.type == std::to_underlying(OptionReply::kAck)) {
+      co_return descriptor;
+    }
+    if (body.size() == sizeof(BigUint16) + sizeof(ExportDescriptor) &&
+        load_record<BigUint16>(body.get_bytes()) == std::to_underlying(InfoType::kExport)) {
+      descriptor = load_record<ExportDescriptor>(body.get_bytes().subspan(sizeof(BigUint16)));
+    }
+  }
+}
+
+std::unexpected<Error> make_reply_error(uint32_t number) {
+  switch (static_cast<ReplyError>(number)) {
+    case ReplyError::kPermission:
+      return make_error(ErrorCode::kPermissionDenied, "the server replied EPERM");
+    case ReplyError::kNoSpace:
+      return make_error(ErrorCode::kNoSpace, "the server replied ENOSPC");
+    case ReplyError::kInvalid:
+      return make_error(ErrorCode::kInvalidArgument, "the server replied EINVAL");
+    default:
+      return make_error(ErrorCode::kIo, "the server replied with error {}", number);
+  }
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(uri.address));
+  CO_ASSIGN_OR_RETURN(const ExportDescriptor descriptor,
+                      co_await negotiate(*stream, uri.export_name));
+  co_return std::make_unique<Client>(std::move(stream), descriptor);
+}
+
+Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor)
+    : stream_(std::move(stream)), descriptor_(descriptor) {
+  receiver_.spawn(receive_replies());
+}
+
+Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t length, Buffer data) {
+  if (failure_) {
+    co_return std::unexpected(*failure_);
+  }
+  const uint64_t cookie = next_cookie_++;
+  Call call;
+  sent_requests_[cookie] = {&call, command == Command::kRead ? length : 0};
+  const ScopeExit forget_call([&] {
+    if (!call.result) {
+      sent_requests_[cookie].call = nullptr;
+    }
+  });
+  stream_->write(
+      Buffer::copy_from(get_record_bytes(RequestHeader{.flags = 0,
+                                                       .type = std::to_underlying(command),
+                                                       .cookie = cookie,
+                                                       .offset = offset,
+                                                       .length = length})));
+  if (!data.empty()) {
+    stream_->write(std::move(data));
+  }
+  while (!call.result) {
+    co_await call.finished.wait();
+  }
+  co_return std::move(*call.result);
+}
+
+Task<> Client::receive_replies() {
+  Status status;
+  while (status) {
+    status = co_await receive_reply();
+  }
+  failure_ = Error{ErrorCode::kUnavailable, std::move(status.error().message)};
+  for (const auto& [cookie, request] : std::exchange(sent_requests_, {})) {
+    if (request.call != nullptr) {
+      request.call->result = std::unexpected(*failure_);
+      request.call->finished.notify_all();
+    }
+  }
+}
+
+Task<Status> Client::receive_reply() {
+  SimpleReplyHeader header;
+  CO_RETURN_IF_ERROR(co_await stream_->read_exactly(get_writable_bytes(header)));
+  const uint64_t cookie = header.cookie;
+  if (header.magic != kSimpleReplyMagic || !sent_requests_.contains(cookie)) {
+    co_return make_error(ErrorCode::kCorrupt, "NBD reply with cookie={} matches no request",
+                         cookie);
+  }
+  Buffer data = Buffer::allocate(header.error == 0 ? sent_requests_[cookie].reply_length : 0);
+  if (!data.empty()) {
+    CO_RETURN_IF_ERROR(co_await stream_->read_exactly(data.get_bytes()));
+  }
+  if (Call* call = sent_requests_[cookie].call) {
+    call->result =
+        header.error == 0 ? Result<Buffer>(std::move(data)) : make_reply_error(header.error);
+    call->finished.notify_all();
+  }
+  sent_requests_.erase(cookie);
+  co_return Status();
+}
+
+}  // namespace caldera::nbd

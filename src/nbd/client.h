@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/hash_map.h"
+#include "nbd/uri.h"
+#include "nbd/wire.h"
+#include "runtime/task_scope.h"
+
+namespace caldera::nbd {
+
+// A connection to any NBD server, with any number of requests in flight. It does not reconnect.
+class Client {
+ public:
+  // Fails with kNotFound and the server's message if it refuses the export.
+  static Task<Result<std::unique_ptr<Client>>> connect(Network& network, Uri uri);
+
+  Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor);
+
+  uint64_t get_size() const { return descriptor_.size; }
+  bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
+
+  // Sends a request, with `data` for a write, and returns the data of a read. Error replies become
+  // kPermissionDenied, kNoSpace, kInvalidArgument or kIo. Once the connection has failed, the error
+  // is kUnavailable.
+  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
+
+ private:
+  struct Call {
+    std::optional<Result<Buffer>> result;
+    WaitQueue finished;
+  };
+
+  struct SentRequest {
+    Call* call;  // Null if the call was cancelled.
+    uint32_t reply_length;
+  };
+
+  Task<> receive_replies();
+  Task<Status> receive_reply();
+
+  std::unique_ptr<Stream> stream_;
+  ExportDescriptor descriptor_;
+  uint64_t next_cookie_ = 1;
+  HashMap<uint64_t, SentRequest> sent_requests_;
+  std::optional<Error> failure_;
+  TaskScope receiver_;
+};
+
+}  // namespace caldera::nbd

@@ -1,0 +1,108 @@
+#include "blockmap/tail.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "blockmap/destage.h"
+
+namespace caldera {
+namespace {
+
+constexpr ObjectId kSegment{SessionId(1), 1};
+
+class TailTest : public testing::Test, public Clock {
+ public:
+  Instant get_time() const override { return {}; }
+  WallTime get_wall_time() const override { return {}; }
+
+  void append_block(uint64_t block, uint64_t last_snapshot_version = 0) {
+    tail.add_segment({.id = kSegment});
+    tail.append({.first_block = block,
+                 .version = tail.get_last_version() + 1,
+                 .object = kSegment,
+                 .block_count = 1,
+                 .kind = EntryKind::kJournal},
+                Buffer::allocate(kBlockSize), Version(last_snapshot_version));
+  }
+
+  void append_extent(uint64_t first_block, uint32_t block_count, uint64_t chunk_sequence) {
+    const ObjectId chunk{SessionId(2), chunk_sequence};
+    tail.add_chunk({.id = chunk});
+    tail.append({.first_block = first_block,
+                 .version = tail.get_last_version() + 1,
+                 .object = chunk,
+                 .object_offset = static_cast<uint32_t>(first_block),
+                 .block_count = block_count,
+                 .kind = EntryKind::kChunk},
+                {}, Version());
+  }
+
+  std::map<uint64_t, Version> find_versions(uint64_t first_block, uint64_t end_block) {
+    LocationList locations;
+    tail.find_locations(first_block, end_block, locations);
+    std::map<uint64_t, Version> versions;
+    for (const Location& location : locations) {
+      const MapEntry& entry = location.entry;
+      EXPECT_TRUE(entry.kind != EntryKind::kChunk || entry.object_offset == entry.first_block);
+      for (uint64_t block = entry.first_block; block < entry.get_end_block(); ++block) {
+        EXPECT_TRUE(versions.emplace(block, entry.version).second);
+      }
+    }
+    return versions;
+  }
+
+  Scheduler scheduler{*this};
+  Scheduler::Activation activation{scheduler};
+  TailUsage total_usage;
+  Tail tail{ShardId(1), total_usage};
+};
+
+TEST_F(TailTest, LookupsMatchANaiveMap) {
+  std::mt19937 random(1);
+  std::map<uint64_t, Version> expected;
+  for (uint64_t step = 0; step < 5000; ++step) {
+    const uint64_t first_block = random() % 64;
+    const uint32_t block_count = random() % 4 == 0 ? 1 + random() % 16 : 1;
+    block_count == 1 ? append_block(first_block) : append_extent(first_block, block_count, step);
+    for (uint64_t block = first_block; block < first_block + block_count; ++block) {
+      expected[block] = tail.get_last_version();
+    }
+    if (random() % 20 == 0) {
+      const Version version = tail.get_base_version() + random() % (tail.get_items().size() + 1);
+      tail.remove_prefix(version);
+      std::erase_if(expected, [&](const auto& element) { return element.second <= version; });
+    }
+    const uint64_t begin = random() % 64;
+    const uint64_t end = begin + 1 + random() % 32;
+    ASSERT_EQ(find_versions(begin, end),
+              (std::map(expected.lower_bound(begin), expected.lower_bound(end))));
+  }
+  tail.remove_prefix(tail.get_last_version());
+  EXPECT_EQ(total_usage.entry_count, 0);
+  EXPECT_EQ(total_usage.buffered_block_count, 0);
+  EXPECT_EQ(total_usage.extent_block_count, 0);
+}
+
+TEST_F(TailTest, OverwrittenBlockLeavesTheBufferUnlessASnapshotShowsIt) {
+  append_block(7);
+  append_block(7, 1);
+  append_block(7, 1);
+  EXPECT_FALSE(tail.get_items()[0].is_dead);
+  EXPECT_TRUE(tail.get_items()[1].is_dead);
+  EXPECT_EQ(total_usage.buffered_block_count, 2);
+}
+
+TEST_F(TailTest, DestagePrefixCountsLiveBlocksAndKeepsAChunkWhole) {
+  append_block(1);
+  append_block(1);
+  append_extent(10, 2, 5);
+  append_extent(20, 2, 5);
+  append_block(2);
+  EXPECT_EQ(choose_destage_prefix(tail, 100, 1), Version(2));
+  EXPECT_EQ(choose_destage_prefix(tail, 3, 100), Version(4));
+}
+
+}  // namespace
+}  // namespace caldera

@@ -21,9 +21,7 @@ struct HostOptions {
 
   ReplicaOptions replica;
 
-  // A group is checkpointed once the shared log has grown by this much, and by twice the size of
-  // all checkpoints, since its last checkpoint. It bounds the work of a restart.
-  uint64_t checkpoint_interval_bytes = 64 * kMiB;
+  StoreOptions store;
 };
 
 // Runs all Raft groups of one process, on one thread, with one log on one Disk.

@@ -32,4 +32,13 @@ struct ReplicaOptions {
   uint64_t max_retained_bytes = 32 * kMiB;     // Applied entries kept for lagging followers.
 };
 
+struct StoreOptions {
+  // All groups are checkpointed once the log has grown by this much, and by twice the size of the
+  // last checkpoint. It bounds the work of a restart.
+  uint64_t checkpoint_interval_bytes = 64 * kMiB;
+
+  uint32_t log_zone_size = 4 * kMiB;      // See wal::LogOptions.
+  uint64_t disk_growth_step = 64 * kMiB;  // Zero for a disk of fixed size.
+};
+
 }  // namespace caldera::raft

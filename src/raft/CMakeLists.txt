@@ -1,0 +1,1 @@
+add_caldera_module(raft caldera_rpc caldera_wal)

@@ -1,0 +1,37 @@
+// Queries on the member list of a group. Each address occurs at most once in it.
+#pragma once
+
+#include <algorithm>
+#include <string_view>
+
+#include "raft/raft.pb.h"
+
+namespace caldera::raft {
+
+inline bool is_voter(const proto::Member& member) { return member.role() == proto::ROLE_VOTER; }
+
+inline size_t count_voters(const proto::Configuration& configuration) {
+  return std::ranges::count_if(configuration.members(), is_voter);
+}
+
+inline size_t get_quorum_size(const proto::Configuration& configuration) {
+  return count_voters(configuration) / 2 + 1;
+}
+
+// Returns nullptr if no member has `address`.
+inline const proto::Member* find_member(const proto::Configuration& configuration,
+                                        std::string_view address) {
+  const auto member = std::ranges::find(configuration.members(), address, &proto::Member::address);
+  return member == configuration.members().end() ? nullptr : &*member;
+}
+
+inline proto::Member make_member(const std::string& address, uint64_t replica_id,
+                                 proto::Role role) {
+  proto::Member member;
+  member.set_address(address);
+  member.set_replica_id(replica_id);
+  member.set_role(role);
+  return member;
+}
+
+}  // namespace caldera::raft

@@ -1,0 +1,48 @@
+#include "raft/entry.h"
+
+#include "base/checksum.h"
+
+namespace caldera::raft {
+namespace {
+
+uint32_t compute_entry_checksum(ByteSpan encoded) {
+  return compute_checksum(encoded.subspan(sizeof(uint32_t)));
+}
+
+}  // namespace
+
+Entry::Entry(uint64_t term, EntryType type, std::string_view data)
+    : encoded_(Buffer::allocate(sizeof(Header) + data.size())) {
+  const MutableByteSpan bytes = encoded_.get_bytes();
+  copy_bytes(get_record_bytes(Header{.type = type, .term = term, .data_size = data.size()}), bytes);
+  copy_bytes(to_bytes(data), bytes.subspan(sizeof(Header)));
+  copy_bytes(get_record_bytes(compute_entry_checksum(bytes)), bytes);
+}
+
+Result<std::vector<Entry>> Entry::parse_all(ByteSpan bytes) {
+  std::vector<Entry> entries;
+  while (!bytes.empty()) {
+    if (bytes.size() < sizeof(Header) ||
+        load_record<Header>(bytes).data_size > bytes.size() - sizeof(Header)) {
+      return make_error(ErrorCode::kCorrupt, "Raft entry {} is truncated: remaining_bytes={}",
+                        entries.size(), bytes.size());
+    }
+    const auto header = load_record<Header>(bytes);
+    const ByteSpan encoded = bytes.first(sizeof(Header) + header.data_size);
+    if (compute_entry_checksum(encoded) != header.checksum) {
+      return make_error(ErrorCode::kCorrupt, "Raft entry {} has a wrong checksum", entries.size());
+    }
+    entries.push_back(Entry(Buffer::copy_from(encoded)));
+    bytes = bytes.subspan(encoded.size());
+  }
+  return entries;
+}
+
+proto::Configuration Entry::get_configuration() const {
+  proto::Configuration configuration;
+  const std::string_view data = get_data();
+  CALDERA_ASSERT(configuration.ParseFromArray(data.data(), static_cast<int>(data.size())));
+  return configuration;
+}
+
+}  // namespace caldera::raft

@@ -1,0 +1,84 @@
+#include "raft/host.h"
+
+#include "raft/hosted_group.h"
+#include "raft/methods.h"
+#include "rpc/server.h"
+
+namespace caldera::raft {
+namespace {
+
+Result<std::vector<std::string>> format_members(const std::vector<Address>& addresses) {
+  std::vector<std::string> members;
+  for (const Address& address : addresses) {
+    std::string member = format_address(address);
+    if (std::ranges::find(members, member) != members.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "initial member {} is listed twice", member);
+    }
+    members.push_back(std::move(member));
+  }
+  return members;
+}
+
+Status restore_state_machine(StateMachine& state_machine, const std::vector<std::string>& pieces) {
+  const std::unique_ptr<CheckpointRestorer> restorer = state_machine.begin_restore();
+  for (const std::string& piece : pieces) {
+    RETURN_IF_ERROR(restorer->add_piece(piece));
+  }
+  return restorer->finish();
+}
+
+class SharedLogHost final : public Host {
+ public:
+  SharedLogHost(Runtime runtime, std::unique_ptr<Store> store, rpc::Server& server,
+                const HostOptions& options)
+      : store_(std::move(store)),
+        transport_(runtime, format_address(options.address)),
+        context_{options.replica, format_address(options.address), runtime.random, *store_,
+                 transport_} {
+    server.handle(kDeliverMessages, [this](rpc::Received<proto::MessageBatch> batch) {
+      transport_.handle_batch(std::move(batch));
+    });
+    server.handle(kSendCheckpointPiece, [this](proto::CheckpointPiece piece) {
+      return transport_.handle_checkpoint_piece(std::move(piece));
+    });
+    server.handle(kWatchPeer, [](proto::Empty) { return Transport::handle_watch(); });
+  }
+
+  Result<std::unique_ptr<Group>> open_group(GroupId id, StateMachine& state_machine,
+                                            std::vector<Address> initial_members) override {
+    if (transport_.has_client(id)) {
+      return make_error(ErrorCode::kAlreadyExists, "Raft group {} is already open", id);
+    }
+    ASSIGN_OR_RETURN(const std::vector<std::string> members, format_members(initial_members));
+    StoredGroup& stored = store_->get_stored_group(id);
+    if (stored.state.hard_state.was_damaged() && stored.state.log.empty() && members.size() == 1) {
+      return make_error(ErrorCode::kCorrupt,
+                        "the Raft log was damaged, and group {} has no other replica", id);
+    }
+    if (stored.state.log.get_prefix_index() > 0) {
+      RETURN_IF_ERROR(restore_state_machine(state_machine, stored.pieces));
+    }
+    return std::make_unique<HostedGroup>(context_, id, state_machine, members,
+                                         std::exchange(stored, StoredGroup()).state);
+  }
+
+  std::vector<GroupId> list_stored_groups() const override { return store_->list_stored_groups(); }
+
+  Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
+
+ private:
+  std::unique_ptr<Store> store_;
+  Transport transport_;
+  HostContext context_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Host>>> Host::open(Runtime runtime, Disk& disk, rpc::Server& server,
+                                               HostOptions options) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<Store> store,
+                      co_await Store::open(disk, runtime.random, options.store));
+  co_return std::make_unique<SharedLogHost>(runtime, std::move(store), server, options);
+}
+
+}  // namespace caldera::raft

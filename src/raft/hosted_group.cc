@@ -1,0 +1,197 @@
+#include "raft/hosted_group.h"
+
+#include "base/log.h"
+
+namespace caldera::raft {
+namespace {
+
+// The limits for one loop iteration, so that a backlog does not stall the loop.
+constexpr uint64_t kMaxApplyBytes = 512 * kKiB;
+constexpr uint64_t kMaxApplyCount = 1024;
+
+}  // namespace
+
+HostedGroup::HostedGroup(const HostContext& context, GroupId id, StateMachine& state_machine,
+                         const std::vector<std::string>& initial_members, DurableState state)
+    : context_(context),
+      id_(id),
+      state_machine_(state_machine),
+      replica_(context.options, context.address, initial_members, std::move(state), context.random,
+               get_time()),
+      applied_index_(replica_.get_state().log.get_prefix_index()),
+      receiver_(state_machine),
+      process_output_([this] { process_output(); }),
+      timer_([this] { process_output_.schedule_last(); }) {
+  context_.store.attach_client(id_, *this);
+  context_.transport.attach_client(id_, *this);
+  process_output_.schedule_last();
+}
+
+HostedGroup::~HostedGroup() {
+  context_.transport.detach_client(id_);
+  context_.store.stop();
+}
+
+void HostedGroup::receive_message(const Envelope& envelope) {
+  if (!is_suspended_) {
+    replica_.receive(envelope, get_time());
+    update_leadership();
+    process_output_.schedule_last();
+  }
+}
+
+void HostedGroup::report_unreachable(const std::string& address) {
+  replica_.report_unreachable(address, get_time());
+  process_output_.schedule_last();
+}
+
+void HostedGroup::complete_write() {
+  replica_.complete_write(get_time());
+  process_output_.schedule_last();
+}
+
+void HostedGroup::process_output() {
+  if (is_suspended_) {
+    return;
+  }
+  const Instant now = get_time();
+  Output output = replica_.take_output(now);
+  for (Envelope& envelope : output.messages) {
+    context_.transport.send_message(id_, std::move(envelope));
+  }
+  if (output.write) {
+    context_.store.append_write(id_, *output.write);
+  }
+  apply_entries();
+  update_leadership();
+  replica_.discard_entries(applied_index_, !transfer_targets_.empty(), now);
+  start_checkpoint_transfers(now);
+  output_processed_.notify_all();
+  if (applied_index_ < replica_.get_state().commit_index) {
+    timer_.cancel();
+    Scheduler::get_current().schedule_after_poll(timer_);
+  } else {
+    timer_.schedule_at(replica_.get_deadline());
+  }
+}
+
+void HostedGroup::apply_entries() {
+  const ReplicaState& state = replica_.get_state();
+  const uint64_t last_index = std::min(state.commit_index, applied_index_ + kMaxApplyCount);
+  for (uint64_t byte_count = 0; applied_index_ < last_index && byte_count < kMaxApplyBytes;) {
+    const Entry& entry = state.log.get_entry(++applied_index_);
+    byte_count += entry.get_data().size();
+    if (entry.get_type() == EntryType::kCommand) {
+      std::string result = state_machine_.apply(applied_index_, entry.get_data());
+      if (!proposals_.empty() && proposals_.front().index == applied_index_) {
+        finish_proposal(std::move(result));
+      }
+    }
+  }
+}
+
+void HostedGroup::finish_proposal(Result<std::string> result) {
+  Proposal& proposal = proposals_.front();
+  proposals_.pop_front();
+  proposal.result = std::move(result);
+  proposal.finished.notify_all();
+}
+
+// Runs after each message, before another leader can overwrite the entry of a waiting proposal.
+void HostedGroup::update_leadership() {
+  const uint64_t leader_term = is_leader() ? get_term() : 0;
+  if (replica_.get_leadership() == nullptr) {
+    transfers_.cancel_all();
+    transfer_targets_.clear();
+  }
+  if (std::exchange(announced_leader_term_, leader_term) == leader_term) {
+    return;
+  }
+  log_info("raft_leadership_changed: group={} term={} is_leader={}", id_, get_term(), is_leader());
+  while (!proposals_.empty()) {
+    finish_proposal(std::unexpected(make_unknown_outcome_error()));
+  }
+  leadership_changed_.notify_all();
+  output_processed_.notify_all();
+}
+
+void HostedGroup::start_checkpoint_transfers(Instant now) {
+  const Leadership* leadership = replica_.get_leadership();
+  if (leadership == nullptr) {
+    return;
+  }
+  const ReplicaState& state = replica_.get_state();
+  for (const FollowerProgress& follower : leadership->get_followers()) {
+    if (follower.needs_checkpoint(state.log) && follower.is_reachable(state, now) &&
+        transfer_targets_.insert(follower.member.address()).second) {
+      transfers_.spawn(transfer_checkpoint(follower.member.address()));
+    }
+  }
+}
+
+Task<> HostedGroup::transfer_checkpoint(std::string address) {
+  log_info("raft_checkpoint_sending: group={} follower={} index={}", id_, address, applied_index_);
+  proto::CheckpointPiece identity;
+  identity.set_group(id_);
+  identity.set_term(get_term());
+  identity.set_transfer_id(context_.random());
+  const Status status = co_await send_checkpoint(
+      context_.transport, address, std::move(identity), state_machine_.capture_checkpoint(),
+      replica_.get_state().log.get_prefix(applied_index_));
+  if (!status) {
+    log_warning("raft_checkpoint_not_sent: group={} follower={} error={}", id_, address,
+                status.error());
+  }
+  // The follower reports its new position in response to a heartbeat.
+  co_await sleep_for(context_.options.election_timeout);
+  transfer_targets_.erase(address);
+}
+
+Task<Status> HostedGroup::receive_checkpoint_piece(proto::CheckpointPiece piece) {
+  if (piece.term() != get_term() || received_checkpoint_ || is_suspended_) {
+    co_return make_error(ErrorCode::kConflict,
+                         "group {} refuses a checkpoint: sender_term={} term={} is_installing={}",
+                         id_, piece.term(), get_term(), received_checkpoint_ || is_suspended_);
+  }
+  CO_ASSIGN_OR_RETURN(received_checkpoint_, receiver_.add_piece(piece));
+  if (!received_checkpoint_) {
+    co_return Status();
+  }
+  installation_ = {};
+  context_.store.request_checkpoint();
+  co_return co_await installation_.wait();
+}
+
+void HostedGroup::install_checkpoint(ReceivedCheckpoint checkpoint) {
+  if (!replica_.install_checkpoint(checkpoint.term, checkpoint.prefix)) {
+    installation_.set_value({});
+    process_output_.schedule_last();
+    return;
+  }
+  is_suspended_ = true;
+  applied_index_ = checkpoint.prefix.index();
+  if (Status status = checkpoint.restorer->finish(); !status) {
+    context_.store.fail(std::move(status).error());
+  }
+}
+
+GroupCapture HostedGroup::capture_group() {
+  if (received_checkpoint_) {
+    install_checkpoint(*std::exchange(received_checkpoint_, std::nullopt));
+  }
+  const ReplicaState& state = replica_.get_state();
+  return {.hard_state = state.hard_state,
+          .prefix = state.log.get_prefix(applied_index_),
+          .entries = state.log.get_entries(applied_index_ + 1),
+          .state = state_machine_.capture_checkpoint()};
+}
+
+void HostedGroup::complete_checkpoint() {
+  if (std::exchange(is_suspended_, false)) {
+    log_info("raft_checkpoint_installed: group={} index={}", id_, applied_index_);
+    installation_.set_value({});
+    process_output_.schedule_last();
+  }
+}
+
+}  // namespace caldera::raft

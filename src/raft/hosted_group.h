@@ -1,0 +1,95 @@
+#pragma once
+
+#include <set>
+
+#include "raft/checkpoint_transfer.h"
+#include "raft/group.h"
+#include "raft/replica.h"
+#include "raft/store.h"
+#include "raft/transport.h"
+#include "runtime/future.h"
+
+namespace caldera::raft {
+
+// What the groups of one Host share.
+struct HostContext {
+  ReplicaOptions options;
+  std::string address;
+  Random& random;
+  Store& store;
+  Transport& transport;
+};
+
+// Drives a Replica: connects it to the Store, the Transport, timers and the StateMachine. The
+// methods of Group are in hosted_group_requests.cc.
+class HostedGroup final : public Group, private StoreClient, private TransportClient {
+ public:
+  // `state_machine` holds the state at the prefix index of `state`.
+  HostedGroup(const HostContext& context, GroupId id, StateMachine& state_machine,
+              const std::vector<std::string>& initial_members, DurableState state);
+  ~HostedGroup() override;
+
+  Task<Result<std::string>> propose(std::string command) override;
+  Task<Status> read_barrier() override;
+  bool is_leader() const override;
+  uint64_t get_term() const override { return replica_.get_state().hard_state.term(); }
+  Task<> wait_for_leadership_change() override;
+  Error make_not_leader_error() const override;
+  uint64_t get_applied_index() const override { return applied_index_; }
+  bool can_answer() const override;
+  GroupStatus get_status() const override;
+  Task<Status> transfer_leadership(Address target) override;
+  Task<Status> add_learner(Address address) override;
+  Task<Status> promote_learner(Address address) override;
+  Task<Status> remove_member(Address address) override;
+
+ private:
+  struct Proposal : ListHook {
+    uint64_t index = 0;
+    std::optional<Result<std::string>> result;
+    WaitQueue finished;
+  };
+
+  void complete_write() override;
+  GroupCapture capture_group() override;
+  void complete_checkpoint() override;
+  void receive_message(const Envelope& envelope) override;
+  Task<Status> receive_checkpoint_piece(proto::CheckpointPiece piece) override;
+  void report_unreachable(const std::string& address) override;
+
+  void process_output();
+  void apply_entries();
+  void finish_proposal(Result<std::string> result);
+  void update_leadership();
+  void start_checkpoint_transfers(Instant now);
+  Task<> transfer_checkpoint(std::string address);
+  void install_checkpoint(ReceivedCheckpoint checkpoint);
+
+  bool is_leader_in(uint64_t term) const { return is_leader() && get_term() == term; }
+  Error make_unknown_outcome_error() const;
+  Task<Status> change_membership(std::function<Result<uint64_t>(Leadership&)> change);
+
+  HostContext context_;
+  GroupId id_;
+  StateMachine& state_machine_;
+  Replica replica_;
+  uint64_t applied_index_;
+  uint64_t announced_leader_term_ = 0;  // Zero if is_leader() was false.
+  IntrusiveList<Proposal> proposals_;   // In index order.
+  WaitQueue output_processed_;
+  WaitQueue leadership_changed_;
+
+  // A received checkpoint is installed when the Store next captures this group. The replica is then
+  // suspended until that capture is durable, because its next Write cannot follow the old log.
+  CheckpointReceiver receiver_;
+  std::optional<ReceivedCheckpoint> received_checkpoint_;
+  Future<Status> installation_;
+  bool is_suspended_ = false;
+
+  std::set<std::string> transfer_targets_;
+  Callback process_output_;
+  Callback timer_;
+  TaskScope transfers_;
+};
+
+}  // namespace caldera::raft

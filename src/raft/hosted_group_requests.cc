@@ -1,0 +1,143 @@
+// The methods of Group.
+#include "raft/hosted_group.h"
+
+namespace caldera::raft {
+
+bool HostedGroup::is_leader() const {
+  const Leadership* leadership = replica_.get_leadership();
+  return leadership != nullptr && applied_index_ >= leadership->get_first_index();
+}
+
+bool HostedGroup::can_answer() const {
+  return !replica_.get_state().is_recovering && applied_index_ >= replica_.get_recovery_index();
+}
+
+Error HostedGroup::make_not_leader_error() const {
+  const std::string& leader = replica_.get_leader_address();
+  return {ErrorCode::kNotLeader,
+          fmt::format("{} does not lead group {}: term={} leader={}", context_.address, id_,
+                      get_term(), leader.empty() ? "unknown" : leader),
+          leader};
+}
+
+Error HostedGroup::make_unknown_outcome_error() const {
+  return {ErrorCode::kUnavailable,
+          fmt::format("{} lost the leadership of group {}; the outcome of the request is unknown",
+                      context_.address, id_)};
+}
+
+Task<> HostedGroup::wait_for_leadership_change() { co_await leadership_changed_.wait(); }
+
+Task<Result<std::string>> HostedGroup::propose(std::string command) {
+  if (!is_leader()) {
+    co_return std::unexpected(make_not_leader_error());
+  }
+  Proposal proposal;
+  CO_ASSIGN_OR_RETURN(proposal.index,
+                      replica_.get_leadership()->propose(std::exchange(command, {})));
+  proposals_.push_back(proposal);
+  process_output_.schedule_last();
+  co_await proposal.finished.wait();
+  co_return *std::move(proposal.result);
+}
+
+Task<Status> HostedGroup::read_barrier() {
+  if (!is_leader()) {
+    co_return std::unexpected(make_not_leader_error());
+  }
+  const uint64_t term = get_term();
+  const uint64_t read_index = replica_.get_state().commit_index;
+  const uint64_t round = replica_.get_leadership()->request_read_round();
+  process_output_.schedule_last();
+  while (is_leader_in(term)) {
+    if (replica_.get_leadership()->get_confirmed_read_round() >= round &&
+        applied_index_ >= read_index) {
+      co_return Status();
+    }
+    co_await output_processed_.wait();
+  }
+  co_return std::unexpected(make_not_leader_error());
+}
+
+Task<Status> HostedGroup::transfer_leadership(Address target) {
+  if (!is_leader()) {
+    co_return std::unexpected(make_not_leader_error());
+  }
+  const uint64_t term = get_term();
+  CO_RETURN_IF_ERROR(replica_.get_leadership()->start_transfer(format_address(target), get_time()));
+  process_output_.schedule_last();
+  while (is_leader_in(term)) {
+    if (!replica_.get_leadership()->is_transferring()) {
+      co_return make_error(ErrorCode::kTimeout, "{} did not take over group {}", target, id_);
+    }
+    co_await output_processed_.wait();
+  }
+  co_return Status();
+}
+
+Task<Status> HostedGroup::change_membership(std::function<Result<uint64_t>(Leadership&)> change) {
+  if (!is_leader()) {
+    co_return std::unexpected(make_not_leader_error());
+  }
+  const uint64_t term = get_term();
+  CO_ASSIGN_OR_RETURN(const uint64_t index, change(*replica_.get_leadership()));
+  process_output_.schedule_last();
+  while (is_leader_in(term)) {
+    if (applied_index_ >= index) {
+      co_return Status();
+    }
+    co_await output_processed_.wait();
+  }
+  co_return std::unexpected(make_unknown_outcome_error());
+}
+
+Task<Status> HostedGroup::add_learner(Address address) {
+  return change_membership([member = format_address(address)](Leadership& leadership) {
+    return leadership.add_learner(member);
+  });
+}
+
+Task<Status> HostedGroup::promote_learner(Address address) {
+  return change_membership([member = format_address(address)](Leadership& leadership) {
+    return leadership.promote_learner(member, get_time());
+  });
+}
+
+Task<Status> HostedGroup::remove_member(Address address) {
+  return change_membership([member = format_address(address)](Leadership& leadership) {
+    return leadership.remove_member(member);
+  });
+}
+
+GroupStatus HostedGroup::get_status() const {
+  const ReplicaState& state = replica_.get_state();
+  GroupStatus status{.is_leader = is_leader(),
+                     .is_recovering = state.is_recovering,
+                     .term = get_term(),
+                     .last_index = state.log.get_last_index(),
+                     .commit_index = state.commit_index,
+                     .applied_index = applied_index_};
+  if (Result<Address> leader = parse_address(replica_.get_leader_address())) {
+    status.leader = *std::move(leader);
+  }
+  const Leadership* leadership = replica_.get_leadership();
+  for (const proto::Member& member : state.log.get_configuration().members()) {
+    MemberStatus& entry = status.members.emplace_back(
+        parse_address(member.address()).value_or(Address()), is_voter(member));
+    if (leadership == nullptr) {
+      continue;
+    }
+    if (const FollowerProgress* follower = leadership->find_follower(member.address())) {
+      entry.is_reachable = follower->is_reachable(state, get_time());
+      entry.is_recovering = follower->admission_index != 0;
+      entry.match_index = follower->match_index;
+    } else {
+      entry.is_reachable = true;
+      entry.is_recovering = state.is_recovering;
+      entry.match_index = status.last_index;
+    }
+  }
+  return status;
+}
+
+}  // namespace caldera::raft

@@ -1,0 +1,228 @@
+#include "raft/leadership.h"
+
+#include <boost/container/small_vector.hpp>
+#include <tuple>
+
+#include "raft/state_machine.h"
+
+namespace caldera::raft {
+namespace {
+
+constexpr size_t kTypicalMemberCount = 8;
+
+// Rounding makes the groups of one process send at the same instants, and so share messages.
+Instant get_next_multiple(Instant time, Duration interval) {
+  return time - time.time_since_epoch() % interval + interval;
+}
+
+}  // namespace
+
+Leadership::Leadership(ReplicaState& state, const Election& election, Election::Outcome outcome,
+                       Instant now)
+    : state_(state),
+      first_index_(state.log.get_last_index() + 1),
+      is_self_trusted_(!state.is_recovering || outcome == Election::Outcome::kWonByRecovery),
+      quorum_time_(now) {
+  if (state_.log.empty()) {
+    proto::Configuration configuration = election.get_configuration();
+    for (proto::Member& member : *configuration.mutable_members()) {
+      member.set_replica_id(election.find_granted_vote(member)->replica_id);
+    }
+    append_configuration(configuration);
+  } else {
+    append_entry(EntryType::kNoOp);
+    update_followers();
+  }
+  for (FollowerProgress& follower : followers_) {
+    const Election::Vote* vote = election.find_granted_vote(follower.member);
+    if (vote != nullptr && outcome == Election::Outcome::kWonByRecovery) {
+      follower.replica_id = vote->replica_id;
+      follower.boot_nonce = vote->boot_nonce;
+      follower.is_trusted = true;
+      follower.admission_index = first_index_;
+    }
+  }
+}
+
+const FollowerProgress* Leadership::find_follower(std::string_view address) const {
+  const auto follower = std::ranges::find_if(
+      followers_, [&](const FollowerProgress& other) { return other.member.address() == address; });
+  return follower == followers_.end() ? nullptr : &*follower;
+}
+
+uint64_t Leadership::append_entry(EntryType type, std::string_view data) {
+  state_.log.append(Entry(state_.hard_state.term(), type, data));
+  return state_.log.get_last_index();
+}
+
+Result<uint64_t> Leadership::propose(std::string_view command) {
+  RETURN_IF_ERROR(check_not_transferring());
+  if (command.size() > kMaxCommandSize) {
+    return make_error(ErrorCode::kInvalidArgument, "command size {} exceeds the limit {}",
+                      command.size(), kMaxCommandSize);
+  }
+  const uint64_t uncommitted_bytes = state_.log.get_bytes_after(state_.commit_index);
+  if (uncommitted_bytes >= state_.options.max_uncommitted_bytes) {
+    return make_error(ErrorCode::kBusy, "replication is behind: uncommitted_bytes={}",
+                      uncommitted_bytes);
+  }
+  return append_entry(EntryType::kCommand, command);
+}
+
+uint64_t Leadership::request_read_round() {
+  is_read_round_requested_ = true;
+  return read_round_ + 1;
+}
+
+void Leadership::handle_response(const Envelope& envelope, Instant now) {
+  const auto follower = std::ranges::find_if(followers_, [&](const FollowerProgress& other) {
+    return other.member.address() == envelope.peer;
+  });
+  if (follower == followers_.end()) {
+    return;
+  }
+  const proto::AppendResponse& response = envelope.message.append_response();
+  if (envelope.message.boot_nonce() != follower->boot_nonce) {
+    // Only a later boot can answer a request that names the known one.
+    if (response.follower_nonce() != follower->boot_nonce) {
+      return;
+    }
+    adopt_boot(*follower, envelope.message);
+  }
+  follower->response_time = now;
+  follower->record_response(response, state_.log);
+  update_quorum_state(now);
+}
+
+// Forgets what an earlier boot acknowledged, because the disk may have lost it.
+void Leadership::adopt_boot(FollowerProgress& follower, const proto::Message& message) {
+  follower = {.member = follower.member,
+              .replica_id = message.replica_id(),
+              .boot_nonce = message.boot_nonce(),
+              .is_trusted = !message.is_recovering(),
+              .next_index = follower.next_index};
+  if (message.is_recovering()) {
+    follower.admission_index = append_entry(EntryType::kNoOp);
+  }
+}
+
+void Leadership::set_durable_index(uint64_t index, Instant now) {
+  durable_index_ = index;
+  update_quorum_state(now);
+}
+
+template <typename T>
+T Leadership::get_quorum_value(T FollowerProgress::* field, T own_value) const {
+  boost::container::small_vector<T, kTypicalMemberCount> values;
+  if (is_self_trusted_) {
+    values.push_back(own_value);
+  }
+  for (const FollowerProgress& follower : followers_) {
+    if (follower.counts_in_quorum()) {
+      values.push_back(follower.*field);
+    }
+  }
+  std::ranges::sort(values, std::greater());
+  const size_t quorum_size = get_quorum_size(state_.log.get_configuration());
+  return values.size() < quorum_size ? T() : values[quorum_size - 1];
+}
+
+void Leadership::update_quorum_state(Instant now) {
+  quorum_time_ = std::max(quorum_time_, get_quorum_value(&FollowerProgress::response_time, now));
+  const uint64_t index = get_quorum_value(&FollowerProgress::match_index, durable_index_);
+  const uint64_t round = get_quorum_value(&FollowerProgress::confirmed_read_round, read_round_);
+  // An entry of an earlier term commits only together with one of this term.
+  const bool has_new_commit = index > state_.commit_index && index >= first_index_;
+  if (has_new_commit) {
+    state_.commit_index = index;
+    is_self_trusted_ = true;
+  }
+  if (has_new_commit || round > confirmed_read_round_) {
+    confirmed_read_round_ = std::max(confirmed_read_round_, round);
+    stall_start_.reset();
+    select_eager_followers();
+  }
+  for (FollowerProgress& follower : followers_) {
+    if (follower.admission_index != 0 && follower.is_admitted(state_)) {
+      follower.admission_index = 0;
+      follower.is_trusted = true;
+      follower.is_send_due = true;
+    }
+  }
+}
+
+// Marks the followers that, with the leader, form the quorum that has acknowledged the most.
+void Leadership::select_eager_followers() {
+  boost::container::small_vector<FollowerProgress*, kTypicalMemberCount> ranking;
+  for (FollowerProgress& follower : followers_) {
+    ranking.push_back(&follower);
+  }
+  std::ranges::sort(ranking, std::greater(), [&](const FollowerProgress* follower) {
+    return std::tuple(
+        follower->counts_in_quorum(), std::min(follower->match_index, state_.commit_index),
+        std::min(follower->confirmed_read_round, confirmed_read_round_), follower->is_eager);
+  });
+  const size_t eager_count = get_quorum_size(state_.log.get_configuration()) - 1;
+  for (size_t rank = 0; rank < ranking.size(); ++rank) {
+    ranking[rank]->is_eager = rank < eager_count;
+  }
+}
+
+Instant Leadership::get_send_time(const FollowerProgress& follower) const {
+  const ReplicaOptions& options = state_.options;
+  const bool has_entries = follower.can_send_entries(state_);
+  const bool has_read_round =
+      follower.sent_read_round < read_round_ && confirmed_read_round_ < read_round_;
+  Instant send_time = get_next_multiple(follower.send_time, options.heartbeat_interval);
+  if (!has_entries && !has_read_round) {
+    return follower.is_send_due ? Instant() : send_time;
+  }
+  if (follower.is_send_due || follower.is_eager || options.lazy_replication_interval == 0s ||
+      (has_entries &&
+       state_.log.get_bytes_after(follower.next_index - 1) >= options.max_append_bytes)) {
+    return {};
+  }
+  if (has_entries) {
+    send_time = std::min(send_time,
+                         get_next_multiple(follower.send_time, options.lazy_replication_interval));
+  }
+  return stall_start_ ? std::min(send_time, *stall_start_ + options.eager_replication_timeout)
+                      : send_time;
+}
+
+void Leadership::advance(Instant now, std::vector<Envelope>& messages) {
+  read_round_ += std::exchange(is_read_round_requested_, false) ? 1 : 0;
+  update_quorum_state(now);
+  replace_lost_members(now);
+  advance_transfer(now, messages);
+  if (!stall_start_ &&
+      (state_.commit_index < state_.log.get_last_index() || confirmed_read_round_ < read_round_)) {
+    stall_start_ = now;
+  }
+  for (FollowerProgress& follower : followers_) {
+    while (get_send_time(follower) <= now) {
+      Envelope& envelope = messages.emplace_back(follower.take_append(state_, now));
+      envelope.message.mutable_append_request()->set_replicated_index(get_replicated_index());
+      envelope.message.mutable_append_request()->set_read_round(read_round_);
+      follower.sent_read_round = read_round_;
+    }
+  }
+}
+
+Instant Leadership::get_deadline() const {
+  Instant deadline = get_quorum_deadline();
+  for (const FollowerProgress& follower : followers_) {
+    deadline = std::min(deadline, get_send_time(follower));
+  }
+  return deadline;
+}
+
+uint64_t Leadership::get_replicated_index() const {
+  uint64_t index = state_.commit_index;
+  for (const FollowerProgress& follower : followers_) {
+    index = std::min(index, follower.match_index);
+  }
+  return index;
+}
+
+}  // namespace caldera::raft

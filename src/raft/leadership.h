@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/election.h"
+#include "raft/follower_progress.h"
+
+namespace caldera::raft {
+
+// The leader role of a replica for one term. Replication and commitment are in leadership.cc;
+// membership changes and leadership transfer are in leadership_membership.cc.
+class Leadership {
+ public:
+  // Appends the first entry of the term. `state` must outlive this object.
+  Leadership(ReplicaState& state, const Election& election, Election::Outcome outcome, Instant now);
+
+  // Until an entry of this term is committed, the commit index and the configuration may be stale.
+  uint64_t get_first_index() const { return first_index_; }
+  bool has_committed_entry() const { return state_.commit_index >= first_index_; }
+
+  const std::vector<FollowerProgress>& get_followers() const { return followers_; }
+  const FollowerProgress* find_follower(std::string_view address) const;
+
+  // Each returns the index to wait for. See Group for the errors.
+  Result<uint64_t> propose(std::string_view command);
+  Result<uint64_t> add_learner(const std::string& address);
+  Result<uint64_t> promote_learner(const std::string& address, Instant now);
+  Result<uint64_t> remove_member(const std::string& address);
+
+  Status start_transfer(const std::string& target, Instant now);
+  bool is_transferring() const { return transfer_.has_value(); }
+
+  // Returns a round that get_confirmed_read_round() reaches once a quorum has answered a message
+  // that is sent after this call.
+  uint64_t request_read_round();
+  uint64_t get_confirmed_read_round() const { return confirmed_read_round_; }
+
+  void handle_response(const Envelope& envelope, Instant now);
+
+  // Records that the leader's own log is durable up to `index`.
+  void set_durable_index(uint64_t index, Instant now);
+
+  // Starts the membership changes that are needed, and adds the due messages to `messages`.
+  void advance(Instant now, std::vector<Envelope>& messages);
+  Instant get_deadline() const;
+
+  bool has_lost_quorum(Instant now) const { return now >= get_quorum_deadline(); }
+
+  // The highest index that every member holds.
+  uint64_t get_replicated_index() const;
+
+ private:
+  struct Transfer {
+    std::string target;
+    Instant deadline;
+    bool is_target_notified = false;
+  };
+
+  uint64_t append_entry(EntryType type, std::string_view data = {});
+  void adopt_boot(FollowerProgress& follower, const proto::Message& message);
+  void update_quorum_state(Instant now);
+  void select_eager_followers();
+  Instant get_send_time(const FollowerProgress& follower) const;
+  Instant get_quorum_deadline() const { return quorum_time_ + 2 * state_.options.election_timeout; }
+
+  // Returns the highest `field` that a quorum has reached.
+  template <typename T>
+  T get_quorum_value(T FollowerProgress::* field, T own_value) const;
+
+  Status check_not_transferring() const;
+  Status check_configuration_settled() const;
+  Result<uint64_t> set_member(const proto::Member& member);
+  uint64_t append_configuration(const proto::Configuration& configuration);
+  void update_followers();
+  void replace_lost_members(Instant now);
+  void advance_transfer(Instant now, std::vector<Envelope>& messages);
+
+  ReplicaState& state_;
+  std::vector<FollowerProgress> followers_;
+  uint64_t first_index_;
+  uint64_t durable_index_ = 0;
+  bool is_self_trusted_;
+  uint64_t read_round_ = 0;
+  uint64_t confirmed_read_round_ = 0;
+  bool is_read_round_requested_ = false;
+  Instant quorum_time_;  // When a quorum last answered.
+  // Since when entries or a read round have been waiting without progress.
+  std::optional<Instant> stall_start_;
+  std::optional<Transfer> transfer_;
+};
+
+}  // namespace caldera::raft

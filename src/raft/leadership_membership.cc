@@ -1,0 +1,146 @@
+// Membership changes, one voter at a time, and leadership transfer.
+#include "raft/leadership.h"
+
+namespace caldera::raft {
+
+Status Leadership::check_not_transferring() const {
+  if (!transfer_) {
+    return {};
+  }
+  return std::unexpected(Error{ErrorCode::kNotLeader,
+                               fmt::format("leadership is moving to {}", transfer_->target),
+                               transfer_->target});
+}
+
+// A change that an earlier leader left uncommitted on another replica could form a quorum disjoint
+// from that of a new change. Committing an entry of this term first rules it out.
+Status Leadership::check_configuration_settled() const {
+  RETURN_IF_ERROR(check_not_transferring());
+  const uint64_t required_index = std::max(first_index_, state_.log.get_configuration_index());
+  if (state_.commit_index < required_index) {
+    return make_error(ErrorCode::kBusy,
+                      "the configuration is not committed: commit_index={} required_index={}",
+                      state_.commit_index, required_index);
+  }
+  return {};
+}
+
+Result<uint64_t> Leadership::add_learner(const std::string& address) {
+  if (find_member(state_.log.get_configuration(), address) != nullptr) {
+    return state_.log.get_configuration_index();
+  }
+  return set_member(make_member(address, 0, proto::ROLE_LEARNER));
+}
+
+Result<uint64_t> Leadership::promote_learner(const std::string& address, Instant now) {
+  const proto::Member* member = find_member(state_.log.get_configuration(), address);
+  if (member == nullptr) {
+    return make_error(ErrorCode::kNotFound, "{} is not a member", address);
+  }
+  if (is_voter(*member)) {
+    return state_.log.get_configuration_index();
+  }
+  const FollowerProgress& follower = *find_follower(address);
+  if (!follower.is_caught_up(state_, now)) {
+    return make_error(ErrorCode::kBusy, "learner {} is behind: match_index={} commit_index={}",
+                      address, follower.match_index, state_.commit_index);
+  }
+  return set_member(make_member(address, member->replica_id(), proto::ROLE_VOTER));
+}
+
+Result<uint64_t> Leadership::remove_member(const std::string& address) {
+  if (address == state_.address) {
+    return make_error(ErrorCode::kConflict, "{} is the leader; transfer leadership first", address);
+  }
+  if (find_follower(address) == nullptr) {
+    return state_.log.get_configuration_index();
+  }
+  RETURN_IF_ERROR(check_configuration_settled());
+  proto::Configuration configuration = state_.log.get_configuration();
+  auto& members = *configuration.mutable_members();
+  members.erase(std::ranges::find(members, address, &proto::Member::address));
+  return append_configuration(configuration);
+}
+
+Result<uint64_t> Leadership::set_member(const proto::Member& member) {
+  RETURN_IF_ERROR(check_configuration_settled());
+  proto::Configuration configuration = state_.log.get_configuration();
+  auto& members = *configuration.mutable_members();
+  const auto previous = std::ranges::find(members, member.address(), &proto::Member::address);
+  *(previous == members.end() ? members.Add() : &*previous) = member;
+  return append_configuration(configuration);
+}
+
+uint64_t Leadership::append_configuration(const proto::Configuration& configuration) {
+  const uint64_t index = append_entry(EntryType::kConfiguration, configuration.SerializeAsString());
+  update_followers();
+  return index;
+}
+
+// A removed member gets nothing more, not even the entry that removes it. Holding that entry, it
+// could neither stand for election nor vote for a replica that lacks it.
+void Leadership::update_followers() {
+  std::vector<FollowerProgress> followers;
+  for (const proto::Member& member : state_.log.get_configuration().members()) {
+    if (member.address() != state_.address) {
+      const FollowerProgress* known = find_follower(member.address());
+      followers.push_back(
+          known != nullptr ? *known : FollowerProgress{.next_index = state_.log.get_last_index()});
+      followers.back().member = member;
+    }
+  }
+  followers_ = std::move(followers);
+}
+
+// A new replica id at a member's address means that the member's disk is gone. One change swaps
+// the member for a learner, and a second one promotes the learner if it replaces a voter.
+void Leadership::replace_lost_members(Instant now) {
+  std::optional<proto::Member> change;
+  for (const FollowerProgress& follower : followers_) {
+    const proto::Member& member = follower.member;
+    if (member.role() == proto::ROLE_REPLACEMENT && follower.is_caught_up(state_, now)) {
+      change = make_member(member.address(), member.replica_id(), proto::ROLE_VOTER);
+      break;
+    }
+    if (follower.boot_nonce != 0 && follower.replica_id != member.replica_id()) {
+      change = make_member(member.address(), follower.replica_id,
+                           is_voter(member) ? proto::ROLE_REPLACEMENT : member.role());
+    }
+  }
+  if (change) {
+    // While another change is uncommitted this fails, and the next call repeats it.
+    (void)set_member(*change);
+  }
+}
+
+Status Leadership::start_transfer(const std::string& target, Instant now) {
+  RETURN_IF_ERROR(check_not_transferring());
+  const FollowerProgress* follower = find_follower(target);
+  if (follower == nullptr || !is_voter(follower->member)) {
+    return make_error(ErrorCode::kNotFound, "transfer target {} is not another voter", target);
+  }
+  if (!follower->is_caught_up(state_, now)) {
+    return make_error(ErrorCode::kBusy, "transfer target {} is unreachable, recovering or behind",
+                      target);
+  }
+  transfer_ = Transfer{.target = target, .deadline = now + state_.options.election_timeout};
+  return {};
+}
+
+// Waits until every proposal is committed, so that none ends with an unknown outcome.
+void Leadership::advance_transfer(Instant now, std::vector<Envelope>& messages) {
+  if (transfer_ && now >= transfer_->deadline) {
+    transfer_.reset();
+  }
+  if (!transfer_ || transfer_->is_target_notified) {
+    return;
+  }
+  const uint64_t last_index = state_.log.get_last_index();
+  if (state_.commit_index == last_index &&
+      find_follower(transfer_->target)->match_index == last_index) {
+    messages.emplace_back(state_.make_envelope(transfer_->target)).message.mutable_timeout_now();
+    transfer_->is_target_notified = true;
+  }
+}
+
+}  // namespace caldera::raft

@@ -1,0 +1,65 @@
+#include "raft/log.h"
+
+namespace caldera::raft {
+
+Log::Log(const proto::LogPrefix& prefix)
+    : prefix_index_(prefix.index()),
+      prefix_term_(prefix.term()),
+      configurations_{{prefix.index(), prefix.configuration()}} {}
+
+const Log::Slot& Log::get_slot(uint64_t index) const {
+  CALDERA_ASSERT(index > prefix_index_ && index <= get_last_index());
+  return slots_[index - prefix_index_ - 1];
+}
+
+uint64_t Log::get_term(uint64_t index) const {
+  return index == prefix_index_ ? prefix_term_ : get_entry(index).get_term();
+}
+
+proto::LogPrefix Log::get_prefix(uint64_t index) const {
+  proto::LogPrefix prefix;
+  prefix.set_index(index);
+  prefix.set_term(get_term(index));
+  *prefix.mutable_configuration() = std::prev(configurations_.upper_bound(index))->second;
+  return prefix;
+}
+
+std::vector<Entry> Log::get_entries(uint64_t first_index, uint64_t byte_limit) const {
+  std::vector<Entry> entries;
+  uint64_t byte_count = 0;
+  for (uint64_t index = first_index; index <= get_last_index() && byte_count < byte_limit;
+       ++index) {
+    entries.push_back(get_entry(index));
+    byte_count += entries.back().get_encoded().size();
+  }
+  return entries;
+}
+
+void Log::append(Entry entry) {
+  if (entry.get_type() == EntryType::kConfiguration) {
+    configurations_.emplace(get_last_index() + 1, entry.get_configuration());
+  }
+  const uint64_t end_offset = get_end_offset(get_last_index()) + entry.get_encoded().size();
+  slots_.push_back({std::move(entry), end_offset});
+}
+
+void Log::truncate_after(uint64_t index) {
+  CALDERA_ASSERT(index >= prefix_index_);
+  while (get_last_index() > index) {
+    configurations_.erase(get_last_index());
+    slots_.pop_back();
+  }
+}
+
+void Log::discard_first_entry() {
+  const Slot& slot = get_slot(prefix_index_ + 1);
+  if (slot.entry.get_type() == EntryType::kConfiguration) {
+    configurations_.erase(configurations_.begin());
+  }
+  prefix_term_ = slot.entry.get_term();
+  prefix_end_offset_ = slot.end_offset;
+  ++prefix_index_;
+  slots_.pop_front();
+}
+
+}  // namespace caldera::raft

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "raft/entry.h"
+
+namespace caldera::raft {
+
+// The in-memory log of one replica: a discarded prefix, then entries. Indexes start at 1.
+class Log {
+ public:
+  Log() : Log(proto::LogPrefix()) {}
+  explicit Log(const proto::LogPrefix& prefix);
+
+  uint64_t get_prefix_index() const { return prefix_index_; }
+  uint64_t get_last_index() const { return prefix_index_ + slots_.size(); }
+  uint64_t get_last_term() const { return get_term(get_last_index()); }
+  bool empty() const { return get_last_index() == 0; }
+
+  // `index` is in [prefix index, last index].
+  uint64_t get_term(uint64_t index) const;
+  proto::LogPrefix get_prefix(uint64_t index) const;
+
+  // Whether the entry at `index`, which is at least the prefix index, exists and has `term`.
+  bool has_entry(uint64_t index, uint64_t term) const {
+    return index <= get_last_index() && get_term(index) == term;
+  }
+
+  // `index` is in (prefix index, last index].
+  const Entry& get_entry(uint64_t index) const { return get_slot(index).entry; }
+
+  // Returns entries from `first_index` on, until they reach `byte_limit`.
+  std::vector<Entry> get_entries(uint64_t first_index, uint64_t byte_limit = UINT64_MAX) const;
+
+  // The size of the retained entries after `index`.
+  uint64_t get_bytes_after(uint64_t index) const {
+    return get_end_offset(get_last_index()) - get_end_offset(index);
+  }
+
+  // The last configuration in the log, which is in effect whether or not it is committed.
+  const proto::Configuration& get_configuration() const { return configurations_.rbegin()->second; }
+  uint64_t get_configuration_index() const { return configurations_.rbegin()->first; }
+
+  void append(Entry entry);
+  void truncate_after(uint64_t index);
+  void discard_first_entry();
+
+ private:
+  struct Slot {
+    Entry entry;
+    uint64_t end_offset;  // The running total of entry sizes.
+  };
+
+  const Slot& get_slot(uint64_t index) const;
+  uint64_t get_end_offset(uint64_t index) const {
+    return index <= prefix_index_ ? prefix_end_offset_ : get_slot(index).end_offset;
+  }
+
+  uint64_t prefix_index_;
+  uint64_t prefix_term_;
+  uint64_t prefix_end_offset_ = 0;
+  std::deque<Slot> slots_;
+  // By index. The first one is in effect at the prefix index.
+  std::map<uint64_t, proto::Configuration> configurations_;
+};
+
+}  // namespace caldera::raft

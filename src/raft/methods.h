@@ -1,0 +1,18 @@
+#pragma once
+
+#include "raft/raft.pb.h"
+#include "rpc/method.h"
+
+namespace caldera::raft {
+
+// The payload holds the entries of all messages, in order.
+inline constexpr rpc::Method<proto::MessageBatch, void> kDeliverMessages{400, "DeliverMessages"};
+
+// The reply to the last piece waits until the checkpoint is durable.
+inline constexpr rpc::Method<proto::CheckpointPiece, proto::Empty> kSendCheckpointPiece{
+    401, "SendCheckpointPiece"};
+
+// A long poll whose only purpose is to fail when the peer's process ends.
+inline constexpr rpc::Method<proto::Empty, proto::Empty> kWatchPeer{402, "WatchPeer"};
+
+}  // namespace caldera::raft

@@ -1,0 +1,236 @@
+#include "raft/replica.h"
+
+#include <iterator>
+
+namespace caldera::raft {
+namespace {
+
+// A follower that is catching up needs every entry since its checkpoint was captured.
+constexpr uint64_t kCatchUpRetentionFactor = 8;
+
+uint64_t draw_identifier(Random& random) {
+  uint64_t identifier = 0;
+  while (identifier == 0) {
+    random.generate_secret(std::as_writable_bytes(std::span(&identifier, 1)));
+  }
+  return identifier;
+}
+
+void move_messages(std::vector<Envelope>& source, std::vector<Envelope>& destination) {
+  std::ranges::move(source, std::back_inserter(destination));
+  source.clear();
+}
+
+}  // namespace
+
+Replica::Replica(const ReplicaOptions& options, std::string address,
+                 const std::vector<std::string>& initial_members, DurableState durable_state,
+                 Random& random, Instant now)
+    : state_{.options = options,
+             .address = std::move(address),
+             .boot_nonce = draw_identifier(random),
+             .hard_state = std::move(durable_state.hard_state),
+             .log = std::move(durable_state.log)},
+      random_(random),
+      election_deadline_(now + random.draw_duration(0s, options.heartbeat_interval)),
+      written_index_(state_.log.get_last_index()) {
+  state_.commit_index = state_.log.get_prefix_index();
+  if (state_.hard_state.replica_id() == 0) {
+    state_.hard_state.set_replica_id(draw_identifier(random));
+    needs_write_ = true;
+  }
+  for (const std::string& member : initial_members) {
+    *initial_configuration_.add_members() = make_member(member, 0, proto::ROLE_VOTER);
+  }
+}
+
+void Replica::receive(const Envelope& envelope, Instant now) {
+  const proto::Message& message = envelope.message;
+  if (message.term() < state_.hard_state.term()) {
+    if (message.has_append_request() || message.has_vote_request()) {
+      deferred_messages_.push_back(state_.make_envelope(envelope.peer));
+    }
+    return;
+  }
+  if (message.term() > state_.hard_state.term()) {
+    set_term(message.term());
+    become_follower(now);
+  }
+  if (message.has_append_request() && !leadership_) {
+    handle_append(envelope, now);
+  } else if (message.has_append_response() && leadership_) {
+    leadership_->handle_response(envelope, now);
+  } else if (message.has_vote_request()) {
+    handle_vote_request(envelope, now);
+  } else if (message.has_vote_response()) {
+    handle_vote_response(envelope, now);
+  } else if (message.has_timeout_now() && !leadership_) {
+    start_round(Phase::kVote, now);
+  }
+}
+
+void Replica::set_term(uint64_t term) {
+  state_.hard_state.set_term(term);
+  state_.hard_state.clear_voted_for();
+  needs_write_ = true;
+}
+
+void Replica::become_follower(Instant now) {
+  if (leadership_) {
+    leadership_.reset();
+    reset_election_timer(now);
+  }
+  phase_ = Phase::kNone;
+  leader_address_.clear();
+}
+
+void Replica::handle_append(const Envelope& envelope, Instant now) {
+  phase_ = Phase::kNone;
+  election_.reset();
+  leader_address_ = envelope.peer;
+  leader_contact_time_ = now;
+  reset_election_timer(now);
+
+  const proto::AppendRequest& request = envelope.message.append_request();
+  const bool is_accepted = request.previous_index() <= state_.commit_index ||
+                           state_.log.has_entry(request.previous_index(), request.previous_term());
+  const uint64_t match_index = is_accepted
+                                   ? store_entries(request.previous_index(), envelope.entries)
+                                   : get_match_hint(request.previous_index());
+  if (is_accepted) {
+    state_.commit_index =
+        std::max(state_.commit_index, std::min(request.commit_index(), match_index));
+    replicated_index_ = request.replicated_index();
+    if (request.is_admitted() && request.follower_nonce() == state_.boot_nonce) {
+      finish_recovery();
+    }
+  }
+  proto::AppendResponse& response =
+      *deferred_messages_.emplace_back(state_.make_envelope(envelope.peer))
+           .message.mutable_append_response();
+  response.set_is_accepted(is_accepted);
+  response.set_match_index(match_index);
+  response.set_previous_index(request.previous_index());
+  response.set_read_round(request.read_round());
+  response.set_follower_nonce(request.follower_nonce());
+}
+
+// Returns the highest index that is known to match the leader's log. Committed entries always do,
+// and may have been discarded.
+uint64_t Replica::store_entries(uint64_t previous_index, const std::vector<Entry>& entries) {
+  uint64_t index = previous_index;
+  for (const Entry& entry : entries) {
+    ++index;
+    if (index > state_.commit_index && !state_.log.has_entry(index, entry.get_term())) {
+      state_.log.truncate_after(index - 1);
+      state_.log.append(entry);
+      written_index_ = std::min(written_index_, index - 1);
+    }
+  }
+  return std::max(index, state_.commit_index);
+}
+
+// Skips the whole conflicting term, so that the leader needs one probe for each term.
+uint64_t Replica::get_match_hint(uint64_t previous_index) const {
+  const Log& log = state_.log;
+  if (previous_index > log.get_last_index()) {
+    return log.get_last_index();
+  }
+  uint64_t index = previous_index;
+  while (index > state_.commit_index && log.get_term(index) == log.get_term(previous_index)) {
+    --index;
+  }
+  return index;
+}
+
+void Replica::finish_recovery() {
+  if (std::exchange(state_.is_recovering, false)) {
+    recovery_index_ = state_.commit_index;
+  }
+}
+
+bool Replica::install_checkpoint(uint64_t term, const proto::LogPrefix& prefix) {
+  if (term != state_.hard_state.term() || leadership_ || prefix.index() <= state_.commit_index) {
+    return false;
+  }
+  state_.commit_index = prefix.index();
+  if (state_.log.has_entry(prefix.index(), prefix.term())) {
+    return false;  // Later entries may have been acknowledged, so the log must stay.
+  }
+  state_.log = Log(prefix);
+  written_index_ = prefix.index();
+  needs_write_ = true;
+  return true;
+}
+
+void Replica::discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now) {
+  Log& log = state_.log;
+  uint64_t retained_bytes_limit = state_.options.max_retained_bytes;
+  if (leadership_) {
+    replicated_index_ = leadership_->get_replicated_index();
+    if (is_sending_checkpoint ||
+        std::ranges::any_of(leadership_->get_followers(), [&](const FollowerProgress& follower) {
+          return follower.match_index <= log.get_prefix_index() + 1 &&
+                 follower.is_reachable(state_, now);
+        })) {
+      retained_bytes_limit *= kCatchUpRetentionFactor;
+    }
+  }
+  const uint64_t last_index = std::min(applied_index, written_index_);
+  while (log.get_prefix_index() < last_index &&
+         (log.get_prefix_index() < replicated_index_ ||
+          log.get_bytes_after(0) - log.get_bytes_after(last_index) > retained_bytes_limit)) {
+    log.discard_first_entry();
+  }
+}
+
+void Replica::complete_write(Instant now) {
+  CALDERA_ASSERT(!pending_writes_.empty());
+  PendingWrite write = std::move(pending_writes_.front());
+  pending_writes_.pop_front();
+  if (leadership_ && write.term == state_.hard_state.term()) {
+    leadership_->set_durable_index(write.last_index, now);
+  }
+  for (Envelope& envelope : write.messages) {
+    if (envelope.peer == state_.address) {
+      receive(envelope, now);  // A candidate's own vote.
+    } else {
+      ready_messages_.push_back(std::move(envelope));
+    }
+  }
+}
+
+std::optional<Write> Replica::take_write() {
+  const uint64_t last_index = state_.log.get_last_index();
+  if (!std::exchange(needs_write_, false) && written_index_ == last_index) {
+    return std::nullopt;
+  }
+  const uint64_t first_index = std::exchange(written_index_, last_index) + 1;
+  pending_writes_.push_back({.term = state_.hard_state.term(), .last_index = last_index});
+  return Write{state_.hard_state, first_index, state_.log.get_entries(first_index)};
+}
+
+Output Replica::take_output(Instant now) {
+  if (leadership_) {
+    leadership_->advance(now, ready_messages_);
+    if (leadership_->has_committed_entry()) {
+      finish_recovery();
+    }
+    if (leadership_->has_lost_quorum(now)) {
+      become_follower(now);
+    }
+  } else if (now >= election_deadline_) {
+    start_round(Phase::kPreVote, now);
+  }
+  Output output{.write = take_write()};
+  move_messages(deferred_messages_,
+                pending_writes_.empty() ? ready_messages_ : pending_writes_.back().messages);
+  output.messages.swap(ready_messages_);
+  return output;
+}
+
+Instant Replica::get_deadline() const {
+  return leadership_ ? leadership_->get_deadline() : election_deadline_;
+}
+
+}  // namespace caldera::raft

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raft/election.h"
+#include "raft/leadership.h"
+#include "runtime/random.h"
+
+namespace caldera::raft {
+
+// What survives a restart, apart from the state machine's checkpoint.
+struct DurableState {
+  proto::HardState hard_state;
+  Log log;
+};
+
+// A change to the DurableState: `entries` replace the log from `first_index` on.
+struct Write {
+  proto::HardState hard_state;
+  uint64_t first_index = 0;
+  std::vector<Entry> entries;
+};
+
+struct Output {
+  std::optional<Write> write;
+  std::vector<Envelope> messages;  // They need not wait for `write`.
+};
+
+// The Raft protocol for one replica of one group, as a state machine without I/O.
+//
+// After any number of inputs, and at get_deadline(), the driver calls take_output(). It stores the
+// writes in order, and applies the entries up to the commit index. Messages may be lost, repeated
+// and reordered. Elections are in replica_election.cc.
+class Replica {
+ public:
+  Replica(const ReplicaOptions& options, std::string address,
+          const std::vector<std::string>& initial_members, DurableState durable_state,
+          Random& random, Instant now);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  const ReplicaState& get_state() const { return state_; }
+
+  // Returns nullptr unless this replica leads. The pointer is valid until the next input.
+  Leadership* get_leadership() { return leadership_ ? &*leadership_ : nullptr; }
+  const Leadership* get_leadership() const { return leadership_ ? &*leadership_ : nullptr; }
+
+  // Empty if unknown.
+  const std::string& get_leader_address() const { return leader_address_; }
+
+  // The commit index when recovery ended. It covers everything committed before this boot.
+  uint64_t get_recovery_index() const { return recovery_index_; }
+
+  void receive(const Envelope& envelope, Instant now);
+
+  // Reports that the oldest outstanding Write is durable.
+  void complete_write(Instant now);
+
+  // Reports a broken connection. If `address` is the leader, an election starts without a timeout.
+  void report_unreachable(const std::string& address, Instant now);
+
+  // Offers a checkpoint that the leader of `term` has sent. Returns true if it has replaced the
+  // log: the driver must then restore it, and store it before the next Write.
+  bool install_checkpoint(uint64_t term, const proto::LogPrefix& prefix);
+
+  // Frees the applied entries that are written, except those kept for lagging followers.
+  void discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now);
+
+  Output take_output(Instant now);
+  Instant get_deadline() const;
+
+ private:
+  enum class Phase { kNone, kPreVote, kVote };
+
+  struct PendingWrite {
+    uint64_t term;
+    uint64_t last_index;
+    std::vector<Envelope> messages;  // Released when the write is durable.
+  };
+
+  void become_follower(Instant now);
+  void set_term(uint64_t term);
+  void handle_append(const Envelope& envelope, Instant now);
+  uint64_t store_entries(uint64_t previous_index, const std::vector<Entry>& entries);
+  uint64_t get_match_hint(uint64_t previous_index) const;
+  void finish_recovery();
+  std::optional<Write> take_write();
+
+  const proto::Configuration* find_electorate() const;
+  void start_round(Phase phase, Instant now);
+  void handle_vote_request(const Envelope& envelope, Instant now);
+  void handle_vote_response(const Envelope& envelope, Instant now);
+  bool has_live_leader(Instant now) const;
+  void reset_election_timer(Instant now);
+
+  ReplicaState state_;
+  Random& random_;
+  proto::Configuration initial_configuration_;
+  uint64_t recovery_index_ = 0;
+
+  std::string leader_address_;
+  Instant leader_contact_time_;
+  uint64_t replicated_index_ = 0;
+
+  Phase phase_ = Phase::kNone;
+  Instant election_deadline_;
+  std::optional<Election> election_;
+  std::optional<Leadership> leadership_;
+
+  uint64_t written_index_;  // The entries up to this one have been part of a Write.
+  bool needs_write_ = false;
+  std::deque<PendingWrite> pending_writes_;
+  std::vector<Envelope> deferred_messages_;  // They wait until the current state is durable.
+  std::vector<Envelope> ready_messages_;
+};
+
+}  // namespace caldera::raft

@@ -1,0 +1,136 @@
+// The candidate and voter roles. A pre-vote round asks, within the current term, whether the
+// voters would elect the candidate, so a replica that cannot win never disturbs a leader.
+#include "raft/replica.h"
+
+namespace caldera::raft {
+namespace {
+
+// After a leader's connection breaks, the voters stand in turn, this many in a heartbeat interval.
+constexpr int kCandidatesPerHeartbeat = 5;
+
+}  // namespace
+
+void Replica::reset_election_timer(Instant now) {
+  const Duration timeout = state_.options.election_timeout;
+  election_deadline_ = now + random_.draw_duration(timeout, timeout * 3 / 2);
+}
+
+bool Replica::has_live_leader(Instant now) const {
+  return leadership_ ||
+         (!leader_address_.empty() && now - leader_contact_time_ < state_.options.election_timeout);
+}
+
+void Replica::report_unreachable(const std::string& address, Instant now) {
+  if (leadership_ || address != leader_address_) {
+    return;
+  }
+  leader_address_.clear();
+  const auto& members = state_.log.get_configuration().members();
+  const auto rank =
+      std::ranges::find(members, state_.address, &proto::Member::address) - members.begin();
+  election_deadline_ =
+      now + state_.options.heartbeat_interval * (rank + 1) / kCandidatesPerHeartbeat;
+}
+
+// Returns the members whose votes this replica needs, or nullptr if it may not be a candidate.
+const proto::Configuration* Replica::find_electorate() const {
+  if (state_.log.empty()) {
+    const auto& members = initial_configuration_.members();
+    const bool is_first_member = !members.empty() && members[0].address() == state_.address;
+    return is_first_member && !state_.hard_state.was_damaged() ? &initial_configuration_ : nullptr;
+  }
+  const proto::Configuration& configuration = state_.log.get_configuration();
+  const proto::Member* member = find_member(configuration, state_.address);
+  return member != nullptr && is_voter(*member) &&
+                 member->replica_id() == state_.hard_state.replica_id()
+             ? &configuration
+             : nullptr;
+}
+
+void Replica::start_round(Phase phase, Instant now) {
+  leader_address_.clear();
+  reset_election_timer(now);
+  const proto::Configuration* electorate = find_electorate();
+  if (electorate == nullptr) {
+    return;
+  }
+  phase_ = phase;
+  if (phase == Phase::kVote) {
+    set_term(state_.hard_state.term() + 1);
+  } else {
+    const Duration interval = state_.options.heartbeat_interval;
+    election_deadline_ = now + random_.draw_duration(interval, 2 * interval);
+  }
+  if (!election_) {
+    election_.emplace(state_.options.recovery_grace_period);
+  }
+  election_->start_round(*electorate, now);
+
+  Envelope envelope = state_.make_envelope(state_.address);
+  proto::VoteRequest& request = *envelope.message.mutable_vote_request();
+  request.set_is_pre_vote(phase == Phase::kPreVote);
+  request.set_last_index(state_.log.get_last_index());
+  request.set_last_term(state_.log.get_last_term());
+  for (const proto::Member& member : electorate->members()) {
+    if (is_voter(member) && member.address() != state_.address) {
+      deferred_messages_.emplace_back(envelope).peer = member.address();
+    }
+  }
+  handle_vote_request(envelope, now);
+}
+
+void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
+  const proto::VoteRequest& request = envelope.message.vote_request();
+  const uint64_t candidate_nonce = envelope.message.boot_nonce();
+  const uint64_t voted_for = state_.hard_state.voted_for();
+  const bool is_log_current =
+      std::pair(request.last_term(), request.last_index()) >=
+          std::pair(state_.log.get_last_term(), state_.log.get_last_index()) &&
+      (request.last_index() > 0 || !state_.hard_state.was_damaged());
+  const bool is_granted =
+      is_log_current && (request.is_pre_vote() ? !has_live_leader(now)
+                                               : voted_for == 0 || voted_for == candidate_nonce);
+  if (is_granted && !request.is_pre_vote()) {
+    state_.hard_state.set_voted_for(candidate_nonce);
+    needs_write_ = true;
+    reset_election_timer(now);
+  }
+  Envelope reply = state_.make_envelope(envelope.peer);
+  proto::VoteResponse& response = *reply.message.mutable_vote_response();
+  response.set_is_pre_vote(request.is_pre_vote());
+  response.set_is_granted(is_granted);
+  response.set_candidate_nonce(candidate_nonce);
+  if (request.is_pre_vote() && envelope.peer == state_.address) {
+    handle_vote_response(reply, now);
+  } else {
+    deferred_messages_.push_back(std::move(reply));
+  }
+}
+
+void Replica::handle_vote_response(const Envelope& envelope, Instant now) {
+  const proto::Message& message = envelope.message;
+  const proto::VoteResponse& response = message.vote_response();
+  if (phase_ != (response.is_pre_vote() ? Phase::kPreVote : Phase::kVote) ||
+      response.candidate_nonce() != state_.boot_nonce) {
+    return;
+  }
+  const Election::Outcome outcome = election_->add_vote(envelope.peer,
+                                                        {.replica_id = message.replica_id(),
+                                                         .boot_nonce = message.boot_nonce(),
+                                                         .is_recovering = message.is_recovering(),
+                                                         .is_granted = response.is_granted()},
+                                                        now);
+  if (outcome == Election::Outcome::kUndecided) {
+    return;
+  }
+  if (phase_ == Phase::kPreVote) {
+    start_round(Phase::kVote, now);
+    return;
+  }
+  leadership_.emplace(state_, *election_, outcome, now);
+  leader_address_ = state_.address;
+  phase_ = Phase::kNone;
+  election_.reset();
+}
+
+}  // namespace caldera::raft

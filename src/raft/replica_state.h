@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "raft/log.h"
+#include "raft/options.h"
+
+namespace caldera::raft {
+
+// A message and its entries.
+struct Envelope {
+  std::string peer;  // The recipient of an outgoing message, or the sender of an incoming one.
+  proto::Message message;
+  std::vector<Entry> entries;
+};
+
+// What the roles of one replica share.
+struct ReplicaState {
+  ReplicaOptions options;
+  std::string address;
+  uint64_t boot_nonce = 0;
+  proto::HardState hard_state;
+  Log log;
+  uint64_t commit_index = 0;
+
+  // True from boot until a leader admits this replica. Its disk may be an old copy, so it may have
+  // forgotten votes and entries, and ordinary quorums must not count it.
+  bool is_recovering = true;
+
+  // Returns a message without a body that identifies this replica.
+  Envelope make_envelope(const std::string& recipient) const {
+    Envelope envelope{.peer = recipient};
+    envelope.message.set_term(hard_state.term());
+    envelope.message.set_replica_id(hard_state.replica_id());
+    envelope.message.set_boot_nonce(boot_nonce);
+    envelope.message.set_is_recovering(is_recovering);
+    return envelope;
+  }
+};
+
+}  // namespace caldera::raft

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "raft/group.h"
+#include "raft/replica.h"
+#include "raft/state_machine.h"
+#include "runtime/task_scope.h"
+#include "wal/log.h"
+
+namespace caldera::raft {
+
+// What a restart has found of one group.
+struct StoredGroup {
+  DurableState state;
+  std::vector<std::string> pieces;  // Of the state machine at the log's prefix index.
+};
+
+// One group's part of a checkpoint.
+struct GroupCapture {
+  proto::HardState hard_state;
+  proto::LogPrefix prefix;
+  std::vector<Entry> entries;         // After `prefix`.
+  std::unique_ptr<Checkpoint> state;  // At `prefix`. Null for a group that is not open.
+};
+
+// An open group, as the Store sees it.
+class StoreClient {
+ public:
+  virtual ~StoreClient() = default;
+
+  // The oldest outstanding Write is durable.
+  virtual void complete_write() = 0;
+
+  // No earlier GroupCapture exists when this is called.
+  virtual GroupCapture capture_group() = 0;
+
+  // The last GroupCapture is durable.
+  virtual void complete_checkpoint() = 0;
+};
+
+// The durable state of all groups of a Host: one checkpoint, and one log of the Writes after it.
+// Each checkpoint covers every group, so an idle group pins no part of the log.
+class Store {
+ public:
+  // Formats `disk` if it is blank or damaged.
+  static Task<Result<std::unique_ptr<Store>>> open(Disk& disk, Random& random,
+                                                   StoreOptions options);
+
+  std::vector<GroupId> list_stored_groups() const;
+
+  // The state of a group that has no client yet. The caller empties it when it attaches one.
+  StoredGroup& get_stored_group(GroupId id) { return groups_[id].stored; }
+
+  // Makes `client` the owner of group `id` until stop().
+  void attach_client(GroupId id, StoreClient& client) { groups_[id].client = &client; }
+
+  // Adds `write` to the group commit of this loop iteration.
+  void append_write(GroupId id, const Write& write);
+
+  // Starts a checkpoint as soon as none is running.
+  void request_checkpoint();
+
+  // Ends all activity, so that clients can be destroyed.
+  void stop() { tasks_.cancel_all(); }
+
+  void fail(Error error) { log_->fail_log(std::move(error)); }
+  Task<Error> wait_for_failure() { return log_->wait_for_failure(); }
+
+ private:
+  struct GroupRecord {
+    StoredGroup stored;  // Until `client` is set.
+    StoreClient* client = nullptr;
+    wal::Blob state_blob;
+    uint64_t state_index = 0;  // The prefix index of `state_blob`.
+  };
+
+  struct PendingWrite {
+    wal::LogPosition end;
+    StoreClient* client;
+  };
+
+  Store(std::unique_ptr<wal::Log> log, const StoreOptions& options)
+      : options_(options), log_(std::move(log)) {}
+
+  static Task<Result<std::unique_ptr<Store>>> recover(Result<std::unique_ptr<wal::Log>> log,
+                                                      StoreOptions options);
+  Task<Status> load_checkpoint();
+  Status replay_record(ByteSpan record);
+  Task<> report_durable_writes();
+  Task<> run_checkpoints();
+  Task<Status> write_checkpoint();
+
+  StoreOptions options_;
+  std::unique_ptr<wal::Log> log_;
+  std::map<GroupId, GroupRecord> groups_;
+  std::deque<PendingWrite> pending_writes_;
+  wal::LogPosition next_checkpoint_position_ = 0;
+  bool is_checkpoint_requested_ = false;
+  WaitQueue write_appended_;
+  WaitQueue checkpoint_requested_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera::raft

@@ -1,0 +1,369 @@
+#include "raft/host.h"
+
+#include <gtest/gtest.h>
+
+#include "rpc/server.h"
+#include "support/simulator.h"
+
+namespace caldera::raft {
+namespace {
+
+constexpr size_t kGroupCount = 2;
+
+using Commands = std::vector<std::string>;
+
+// Keeps the first word of each command. Each one is a checkpoint piece.
+class CommandList final : public StateMachine {
+ public:
+  std::string apply(uint64_t /*index*/, std::string_view command) override {
+    commands.emplace_back(command.substr(0, command.find(' ')));
+    return std::to_string(commands.size());
+  }
+
+  std::unique_ptr<Checkpoint> capture_checkpoint() override {
+    return std::make_unique<Reader>(commands);
+  }
+
+  std::unique_ptr<CheckpointRestorer> begin_restore() override {
+    return std::make_unique<Restorer>(commands);
+  }
+
+  Commands commands;
+
+ private:
+  struct Reader final : Checkpoint {
+    explicit Reader(const Commands& list) : source(list), end(list.size()) {}
+    std::optional<std::string> read_piece() override {
+      return next < end ? std::optional(source[next++]) : std::nullopt;
+    }
+    const Commands& source;
+    size_t end;
+    size_t next = 0;
+  };
+
+  struct Restorer final : CheckpointRestorer {
+    explicit Restorer(Commands& list) : destination(list) {}
+    Status add_piece(std::string_view piece) override {
+      pieces.emplace_back(piece);
+      return {};
+    }
+    Status finish() override {
+      destination = std::move(pieces);
+      return {};
+    }
+    Commands& destination;
+    Commands pieces;
+  };
+};
+
+struct Node {
+  Node(Runtime runtime, Disk& disk, const Address& address, const std::vector<Address>& members)
+      : server(runtime) {
+    tasks.spawn(run_host(runtime, disk, address, members));
+  }
+
+  Task<> run_host(Runtime runtime, Disk& disk, Address address, std::vector<Address> members) {
+    const HostOptions options{.address = address,
+                              .replica = {.max_retained_bytes = 4 * kKiB},
+                              .store = {.checkpoint_interval_bytes = 256 * kKiB,
+                                        .log_zone_size = 64 * kKiB,
+                                        .disk_growth_step = 0}};
+    host = (co_await Host::open(runtime, disk, server, options)).value();
+    stored_groups = host->list_stored_groups();
+    for (GroupId id = 0; id < kGroupCount; ++id) {
+      auto group = host->open_group(id, states[id], members);
+      if (!group) {
+        failure = group.error();
+        co_return;
+      }
+      groups[id] = *std::move(group);
+    }
+    EXPECT_TRUE(server.listen(address));
+    failure = co_await host->wait_for_failure();
+  }
+
+  rpc::Server server;
+  std::unique_ptr<Host> host;
+  std::array<CommandList, kGroupCount> states;
+  std::array<std::unique_ptr<Group>, kGroupCount> groups;
+  std::vector<GroupId> stored_groups;
+  std::optional<Error> failure;
+  TaskScope tasks;
+};
+
+class HostCluster {
+ public:
+  explicit HostCluster(size_t member_count, size_t spare_count = 0, uint64_t seed = 1)
+      : simulator(seed) {
+    std::vector<Address> members;
+    for (size_t index = 0; index < member_count + spare_count; ++index) {
+      Process& process = simulator.add_process(fmt::format("metadata-{}", index));
+      processes.push_back(&process);
+      disks.push_back(&process.add_disk({.size = 4 * kMiB}));
+      if (index < member_count) {
+        members.push_back(process.get_address());
+      }
+    }
+    for (size_t index = 0; index < processes.size(); ++index) {
+      processes[index]->start([this, index, members](Runtime runtime) {
+        return std::make_unique<Node>(runtime, *disks[index], get_address(index), members);
+      });
+    }
+  }
+
+  Address get_address(size_t index) const { return processes[index]->get_address(); }
+  Node& get_node(size_t index) { return processes[index]->get_role<Node>(); }
+
+  Group* find_group(size_t index, GroupId id = 1) {
+    return processes[index]->is_running() ? get_node(index).groups[id].get() : nullptr;
+  }
+
+  std::optional<size_t> find_leader(GroupId id = 1) {
+    for (size_t index = 0; index < processes.size(); ++index) {
+      if (const Group* group = find_group(index, id); group != nullptr && group->is_leader()) {
+        return index;
+      }
+    }
+    return std::nullopt;
+  }
+
+  size_t wait_for_leader(GroupId id = 1, Duration timeout = 20s) {
+    EXPECT_TRUE(simulator.run_until([&] { return find_leader(id).has_value(); }, timeout));
+    return find_leader(id).value();
+  }
+
+  // Commits commands of 1 KiB to group `id`, one at a time.
+  void commit_commands(size_t count, GroupId id = 1) {
+    const size_t leader = wait_for_leader(id);
+    for (size_t serial = 0; serial < count; ++serial) {
+      const std::string& name = expected[id].emplace_back(std::to_string(expected[id].size()));
+      const auto result =
+          processes[leader]->run(find_group(leader, id)->propose(name + std::string(kKiB, ' ')));
+      ASSERT_TRUE(result) << result.error().message;
+      ASSERT_EQ(*result, std::to_string(expected[id].size()));
+    }
+  }
+
+  void expect_convergence(size_t index) {
+    for (GroupId id = 0; id < kGroupCount; ++id) {
+      EXPECT_TRUE(simulator.run_until([&] {
+        const Group* group = find_group(index, id);
+        return group != nullptr && group->can_answer() &&
+               get_node(index).states[id].commands == expected[id];
+      })) << "node "
+          << index << " group " << id;
+    }
+  }
+
+  size_t count_voters(GroupId id = 1) {
+    const size_t leader = wait_for_leader(id);
+    const GroupStatus status =
+        processes[leader]->execute([&] { return find_group(leader, id)->get_status(); });
+    return std::ranges::count_if(status.members, [](const MemberStatus& member) {
+      return member.is_voter && member.is_reachable && !member.is_recovering;
+    });
+  }
+
+  Simulator simulator;
+  std::vector<Process*> processes;
+  std::vector<SimulatedDisk*> disks;
+  std::array<Commands, kGroupCount> expected;
+};
+
+TEST(RaftHost, CommandsSurviveAPowerLossOfTheWholeGroup) {
+  for (const size_t member_count : {1, 3, 5, 7}) {
+    HostCluster cluster(member_count);
+    cluster.commit_commands(3, 0);
+    cluster.commit_commands(150);
+    for (Process* process : cluster.processes) {
+      process->lose_power();
+      process->restart();
+    }
+    for (size_t index = 0; index < member_count; ++index) {
+      cluster.expect_convergence(index);
+      EXPECT_EQ(cluster.get_node(index).stored_groups, (std::vector<GroupId>{0, 1}));
+    }
+  }
+}
+
+TEST(RaftHost, FollowerNamesTheLeader) {
+  HostCluster cluster(3);
+  cluster.commit_commands(1);
+  const size_t leader = cluster.wait_for_leader();
+  const size_t follower = (leader + 1) % 3;
+  const auto result = cluster.processes[follower]->run(cluster.find_group(follower)->propose("a"));
+  ASSERT_TRUE(has_error(result, ErrorCode::kNotLeader));
+  EXPECT_EQ(result.error().detail, format_address(cluster.get_address(leader)));
+}
+
+TEST(RaftHost, ThreeKilledLeadersAreEachReplacedBeforeAnElectionTimeout) {
+  HostCluster cluster(7);
+  for (int kill_count = 0; kill_count < 3; ++kill_count) {
+    cluster.commit_commands(10);
+    cluster.processes[cluster.wait_for_leader()]->crash();
+    cluster.wait_for_leader(1, 500ms);
+  }
+  cluster.commit_commands(10);
+}
+
+TEST(RaftHost, IsolatedLeaderFailsItsRequests) {
+  HostCluster cluster(3);
+  const size_t leader = cluster.wait_for_leader();
+  Process& process = *cluster.processes[leader];
+  Group& group = *cluster.find_group(leader);
+  EXPECT_TRUE(process.run(group.read_barrier()));
+  cluster.processes[(leader + 1) % 3]->pause();
+  cluster.processes[(leader + 2) % 3]->pause();
+  std::optional<Status> barrier;
+  process.spawn(store_result(group.read_barrier(), barrier));
+  EXPECT_TRUE(has_error(process.run(group.propose("a")), ErrorCode::kUnavailable));
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return barrier.has_value(); }));
+  EXPECT_TRUE(has_error(*barrier, ErrorCode::kNotLeader));
+}
+
+TEST(RaftHost, IdleGroupDoesNotPinTheLog) {
+  HostCluster cluster(3);
+  cluster.commit_commands(1, 0);
+  cluster.commit_commands(2000);  // One page each: twice the size of a disk.
+  cluster.processes[0]->restart();
+  cluster.expect_convergence(0);
+}
+
+TEST(RaftHost, EmptyOldAndDamagedDisksRejoin) {
+  HostCluster cluster(7);
+  cluster.commit_commands(20, 0);
+  const SimulatedDisk::Image old_image = cluster.disks[1]->save_image();
+  cluster.commit_commands(200);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.processes[index]->crash();
+  }
+  cluster.disks[0]->erase();
+  cluster.disks[1]->restore_image(old_image);
+  for (uint64_t offset = 2 * kIoAlignment; offset < 4 * kMiB; offset += kIoAlignment) {
+    cluster.disks[2]->corrupt_byte(offset + 30);
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.processes[index]->restart();
+  }
+  cluster.commit_commands(200);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.expect_convergence(index);
+  }
+  cluster.simulator.run_for(2s);
+  EXPECT_EQ(cluster.count_voters(0), 7);
+  EXPECT_EQ(cluster.count_voters(1), 7);
+
+  for (size_t index = 0; index < 7; ++index) {
+    index < 4 ? cluster.processes[index]->restart() : cluster.processes[index]->crash();
+  }
+  cluster.commit_commands(1);
+}
+
+TEST(RaftHost, DamagedOnlyReplicaDoesNotStartEmpty) {
+  HostCluster cluster(1);
+  cluster.commit_commands(200);
+  cluster.processes[0]->crash();
+  for (uint64_t offset = 2 * kIoAlignment; offset < 4 * kMiB; offset += kIoAlignment) {
+    cluster.disks[0]->corrupt_byte(offset + 30);
+  }
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    cluster.processes[0]->restart();
+    ASSERT_TRUE(
+        cluster.simulator.run_until([&] { return cluster.get_node(0).failure.has_value(); }));
+    EXPECT_EQ(cluster.get_node(0).failure->code, ErrorCode::kCorrupt);
+  }
+}
+
+TEST(RaftHost, FailedDiskIsReportedAndAcknowledgesNothing) {
+  HostCluster cluster(1);
+  cluster.commit_commands(1);
+  cluster.disks[0]->fail_next_write();
+  std::optional<Result<std::string>> result;
+  cluster.processes[0]->spawn(store_result(cluster.find_group(0)->propose("a"), result));
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(cluster.get_node(0).failure.value().code, ErrorCode::kIo);
+  EXPECT_FALSE(result && result->has_value());
+  cluster.processes[0]->crash();
+}
+
+TEST(RaftHost, LeaderMovesToANewMember) {
+  HostCluster cluster(3, 1);
+  cluster.commit_commands(50);
+  const size_t leader = cluster.wait_for_leader();
+  Process& process = *cluster.processes[leader];
+  Group& group = *cluster.find_group(leader);
+  ASSERT_TRUE(process.run(group.add_learner(cluster.get_address(3))));
+  cluster.simulator.run_for(2s);
+  ASSERT_TRUE(process.run(group.promote_learner(cluster.get_address(3))));
+  ASSERT_TRUE(process.run(group.transfer_leadership(cluster.get_address(3))));
+  ASSERT_EQ(cluster.wait_for_leader(), 3);
+  ASSERT_TRUE(
+      cluster.processes[3]->run(cluster.find_group(3)->remove_member(cluster.get_address(leader))));
+  cluster.simulator.run_for(2s);
+  cluster.commit_commands(1);
+  EXPECT_EQ(cluster.count_voters(), 3);
+}
+
+// Proposes unique commands in batches whenever `node` leads, and records the acknowledged ones.
+Task<> propose_commands(Node& node, uint64_t& serial, std::map<size_t, std::string>& acknowledged) {
+  while (true) {
+    co_await sleep_for(20ms);
+    if (!node.groups[1]) {
+      continue;
+    }
+    const uint64_t first_serial = serial;
+    std::vector<Task<Result<std::string>>> proposals;
+    while (proposals.size() < 2) {
+      proposals.push_back(
+          node.groups[1]->propose(std::to_string(serial++) + std::string(kKiB, ' ')));
+    }
+    const auto results = co_await wait_for_all(std::move(proposals));
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (results[index]) {
+        const std::string name = std::to_string(first_serial + index);
+        EXPECT_TRUE(acknowledged.emplace(std::stoul(*results[index]) - 1, name).second);
+      }
+    }
+  }
+}
+
+TEST(RaftHost, AcknowledgedCommandsSurviveRandomPowerLosses) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    uint64_t serial = 0;
+    std::map<size_t, std::string> acknowledged;
+    HostCluster cluster(3, 0, seed);
+    cluster.wait_for_leader();
+    const auto start_load = [&](size_t index) {
+      cluster.processes[index]->spawn(
+          propose_commands(cluster.get_node(index), serial, acknowledged));
+    };
+    for (size_t index = 0; index < 3; ++index) {
+      start_load(index);
+    }
+    SeededRandom& random = cluster.simulator.get_random();
+    for (int round = 0; round < 20; ++round) {
+      cluster.simulator.run_for(random.draw_duration(0s, 1s));
+      const size_t index = random.draw_below(3);
+      cluster.processes[index]->lose_power();
+      cluster.simulator.run_for(random.draw_duration(0s, 1s));
+      cluster.processes[index]->restart();
+      start_load(index);
+    }
+    for (Process* process : cluster.processes) {
+      process->restart();
+    }
+    const Commands& commands = cluster.get_node(cluster.wait_for_leader()).states[1].commands;
+    ASSERT_GT(acknowledged.size(), 100);
+    for (const auto& [index, name] : acknowledged) {
+      ASSERT_EQ(commands.at(index), name);
+    }
+    cluster.expected[1] = commands;
+    for (size_t index = 0; index < 3; ++index) {
+      cluster.expect_convergence(index);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace caldera::raft

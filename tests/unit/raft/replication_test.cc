@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+
+#include "unit/raft/replica_cluster.h"
+
+namespace caldera::raft {
+namespace {
+
+class RaftReplication : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.elect_leader(0);
+    cluster.replicate_command(0, "first");
+    cluster.run_for(200ms);
+  }
+
+  Leadership& get_leadership() { return *cluster.get_leadership(0); }
+
+  std::vector<size_t> list_eager_followers() {
+    std::vector<size_t> nodes;
+    for (const FollowerProgress& follower : get_leadership().get_followers()) {
+      if (follower.is_eager) {
+        nodes.push_back(std::stoul(follower.member.address()));
+      }
+    }
+    return nodes;
+  }
+
+  ReplicaCluster cluster{7, 8};
+};
+
+TEST_F(RaftReplication, CommitCostsOneRoundTripToEachEagerFollower) {
+  cluster.replicate_command(0, "starts a lazy interval");
+  cluster.advance_time(20ms);
+  ASSERT_TRUE(get_leadership().propose("is sent to all"));
+  cluster.exchange_packets();
+  size_t packet_count = 0;
+  cluster.set_filter([&](const Packet&) { return ++packet_count > 0; });
+  ASSERT_TRUE(get_leadership().propose("a"));
+  cluster.exchange_packets();
+  EXPECT_TRUE(cluster.is_committed("a"));
+  EXPECT_EQ(packet_count, 6);
+}
+
+TEST_F(RaftReplication, LazyFollowersReplaceEagerOnesThatAreLate) {
+  const std::vector<size_t> eager_followers = list_eager_followers();
+  ASSERT_EQ(eager_followers.size(), 3);
+  for (const size_t node : eager_followers) {
+    cluster.crash_node(node);
+  }
+  ASSERT_TRUE(get_leadership().propose("a"));
+  cluster.exchange_packets();
+  cluster.advance_time(ReplicaOptions().eager_replication_timeout);
+  cluster.exchange_packets();
+  EXPECT_TRUE(cluster.is_committed("a"));
+
+  ASSERT_TRUE(get_leadership().propose("b"));
+  cluster.exchange_packets();
+  EXPECT_TRUE(cluster.is_committed("b"));
+}
+
+TEST_F(RaftReplication, LeaderSendsEntriesBeforeItsOwnWriteIsDurable) {
+  ASSERT_TRUE(get_leadership().propose("a"));
+  cluster.process_output(0);
+  EXPECT_EQ(cluster.get_node(0).pending_writes.size(), 1);
+  EXPECT_GE(cluster.get_packets().size(), 3);
+}
+
+TEST_F(RaftReplication, ReconnectedFollowerDoesNotDisturbTheLeader) {
+  const uint64_t term = cluster.get_state(0).hard_state.term();
+  cluster.connect_only({0, 1, 2, 3});
+  cluster.run_for(10s);
+  cluster.connect_all();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.find_leader(), 0);
+  EXPECT_EQ(cluster.get_state(6).hard_state.term(), term);
+}
+
+TEST_F(RaftReplication, LeaderWithoutAQuorumConfirmsNoReadAndStepsDown) {
+  cluster.connect_only({0, 1, 2});
+  const uint64_t round = get_leadership().request_read_round();
+  cluster.run_for(500ms);
+  EXPECT_LT(get_leadership().get_confirmed_read_round(), round);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_leadership(0), nullptr);
+}
+
+TEST_F(RaftReplication, ProposalsAreBounded) {
+  EXPECT_TRUE(has_error(get_leadership().propose(std::string(8 * kMiB + 1, 'x')),
+                        ErrorCode::kInvalidArgument));
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_TRUE(get_leadership().propose(std::string(8 * kMiB, 'x')));
+  }
+  EXPECT_TRUE(has_error(get_leadership().propose("a"), ErrorCode::kBusy));
+}
+
+TEST_F(RaftReplication, LearnerIsPromotedOnlyAfterItHasCaughtUp) {
+  cluster.crash_node(7);
+  ASSERT_TRUE(get_leadership().add_learner("7"));
+  cluster.run_for(200ms);
+  EXPECT_TRUE(
+      has_error(get_leadership().promote_learner("7", cluster.get_time()), ErrorCode::kBusy));
+  cluster.start_node(7);
+  cluster.run_for(500ms);
+  ASSERT_TRUE(get_leadership().promote_learner("7", cluster.get_time()));
+  EXPECT_TRUE(has_error(get_leadership().remove_member("1"), ErrorCode::kBusy));
+  EXPECT_TRUE(has_error(get_leadership().remove_member("0"), ErrorCode::kConflict));
+  cluster.run_for(200ms);
+  EXPECT_EQ(count_voters(cluster.get_state(7).log.get_configuration()), 8);
+}
+
+}  // namespace
+}  // namespace caldera::raft

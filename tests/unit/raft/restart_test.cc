@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include "unit/raft/replica_cluster.h"
+
+namespace caldera::raft {
+namespace {
+
+constexpr Duration kGracePeriod = ReplicaOptions().recovery_grace_period;
+
+bool wait_for_leader(ReplicaCluster& cluster, Duration timeout) {
+  return cluster.run_until([&] { return cluster.find_leader().has_value(); }, timeout);
+}
+
+void expect_commit(ReplicaCluster& cluster, Duration timeout) {
+  ASSERT_TRUE(wait_for_leader(cluster, timeout));
+  cluster.replicate_command(*cluster.find_leader(), "next");
+  EXPECT_TRUE(cluster.is_committed("next"));
+}
+
+TEST(RaftRestart, GroupFormsOnlyWhenEveryInitialMemberAnswers) {
+  ReplicaCluster cluster(7, 7);
+  cluster.crash_node(6);
+  EXPECT_FALSE(wait_for_leader(cluster, 3 * kGracePeriod));
+  cluster.start_node(6);
+  expect_commit(cluster, 1s);
+}
+
+TEST(RaftRestart, EmptyMajorityDoesNotFormTheGroupAgain) {
+  ReplicaCluster cluster(3, 3);
+  cluster.elect_leader(0);
+  for (const size_t node : {0, 1}) {
+    cluster.get_node(node).disk = {};
+    cluster.start_node(node);
+  }
+  EXPECT_FALSE(wait_for_leader(cluster, 3 * kGracePeriod));
+}
+
+TEST(RaftRestart, WholeGroupRecoversAtOnceWhenAllAnswer) {
+  for (const size_t voter_count : {1, 3, 5, 7}) {
+    ReplicaCluster cluster(voter_count, voter_count);
+    cluster.elect_leader(0);
+    for (size_t node = 0; node < voter_count; ++node) {
+      cluster.start_node(node);
+    }
+    expect_commit(cluster, 1500ms);
+  }
+}
+
+// Every split of 7 replicas into at most 3 dead ones, restarted ones, and running ones.
+TEST(RaftRestart, SevenReplicasRecoverFromEveryMixOfDeadAndRestarted) {
+  for (size_t dead_count = 0; dead_count <= 3; ++dead_count) {
+    for (size_t restart_count = 0; dead_count + restart_count <= 7; ++restart_count) {
+      for (const bool is_leader_first : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", dead_count, restart_count, is_leader_first));
+        ReplicaCluster cluster(7, 7);
+        cluster.elect_leader(0);
+        for (size_t rank = 0; rank < dead_count + restart_count; ++rank) {
+          const size_t node = is_leader_first ? rank : 6 - rank;
+          rank < dead_count ? cluster.crash_node(node) : cluster.start_node(node);
+        }
+        cluster.run_for(1500ms);
+        const bool needs_grace_period = dead_count > 0 && dead_count + restart_count > 3;
+        EXPECT_TRUE(!needs_grace_period || !cluster.find_leader());
+        expect_commit(cluster, needs_grace_period ? kGracePeriod + 2s : 2s);
+      }
+    }
+  }
+}
+
+TEST(RaftRestart, OldDiskDoesNotElectAStaleReplica) {
+  ReplicaCluster cluster(3, 3);
+  cluster.elect_leader(0);
+  const DurableState old_disk = cluster.get_node(1).disk;
+  cluster.connect_only({0, 1});
+  cluster.replicate_command(0, "acknowledged");
+  ASSERT_TRUE(cluster.is_committed("acknowledged"));
+  cluster.crash_node(0);
+  cluster.get_node(1).disk = old_disk;
+  cluster.start_node(1);
+  cluster.connect_all();
+  EXPECT_FALSE(wait_for_leader(cluster, kGracePeriod - 1s));
+
+  cluster.start_node(0);
+  ASSERT_TRUE(wait_for_leader(cluster, 2s));
+  EXPECT_EQ(cluster.find_leader(), 0);
+}
+
+TEST(RaftRestart, GracePeriodStartsWhenAMajorityIsUp) {
+  ReplicaCluster cluster(3, 3);
+  cluster.elect_leader(0);
+  cluster.crash_node(0);
+  cluster.crash_node(1);
+  cluster.start_node(2);
+  cluster.run_for(3 * kGracePeriod);
+  cluster.start_node(1);
+  EXPECT_FALSE(wait_for_leader(cluster, kGracePeriod - 1s));
+  expect_commit(cluster, 3s);
+}
+
+TEST(RaftRestart, RestartedReplicaDoesNotCountTowardItsOwnAdmission) {
+  ReplicaCluster cluster(3, 3);
+  cluster.elect_leader(0);
+  cluster.connect_only({0, 1});
+  cluster.start_node(1);
+  cluster.replicate_command(0, "a");
+  cluster.run_for(500ms);
+  EXPECT_EQ(cluster.get_state(1).log.get_last_index(), cluster.get_state(0).log.get_last_index());
+  EXPECT_FALSE(cluster.is_committed("a"));
+  EXPECT_TRUE(cluster.get_state(1).is_recovering);
+
+  cluster.connect_all();
+  cluster.run_for(200ms);
+  EXPECT_TRUE(cluster.is_committed("a"));
+  EXPECT_FALSE(cluster.get_state(1).is_recovering);
+}
+
+TEST(RaftRestart, ThreeEmptyDisksAfterAPowerLossAreReplaced) {
+  ReplicaCluster cluster(7, 7);
+  cluster.elect_leader(0);
+  cluster.run_for(1s);
+  for (size_t node = 0; node < 7; ++node) {
+    if (node < 3) {
+      cluster.get_node(node).disk = {};
+    }
+    cluster.start_node(node);
+  }
+  expect_commit(cluster, 1500ms);
+  cluster.run_for(1s);
+  const proto::Configuration& configuration = cluster.get_state(0).log.get_configuration();
+  EXPECT_EQ(count_voters(configuration), 7);
+  EXPECT_EQ(configuration.members(0).replica_id(), cluster.get_state(0).hard_state.replica_id());
+}
+
+}  // namespace
+}  // namespace caldera::raft

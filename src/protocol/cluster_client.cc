@@ -70,12 +70,13 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
     const auto [position, is_new] = shards_.try_emplace(ShardId(shard.id()), rpc_, replicas);
     position->second.set_replicas(std::move(replicas));
   }
-  HashMap<NodeId, StorageNode> nodes;
+  if (!view.is_delta()) {
+    storage_nodes_.clear();
+  }
   for (const proto::StorageNodeInfo& info : view.storage_nodes()) {
     ASSIGN_OR_RETURN(Address address, parse_address(info.address()));
-    nodes.emplace(NodeId(info.id()), StorageNode{std::move(address), info});
+    storage_nodes_.insert_or_assign(NodeId(info.id()), StorageNode{std::move(address), info});
   }
-  storage_nodes_ = std::move(nodes);
   return {};
 }
 
@@ -90,6 +91,7 @@ Task<> ClusterClient::run_refresh_loop() {
       co_await sleep_for(options_.refresh_interval);
       continue;
     }
+    *request.mutable_known_version() = view->version();
     view_count_ = started_refresh_count_;
     view_changed_.notify_all();
     if (required_refresh_count_ <= view_count_) {

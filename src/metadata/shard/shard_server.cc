@@ -53,6 +53,11 @@ ShardView* ShardServer::find_shard(ShardId shard) {
   return position == shards_.end() ? nullptr : position->second.get();
 }
 
+raft::Group* ShardServer::find_group(ShardId shard) {
+  const auto position = shards_.find(shard);
+  return position == shards_.end() ? nullptr : &position->second->get_replica().get_group();
+}
+
 template <typename Request, typename Response, typename Handler>
 void ShardServer::route_method(rpc::Method<Request, Response> method, Handler handler) {
   server_.handle(method, [this, handler](Request request) -> Task<Result<Response>> {

@@ -11,6 +11,7 @@
 namespace caldera {
 
 namespace raft {
+class Group;
 class Host;
 }
 namespace rpc {
@@ -33,8 +34,9 @@ class ShardServer {
   // already open. `members` are the addresses of the group's initial replicas.
   Task<Status> open_shard(ShardId shard, std::vector<Address> members);
 
-  // Returns nullptr if `shard` is not open. The view is valid for the lifetime of this object.
+  // Both return nullptr if `shard` is not open. The result is valid for the lifetime of this object.
   ShardView* find_shard(ShardId shard);
+  raft::Group* find_group(ShardId shard);
 
  private:
   void register_data_methods();

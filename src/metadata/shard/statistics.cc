@@ -27,9 +27,14 @@ size_t count_degraded_objects(const MapState& map, const HashSet<NodeId>& unavai
   size_t examined_count = 0;
   const auto is_degraded = [&](const auto& object) {
     ++examined_count;
-    return object.missing_fragments != 0 || std::ranges::any_of(object.placement, [&](NodeId node) {
-             return unavailable_nodes.contains(node);
-           });
+    uint32_t lost_count = 0;
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      lost_count += (object.missing_fragments >> index & 1U) != 0 ||
+                    unavailable_nodes.contains(object.placement[index]);
+    }
+    statistics.set_max_lost_fragment_count(
+        std::max(statistics.max_lost_fragment_count(), lost_count));
+    return lost_count != 0;
   };
   uint64_t chunk_count = std::ranges::count_if(map.tail_chunks, is_degraded);
   for (const auto& [index, range] : map.ranges) {

@@ -1,0 +1,246 @@
+#include "metadata/cluster/cluster_service.h"
+
+#include "base/log.h"
+#include "base/scope_exit.h"
+#include "metadata/cluster/node_retirement.h"
+#include "metadata/cluster/operation_executor.h"
+#include "protocol/cluster_management_methods.h"
+#include "protocol/cluster_methods.h"
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+namespace {
+
+using Command = proto::ClusterCommand;
+using Service = proto::ServiceHeartbeatRequest;
+
+constexpr size_t kClusterUuidSize = 16;
+
+// A handler waits this long for an operation, and then lets the caller ask again.
+constexpr Duration kOperationWaitTimeout = 900ms;
+
+}  // namespace
+
+ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
+                               uint32_t initial_shard_count)
+    : context_(context), initial_shard_count_(initial_shard_count) {
+  const auto add_handler = [&]<typename Method>(Method method, auto function) {
+    server.handle(method, [this, function](typename Method::Request request) {
+      return (this->*function)(std::move(request));
+    });
+  };
+  add_handler(methods::kGetClusterView, &ClusterService::get_cluster_view);
+  add_handler(methods::kRegisterStorageNode, &ClusterService::register_storage_node);
+  add_handler(methods::kStorageHeartbeat, &ClusterService::record_storage_heartbeat);
+  add_handler(methods::kServiceHeartbeat, &ClusterService::record_service_heartbeat);
+  add_handler(methods::kGetMembership, &ClusterService::get_membership);
+  add_handler(methods::kDrainNode, &ClusterService::drain_node);
+  add_handler(methods::kRemoveService, &ClusterService::remove_service);
+  add_handler(methods::kAddShards, &ClusterService::add_shards);
+  add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
+  add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
+  tasks_.spawn(follow_leadership());
+}
+
+Task<> ClusterService::follow_leadership() {
+  while (true) {
+    TaskScope term_tasks;
+    if (context_.group.is_leader()) {
+      term_tasks.spawn(lead_term());
+    }
+    co_await context_.group.wait_for_leadership_change();
+  }
+}
+
+Task<> ClusterService::lead_term() {
+  const uint64_t term = context_.group.get_term();
+  while (!context_.get_state().is_bootstrapped()) {
+    if (const Status status = co_await bootstrap_cluster(); !status) {
+      log_warning("cluster bootstrap will be retried: error={}", status.error());
+      co_await sleep_for(context_.options.liveness_interval);
+    }
+  }
+  const ScopeExit reset_monitor([this] { monitor_.reset(); });
+  monitor_.emplace(context_.options, term);
+  monitor_term_ = term;
+  for (const auto& [id, node] : context_.cluster.get_storage_nodes()) {
+    monitor_->inherit_storage_node(node.info);
+  }
+  monitor_->synchronize(context_.get_state().nodes);
+
+  TaskScope tasks;
+  tasks.spawn(execute_volume_operations(context_));
+  tasks.spawn(retire_nodes_in_shards(context_));
+  while (true) {
+    co_await sleep_for(context_.options.liveness_interval);
+    monitor_->advance();
+  }
+}
+
+Task<Status> ClusterService::bootstrap_cluster() {
+  std::array<std::byte, kClusterUuidSize> uuid{};
+  context_.cluster.get_runtime().random.generate_secret(uuid);
+  Command command;
+  command.mutable_bootstrap()->set_cluster_uuid(std::string(to_string_view(uuid)));
+  *command.mutable_bootstrap()->mutable_shards() = make_add_shards_command(initial_shard_count_);
+  return propose_cluster_command(context_.group, std::move(command));
+}
+
+Command::AddShards ClusterService::make_add_shards_command(uint32_t shard_count) const {
+  Command::AddShards command;
+  command.set_shard_count(shard_count);
+  for (const raft::MemberStatus& member : context_.group.get_status().members) {
+    command.add_replica_addresses(format_address(member.address));
+  }
+  return command;
+}
+
+Result<MembershipMonitor*> ClusterService::get_monitor() {
+  if (!context_.group.is_leader() || !monitor_ || monitor_term_ != context_.group.get_term()) {
+    return std::unexpected(context_.group.make_not_leader_error());
+  }
+  const uint64_t applied_index = context_.group.get_applied_index();
+  if (std::exchange(synchronized_index_, applied_index) != applied_index) {
+    monitor_->synchronize(context_.get_state().nodes);
+  }
+  return &*monitor_;
+}
+
+Task<Result<MembershipMonitor*>> ClusterService::confirm_leadership() {
+  CO_RETURN_IF_ERROR(co_await context_.group.read_barrier());
+  co_return get_monitor();
+}
+
+Task<Result<proto::Empty>> ClusterService::propose_command(Command command) {
+  CO_RETURN_IF_ERROR(co_await propose_cluster_command(context_.group, std::move(command)));
+  co_return proto::Empty();
+}
+
+Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
+    proto::GetClusterViewRequest request) {
+  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  proto::ClusterView view;
+  const auto& shards = context_.get_state().shards;
+  view.mutable_shards()->Add(shards.begin(), shards.end());
+  if (request.include_storage_nodes()) {
+    monitor->fill_view(request.known_version(), view);
+  }
+  co_return view;
+}
+
+Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storage_node(
+    proto::RegisterStorageNodeRequest request) {
+  Command command;
+  *command.mutable_register_storage_node() = request;
+  CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
+  CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
+  const ClusterState& state = context_.get_state();
+  const proto::StorageNodeRecord& record = *state.nodes.find_storage_node(request.name());
+  if (record.registration().disk_uuid() != request.disk_uuid()) {
+    co_return make_error(ErrorCode::kConflict, "two disks are registering as storage node '{}'",
+                         request.name());
+  }
+  monitor->record_storage_heartbeat(NodeId(record.id()), request.space());
+  proto::RegisterStorageNodeResponse response;
+  response.set_node(record.id());
+  response.set_cluster_uuid(state.cluster_uuid);
+  co_return response;
+}
+
+Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
+    proto::StorageHeartbeatRequest request) {
+  CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
+  if (monitor->record_storage_heartbeat(NodeId(request.node()), request.space())) {
+    co_return proto::Empty();
+  }
+  // A deposed leader may not know a node that has registered with its successor.
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  co_return make_error(ErrorCode::kNotFound, "storage node {} is unknown or was replaced",
+                       request.node());
+}
+
+Task<Result<proto::Empty>> ClusterService::record_service_heartbeat(Service request) {
+  CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
+  if (!monitor->record_service_heartbeat(request)) {
+    Command command;
+    *command.mutable_register_service() = request;
+    CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
+    CO_ASSIGN_OR_RETURN(monitor, get_monitor());
+    monitor->record_service_heartbeat(request);
+  }
+  co_return proto::Empty();
+}
+
+Task<Result<proto::Membership>> ClusterService::get_membership(
+    proto::GetMembershipRequest /*request*/) {
+  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  proto::Membership membership = monitor->make_membership();
+  membership.set_volume_count(context_.get_state().directory.get_volumes().size());
+  co_return membership;
+}
+
+Task<Result<proto::Empty>> ClusterService::drain_node(proto::DrainNodeRequest request) {
+  Command command;
+  *command.mutable_drain_node() = std::move(request);
+  return propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::remove_service(proto::RemoveServiceRequest request) {
+  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  if (monitor->is_service_up({Service::ROLE_GATEWAY, request.name()}) ||
+      monitor->is_service_up({Service::ROLE_WORKER, request.name()})) {
+    co_return make_error(ErrorCode::kConflict, "node '{}' is running: stop it first",
+                         request.name());
+  }
+  Command command;
+  *command.mutable_remove_service() = std::move(request);
+  co_return co_await propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::add_shards(proto::AddShardsRequest request) {
+  Command command;
+  *command.mutable_add_shards() = make_add_shards_command(request.shard_count());
+  return propose_command(std::move(command));
+}
+
+Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(
+    proto::FindVolumesRequest request) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  const VolumeDirectory& directory = context_.get_state().directory;
+  proto::FindVolumesResponse response;
+  for (const std::string& name : request.names()) {
+    if (directory.is_locked(name)) {
+      co_return make_error(ErrorCode::kBusy, "another operation on volume '{}' is unfinished",
+                           name);
+    }
+    const auto position = directory.get_volumes().find(name);
+    *response.add_locations() =
+        to_proto(position == directory.get_volumes().end() ? VolumeLocation() : position->second);
+  }
+  co_return response;
+}
+
+Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRequest request) {
+  const std::string request_id = request.request_id();
+  const Instant deadline = get_time() + kOperationWaitTimeout;
+  if (!context_.get_state().directory.get_operations().contains(request_id)) {
+    Command command;
+    *command.mutable_begin_operation()->mutable_request() = std::move(request);
+    command.mutable_begin_operation()->set_max_shard_imbalance(
+        context_.options.max_shard_imbalance);
+    CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
+  }
+  while (true) {
+    if (const auto* const outcome = context_.get_state().directory.find_outcome(request_id)) {
+      CO_RETURN_IF_ERROR(from_item_status(*outcome));
+      co_return proto::Empty();
+    }
+    CO_RETURN_IF_ERROR(get_monitor());
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kBusy, "the operation is recorded, and waits for a shard");
+    }
+    co_await context_.machine.wait_for_change(deadline);
+  }
+}
+
+}  // namespace caldera

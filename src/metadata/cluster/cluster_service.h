@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "metadata/cluster/cluster_context.h"
+#include "metadata/cluster/membership_monitor.h"
+#include "rpc/server.h"
+
+namespace caldera {
+
+// Answers the requests of the cluster group, and runs its leader's background work.
+class ClusterService {
+ public:
+  // Registers the handlers with `server`, which must not dispatch requests after this object is
+  // destroyed. `initial_shard_count` is used if this replica bootstraps the cluster.
+  ClusterService(ClusterContext context, rpc::Server& server, uint32_t initial_shard_count);
+
+ private:
+  Task<> follow_leadership();
+  Task<> lead_term();
+  Task<Status> bootstrap_cluster();
+  proto::ClusterCommand::AddShards make_add_shards_command(uint32_t shard_count) const;
+
+  // Returns the monitor of this term, up to date with the applied state, or kNotLeader. The pointer
+  // is valid until the next suspension.
+  Result<MembershipMonitor*> get_monitor();
+
+  // As get_monitor(), once the state includes everything that was committed before the call.
+  Task<Result<MembershipMonitor*>> confirm_leadership();
+
+  Task<Result<proto::Empty>> propose_command(proto::ClusterCommand command);
+
+  Task<Result<proto::ClusterView>> get_cluster_view(proto::GetClusterViewRequest request);
+  Task<Result<proto::RegisterStorageNodeResponse>> register_storage_node(
+      proto::RegisterStorageNodeRequest request);
+  Task<Result<proto::Empty>> record_storage_heartbeat(proto::StorageHeartbeatRequest request);
+  Task<Result<proto::Empty>> record_service_heartbeat(proto::ServiceHeartbeatRequest request);
+  Task<Result<proto::Membership>> get_membership(proto::GetMembershipRequest request);
+  Task<Result<proto::Empty>> drain_node(proto::DrainNodeRequest request);
+  Task<Result<proto::Empty>> remove_service(proto::RemoveServiceRequest request);
+  Task<Result<proto::Empty>> add_shards(proto::AddShardsRequest request);
+  Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
+  Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);
+
+  ClusterContext context_;
+  uint32_t initial_shard_count_;
+  std::optional<MembershipMonitor> monitor_;  // Present while lead_term() serves.
+  uint64_t monitor_term_ = 0;
+  uint64_t synchronized_index_ = 0;  // The applied index that `monitor_` reflects.
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

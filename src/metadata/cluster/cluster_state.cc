@@ -1,0 +1,74 @@
+#include "metadata/cluster/cluster_state.h"
+
+namespace caldera {
+namespace {
+
+using Command = proto::ClusterCommand;
+
+Status add_shards(ClusterState& state, const Command::AddShards& command) {
+  RETURN_IF_ERROR(validate_shard_count(command.shard_count()));
+  while (state.shards.size() < command.shard_count()) {
+    proto::ShardInfo& shard = state.shards.emplace_back();
+    shard.set_id(state.shards.size());
+    *shard.mutable_replica_addresses() = command.replica_addresses();
+  }
+  return {};
+}
+
+Status bootstrap_cluster(ClusterState& state, const Command::Bootstrap& command) {
+  if (!state.is_bootstrapped()) {
+    RETURN_IF_ERROR(add_shards(state, command.shards()));
+    state.cluster_uuid = command.cluster_uuid();
+  }
+  return {};
+}
+
+}  // namespace
+
+Status validate_shard_count(uint32_t shard_count) {
+  if (shard_count == 0 || shard_count > kMaxShardCount) {
+    return make_error(ErrorCode::kInvalidArgument, "shard count {} is not between 1 and {}",
+                      shard_count, kMaxShardCount);
+  }
+  return {};
+}
+
+Status ClusterState::apply_command(uint64_t index, const Command& command) {
+  if (!is_bootstrapped() && !command.has_bootstrap()) {
+    return make_error(ErrorCode::kUnavailable, "the cluster is not bootstrapped yet");
+  }
+  switch (command.command_case()) {
+    case Command::kBootstrap:
+      return bootstrap_cluster(*this, command.bootstrap());
+    case Command::kAddShards:
+      return add_shards(*this, command.add_shards());
+    case Command::kRegisterStorageNode:
+      return nodes.register_storage_node(command.register_storage_node());
+    case Command::kRegisterService:
+      return nodes.register_service(command.register_service());
+    case Command::kRemoveService:
+      nodes.remove_service(command.remove_service().name());
+      return {};
+    case Command::kDrainNode:
+      return nodes.start_drain(command.drain_node().name());
+    case Command::kRecordRetirement:
+      for (const uint32_t node : command.record_retirement().nodes()) {
+        nodes.record_retirement(NodeId(node), command.record_retirement().shard_count(),
+                                shards.size());
+      }
+      return {};
+    case Command::kBeginOperation:
+      return directory.begin_operation(index, command.begin_operation(), shards.size());
+    case Command::kAbortOperation:
+      directory.abort_operation(command.abort_operation());
+      return {};
+    case Command::kFinishOperation:
+      directory.finish_operation(command.finish_operation());
+      return {};
+    case Command::COMMAND_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kUnsupported, "log entry {} holds no known command", index);
+}
+
+}  // namespace caldera

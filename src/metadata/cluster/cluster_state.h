@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "metadata/cluster/node_registry.h"
+#include "metadata/cluster/volume_directory.h"
+
+namespace caldera {
+
+inline constexpr uint32_t kClusterFormatVersion = 1;
+inline constexpr uint32_t kMaxShardCount = 1024;
+
+Status validate_shard_count(uint32_t shard_count);
+
+// The replicated state of the cluster group.
+struct ClusterState {
+  std::string cluster_uuid;              // Empty before the bootstrap.
+  std::vector<proto::ShardInfo> shards;  // Element I is shard I + 1.
+  NodeRegistry nodes;
+  VolumeDirectory directory;
+
+  bool is_bootstrapped() const { return !cluster_uuid.empty(); }
+
+  // Deterministic. A command that fails changes nothing.
+  Status apply_command(uint64_t index, const proto::ClusterCommand& command);
+};
+
+}  // namespace caldera

@@ -1,0 +1,166 @@
+#include "metadata/cluster/cluster_state_machine.h"
+
+#include <ranges>
+
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+namespace {
+
+using Piece = proto::ClusterCheckpointPiece;
+
+constexpr size_t kRecordsPerPiece = 1024;
+
+// The records of a table that are not yet in a piece.
+template <typename Table>
+using RemainingRecords = std::ranges::subrange<typename Table::const_iterator>;
+
+// Passes up to `limit` records to `add_record`, and returns false if none was left.
+template <typename Records, typename Function>
+bool take_records(Records& records, size_t limit, Function add_record) {
+  const bool has_records = !records.empty();
+  for (; !records.empty() && limit > 0; records.advance(1), --limit) {
+    add_record(records.front());
+  }
+  return has_records;
+}
+
+class ClusterCheckpoint final : public raft::Checkpoint {
+ public:
+  explicit ClusterCheckpoint(std::shared_ptr<const ClusterState> state)
+      : state_(std::move(state)) {}
+
+  std::optional<std::string> read_piece() override {
+    Piece piece;
+    if (!std::exchange(is_header_read_, true)) {
+      fill_header(*piece.mutable_header());
+    } else if (!fill_records(piece)) {
+      return std::nullopt;
+    }
+    return piece.SerializeAsString();
+  }
+
+ private:
+  void fill_header(Piece::Header& header) const {
+    header.set_format_version(kClusterFormatVersion);
+    header.set_cluster_uuid(state_->cluster_uuid);
+    header.mutable_shards()->Add(state_->shards.begin(), state_->shards.end());
+    state_->directory.save_header(header);
+  }
+
+  bool fill_records(Piece& piece) {
+    return take_records(storage_nodes_, kRecordsPerPiece,
+                        [&](const auto& entry) { *piece.add_storage_nodes() = entry.second; }) ||
+           take_records(services_, kRecordsPerPiece,
+                        [&](const auto& entry) { *piece.add_services() = entry.second; }) ||
+           take_records(volumes_, kRecordsPerPiece,
+                        [&](const auto& entry) {
+                          Piece::Volume& volume = *piece.add_volumes();
+                          volume.set_name(entry.first);
+                          *volume.mutable_location() = to_proto(entry.second);
+                        }) ||
+           take_records(operations_, 1,
+                        [&](const auto& entry) { *piece.add_operations() = entry.second; }) ||
+           take_records(outcomes_, kRecordsPerPiece,
+                        [&](const auto& outcome) { *piece.add_outcomes() = outcome; });
+  }
+
+  std::shared_ptr<const ClusterState> state_;
+  bool is_header_read_ = false;
+  RemainingRecords<std::map<NodeId, proto::StorageNodeRecord>> storage_nodes_{
+      state_->nodes.get_storage_nodes()};
+  RemainingRecords<std::map<ServiceKey, proto::ServiceHeartbeatRequest>> services_{
+      state_->nodes.get_services()};
+  RemainingRecords<std::map<std::string, VolumeLocation>> volumes_{state_->directory.get_volumes()};
+  RemainingRecords<std::map<std::string, proto::VolumeOperation>> operations_{
+      state_->directory.get_operations()};
+  RemainingRecords<std::deque<Piece::Outcome>> outcomes_{state_->directory.get_outcomes()};
+};
+
+}  // namespace
+
+class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
+ public:
+  explicit Restorer(ClusterStateMachine& machine) : machine_(machine) {}
+
+  Status add_piece(std::string_view bytes) override {
+    Piece piece;
+    if (!piece.ParseFromArray(bytes.data(), bytes.size()) || piece.has_header() == has_header_) {
+      return make_error(ErrorCode::kCorrupt, "a cluster checkpoint piece of {} bytes is malformed",
+                        bytes.size());
+    }
+    if (piece.has_header()) {
+      RETURN_IF_ERROR(restore_header(piece.header()));
+    }
+    for (const proto::StorageNodeRecord& record : piece.storage_nodes()) {
+      state_->nodes.restore_storage_node(record);
+    }
+    for (const proto::ServiceHeartbeatRequest& service : piece.services()) {
+      RETURN_IF_ERROR(state_->nodes.register_service(service));
+    }
+    state_->directory.restore_piece(piece);
+    return {};
+  }
+
+  Status finish() override {
+    if (!has_header_) {
+      return make_error(ErrorCode::kCorrupt, "the cluster checkpoint has no header");
+    }
+    machine_.state_ = std::move(state_);
+    machine_.state_changed_.notify_all();
+    return {};
+  }
+
+ private:
+  Status restore_header(const Piece::Header& header) {
+    if (header.format_version() != kClusterFormatVersion) {
+      return make_error(ErrorCode::kUnsupported,
+                        "the cluster checkpoint has format version {}, expected {}",
+                        header.format_version(), kClusterFormatVersion);
+    }
+    state_->cluster_uuid = header.cluster_uuid();
+    state_->shards.assign(header.shards().begin(), header.shards().end());
+    has_header_ = true;
+    return {};
+  }
+
+  ClusterStateMachine& machine_;
+  std::shared_ptr<ClusterState> state_ = std::make_shared<ClusterState>();
+  bool has_header_ = false;
+};
+
+std::string ClusterStateMachine::apply(uint64_t index, std::string_view command) {
+  // A replica that skipped a committed command would diverge from the others.
+  proto::ClusterCommand message;
+  CALDERA_ASSERT(message.ParseFromArray(command.data(), command.size()));
+  CALDERA_ASSERT(message.format_version() == kClusterFormatVersion);
+  if (state_.use_count() > 1) {
+    state_ = std::make_shared<ClusterState>(*state_);
+  }
+  const Status status = state_->apply_command(index, message);
+  state_changed_.notify_all();
+  return to_item_status(status).SerializeAsString();
+}
+
+std::unique_ptr<raft::Checkpoint> ClusterStateMachine::capture_checkpoint() {
+  return std::make_unique<ClusterCheckpoint>(state_);
+}
+
+std::unique_ptr<raft::CheckpointRestorer> ClusterStateMachine::begin_restore() {
+  return std::make_unique<Restorer>(*this);
+}
+
+std::string encode_cluster_command(proto::ClusterCommand command) {
+  command.set_format_version(kClusterFormatVersion);
+  return command.SerializeAsString();
+}
+
+Task<Status> propose_cluster_command(raft::Group& group, proto::ClusterCommand command) {
+  CO_ASSIGN_OR_RETURN(const std::string result,
+                      co_await group.propose(encode_cluster_command(std::move(command))));
+  proto::ItemStatus status;
+  CALDERA_ASSERT(status.ParseFromString(result));
+  co_return from_item_status(status);
+}
+
+}  // namespace caldera

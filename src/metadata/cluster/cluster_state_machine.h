@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/cluster/cluster_state.h"
+#include "raft/group.h"
+#include "raft/state_machine.h"
+#include "runtime/wait.h"
+
+namespace caldera {
+
+// Replicates a ClusterState. The result of a command is a serialized ItemStatus.
+class ClusterStateMachine final : public raft::StateMachine {
+ public:
+  // Valid until the next suspension.
+  const ClusterState& get_state() const { return *state_; }
+
+  // Resumes after the next command or restore, or at `deadline`.
+  WaitQueue::Awaiter wait_for_change(Instant deadline = Instant::max()) {
+    return state_changed_.wait_until(deadline);
+  }
+
+  std::string apply(uint64_t index, std::string_view command) override;
+  std::unique_ptr<raft::Checkpoint> capture_checkpoint() override;
+  std::unique_ptr<raft::CheckpointRestorer> begin_restore() override;
+
+ private:
+  class Restorer;
+
+  // Shared with unfinished checkpoints, and copied before a change while one exists.
+  std::shared_ptr<ClusterState> state_ = std::make_shared<ClusterState>();
+  WaitQueue state_changed_;
+};
+
+std::string encode_cluster_command(proto::ClusterCommand command);
+
+// Replicates `command` in the cluster group, and returns the result of applying it.
+Task<Status> propose_cluster_command(raft::Group& group, proto::ClusterCommand command);
+
+}  // namespace caldera

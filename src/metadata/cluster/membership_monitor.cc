@@ -1,0 +1,168 @@
+#include "metadata/cluster/membership_monitor.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "protocol/geometry.h"
+
+namespace caldera {
+namespace {
+
+// The published space may be off by this fraction of the capacity for `used_bytes`, and of the
+// value itself for `user_available_bytes`, which matters most near 0.
+constexpr uint64_t kUsedBytesResolution = 256;
+constexpr uint64_t kAvailableBytesResolution = 32;
+
+uint64_t get_distance(uint64_t left, uint64_t right) {
+  return std::max(left, right) - std::min(left, right);
+}
+
+bool is_significant_change(const proto::NodeSpace& published, const proto::NodeSpace& current) {
+  return published.capacity_bytes() != current.capacity_bytes() ||
+         get_distance(published.used_bytes(), current.used_bytes()) >
+             current.capacity_bytes() / kUsedBytesResolution ||
+         get_distance(published.user_available_bytes(), current.user_available_bytes()) >
+             current.user_available_bytes() / kAvailableBytesResolution;
+}
+
+}  // namespace
+
+void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info) {
+  nodes_.try_emplace(NodeId(info.id()),
+                     MonitoredNode{.liveness = Liveness(info.is_up()), .space = info.space()});
+}
+
+void MembershipMonitor::synchronize(const NodeRegistry& registry) {
+  for (const auto& [id, record] : registry.get_storage_nodes()) {
+    const auto [position, is_new] = nodes_.try_emplace(id);
+    MonitoredNode& node = position->second;
+    node.record = record;
+    if (is_new) {
+      node.space = record.registration().space();
+    }
+    if (record.is_replaced()) {
+      node.liveness = Liveness(false);
+    }
+    publish_node(node);
+  }
+  std::erase_if(nodes_, [](const auto& entry) { return entry.second.record.id() == 0; });
+  for (const auto& [key, registration] : registry.get_services()) {
+    services_[key].registration = registration;
+  }
+  std::erase_if(services_,
+                [&](const auto& entry) { return !registry.get_services().contains(entry.first); });
+}
+
+bool MembershipMonitor::record_storage_heartbeat(NodeId node, const proto::NodeSpace& space) {
+  const auto position = nodes_.find(node);
+  if (position == nodes_.end() || position->second.record.is_replaced()) {
+    return false;
+  }
+  position->second.liveness.record_heartbeat(options_);
+  position->second.space = space;
+  publish_node(position->second);
+  return true;
+}
+
+bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRequest& request) {
+  const auto position = services_.find(get_service_key(request));
+  if (position == services_.end() ||
+      position->second.registration.SerializeAsString() != request.SerializeAsString()) {
+    return false;
+  }
+  position->second.liveness.record_heartbeat(options_);
+  return true;
+}
+
+void MembershipMonitor::advance() {
+  for (auto& [key, service] : services_) {
+    service.liveness.advance(options_);
+  }
+  for (auto& [id, node] : nodes_) {
+    node.liveness.advance(options_);
+  }
+  is_damping_enabled_ = has_enough_stable_hosts();
+  for (auto& [id, node] : nodes_) {
+    publish_node(node);
+  }
+}
+
+bool MembershipMonitor::has_enough_stable_hosts() const {
+  // Nodes are ordered by host.
+  uint32_t host_count = 0;
+  HostId last_host;
+  for (const auto& [id, node] : nodes_) {
+    if (node.record.state() == proto::NODE_STATE_ACTIVE && node.liveness.is_up() &&
+        !node.liveness.is_flapping() &&
+        std::exchange(last_host, get_host_id(id)) != get_host_id(id)) {
+      ++host_count;
+    }
+  }
+  return host_count >= kFragmentCount;
+}
+
+void MembershipMonitor::publish_node(MonitoredNode& node) {
+  const proto::RegisterStorageNodeRequest& registration = node.record.registration();
+  const bool is_up = node.liveness.is_up() && !(is_damping_enabled_ && node.liveness.is_flapping());
+  proto::StorageNodeInfo& info = node.published;
+  if (info.id() != 0 && info.is_up() == is_up && info.state() == node.record.state() &&
+      info.address() == registration.address() && info.rack() == registration.rack() &&
+      !is_significant_change(info.space(), node.space)) {
+    return;
+  }
+  if (info.id() != 0 && info.is_up() != is_up) {
+    log_info("storage node is {}: name={} node={}", is_up ? "up" : "down", info.name(), info.id());
+  }
+  info.set_id(node.record.id());
+  info.set_name(registration.name());
+  info.set_rack(registration.rack());
+  info.set_address(registration.address());
+  info.set_state(node.record.state());
+  info.set_is_up(is_up);
+  *info.mutable_space() = node.space;
+  node.change_count = ++change_count_;
+}
+
+bool MembershipMonitor::is_service_up(const ServiceKey& key) const {
+  const auto position = services_.find(key);
+  return position != services_.end() && position->second.liveness.is_up();
+}
+
+void MembershipMonitor::fill_view(const proto::ViewVersion& known_version,
+                                  proto::ClusterView& view) const {
+  view.mutable_version()->set_term(term_);
+  view.mutable_version()->set_change_count(change_count_);
+  view.set_is_delta(known_version.term() == term_);
+  const uint64_t known_change_count = view.is_delta() ? known_version.change_count() : 0;
+  for (const auto& [id, node] : nodes_) {
+    if (node.change_count > known_change_count) {
+      *view.add_storage_nodes() = node.published;
+    }
+  }
+}
+
+proto::Membership MembershipMonitor::make_membership() const {
+  proto::Membership membership;
+  bool is_confirmed = true;
+  for (const auto& [id, node] : nodes_) {
+    proto::Membership::StorageNode& entry = *membership.add_storage_nodes();
+    *entry.mutable_info() = node.published;
+    *entry.mutable_info()->mutable_space() = node.space;
+    entry.set_host(node.record.registration().host());
+    entry.set_is_replaced(node.record.is_replaced());
+    entry.set_is_flapping(node.liveness.is_up() && !node.published.is_up());
+    is_confirmed &= node.liveness.is_confirmed();
+  }
+  for (const auto& [key, service] : services_) {
+    proto::Membership::Service& entry = *membership.add_services();
+    *entry.mutable_registration() = service.registration;
+    entry.set_is_up(service.liveness.is_up());
+    // GroupHealth reports a failed metadata node sooner.
+    is_confirmed &= service.liveness.is_confirmed() ||
+                    key.first == proto::ServiceHeartbeatRequest::ROLE_METADATA;
+  }
+  membership.set_is_confirmed(is_confirmed);
+  return membership;
+}
+
+}  // namespace caldera

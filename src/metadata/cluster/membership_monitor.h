@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/cluster/cluster_options.h"
+#include "metadata/cluster/liveness.h"
+#include "metadata/cluster/node_registry.h"
+
+namespace caldera {
+
+// What the leader of one term knows beyond the replicated membership: liveness and space.
+//
+// It publishes each storage node with a change count, so that a poll of the cluster view returns
+// only the nodes that changed since the caller's previous poll.
+class MembershipMonitor {
+ public:
+  MembershipMonitor(ClusterOptions options, uint64_t term) : options_(options), term_(term) {}
+
+  // Adopts what the previous leader reported. Call it before the first synchronize().
+  void inherit_storage_node(const proto::StorageNodeInfo& info);
+
+  // Adopts the changes of `registry`. A node that is new to this monitor is presumed up.
+  void synchronize(const NodeRegistry& registry);
+
+  // Both return false, with no effect, for a node that is unknown or replaced.
+  bool record_storage_heartbeat(NodeId node, const proto::NodeSpace& space);
+  bool record_service_heartbeat(const proto::ServiceHeartbeatRequest& request);
+
+  // Lets one `liveness_interval` pass.
+  void advance();
+
+  bool is_service_up(const ServiceKey& key) const;
+
+  // Sets the storage nodes, the version and `is_delta` of `view`.
+  void fill_view(const proto::ViewVersion& known_version, proto::ClusterView& view) const;
+
+  proto::Membership make_membership() const;
+
+ private:
+  struct MonitoredNode {
+    Liveness liveness{true};
+    proto::StorageNodeRecord record;
+    proto::NodeSpace space;
+    proto::StorageNodeInfo published;
+    uint64_t change_count = 0;  // Of the monitor, when `published` last changed.
+  };
+
+  struct MonitoredService {
+    Liveness liveness{true};
+    proto::ServiceHeartbeatRequest registration;
+  };
+
+  // Whether writes remain possible while the flapping nodes are reported down.
+  bool has_enough_stable_hosts() const;
+  void publish_node(MonitoredNode& node);
+
+  ClusterOptions options_;
+  uint64_t term_;
+  uint64_t change_count_ = 0;
+  bool is_damping_enabled_ = false;
+  std::map<NodeId, MonitoredNode> nodes_;
+  std::map<ServiceKey, MonitoredService> services_;
+};
+
+}  // namespace caldera

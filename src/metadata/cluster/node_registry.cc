@@ -1,0 +1,175 @@
+#include "metadata/cluster/node_registry.h"
+
+#include <set>
+
+#include "protocol/geometry.h"
+#include "runtime/network.h"
+
+namespace caldera {
+namespace {
+
+using Service = proto::ServiceHeartbeatRequest;
+
+constexpr size_t kMaxFieldLength = 255;
+constexpr size_t kMaxServiceCount = 65536;
+constexpr uint32_t kMaxDiskSerial = (1U << kDiskSerialBits) - 1;
+constexpr uint32_t kMaxHostId = (1U << (32 - kDiskSerialBits)) - 1;
+
+Status validate_field(std::string_view field, std::string_view value, size_t min_length) {
+  if (value.size() < min_length || value.size() > kMaxFieldLength) {
+    return make_error(ErrorCode::kInvalidArgument, "the length {} of {} is not between {} and {}",
+                      value.size(), field, min_length, kMaxFieldLength);
+  }
+  return {};
+}
+
+// Every client parses the addresses in the cluster view, so an invalid one must not enter it.
+Status validate_address(std::string_view field, std::string_view value) {
+  RETURN_IF_ERROR(validate_field(field, value, 1));
+  RETURN_IF_ERROR(parse_address(value));
+  return {};
+}
+
+Status validate_registration(const proto::RegisterStorageNodeRequest& request) {
+  RETURN_IF_ERROR(validate_field("disk_uuid", request.disk_uuid(), 1));
+  RETURN_IF_ERROR(validate_field("name", request.name(), 1));
+  RETURN_IF_ERROR(validate_field("host", request.host(), 1));
+  RETURN_IF_ERROR(validate_field("rack", request.rack(), 0));
+  return validate_address("address", request.address());
+}
+
+Status validate_registration(const Service& request) {
+  RETURN_IF_ERROR(validate_field("name", request.name(), 1));
+  RETURN_IF_ERROR(validate_field("host", request.host(), 0));
+  RETURN_IF_ERROR(validate_field("rack", request.rack(), 0));
+  switch (request.role()) {
+    case Service::ROLE_GATEWAY:
+      return validate_address("nbd_address", request.nbd_address());
+    case Service::ROLE_METADATA:
+      return validate_address("raft_address", request.raft_address());
+    case Service::ROLE_WORKER:
+      return {};
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "role {} is unknown",
+                        std::to_underlying(request.role()));
+  }
+}
+
+}  // namespace
+
+const proto::StorageNodeRecord* NodeRegistry::find_storage_node(const std::string& name) const {
+  const auto position = current_nodes_by_name_.find(name);
+  return position == current_nodes_by_name_.end() ? nullptr : &nodes_.at(position->second);
+}
+
+Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeRequest& request) {
+  RETURN_IF_ERROR(validate_registration(request));
+  if (const auto known = newest_nodes_by_disk_.find(request.disk_uuid());
+      known != newest_nodes_by_disk_.end()) {
+    proto::StorageNodeRecord& record = nodes_.at(known->second);
+    const proto::RegisterStorageNodeRequest& previous = record.registration();
+    if (previous.name() != request.name() || previous.host() != request.host()) {
+      return make_error(ErrorCode::kConflict,
+                        "the disk of storage node '{}' on host '{}' cannot register as '{}' on "
+                        "host '{}'",
+                        previous.name(), previous.host(), request.name(), request.host());
+    }
+    if (!record.is_replaced()) {
+      *record.mutable_registration() = request;
+      return {};
+    }
+  }
+  ASSIGN_OR_RETURN(const NodeId id, allocate_node_id(request.host()));
+  if (const proto::StorageNodeRecord* const current = find_storage_node(request.name())) {
+    proto::StorageNodeRecord& replaced = nodes_.at(NodeId(current->id()));
+    replaced.set_state(proto::NODE_STATE_RETIRED);
+    replaced.set_is_replaced(true);
+  }
+  proto::StorageNodeRecord record;
+  record.set_id(id.value);
+  *record.mutable_registration() = request;
+  restore_storage_node(record);
+  return {};
+}
+
+Result<NodeId> NodeRegistry::allocate_node_id(const std::string& host_name) const {
+  const auto position = hosts_.find(host_name);
+  const Host host = position != hosts_.end() ? position->second : Host{HostId(hosts_.size() + 1)};
+  if (host.id.value > kMaxHostId || host.disk_count == kMaxDiskSerial) {
+    return make_error(ErrorCode::kNoSpace,
+                      "no node identifier is left for host '{}': the limits are {} hosts and {} "
+                      "disks on each",
+                      host_name, kMaxHostId, kMaxDiskSerial);
+  }
+  return make_node_id(host.id, host.disk_count + 1);
+}
+
+void NodeRegistry::restore_storage_node(const proto::StorageNodeRecord& record) {
+  const NodeId id(record.id());
+  const proto::RegisterStorageNodeRequest& registration = record.registration();
+  nodes_.emplace(id, record);
+  Host& host = hosts_[registration.host()];
+  host.id = get_host_id(id);
+  ++host.disk_count;
+  newest_nodes_by_disk_[registration.disk_uuid()] = id;
+  if (!record.is_replaced()) {
+    current_nodes_by_name_[registration.name()] = id;
+  }
+}
+
+Status NodeRegistry::start_drain(const std::string& name) {
+  const proto::StorageNodeRecord* const drained = find_storage_node(name);
+  if (drained == nullptr) {
+    return make_error(ErrorCode::kNotFound, "storage node '{}' does not exist", name);
+  }
+  if (drained->state() != proto::NODE_STATE_ACTIVE) {
+    return {};
+  }
+  std::set<HostId> remaining_hosts;
+  for (const auto& [id, record] : nodes_) {
+    if (record.state() == proto::NODE_STATE_ACTIVE && &record != drained) {
+      remaining_hosts.insert(get_host_id(id));
+    }
+  }
+  if (remaining_hosts.size() < kFragmentCount) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot drain storage node '{}': {} hosts with an active node would remain, "
+                      "and writes need {}",
+                      name, remaining_hosts.size(), kFragmentCount);
+  }
+  nodes_.at(NodeId(drained->id())).set_state(proto::NODE_STATE_DRAINING);
+  return {};
+}
+
+void NodeRegistry::record_retirement(NodeId node, uint32_t shard_count,
+                                     uint32_t total_shard_count) {
+  const auto position = nodes_.find(node);
+  if (position == nodes_.end()) {
+    return;
+  }
+  proto::StorageNodeRecord& record = position->second;
+  if (record.state() == proto::NODE_STATE_DRAINING && shard_count == total_shard_count) {
+    record.set_state(proto::NODE_STATE_RETIRED);
+  }
+  if (record.state() == proto::NODE_STATE_RETIRED) {
+    record.set_retired_shard_count(std::max(record.retired_shard_count(), shard_count));
+  }
+}
+
+Status NodeRegistry::register_service(const Service& request) {
+  RETURN_IF_ERROR(validate_registration(request));
+  const ServiceKey key = get_service_key(request);
+  if (services_.size() >= kMaxServiceCount && !services_.contains(key)) {
+    return make_error(ErrorCode::kNoSpace, "cannot register '{}': the limit is {} services",
+                      request.name(), kMaxServiceCount);
+  }
+  services_[key] = request;
+  return {};
+}
+
+void NodeRegistry::remove_service(const std::string& name) {
+  services_.erase({Service::ROLE_GATEWAY, name});
+  services_.erase({Service::ROLE_WORKER, name});
+}
+
+}  // namespace caldera

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/result.h"
+#include "metadata/cluster/cluster_state.pb.h"
+#include "protocol/identifiers.h"
+
+namespace caldera {
+
+using ServiceKey = std::pair<proto::ServiceHeartbeatRequest::Role, std::string>;
+
+inline ServiceKey get_service_key(const proto::ServiceHeartbeatRequest& service) {
+  return {service.role(), service.name()};
+}
+
+// The replicated part of the membership. A failed call changes nothing.
+class NodeRegistry {
+ public:
+  // Includes retired and replaced nodes, because maps may still name them.
+  const std::map<NodeId, proto::StorageNodeRecord>& get_storage_nodes() const { return nodes_; }
+  const std::map<ServiceKey, proto::ServiceHeartbeatRequest>& get_services() const {
+    return services_;
+  }
+
+  // Returns the node that has `name` now, or nullptr.
+  const proto::StorageNodeRecord* find_storage_node(const std::string& name) const;
+
+  // Follows the contract of RegisterStorageNodeRequest.
+  Status register_storage_node(const proto::RegisterStorageNodeRequest& request);
+
+  Status start_drain(const std::string& name);
+
+  // Records that shards 1 to `shard_count` have retired `node`. A draining node becomes retired
+  // only if that is all `total_shard_count` shards.
+  void record_retirement(NodeId node, uint32_t shard_count, uint32_t total_shard_count);
+
+  Status register_service(const proto::ServiceHeartbeatRequest& request);
+
+  // Forgets the gateway and the worker called `name`, if any.
+  void remove_service(const std::string& name);
+
+  void restore_storage_node(const proto::StorageNodeRecord& record);
+
+ private:
+  struct Host {
+    HostId id;
+    uint32_t disk_count = 0;
+  };
+
+  Result<NodeId> allocate_node_id(const std::string& host_name) const;
+
+  std::map<NodeId, proto::StorageNodeRecord> nodes_;
+  std::map<ServiceKey, proto::ServiceHeartbeatRequest> services_;
+
+  // Derived from `nodes_`.
+  std::map<std::string, Host> hosts_;
+  std::map<std::string, NodeId> current_nodes_by_name_;
+  std::map<std::string, NodeId> newest_nodes_by_disk_;
+};
+
+}  // namespace caldera

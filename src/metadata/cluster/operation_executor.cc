@@ -1,0 +1,213 @@
+#include "metadata/cluster/operation_executor.h"
+
+#include <map>
+#include <set>
+
+#include "base/log.h"
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+namespace {
+
+using Command = proto::ClusterCommand;
+using Operation = proto::VolumeOperation;
+
+constexpr Duration kRetryDelay = 100ms;
+
+// The volumes of one operation whose shards answered with an error.
+struct Refusals {
+  std::vector<uint64_t> volumes;
+  proto::ItemStatus first_status;
+
+  void add_status(uint64_t volume, const proto::ItemStatus& status) {
+    if (status.error_code() == 0) {
+      return;
+    }
+    if (volumes.empty()) {
+      first_status = status;
+    }
+    volumes.push_back(volume);
+  }
+};
+
+// Sends each shard of `operation` a copy of `prototype`, to which `add_item(request, index)` adds
+// the shard's volumes.
+template <typename Request, typename Function>
+Task<Result<Refusals>> call_shards(ClusterClient& cluster, const Operation& operation,
+                                   rpc::Method<Request, proto::BatchResponse> method,
+                                   Request prototype, Function add_item) {
+  std::map<ShardId, std::vector<int>> indexes_by_shard;
+  for (int index = 0; index < operation.locations_size(); ++index) {
+    indexes_by_shard[ShardId(operation.locations(index).shard())].push_back(index);
+  }
+  std::vector<Task<Result<proto::BatchResponse>>> calls;
+  for (const auto& [shard, indexes] : indexes_by_shard) {
+    Request request = prototype;
+    for (const int index : indexes) {
+      add_item(request, index);
+    }
+    calls.push_back(cluster.call_shard(shard, method, std::move(request)));
+  }
+  auto responses = co_await wait_for_all(std::move(calls));
+  Refusals refusals;
+  auto response = responses.begin();
+  for (const auto& [shard, indexes] : indexes_by_shard) {
+    CO_ASSIGN_OR_RETURN(const proto::BatchResponse batch, std::move(*response++));
+    for (int position = 0; position < batch.statuses_size(); ++position) {
+      refusals.add_status(operation.locations(indexes.at(position)).volume(),
+                          batch.statuses(position));
+    }
+  }
+  co_return refusals;
+}
+
+// One attempt to advance an operation. An error means that the attempt must be repeated.
+class OperationStep {
+ public:
+  OperationStep(const ClusterContext& context, Operation operation)
+      : context_(context), operation_(std::move(operation)), request_(operation_.request()) {}
+
+  Task<Status> run() {
+    if (operation_.has_abort_reason()) {
+      co_return co_await undo_creation();
+    }
+    if (is_creation(request_)) {
+      co_return co_await run_creation();
+    }
+    CO_ASSIGN_OR_RETURN(const Refusals refusals,
+                        co_await (request_.has_rename() ? rename_volume() : delete_volumes()));
+    co_return co_await finish_operation(refusals);
+  }
+
+ private:
+  uint64_t get_volume(int index) const { return operation_.locations(index).volume(); }
+
+  Task<Status> run_creation() {
+    proto::PinSnapshotsResponse pins;
+    if (request_.has_clone()) {
+      CO_ASSIGN_OR_RETURN(pins, co_await pin_source());
+      for (const auto& pin : pins.pins()) {
+        if (pin.status().error_code() != 0) {
+          co_return co_await abort_operation(pin.status());
+        }
+      }
+    }
+    CO_ASSIGN_OR_RETURN(const Refusals refusals, co_await create_volumes(pins));
+    co_return co_await (refusals.volumes.empty() ? finish_operation({})
+                                                 : abort_operation(refusals.first_status));
+  }
+
+  Task<Result<proto::PinSnapshotsResponse>> pin_source() {
+    proto::PinSnapshotsRequest request;
+    for (const proto::VolumeLocation& location : operation_.locations()) {
+      auto& item = *request.add_items();
+      item.mutable_snapshot()->set_volume(operation_.source().volume());
+      item.mutable_snapshot()->set_snapshot(request_.clone().snapshot());
+      item.set_clone(location.volume());
+    }
+    return context_.cluster.call_shard(ShardId(operation_.source().shard()), methods::kPinSnapshots,
+                                       std::move(request));
+  }
+
+  Task<Result<Refusals>> create_volumes(const proto::PinSnapshotsResponse& pins) {
+    return call_shards(context_.cluster, operation_, methods::kCreateVolumes, {},
+                       [this, &pins](proto::CreateVolumesRequest& request, int index) {
+                         auto& item = *request.add_items();
+                         item.set_volume(get_volume(index));
+                         item.set_name(request_.names(index));
+                         if (request_.has_clone()) {
+                           item.set_size_bytes(pins.pins(index).size_bytes());
+                           *item.mutable_parent() = pins.pins(index).reference();
+                         } else {
+                           item.set_size_bytes(request_.create().size_bytes());
+                         }
+                       });
+  }
+
+  Task<Status> undo_creation() {
+    CO_ASSIGN_OR_RETURN(const Refusals refusals, co_await delete_volumes());
+    CO_RETURN_IF_ERROR(from_item_status(refusals.first_status));
+    if (request_.has_clone()) {
+      proto::UnpinSnapshotsRequest request;
+      for (const proto::VolumeLocation& location : operation_.locations()) {
+        request.add_clones(location.volume());
+      }
+      CO_RETURN_IF_ERROR(co_await context_.cluster.call_shard(
+          ShardId(operation_.source().shard()), methods::kUnpinSnapshots, std::move(request)));
+    }
+    co_return co_await finish_operation({});
+  }
+
+  Task<Result<Refusals>> delete_volumes() {
+    proto::DeleteVolumesRequest prototype;
+    prototype.set_request_id(request_.request_id());
+    prototype.set_creation_watermark(context_.get_state().directory.get_creation_watermark().value);
+    return call_shards(context_.cluster, operation_, methods::kDeleteVolumes, std::move(prototype),
+                       [this](proto::DeleteVolumesRequest& request, int index) {
+                         request.add_volumes(get_volume(index));
+                       });
+  }
+
+  Task<Result<Refusals>> rename_volume() {
+    proto::RenameVolumesRequest prototype;
+    prototype.set_request_id(request_.request_id());
+    return call_shards(context_.cluster, operation_, methods::kRenameVolumes, std::move(prototype),
+                       [this](proto::RenameVolumesRequest& request, int index) {
+                         auto& item = *request.add_items();
+                         item.set_volume(get_volume(index));
+                         item.set_name(request_.rename().new_name());
+                       });
+  }
+
+  Task<Status> abort_operation(const proto::ItemStatus& reason) {
+    Command command;
+    command.mutable_abort_operation()->set_request_id(request_.request_id());
+    *command.mutable_abort_operation()->mutable_reason() = reason;
+    return propose_cluster_command(context_.group, std::move(command));
+  }
+
+  Task<Status> finish_operation(const Refusals& refusals) {
+    Command command;
+    Command::FinishOperation& finish = *command.mutable_finish_operation();
+    finish.set_request_id(request_.request_id());
+    *finish.mutable_outcome() = refusals.first_status;
+    finish.mutable_unchanged_volumes()->Add(refusals.volumes.begin(), refusals.volumes.end());
+    return propose_cluster_command(context_.group, std::move(command));
+  }
+
+  const ClusterContext& context_;
+  const Operation operation_;
+  const proto::ChangeVolumesRequest& request_;
+};
+
+Task<> execute_operation(const ClusterContext& context, std::string request_id,
+                         std::set<std::string>& running_requests) {
+  while (context.get_state().directory.get_operations().contains(request_id)) {
+    const Operation& operation = context.get_state().directory.get_operations().at(request_id);
+    const uint64_t operation_id = operation.id();
+    OperationStep step(context, operation);
+    if (const Status status = co_await step.run(); !status) {
+      log_warning("volume operation will be retried: operation={} error={}", operation_id,
+                  status.error());
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+  running_requests.erase(request_id);
+}
+
+}  // namespace
+
+Task<> execute_volume_operations(ClusterContext context) {
+  std::set<std::string> running_requests;
+  TaskScope tasks;
+  while (true) {
+    for (const auto& [request_id, operation] : context.get_state().directory.get_operations()) {
+      if (running_requests.insert(request_id).second) {
+        tasks.spawn(execute_operation(context, request_id, running_requests));
+      }
+    }
+    co_await context.machine.wait_for_change();
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,264 @@
+#include "metadata/cluster/volume_directory.h"
+
+#include <algorithm>
+
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+namespace {
+
+using Request = proto::ChangeVolumesRequest;
+
+constexpr size_t kMaxRequestIdLength = 64;
+constexpr size_t kMaxNameLength = 255;
+
+// A clone does not lock its source: the source's shard orders the pin against a deletion.
+std::vector<std::string> get_locked_names(const Request& request) {
+  std::vector<std::string> names(request.names().begin(), request.names().end());
+  if (request.has_rename()) {
+    names.push_back(request.rename().new_name());
+  }
+  return names;
+}
+
+// Bounds the size of the state. The management module applies the rules for operators.
+Status validate_name_length(const std::string& name) {
+  if (name.size() > kMaxNameLength) {
+    return make_error(ErrorCode::kInvalidArgument, "the name length {} is above {}", name.size(),
+                      kMaxNameLength);
+  }
+  return {};
+}
+
+Status validate_request(const Request& request) {
+  if (request.request_id().empty() || request.request_id().size() > kMaxRequestIdLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the length {} of request_id is not between 1 and {}",
+                      request.request_id().size(), kMaxRequestIdLength);
+  }
+  if (request.change_case() == Request::CHANGE_NOT_SET) {
+    return make_error(ErrorCode::kInvalidArgument, "the request names no change");
+  }
+  const size_t max_name_count = request.has_rename() ? 1 : VolumeDirectory::kMaxNamesPerOperation;
+  if (request.names().empty() || std::cmp_greater(request.names_size(), max_name_count)) {
+    return make_error(ErrorCode::kInvalidArgument, "the name count {} is not between 1 and {}",
+                      request.names_size(), max_name_count);
+  }
+  for (const std::string& name :
+       {request.clone().volume(), request.clone().snapshot(), request.rename().new_name()}) {
+    RETURN_IF_ERROR(validate_name_length(name));
+  }
+  HashSet<std::string_view> seen_names;
+  for (const std::string& name : request.names()) {
+    RETURN_IF_ERROR(validate_name_length(name));
+    if (!seen_names.insert(name).second) {
+      return make_error(ErrorCode::kInvalidArgument, "volume '{}' is given twice", name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+proto::VolumeLocation to_proto(VolumeLocation location) {
+  proto::VolumeLocation message;
+  message.set_volume(location.volume.value);
+  message.set_shard(location.shard.value);
+  return message;
+}
+
+VolumeLocation from_proto(const proto::VolumeLocation& message) {
+  return {VolumeId(message.volume()), ShardId(message.shard())};
+}
+
+bool is_creation(const Request& request) { return request.has_create() || request.has_clone(); }
+
+const proto::ItemStatus* VolumeDirectory::find_outcome(const std::string& request_id) const {
+  const auto position = outcome_serials_.find(request_id);
+  return position == outcome_serials_.end()
+             ? nullptr
+             : &outcomes_[position->second - first_outcome_serial_].status();
+}
+
+VolumeId VolumeDirectory::get_creation_watermark() const {
+  VolumeId watermark = last_volume_ + 1;
+  for (const auto& [request_id, operation] : operations_) {
+    if (is_creation(operation.request())) {
+      watermark = std::min(watermark, VolumeId(operation.locations(0).volume()));
+    }
+  }
+  return watermark;
+}
+
+Status VolumeDirectory::begin_operation(uint64_t index,
+                                        const proto::ClusterCommand::BeginOperation& command,
+                                        uint32_t shard_count) {
+  const Request& request = command.request();
+  RETURN_IF_ERROR(validate_request(request));
+  if (operations_.contains(request.request_id()) || find_outcome(request.request_id()) != nullptr) {
+    return {};
+  }
+  if (operations_.size() >= kMaxOperationCount) {
+    return make_error(ErrorCode::kBusy, "{} volume operations are unfinished", operations_.size());
+  }
+  for (const std::string& name : get_locked_names(request)) {
+    if (is_locked(name)) {
+      return make_error(ErrorCode::kBusy, "another operation on volume '{}' is unfinished", name);
+    }
+  }
+  if (const Status status = check_names(request); !status) {
+    add_outcome(request.request_id(), to_item_status(status));
+    return {};
+  }
+  proto::VolumeOperation operation;
+  operation.set_id(index);
+  *operation.mutable_request() = request;
+  if (request.has_clone()) {
+    *operation.mutable_source() = to_proto(volumes_.at(request.clone().volume()));
+  }
+  if (is_creation(request)) {
+    assign_locations(operation, shard_count, command.max_shard_imbalance());
+  } else {
+    for (const std::string& name : request.names()) {
+      *operation.add_locations() = to_proto(volumes_.at(name));
+    }
+  }
+  add_operation(std::move(operation));
+  return {};
+}
+
+Status VolumeDirectory::check_names(const Request& request) const {
+  const auto check_name = [this](const std::string& name, bool must_exist) -> Status {
+    if (volumes_.contains(name) == must_exist) {
+      return {};
+    }
+    return must_exist ? make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name)
+                      : make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
+  };
+  if (request.has_clone()) {
+    RETURN_IF_ERROR(check_name(request.clone().volume(), true));
+  }
+  for (const std::string& name : request.names()) {
+    RETURN_IF_ERROR(check_name(name, !is_creation(request)));
+  }
+  return request.has_rename() ? check_name(request.rename().new_name(), false) : Status();
+}
+
+// A batch of up to `max_shard_imbalance` volumes is never split, so its volumes can be snapshotted
+// atomically.
+void VolumeDirectory::assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
+                                       uint32_t max_shard_imbalance) {
+  std::vector<uint64_t> counts(shard_count);
+  for (const auto& [shard, count] : volume_counts_) {
+    counts.at(shard.value - 1) = count;
+  }
+  for (uint64_t remaining_count = operation.request().names_size(); remaining_count > 0;) {
+    const uint64_t group_size =
+        std::min<uint64_t>(remaining_count, std::max(max_shard_imbalance, 1U));
+    const auto emptiest = std::ranges::min_element(counts);
+    if (counts[filling_shard_.value - 1] + group_size > *emptiest + max_shard_imbalance) {
+      filling_shard_ = ShardId(emptiest - counts.begin() + 1);
+    }
+    for (uint64_t item = 0; item < group_size; ++item) {
+      last_volume_ = last_volume_ + 1;
+      *operation.add_locations() = to_proto(VolumeLocation{last_volume_, filling_shard_});
+    }
+    counts[filling_shard_.value - 1] += group_size;
+    remaining_count -= group_size;
+  }
+}
+
+void VolumeDirectory::abort_operation(const proto::ClusterCommand::AbortOperation& command) {
+  const auto position = operations_.find(command.request_id());
+  if (position != operations_.end() && !position->second.has_abort_reason()) {
+    *position->second.mutable_abort_reason() = command.reason();
+  }
+}
+
+void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperation& command) {
+  const auto entry = operations_.extract(command.request_id());
+  if (entry.empty()) {
+    return;
+  }
+  const proto::VolumeOperation& operation = entry.mapped();
+  const Request& request = operation.request();
+  const HashSet<uint64_t> unchanged_volumes(command.unchanged_volumes().begin(),
+                                            command.unchanged_volumes().end());
+  for (int index = 0; index < request.names_size(); ++index) {
+    const std::string& name = request.names(index);
+    const VolumeLocation location = from_proto(operation.locations(index));
+    if (is_creation(request)) {
+      --volume_counts_[location.shard];
+      if (!operation.has_abort_reason()) {
+        add_volume(name, location);
+      }
+    } else if (!unchanged_volumes.contains(location.volume.value)) {
+      remove_volume(name);
+      if (request.has_rename()) {
+        add_volume(request.rename().new_name(), location);
+      }
+    }
+  }
+  for (const std::string& name : get_locked_names(request)) {
+    locked_names_.erase(name);
+  }
+  add_outcome(command.request_id(),
+              operation.has_abort_reason() ? operation.abort_reason() : command.outcome());
+}
+
+void VolumeDirectory::add_operation(proto::VolumeOperation operation) {
+  for (std::string& name : get_locked_names(operation.request())) {
+    locked_names_.insert(std::move(name));
+  }
+  if (is_creation(operation.request())) {
+    for (const proto::VolumeLocation& location : operation.locations()) {
+      ++volume_counts_[ShardId(location.shard())];
+    }
+  }
+  std::string request_id = operation.request().request_id();
+  operations_.emplace(std::move(request_id), std::move(operation));
+}
+
+void VolumeDirectory::add_volume(const std::string& name, VolumeLocation location) {
+  volumes_.emplace(name, location);
+  ++volume_counts_[location.shard];
+}
+
+void VolumeDirectory::remove_volume(const std::string& name) {
+  --volume_counts_[volumes_.extract(name).mapped().shard];
+}
+
+void VolumeDirectory::add_outcome(const std::string& request_id, const proto::ItemStatus& status) {
+  outcome_serials_.emplace(request_id, first_outcome_serial_ + outcomes_.size());
+  Outcome& outcome = outcomes_.emplace_back();
+  outcome.set_request_id(request_id);
+  *outcome.mutable_status() = status;
+  if (outcomes_.size() > kMaxOutcomeCount) {
+    outcome_serials_.erase(outcomes_.front().request_id());
+    outcomes_.pop_front();
+    ++first_outcome_serial_;
+  }
+}
+
+void VolumeDirectory::save_header(proto::ClusterCheckpointPiece::Header& header) const {
+  header.set_last_volume(last_volume_.value);
+  header.set_filling_shard(filling_shard_.value);
+}
+
+void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) {
+  if (piece.has_header()) {
+    last_volume_ = VolumeId(piece.header().last_volume());
+    filling_shard_ = ShardId(piece.header().filling_shard());
+  }
+  for (const auto& volume : piece.volumes()) {
+    add_volume(volume.name(), from_proto(volume.location()));
+  }
+  for (const proto::VolumeOperation& operation : piece.operations()) {
+    add_operation(operation);
+  }
+  for (const Outcome& outcome : piece.outcomes()) {
+    add_outcome(outcome.request_id(), outcome.status());
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/hash_map.h"
+#include "base/result.h"
+#include "metadata/cluster/cluster_state.pb.h"
+#include "protocol/identifiers.h"
+
+namespace caldera {
+
+struct VolumeLocation {
+  VolumeId volume;
+  ShardId shard;
+};
+
+proto::VolumeLocation to_proto(VolumeLocation location);
+VolumeLocation from_proto(const proto::VolumeLocation& message);
+
+// Maps volume names to shards, and holds the intents of the operations that change this mapping.
+// An operation locks its names from begin_operation() to finish_operation(), and changes the
+// mapping only at its end.
+class VolumeDirectory {
+ public:
+  using Outcome = proto::ClusterCheckpointPiece::Outcome;
+
+  static constexpr size_t kMaxNamesPerOperation = 8192;
+  static constexpr size_t kMaxOperationCount = 1024;
+  // A request is recognized as repeated until this many later ones have ended.
+  static constexpr size_t kMaxOutcomeCount = 65536;
+
+  const std::map<std::string, VolumeLocation>& get_volumes() const { return volumes_; }
+  bool is_locked(const std::string& name) const { return locked_names_.contains(name); }
+
+  // The unfinished operations, by request identifier.
+  const std::map<std::string, proto::VolumeOperation>& get_operations() const {
+    return operations_;
+  }
+
+  // Oldest first.
+  const std::deque<Outcome>& get_outcomes() const { return outcomes_; }
+
+  // Returns nullptr unless the request has ended.
+  const proto::ItemStatus* find_outcome(const std::string& request_id) const;
+
+  // Every creation of a volume with a lower identifier has finished or been aborted.
+  VolumeId get_creation_watermark() const;
+
+  // Records the intent of a request, or its outcome if a name is wrong, unless either is already
+  // recorded. Fails, with no effect, if the request is malformed or with kBusy.
+  Status begin_operation(uint64_t index, const proto::ClusterCommand::BeginOperation& command,
+                         uint32_t shard_count);
+
+  // Both have no effect on a request that has ended. The first reason to abort is kept.
+  void abort_operation(const proto::ClusterCommand::AbortOperation& command);
+  void finish_operation(const proto::ClusterCommand::FinishOperation& command);
+
+  void save_header(proto::ClusterCheckpointPiece::Header& header) const;
+  void restore_piece(const proto::ClusterCheckpointPiece& piece);
+
+ private:
+  Status check_names(const proto::ChangeVolumesRequest& request) const;
+  void assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
+                        uint32_t max_shard_imbalance);
+  void add_operation(proto::VolumeOperation operation);
+  void add_volume(const std::string& name, VolumeLocation location);
+  void remove_volume(const std::string& name);
+  void add_outcome(const std::string& request_id, const proto::ItemStatus& status);
+
+  std::map<std::string, VolumeLocation> volumes_;
+  std::map<std::string, proto::VolumeOperation> operations_;
+  std::deque<Outcome> outcomes_;
+  VolumeId last_volume_;
+  ShardId filling_shard_{1};  // Where the last volume was created.
+
+  // Derived from the members above.
+  HashSet<std::string> locked_names_;
+  std::map<ShardId, uint64_t> volume_counts_;  // Including the volumes that are being created.
+  HashMap<std::string, uint64_t> outcome_serials_;
+  uint64_t first_outcome_serial_ = 0;  // Of outcomes_.front().
+};
+
+// Whether `request` creates or clones volumes.
+bool is_creation(const proto::ChangeVolumesRequest& request);
+
+}  // namespace caldera

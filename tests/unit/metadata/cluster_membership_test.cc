@@ -1,0 +1,133 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "metadata/cluster/membership_monitor.h"
+
+namespace caldera {
+namespace {
+
+proto::NodeSpace make_space(uint64_t used_bytes) {
+  constexpr uint64_t kCapacity = 1'000'000;
+  proto::NodeSpace space;
+  space.set_capacity_bytes(kCapacity);
+  space.set_used_bytes(used_bytes);
+  space.set_user_available_bytes(kCapacity - used_bytes);
+  return space;
+}
+
+NodeId get_node_id(uint32_t index) { return make_node_id(HostId(index + 1), 1); }
+
+class ClusterMembershipTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kNodeCount = 12;
+
+  void SetUp() override {
+    for (uint32_t index = 0; index < kNodeCount; ++index) {
+      proto::RegisterStorageNodeRequest request;
+      request.set_name(fmt::format("storage-{}", index));
+      request.set_host(request.name());
+      request.set_disk_uuid(request.name());
+      request.set_address("s:1");
+      *request.mutable_space() = make_space(0);
+      ASSERT_TRUE(registry.register_storage_node(request));
+    }
+    monitor.synchronize(registry);
+  }
+
+  // Every node but `silent_nodes` sends heartbeats.
+  void advance_time(Duration duration, const std::set<uint32_t>& silent_nodes = {}) {
+    for (; duration > 0s; duration -= options.liveness_interval) {
+      for (uint32_t index = 0; index < kNodeCount; ++index) {
+        if (!silent_nodes.contains(index)) {
+          ASSERT_TRUE(monitor.record_storage_heartbeat(get_node_id(index), make_space(0)));
+        }
+      }
+      monitor.advance();
+    }
+  }
+
+  proto::ClusterView get_view(const proto::ViewVersion& known_version = {}) const {
+    proto::ClusterView view;
+    monitor.fill_view(known_version, view);
+    return view;
+  }
+
+  bool is_up(int index) const { return get_view().storage_nodes(index).is_up(); }
+
+  ClusterOptions options;
+  NodeRegistry registry;
+  MembershipMonitor monitor{options, 1};
+};
+
+TEST_F(ClusterMembershipTest, ReportsSilentNodeDownAfterTimeout) {
+  advance_time(options.node_timeout, {0});
+  EXPECT_TRUE(is_up(0));
+  EXPECT_FALSE(monitor.make_membership().is_confirmed());
+  advance_time(options.liveness_interval, {0});
+  EXPECT_FALSE(is_up(0));
+  EXPECT_TRUE(is_up(1));
+  EXPECT_TRUE(monitor.make_membership().is_confirmed());
+  advance_time(options.liveness_interval);
+  EXPECT_TRUE(is_up(0));
+}
+
+TEST_F(ClusterMembershipTest, NewLeaderStartsFromPreviousView) {
+  advance_time(4s, {0});
+  monitor.record_storage_heartbeat(get_node_id(1), make_space(500'000));
+  const proto::ClusterView previous_view = get_view();
+  monitor = MembershipMonitor(options, 2);
+  for (const proto::StorageNodeInfo& info : previous_view.storage_nodes()) {
+    monitor.inherit_storage_node(info);
+  }
+  monitor.synchronize(registry);
+  const proto::ClusterView view = get_view(previous_view.version());
+  EXPECT_FALSE(view.is_delta());
+  EXPECT_FALSE(view.storage_nodes(0).is_up());
+  EXPECT_TRUE(view.storage_nodes(1).is_up());
+  EXPECT_EQ(view.storage_nodes(1).space().used_bytes(), 500'000);
+}
+
+TEST_F(ClusterMembershipTest, DeltaHasOnlySignificantChanges) {
+  const proto::ViewVersion version = get_view().version();
+  monitor.record_storage_heartbeat(get_node_id(2), make_space(100));
+  monitor.record_storage_heartbeat(get_node_id(3), make_space(100'000));
+  const proto::ClusterView delta = get_view(version);
+  EXPECT_TRUE(delta.is_delta());
+  ASSERT_EQ(delta.storage_nodes_size(), 1);
+  EXPECT_EQ(delta.storage_nodes(0).name(), "storage-3");
+  EXPECT_EQ(monitor.make_membership().storage_nodes(2).info().space().used_bytes(), 100);
+}
+
+TEST_F(ClusterMembershipTest, PublishesSmallChangesOfNearlyFullNode) {
+  monitor.record_storage_heartbeat(get_node_id(0), make_space(1'000'000));
+  monitor.record_storage_heartbeat(get_node_id(0), make_space(999'990));
+  EXPECT_EQ(get_view().storage_nodes(0).space().user_available_bytes(), 10);
+}
+
+TEST_F(ClusterMembershipTest, DampsThirdOutage) {
+  for (int outage = 1; outage <= 3; ++outage) {
+    advance_time(4s, {0});
+    advance_time(1s);
+    EXPECT_EQ(is_up(0), outage < 3);
+  }
+  EXPECT_TRUE(monitor.make_membership().storage_nodes(0).is_flapping());
+  advance_time(options.flap_delay_step);
+  EXPECT_TRUE(is_up(0));
+
+  advance_time(options.flap_window);
+  advance_time(4s, {0});
+  advance_time(options.liveness_interval);
+  EXPECT_TRUE(is_up(0));
+}
+
+TEST_F(ClusterMembershipTest, DampingNeverStallsWrites) {
+  for (int outage = 1; outage <= 5; ++outage) {
+    advance_time(4s, {0, 1});
+    advance_time(options.liveness_interval);
+    EXPECT_TRUE(is_up(0) && is_up(1));
+  }
+}
+
+}  // namespace
+}  // namespace caldera

@@ -1,0 +1,298 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/cluster/cluster_state_machine.h"
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+namespace {
+
+using Command = proto::ClusterCommand;
+using Request = proto::ChangeVolumesRequest;
+using testing::HasSubstr;
+
+std::vector<std::string> read_pieces(raft::Checkpoint& checkpoint) {
+  std::vector<std::string> pieces;
+  while (std::optional<std::string> piece = checkpoint.read_piece()) {
+    pieces.push_back(*std::move(piece));
+  }
+  return pieces;
+}
+
+std::vector<std::string> make_names(std::string_view prefix, int count) {
+  std::vector<std::string> names(count);
+  for (int index = 0; index < count; ++index) {
+    names[index] = fmt::format("{}{}", prefix, index);
+  }
+  return names;
+}
+
+Request make_request(const std::string& request_id, const std::vector<std::string>& names) {
+  Request request;
+  request.set_request_id(request_id);
+  request.mutable_names()->Add(names.begin(), names.end());
+  return request;
+}
+
+Request make_create(const std::string& request_id, const std::vector<std::string>& names) {
+  Request request = make_request(request_id, names);
+  request.mutable_create()->set_size_bytes(4096);
+  return request;
+}
+
+Request make_delete(const std::string& request_id, const std::vector<std::string>& names) {
+  Request request = make_request(request_id, names);
+  request.mutable_remove();
+  return request;
+}
+
+Command make_bootstrap(const std::string& uuid, uint32_t shard_count) {
+  Command command;
+  command.mutable_bootstrap()->set_cluster_uuid(uuid);
+  command.mutable_bootstrap()->mutable_shards()->set_shard_count(shard_count);
+  command.mutable_bootstrap()->mutable_shards()->add_replica_addresses("m:1");
+  return command;
+}
+
+class ClusterStateTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kMaxShardImbalance = 8;
+
+  void SetUp() override { ASSERT_TRUE(apply_command(make_bootstrap("id", 2))); }
+
+  const ClusterState& get_state() const { return machine->get_state(); }
+  const VolumeDirectory& get_directory() const { return get_state().directory; }
+
+  Status apply_command(const Command& command) {
+    proto::ItemStatus status;
+    EXPECT_TRUE(
+        status.ParseFromString(machine->apply(++last_index, encode_cluster_command(command))));
+    return from_item_status(status);
+  }
+
+  Result<NodeId> register_node(const std::string& name, const std::string& host,
+                               const std::string& disk, const std::string& address = "s:1") {
+    Command command;
+    auto& request = *command.mutable_register_storage_node();
+    request.set_name(name);
+    request.set_host(host);
+    request.set_disk_uuid(disk);
+    request.set_address(address);
+    RETURN_IF_ERROR(apply_command(command));
+    return NodeId(get_state().nodes.find_storage_node(name)->id());
+  }
+
+  const proto::StorageNodeRecord& get_node(NodeId node) const {
+    return get_state().nodes.get_storage_nodes().at(node);
+  }
+
+  Status drain_node(const std::string& name) {
+    Command command;
+    command.mutable_drain_node()->set_name(name);
+    return apply_command(command);
+  }
+
+  Status begin_operation(const Request& request) {
+    Command command;
+    *command.mutable_begin_operation()->mutable_request() = request;
+    command.mutable_begin_operation()->set_max_shard_imbalance(kMaxShardImbalance);
+    return apply_command(command);
+  }
+
+  void finish_operation(const std::string& request_id, std::vector<uint64_t> unchanged = {}) {
+    Command command;
+    command.mutable_finish_operation()->set_request_id(request_id);
+    command.mutable_finish_operation()->mutable_unchanged_volumes()->Add(unchanged.begin(),
+                                                                         unchanged.end());
+    ASSERT_TRUE(apply_command(command));
+  }
+
+  Status run_operation(const Request& request) {
+    RETURN_IF_ERROR(begin_operation(request));
+    finish_operation(request.request_id());
+    return from_item_status(*get_directory().find_outcome(request.request_id()));
+  }
+
+  VolumeLocation get_location(const std::string& name) const {
+    return get_directory().get_volumes().at(name);
+  }
+
+  std::unique_ptr<ClusterStateMachine> machine = std::make_unique<ClusterStateMachine>();
+  uint64_t last_index = 0;
+};
+
+TEST_F(ClusterStateTest, IgnoresSecondBootstrap) {
+  ASSERT_TRUE(apply_command(make_bootstrap("other", 5)));
+  EXPECT_EQ(get_state().cluster_uuid, "id");
+  EXPECT_EQ(get_state().shards.size(), 2);
+}
+
+TEST_F(ClusterStateTest, EncodesHostInNodeId) {
+  const NodeId first = register_node("a", "host-1", "disk-a").value();
+  const NodeId second = register_node("b", "host-1", "disk-b").value();
+  const NodeId third = register_node("c", "host-2", "disk-c").value();
+  EXPECT_NE(first, second);
+  EXPECT_EQ(get_host_id(first), get_host_id(second));
+  EXPECT_NE(get_host_id(first), get_host_id(third));
+  EXPECT_EQ(register_node("a", "host-1", "disk-a").value(), first);
+}
+
+TEST_F(ClusterStateTest, RetiresReplacedDiskAndNeverReusesItsId) {
+  const NodeId original = register_node("a", "host", "disk-1").value();
+  const NodeId replacement = register_node("a", "host", "disk-2").value();
+  EXPECT_EQ(get_node(original).state(), proto::NODE_STATE_RETIRED);
+  const NodeId returned = register_node("a", "host", "disk-1").value();
+  EXPECT_GT(returned, replacement);
+  EXPECT_EQ(get_node(replacement).state(), proto::NODE_STATE_RETIRED);
+  EXPECT_EQ(get_node(returned).state(), proto::NODE_STATE_ACTIVE);
+}
+
+TEST_F(ClusterStateTest, RejectsInvalidRegistrations) {
+  ASSERT_TRUE(register_node("a", "host-1", "disk"));
+  EXPECT_TRUE(has_error(register_node("a", "host-2", "disk"), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(register_node("b", "host-1", "disk"), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(register_node("b", "", "other"), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(
+      has_error(register_node("b", "host", "other", "no-port"), ErrorCode::kInvalidArgument));
+  EXPECT_EQ(get_state().nodes.get_storage_nodes().size(), 1);
+}
+
+TEST_F(ClusterStateTest, KeepsElevenActiveHosts) {
+  for (const std::string& name : make_names("n", 12)) {
+    ASSERT_TRUE(register_node(name, name, name));
+  }
+  ASSERT_TRUE(register_node("second-disk", "n1", "second-disk"));
+  EXPECT_TRUE(drain_node("n0"));
+  EXPECT_TRUE(drain_node("n0"));
+  EXPECT_TRUE(drain_node("n1"));
+  EXPECT_THAT(drain_node("n2").error().message, HasSubstr("10 hosts"));
+  EXPECT_TRUE(has_error(drain_node("absent"), ErrorCode::kNotFound));
+}
+
+TEST_F(ClusterStateTest, RetiresDrainingNodeOnlyAfterEveryShard) {
+  for (const std::string& name : make_names("n", 12)) {
+    ASSERT_TRUE(register_node(name, name, name));
+  }
+  ASSERT_TRUE(drain_node("n0"));
+  const NodeId node(get_state().nodes.find_storage_node("n0")->id());
+  Command command;
+  command.mutable_record_retirement()->add_nodes(node.value);
+  command.mutable_record_retirement()->set_shard_count(1);
+  ASSERT_TRUE(apply_command(command));
+  EXPECT_EQ(get_node(node).state(), proto::NODE_STATE_DRAINING);
+  command.mutable_record_retirement()->set_shard_count(2);
+  ASSERT_TRUE(apply_command(command));
+  EXPECT_EQ(register_node("n0", "n0", "n0").value(), node);
+  EXPECT_EQ(get_node(node).state(), proto::NODE_STATE_RETIRED);
+}
+
+TEST_F(ClusterStateTest, FillsOneShardUpToTheImbalance) {
+  std::string shards;
+  for (const std::string& name : make_names("v", 26)) {
+    ASSERT_TRUE(run_operation(make_create(name, {name})));
+    shards += std::to_string(get_location(name).shard.value);
+  }
+  EXPECT_EQ(shards, "11111111222222222222222211");
+}
+
+TEST_F(ClusterStateTest, KeepsSmallBatchInOneShard) {
+  ASSERT_TRUE(run_operation(make_create("1", make_names("a", 6))));
+  ASSERT_TRUE(run_operation(make_create("2", make_names("b", 4))));
+  EXPECT_NE(get_location("a0").shard, get_location("b0").shard);
+  EXPECT_EQ(get_location("b0").shard, get_location("b3").shard);
+}
+
+TEST_F(ClusterStateTest, RejectsWholeBatchForOneWrongName) {
+  ASSERT_TRUE(run_operation(make_create("1", {"a"})));
+  EXPECT_THAT(run_operation(make_create("2", {"b", "a"})).error().message, HasSubstr("'a'"));
+  EXPECT_THAT(run_operation(make_delete("3", {"a", "c"})).error().message, HasSubstr("'c'"));
+  EXPECT_TRUE(has_error(run_operation(make_delete("4", {"a", "a"})), ErrorCode::kInvalidArgument));
+  EXPECT_EQ(get_directory().get_volumes().size(), 1);
+}
+
+TEST_F(ClusterStateTest, AppliesRepeatedRequestOnce) {
+  ASSERT_TRUE(run_operation(make_create("1", {"a"})));
+  const VolumeId first_id = get_location("a").volume;
+  ASSERT_TRUE(run_operation(make_delete("2", {"a"})));
+  ASSERT_TRUE(run_operation(make_create("1", {"a"})));
+  EXPECT_TRUE(get_directory().get_volumes().empty());
+  ASSERT_TRUE(run_operation(make_create("3", {"a"})));
+  ASSERT_TRUE(run_operation(make_delete("2", {"a"})));
+  EXPECT_GT(get_location("a").volume, first_id);
+}
+
+TEST_F(ClusterStateTest, LocksNamesAndHoldsWatermarkUntilFinish) {
+  ASSERT_TRUE(begin_operation(make_create("1", {"a"})));
+  ASSERT_TRUE(run_operation(make_create("2", {"b"})));
+  EXPECT_TRUE(has_error(begin_operation(make_delete("3", {"b", "a"})), ErrorCode::kBusy));
+  EXPECT_EQ(get_directory().get_creation_watermark(), VolumeId(1));
+  finish_operation("1");
+  EXPECT_EQ(get_directory().get_creation_watermark(), VolumeId(3));
+  EXPECT_TRUE(run_operation(make_delete("3", {"b", "a"})));
+}
+
+TEST_F(ClusterStateTest, AbortedCreationLeavesNoVolume) {
+  ASSERT_TRUE(begin_operation(make_create("1", {"a"})));
+  Command command;
+  command.mutable_abort_operation()->set_request_id("1");
+  *command.mutable_abort_operation()->mutable_reason() =
+      to_item_status(make_error(ErrorCode::kNotFound, "no snapshot"));
+  ASSERT_TRUE(apply_command(command));
+  EXPECT_TRUE(has_error(run_operation(make_create("1", {"a"})), ErrorCode::kNotFound));
+  EXPECT_TRUE(get_directory().get_volumes().empty());
+  EXPECT_FALSE(get_directory().is_locked("a"));
+}
+
+TEST_F(ClusterStateTest, KeepsVolumeWhoseShardRefusedDeletion) {
+  ASSERT_TRUE(run_operation(make_create("1", {"a", "b"})));
+  ASSERT_TRUE(begin_operation(make_delete("2", {"a", "b"})));
+  finish_operation("2", {get_location("b").volume.value});
+  EXPECT_THAT(get_directory().get_volumes(), testing::ElementsAre(testing::Key("b")));
+}
+
+TEST_F(ClusterStateTest, RestoresCapturedStateDespiteLaterCommands) {
+  ASSERT_TRUE(register_node("a", "host", "disk-1"));
+  const NodeId replacement = register_node("a", "host", "disk-2").value();
+  ASSERT_TRUE(run_operation(make_create("1", make_names("v", 3000))));
+  ASSERT_TRUE(begin_operation(make_create("2", {"pending"})));
+  const auto checkpoint = machine->capture_checkpoint();
+  const auto apply_later_commands = [&] {
+    EXPECT_TRUE(has_error(begin_operation(make_delete("3", {"pending"})), ErrorCode::kBusy));
+    finish_operation("2");
+    EXPECT_TRUE(run_operation(make_create("4", make_names("w", 20))));
+    EXPECT_EQ(register_node("a", "host", "disk-2").value(), replacement);
+    EXPECT_TRUE(register_node("b", "host", "disk-3"));
+    return read_pieces(*machine->capture_checkpoint());
+  };
+  const std::vector<std::string> expected_pieces = apply_later_commands();
+
+  machine = std::make_unique<ClusterStateMachine>();
+  const auto restorer = machine->begin_restore();
+  for (const std::string& piece : read_pieces(*checkpoint)) {
+    ASSERT_TRUE(restorer->add_piece(piece));
+  }
+  ASSERT_TRUE(restorer->finish());
+  EXPECT_EQ(apply_later_commands(), expected_pieces);
+}
+
+TEST_F(ClusterStateTest, MatchesGoldenBytes) {
+  using namespace std::string_literals;
+  EXPECT_EQ(encode_cluster_command(make_bootstrap("id", 2)),
+            "\x08\x01\x12\x0d\x0a\x02id\x12\x07\x08\x02\x12\x03m:1"s);
+  ASSERT_TRUE(run_operation(make_create("r", {"v"})));
+  EXPECT_THAT(read_pieces(*machine->capture_checkpoint()),
+              testing::ElementsAre("\x0a\x1c\x08\x01\x12\x02id\x1a\x07\x08\x01\x12\x03m:1"
+                                   "\x1a\x07\x08\x02\x12\x03m:1\x20\x01\x28\x01"s,
+                                   "\x22\x09\x0a\x01v\x12\x04\x08\x01\x10\x01"s,
+                                   "\x32\x05\x0a\x01r\x12\x00"s));
+}
+
+TEST_F(ClusterStateTest, RejectsMalformedCheckpoints) {
+  EXPECT_TRUE(
+      has_error(machine->begin_restore()->add_piece("\x0a\x02\x08\x02"), ErrorCode::kUnsupported));
+  EXPECT_TRUE(has_error(machine->begin_restore()->add_piece("\xff"), ErrorCode::kCorrupt));
+  EXPECT_TRUE(has_error(machine->begin_restore()->finish(), ErrorCode::kCorrupt));
+}
+
+}  // namespace
+}  // namespace caldera

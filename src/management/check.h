@@ -9,6 +9,8 @@ namespace caldera::management {
 
 struct CheckOptions {
   bool is_deep = false;  // Also verifies every checksum, and the parity of every chunk.
+  // Garbage that its shard's push deletes within this time is not an orphan.
+  Duration orphan_delay = 1s;
 };
 
 struct CheckReport {

@@ -41,4 +41,10 @@ Task<Status> start_drain(Context context, std::string name);
 // Returns once no map references the draining node `name`, and it is retired in every shard.
 Task<Status> wait_until_drained(Context context, std::string name);
 
+// Forgets a gateway or a worker that was stopped for good, so that it no longer counts as down.
+Task<Status> remove_node(Context context, std::string name);
+
+// Adds shards until there are at least `shard_count`.
+Task<Status> add_shards(Context context, uint32_t shard_count);
+
 }  // namespace caldera::management

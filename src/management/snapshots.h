@@ -17,10 +17,11 @@ struct SnapshotInfo {
   std::optional<std::string> gateway;  // Absent if the snapshot is detached.
 };
 
-// The snapshots of volumes in one shard are taken at one instant.
+// Up to 2,048 snapshots of volumes in one shard are taken at one instant.
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names);
 
 // Takes the snapshot `snapshot` of every volume, and returns the number of volumes.
+// kAlreadyExists: some volume has a snapshot of that name.
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot);
 
 // Returns the snapshots of `volume`, or of all volumes, sorted by volume name and then by age.

@@ -29,7 +29,8 @@ struct ClusterStatus {
   uint64_t degraded_chunk_count = 0;  // Chunks and segments with fewer than 11 usable fragments.
   uint64_t volume_count = 0;
   uint32_t shard_count = 0;
-  uint32_t usable_host_count = 0;  // Hosts with a storage node that is active and up.
+  bool is_metadata_available = false;  // Whether every group has a leader.
+  uint32_t usable_host_count = 0;      // Hosts with a storage node that is active and up.
 
   // How many more failures leave all data readable, writes possible, and the metadata available.
   uint32_t tolerated_data_failure_count = 0;
@@ -42,13 +43,13 @@ struct ClusterStatus {
 // How long get_status() waits for a metadata leader before it reports kUnavailable.
 inline constexpr Duration kStatusTimeout = 3s;
 
-// Returns by the deadline, and within about twice kStatusTimeout. The figures that a group without
-// a leader would have supplied are 0.
+// Returns by the deadline, and within about three times kStatusTimeout. The figures that a group
+// without a leader would have supplied are 0.
 Task<ClusterStatus> get_status(Context context);
 
-// Returns once the cluster accepts writes, and each of `node_names` has registered and is up. With
-// fewer than 11 storage hosts it waits only for the nodes and the metadata groups. The error at the
-// deadline says what is still missing.
+// Returns once every metadata group has a leader, and each of `node_names` has registered and is
+// up. The cluster then accepts writes, if those nodes include active storage nodes on 11 hosts. The
+// error at the deadline says what is still missing.
 Task<Status> wait_until_ready(Context context, std::vector<std::string> node_names);
 
 }  // namespace caldera::management

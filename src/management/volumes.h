@@ -16,7 +16,7 @@ struct VolumeInfo {
   bool is_shared = false;
   ShardId shard;
   uint64_t snapshot_count = 0;
-  WallTime created_at;
+  uint64_t stored_bytes = 0;  // Before coding, with its snapshots and unreclaimed overwrites.
 };
 
 Task<Status> create_volumes(Context context, std::vector<std::string> names, uint64_t size_bytes);

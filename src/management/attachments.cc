@@ -1,0 +1,164 @@
+#include "management/attachments.h"
+
+#include "management/membership.h"
+#include "management/targets.h"
+#include "protocol/export_name.h"
+
+namespace caldera::management {
+namespace {
+
+struct Gateways {
+  std::map<std::string, std::string> addresses;  // By name.
+  std::vector<std::string> running_names;
+};
+
+// The attachment that a target already has.
+struct ExistingAttachment {
+  std::string gateway;  // Empty if detached.
+  bool is_shared = false;
+};
+
+Task<Result<Gateways>> load_gateways(Context context) {
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  Gateways gateways;
+  for (const NodeInfo& node : make_node_list(membership, {})) {
+    if (node.role == NodeRole::kGateway) {
+      gateways.addresses.emplace(node.name, node.address);
+      if (node.is_up) {
+        gateways.running_names.push_back(node.name);
+      }
+    }
+  }
+  co_return gateways;
+}
+
+Status check_compatible(const Target& target, const ExistingAttachment& existing,
+                        const AttachOptions& options) {
+  if (options.gateway && *options.gateway != existing.gateway) {
+    return make_error(ErrorCode::kConflict,
+                      "'{}' is attached at gateway '{}': detach it first, or force the attach",
+                      target.name, existing.gateway);
+  }
+  if (options.is_shared != existing.is_shared) {
+    return make_error(
+        ErrorCode::kConflict,
+        "'{}' is attached at gateway '{}' as {}: detach it first, or force the attach", target.name,
+        existing.gateway, existing.is_shared ? "shared" : "not shared");
+  }
+  return {};
+}
+
+// Gives each running gateway an equal run of consecutive targets, which tend to share a shard. The
+// first volume's identifier rotates the runs, so volumes attached one by one are spread too.
+Result<std::string> select_running_gateway(const Gateways& gateways, const Targets& targets,
+                                           size_t index, const std::string& fenced_gateway) {
+  const std::vector<std::string>& names = gateways.running_names;
+  if (names.empty()) {
+    return make_error(ErrorCode::kConflict, "cannot attach '{}': no gateway is running",
+                      targets[index].name);
+  }
+  const size_t position = targets.front().id.volume() + index * names.size() / targets.size();
+  // A gateway that is being fenced may have failed too recently to be reported down.
+  const std::string& name = names[position % names.size()];
+  return name != fenced_gateway ? name : names[(position + 1) % names.size()];
+}
+
+Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const Targets& targets,
+                                                std::span<const ExistingAttachment> existing,
+                                                const AttachOptions& options) {
+  std::vector<Attachment> attachments(targets.size());
+  for (size_t index = 0; index < targets.size(); ++index) {
+    std::string& gateway = attachments[index].gateway;
+    attachments[index].name = targets[index].name;
+    if (!existing[index].gateway.empty() && !options.is_forced) {
+      RETURN_IF_ERROR(check_compatible(targets[index], existing[index], options));
+      gateway = existing[index].gateway;
+    } else if (options.gateway) {
+      gateway = *options.gateway;
+    } else {
+      ASSIGN_OR_RETURN(gateway,
+                       select_running_gateway(gateways, targets, index, existing[index].gateway));
+    }
+    if (!gateways.addresses.contains(gateway)) {
+      return make_error(ErrorCode::kNotFound, "gateway '{}' does not exist", gateway);
+    }
+  }
+  return attachments;
+}
+
+std::string format_uri(const std::string& address, const ExportName& name) {
+  return address.starts_with('/')
+             ? fmt::format("nbd+unix:///{}?socket={}", format_export_name(name), address)
+             : fmt::format("nbd://{}/{}", address, format_export_name(name));
+}
+
+Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targets& targets,
+                                                     std::vector<ExistingAttachment> existing,
+                                                     AttachOptions options) {
+  CO_ASSIGN_OR_RETURN(const Gateways gateways, co_await load_gateways(context));
+  CO_ASSIGN_OR_RETURN(auto attachments, assign_gateways(gateways, targets, existing, options));
+  std::string secrets(targets.size() * kAttachmentSecretSize, '\0');
+  context.cluster.get_runtime().random.generate_secret(std::as_writable_bytes(std::span(secrets)));
+  proto::AttachRequest prototype;
+  prototype.set_is_shared(options.is_shared);
+  prototype.set_force(options.is_forced);
+  CO_RETURN_IF_ERROR(co_await call_in_batches(
+      context, targets, methods::kAttach, prototype,
+      [&](proto::AttachRequest& request, size_t index) {
+        auto& item = *request.add_items();
+        *item.mutable_target() = targets[index].id;
+        item.set_gateway(attachments[index].gateway);
+        item.set_secret(secrets.substr(index * kAttachmentSecretSize, kAttachmentSecretSize));
+      },
+      [&](const proto::AttachResponse& response, int position, size_t index) -> Status {
+        const auto& result = response.attachments(position);
+        RETURN_IF_ERROR(check_item_status(targets[index], result.status()));
+        attachments[index].uri =
+            format_uri(gateways.addresses.at(attachments[index].gateway),
+                       {targets[index].shard, AttachmentId(result.attachment()), result.secret()});
+        return {};
+      }));
+  co_return attachments;
+}
+
+}  // namespace
+
+Task<Result<std::vector<Attachment>>> attach_volumes(Context context,
+                                                     std::vector<std::string> names,
+                                                     AttachOptions options) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+  std::vector<ExistingAttachment> existing;
+  existing.reserve(volumes.size());
+  for (const proto::VolumeInfo& volume : volumes) {
+    existing.push_back({volume.gateway(), volume.is_shared()});
+  }
+  co_return co_await attach_targets(context, targets, std::move(existing), std::move(options));
+}
+
+Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
+                                                       std::vector<SnapshotName> names,
+                                                       AttachOptions options) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
+  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));
+  std::vector<ExistingAttachment> existing;
+  existing.reserve(snapshots.size());
+  for (const proto::SnapshotInfo& snapshot : snapshots) {
+    existing.push_back({snapshot.gateway()});
+  }
+  options.is_shared = false;
+  co_return co_await attach_targets(context, targets, std::move(existing), std::move(options));
+}
+
+Task<Status> detach_volumes(Context context, std::vector<std::string> names) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  co_return co_await apply_to_targets(context, targets, methods::kDetach);
+}
+
+Task<Status> detach_snapshots(Context context, std::vector<SnapshotName> names) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
+  CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
+  co_return co_await apply_to_targets(context, targets, methods::kDetach);
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,49 @@
+#include "management/check.h"
+
+#include <algorithm>
+
+#include "management/inventory_check.h"
+#include "management/requests.h"
+#include "runtime/semaphore.h"
+
+namespace caldera::management {
+namespace {
+
+// Bounds the memory of a check, which holds the inventories of this many nodes.
+constexpr size_t kConcurrentNodeCount = 32;
+
+Task<Status> run_with_permit(Semaphore& semaphore, Task<Status> task) {
+  const Semaphore::Permit permit = co_await semaphore.acquire();
+  co_return co_await task;
+}
+
+Task<Status> check_inventories(Context context, CheckOptions options, CheckReport& report) {
+  Semaphore semaphore(kConcurrentNodeCount);
+  std::vector<Task<Status>> tasks;
+  for (const auto& [id, node] : context.cluster.get_storage_nodes()) {
+    tasks.push_back(run_with_permit(
+        semaphore,
+        check_node_inventory(context, id, context.cluster.get_shards(), options, report)));
+  }
+  co_return co_await run_all(std::move(tasks));
+}
+
+Task<Result<CheckReport>> run_checks(Context context, CheckOptions options) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  CheckReport report;
+  CO_RETURN_IF_ERROR(co_await check_inventories(context, options, report));
+  std::ranges::sort(report.problems);
+  co_return report;
+}
+
+}  // namespace
+
+Task<Result<CheckReport>> check_cluster(Context context, CheckOptions options) {
+  auto report = co_await run_until_deadline(run_checks(context, options), context.deadline);
+  if (!report) {
+    co_return make_error(ErrorCode::kUnavailable, "the check did not finish before its deadline");
+  }
+  co_return *std::move(report);
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "management/status.h"
+#include "protocol/cluster_management.pb.h"
+#include "protocol/volume.pb.h"
+
+namespace caldera::management {
+
+// What the leaders of a cluster's groups reported.
+struct ClusterReports {
+  proto::Membership membership;
+  std::vector<proto::GroupHealth> groups;
+  std::vector<proto::ShardStatistics> shards;
+  std::vector<ShardId> unavailable_shards;
+};
+
+ClusterStatus assess_health(const ClusterReports& reports);
+
+}  // namespace caldera::management

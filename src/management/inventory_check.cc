@@ -1,0 +1,208 @@
+#include "management/inventory_check.h"
+
+#include <algorithm>
+#include <map>
+
+#include "management/requests.h"
+#include "protocol/shard_methods.h"
+#include "protocol/storage_methods.h"
+
+namespace caldera::management {
+namespace {
+
+using Fragments = std::vector<FragmentId>;
+using FragmentLengths = std::vector<FragmentLength>;  // Sorted by fragment.
+
+constexpr int kNodeAttemptCount = 3;
+constexpr Duration kNodeRetryDelay = 200ms;
+constexpr Duration kListTimeout = 3s;
+constexpr Duration kVerifyTimeout = 60s;
+constexpr size_t kVerifyBatchSize = 64;
+
+std::string encode_fragments(std::span<const FragmentId> fragments) {
+  return std::string(to_string_view(std::as_bytes(fragments)));
+}
+
+template <Record T>
+Status append_records(std::vector<T>& records, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const std::vector<T> parsed, parse_records<T>(bytes));
+  records.insert(records.end(), parsed.begin(), parsed.end());
+  return {};
+}
+
+const FragmentLength* find_fragment(const FragmentLengths& list, const FragmentId& fragment) {
+  const auto position = std::ranges::lower_bound(list, fragment, {}, &FragmentLength::fragment);
+  return position != list.end() && position->fragment == fragment ? &*position : nullptr;
+}
+
+size_t count_listed(const Fragments& fragments, const FragmentLengths& list) {
+  return std::ranges::count_if(fragments, [&](const FragmentId& fragment) {
+    return find_fragment(list, fragment) != nullptr;
+  });
+}
+
+class InventoryCheck {
+ public:
+  InventoryCheck(Context context, const proto::StorageNodeInfo& node, std::vector<ShardId> shards,
+                 CheckOptions options, CheckReport& report)
+      : context_(context),
+        node_(node),
+        shards_(std::move(shards)),
+        options_(options),
+        report_(report) {}
+
+  Task<Status> run() {
+    CO_ASSIGN_OR_RETURN(const FragmentLengths references, co_await list_references());
+    report_.referenced_fragment_count += references.size();
+    const FragmentLengths inventory = co_await list_inventory();
+    Fragments present;
+    Fragments absent;
+    for (const FragmentLength& reference : references) {
+      const FragmentLength* const stored = find_fragment(inventory, reference.fragment);
+      (stored != nullptr && stored->length >= reference.length ? present : absent)
+          .push_back(reference.fragment);
+    }
+    Fragments damaged;
+    if (options_.is_deep) {
+      co_await verify_fragments(present, damaged, absent);
+    }
+    CO_RETURN_IF_ERROR(co_await report_confirmed_losses(absent, damaged));
+    co_return co_await report_orphans(inventory, references);
+  }
+
+ private:
+  Task<Result<FragmentLengths>> list_references() {
+    FragmentLengths references;
+    for (const ShardId shard : shards_) {
+      proto::ListReferencesRequest request;
+      request.set_node(node_.id());
+      do {
+        CO_ASSIGN_OR_RETURN(
+            const auto page,
+            co_await call_shard(context_, shard, methods::kListReferences, request));
+        CO_RETURN_IF_ERROR(append_records(references, page.fragments()));
+        request.set_cursor(page.next_cursor());
+      } while (!request.cursor().empty());
+    }
+    // A chunk that moves from the tail to a range between two pages is listed twice.
+    std::ranges::sort(references, {}, &FragmentLength::fragment);
+    const auto duplicates = std::ranges::unique(references, {}, &FragmentLength::fragment);
+    references.erase(duplicates.begin(), duplicates.end());
+    co_return references;
+  }
+
+  // Returns nullopt, now and later, once the node has proved unreachable.
+  template <typename Request, typename Response>
+  Task<std::optional<Response>> call_node(rpc::Method<Request, Response> method, Request request,
+                                          Duration timeout) {
+    for (int attempt = 1; !node_error_; ++attempt) {
+      auto response = co_await context_.cluster.call_node(
+          NodeId(node_.id()), method, request, {}, {.timeout = timeout, .lane = rpc::Lane::kBulk});
+      if (response) {
+        co_return std::move(response->body);
+      }
+      if (attempt == kNodeAttemptCount || !node_.is_up()) {
+        node_error_ = fmt::format("is unreachable ({})", response.error());
+      } else {
+        co_await sleep_for(kNodeRetryDelay);
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  // Returns only what was listed before the node became unreachable.
+  Task<FragmentLengths> list_inventory() {
+    FragmentLengths inventory;
+    proto::ListFragmentsRequest request;
+    while (true) {
+      const auto page = co_await call_node(methods::kListFragments, request, kListTimeout);
+      if (!page || page->fragments().empty() || !append_records(inventory, page->fragments())) {
+        co_return inventory;
+      }
+      request.set_start_after(encode_fragments({&inventory.back().fragment, 1}));
+    }
+  }
+
+  Task<> verify_fragments(const Fragments& fragments, Fragments& damaged, Fragments& unverified) {
+    for (const auto batch : split_into_batches<FragmentId>(fragments, kVerifyBatchSize)) {
+      proto::VerifyRequest request;
+      request.set_fragments(encode_fragments(batch));
+      const auto response = co_await call_node(methods::kVerify, request, kVerifyTimeout);
+      if (!response || !append_records(damaged, response->corrupt_fragments())) {
+        unverified.insert(unverified.end(), batch.begin(), batch.end());
+      }
+    }
+  }
+
+  // Damage needs no confirmation, and a repair may already have replaced the fragment.
+  Task<Status> report_confirmed_losses(const Fragments& absent, const Fragments& damaged) {
+    if (!damaged.empty()) {
+      report_.corrupt_fragment_count += damaged.size();
+      report_.problems.push_back(
+          fmt::format("Storage node '{}' had {} corrupt fragments, such as {}.", node_.name(),
+                      damaged.size(), damaged.front()));
+    }
+    if (absent.empty()) {
+      co_return Status();
+    }
+    CO_ASSIGN_OR_RETURN(const FragmentLengths references, co_await list_references());
+    if (const size_t missing_count = count_listed(absent, references); missing_count != 0) {
+      report_.missing_fragment_count += missing_count;
+      report_.problems.push_back(
+          fmt::format("Storage node '{}' {}: {} referenced fragments are missing.", node_.name(),
+                      node_error_.value_or("has lost data"), missing_count));
+    }
+    co_return Status();
+  }
+
+  Task<Result<Fragments>> find_garbage(const FragmentLengths& inventory,
+                                       const FragmentLengths& references) {
+    std::map<ShardId, Fragments> unreferenced;
+    for (const FragmentLength& stored : inventory) {
+      if (find_fragment(references, stored.fragment) == nullptr) {
+        unreferenced[stored.fragment.shard].push_back(stored.fragment);
+      }
+    }
+    Fragments garbage;
+    for (const ShardId shard : shards_) {
+      for (const auto batch : split_into_batches<FragmentId>(unreferenced[shard])) {
+        proto::FindGarbageRequest request;
+        request.set_fragments(encode_fragments(batch));
+        CO_ASSIGN_OR_RETURN(const auto response,
+                            co_await call_shard(context_, shard, methods::kFindGarbage, request));
+        CO_RETURN_IF_ERROR(append_records(garbage, response.garbage_fragments()));
+      }
+    }
+    co_return garbage;
+  }
+
+  Task<Status> report_orphans(const FragmentLengths& inventory, const FragmentLengths& references) {
+    CO_ASSIGN_OR_RETURN(const Fragments garbage, co_await find_garbage(inventory, references));
+    if (!garbage.empty()) {
+      co_await sleep_for(options_.orphan_delay);
+      const FragmentLengths remaining = co_await list_inventory();
+      report_.orphan_fragment_count += count_listed(garbage, remaining);
+    }
+    co_return Status();
+  }
+
+  Context context_;
+  proto::StorageNodeInfo node_;
+  std::vector<ShardId> shards_;
+  CheckOptions options_;
+  CheckReport& report_;
+  // Why the node's fragments cannot be used.
+  std::optional<std::string> node_error_ =
+      node_.state() == proto::NODE_STATE_RETIRED ? std::optional("is retired") : std::nullopt;
+};
+
+}  // namespace
+
+Task<Status> check_node_inventory(Context context, NodeId node, std::vector<ShardId> shards,
+                                  CheckOptions options, CheckReport& report) {
+  InventoryCheck check(context, context.cluster.find_storage_node(node)->info, std::move(shards),
+                       options, report);
+  co_return co_await check.run();
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,109 @@
+#include "management/membership.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "management/requests.h"
+#include "protocol/cluster_management_methods.h"
+
+namespace caldera::management {
+namespace {
+
+using Service = proto::ServiceHeartbeatRequest;
+
+constexpr Duration kConfirmationTimeout = 3500ms;
+constexpr Duration kConfirmationInterval = 100ms;
+
+NodeState convert_node_state(proto::NodeState state) {
+  switch (state) {
+    case proto::NODE_STATE_ACTIVE:
+      return NodeState::kActive;
+    case proto::NODE_STATE_DRAINING:
+      return NodeState::kDraining;
+    default:
+      return NodeState::kRetired;
+  }
+}
+
+NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
+  const proto::StorageNodeInfo& info = node.info();
+  return {.name = info.name(),
+          .role = NodeRole::kStorage,
+          .host = node.host(),
+          .rack = info.rack(),
+          .address = info.address(),
+          .state = convert_node_state(info.state()),
+          .is_up = info.is_up(),
+          .id = NodeId(info.id()),
+          .capacity_bytes = info.space().capacity_bytes(),
+          .used_bytes = info.space().used_bytes()};
+}
+
+}  // namespace
+
+Task<Result<proto::Membership>> load_membership(Context context, Instant first_answer_deadline) {
+  CO_ASSIGN_OR_RETURN(proto::Membership membership,
+                      co_await call_cluster_group(
+                          {context.cluster, std::min(context.deadline, first_answer_deadline)},
+                          methods::kGetMembership, {}));
+  context.deadline = std::min(context.deadline, get_time() + kConfirmationTimeout);
+  while (!membership.is_confirmed() && get_time() + kConfirmationInterval < context.deadline) {
+    co_await sleep_for(kConfirmationInterval);
+    if (auto newer = co_await call_cluster_group(context, methods::kGetMembership, {})) {
+      membership = *std::move(newer);
+    }
+  }
+  co_return membership;
+}
+
+Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard) {
+  return shard == ShardId() ? call_cluster_group(context, methods::kGetGroupHealth, {})
+                            : call_shard(context, shard, methods::kGetGroupHealth, {});
+}
+
+std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
+                                     std::span<const proto::GroupHealth> groups) {
+  std::map<std::string, NodeInfo> metadata_nodes;  // By address.
+  for (const proto::GroupHealth& group : groups) {
+    for (const proto::GroupHealth::Voter& voter : group.voters()) {
+      const NodeInfo unregistered{.name = voter.address(),
+                                  .role = NodeRole::kMetadata,
+                                  .address = voter.address(),
+                                  .is_up = true};
+      metadata_nodes.try_emplace(voter.address(), unregistered).first->second.is_up &=
+          is_counted_in_quorums(voter);
+    }
+  }
+  std::vector<NodeInfo> nodes;
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    if (!node.is_replaced()) {
+      nodes.push_back(make_storage_node(node));
+    }
+  }
+  for (const proto::Membership::Service& service : membership.services()) {
+    const Service& registration = service.registration();
+    if (registration.role() != Service::ROLE_METADATA) {
+      nodes.push_back({.name = registration.name(),
+                       .role = registration.role() == Service::ROLE_GATEWAY ? NodeRole::kGateway
+                                                                            : NodeRole::kWorker,
+                       .address = registration.nbd_address(),
+                       .is_up = service.is_up()});
+    } else if (const auto position = metadata_nodes.find(registration.raft_address());
+               position != metadata_nodes.end()) {
+      position->second.name = registration.name();
+      position->second.host = registration.host();
+      position->second.rack = registration.rack();
+    }
+  }
+  for (auto& [address, node] : metadata_nodes) {
+    nodes.push_back(std::move(node));
+  }
+  // Shorter names first, so that storage-9 precedes storage-10.
+  std::ranges::sort(nodes, {}, [](const NodeInfo& node) {
+    return std::tuple(node.role, node.name.size(), std::string_view(node.name));
+  });
+  return nodes;
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,28 @@
+// Loads the nodes of a cluster and their liveness.
+#pragma once
+
+#include <span>
+
+#include "management/nodes.h"
+#include "protocol/cluster_management.pb.h"
+
+namespace caldera::management {
+
+// If the leader is new, also waits a few seconds for it to hear from every node or to time it out.
+// Only the first answer must arrive by `first_answer_deadline`.
+Task<Result<proto::Membership>> load_membership(Context context,
+                                                Instant first_answer_deadline = Instant::max());
+
+// Shard 0 stands for the cluster group.
+Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard);
+
+inline bool is_counted_in_quorums(const proto::GroupHealth::Voter& voter) {
+  return voter.is_reachable() && !voter.is_recovering();
+}
+
+// A metadata node is up if it counts in the quorums of each of `groups` that it belongs to. One
+// that has never registered is named by its address.
+std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
+                                     std::span<const proto::GroupHealth> groups);
+
+}  // namespace caldera::management

@@ -1,0 +1,91 @@
+// How the operations of this module call the cluster group and the shards.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "management/context.h"
+#include "protocol/volume_methods.h"
+
+namespace caldera::management {
+
+// The most items in one request. It bounds how long a request delays the commits of a shard.
+inline constexpr size_t kMaxBatchSize = 2048;
+
+template <typename T>
+std::vector<std::span<const T>> split_into_batches(std::span<const T> items,
+                                                   size_t batch_size = kMaxBatchSize) {
+  std::vector<std::span<const T>> batches;
+  for (size_t offset = 0; offset < items.size(); offset += batch_size) {
+    batches.push_back(items.subspan(offset, std::min(batch_size, items.size() - offset)));
+  }
+  return batches;
+}
+
+std::string generate_request_id(Context context);
+
+// Repeats `make_call()` while it fails with kBusy. Fails with kUnavailable at the deadline.
+template <typename Function>
+std::invoke_result_t<Function> retry_while_busy(Instant deadline, Function make_call) {
+  constexpr Duration kBusyDelay = 20ms;
+  while (true) {
+    auto result = co_await make_call();
+    if (!has_error(result, ErrorCode::kBusy)) {
+      co_return result;
+    }
+    if (get_time() + kBusyDelay >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "timed out: {}", result.error());
+    }
+    co_await sleep_for(kBusyDelay);
+  }
+}
+
+template <typename Request, typename Response>
+Task<Result<Response>> call_cluster_group(Context context, rpc::Method<Request, Response> method,
+                                          Request request) {
+  co_return co_await retry_while_busy(context.deadline, [&] {
+    return context.cluster.get_cluster_group().call(method, request, context.get_retry_options());
+  });
+}
+
+// Gives `request` a new request identifier, if it has that field.
+template <typename Request, typename Response>
+Task<Result<Response>> call_shard(Context context, ShardId shard,
+                                  rpc::Method<Request, Response> method, Request request) {
+  if constexpr (requires { request.request_id(); }) {
+    request.set_request_id(generate_request_id(context));
+  }
+  co_return co_await retry_while_busy(context.deadline, [&] {
+    return context.cluster.call_shard(shard, method, request, context.get_retry_options());
+  });
+}
+
+// Runs `tasks` concurrently, and returns the first error in their order.
+Task<Status> run_all(std::vector<Task<Status>> tasks);
+
+// Runs `make_task(shard)` concurrently for every shard of a fresh cluster view.
+template <typename Function>
+Task<Status> run_for_each_shard(Context context, Function make_task) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  std::vector<Task<Status>> tasks;
+  for (const ShardId shard : context.cluster.get_shards()) {
+    tasks.push_back(make_task(shard));
+  }
+  co_return co_await run_all(std::move(tasks));
+}
+
+// Passes each page of a listing to `read_page`.
+template <typename Request, typename Response, typename Function>
+Task<Status> read_pages(Context context, ShardId shard, rpc::Method<Request, Response> method,
+                        Request request, Function read_page) {
+  do {
+    CO_ASSIGN_OR_RETURN(Response page, co_await call_shard(context, shard, method, request));
+    request.set_start_after(page.next_start_after());
+    read_page(page);
+  } while (request.start_after() != 0);
+  co_return Status();
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,110 @@
+#include "management/targets.h"
+
+#include "protocol/cluster_management_methods.h"
+
+namespace caldera::management {
+namespace {
+
+// Makes a target for each element of `volume_names`, which may repeat.
+Task<Result<Targets>> locate_volumes(Context context, std::vector<std::string> volume_names) {
+  CO_ASSIGN_OR_RETURN(const auto locations, co_await find_volumes(context, volume_names));
+  Targets targets(volume_names.size());
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const proto::VolumeLocation& location = locations.at(index);
+    if (location.volume() == 0) {
+      co_return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", volume_names[index]);
+    }
+    targets[index].name = std::move(volume_names[index]);
+    targets[index].shard = ShardId(location.shard());
+    targets[index].id.set_volume(location.volume());
+  }
+  co_return targets;
+}
+
+}  // namespace
+
+Task<Result<std::vector<proto::VolumeLocation>>> find_volumes(Context context,
+                                                              std::span<const std::string> names) {
+  std::vector<proto::VolumeLocation> locations;
+  locations.reserve(names.size());
+  for (const auto batch : split_into_batches(names)) {
+    proto::FindVolumesRequest request;
+    request.mutable_names()->Add(batch.begin(), batch.end());
+    CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await call_cluster_group(context, methods::kFindVolumes, std::move(request)));
+    locations.insert(locations.end(), response.locations().begin(), response.locations().end());
+  }
+  co_return locations;
+}
+
+Task<Result<Targets>> resolve_volumes(Context context, std::vector<std::string> names) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  co_return co_await locate_volumes(context, std::move(names));
+}
+
+Task<Result<Targets>> resolve_snapshots(Context context, std::vector<SnapshotName> names) {
+  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
+  std::vector<std::string> volume_names;
+  volume_names.reserve(names.size());
+  for (const SnapshotName& name : names) {
+    volume_names.push_back(name.volume);
+  }
+  CO_ASSIGN_OR_RETURN(Targets targets, co_await locate_volumes(context, std::move(volume_names)));
+  for (size_t index = 0; index < targets.size(); ++index) {
+    targets[index].name = format_snapshot_name(names[index]);
+    targets[index].id.set_snapshot(names[index].snapshot);
+  }
+  co_return targets;
+}
+
+Task<Result<std::vector<proto::VolumeInfo>>> get_volumes(Context context, const Targets& targets) {
+  std::vector<proto::VolumeInfo> volumes(targets.size());
+  CO_RETURN_IF_ERROR(co_await call_in_batches(
+      context, targets, methods::kGetVolumes, {},
+      [&](proto::GetVolumesRequest& request, size_t index) {
+        request.add_volumes(targets[index].id.volume());
+      },
+      [&](proto::GetVolumesResponse& response, int position, size_t index) {
+        volumes[index] = std::move(*response.mutable_volumes(position));
+        return check_item_status(targets[index], response.statuses(position));
+      }));
+  co_return volumes;
+}
+
+Task<Result<std::vector<proto::SnapshotInfo>>> get_snapshots(Context context,
+                                                             const Targets& targets) {
+  std::vector<proto::SnapshotInfo> snapshots(targets.size());
+  CO_RETURN_IF_ERROR(co_await call_in_batches(
+      context, targets, methods::kGetSnapshots, {},
+      [&](proto::TargetsRequest& request, size_t index) {
+        *request.add_targets() = targets[index].id;
+      },
+      [&](proto::GetSnapshotsResponse& response, int position, size_t index) {
+        snapshots[index] = std::move(*response.mutable_snapshots(position));
+        return check_item_status(targets[index], response.statuses(position));
+      }));
+  co_return snapshots;
+}
+
+Status check_item_status(const Target& target, const proto::ItemStatus& status) {
+  const Status result = from_item_status(status);
+  if (has_error(result, ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kNotFound, "{} '{}' does not exist",
+                      target.id.snapshot().empty() ? "volume" : "snapshot", target.name);
+  }
+  if (!result && !result.error().message.contains(target.name)) {
+    return make_error(result.error().code, "'{}': {}", target.name, result.error());
+  }
+  return result;
+}
+
+Status check_detached(std::string_view name, std::string_view gateway) {
+  if (!gateway.empty()) {
+    return make_error(ErrorCode::kConflict, "'{}' is attached at gateway '{}': detach it first",
+                      name, gateway);
+  }
+  return {};
+}
+
+}  // namespace caldera::management

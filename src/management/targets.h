@@ -1,0 +1,101 @@
+// Resolves the names of volumes and snapshots, and sends batches of them to their shards.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "management/names.h"
+#include "management/requests.h"
+#include "protocol/cluster_management.pb.h"
+
+namespace caldera::management {
+
+// A volume, or one of its snapshots.
+struct Target {
+  std::string name;  // VOLUME or VOLUME@SNAPSHOT.
+  ShardId shard;
+  proto::Target id;
+};
+
+using Targets = std::vector<Target>;
+
+// Returns a location for each name, with volume 0 if there is no such volume.
+Task<Result<std::vector<proto::VolumeLocation>>> find_volumes(Context context,
+                                                              std::span<const std::string> names);
+
+// Both validate the names, and fail with kNotFound if a volume does not exist. Whether a snapshot
+// exists is not checked.
+Task<Result<Targets>> resolve_volumes(Context context, std::vector<std::string> names);
+Task<Result<Targets>> resolve_snapshots(Context context, std::vector<SnapshotName> names);
+
+// Both return one element for each target, and fail with kNotFound if it does not exist.
+Task<Result<std::vector<proto::VolumeInfo>>> get_volumes(Context context, const Targets& targets);
+Task<Result<std::vector<proto::SnapshotInfo>>> get_snapshots(Context context,
+                                                             const Targets& targets);
+
+// Returns the error in `status`, if any, with a message that names `target`.
+Status check_item_status(const Target& target, const proto::ItemStatus& status);
+
+// Fails with kConflict unless `gateway` is empty.
+Status check_detached(std::string_view name, std::string_view gateway);
+
+// Sends each shard its targets, in copies of `prototype`. `add_item(request, index)` adds the
+// target at `index`, and `read_item(response, position, index)` returns its Status. Shards are
+// called concurrently, and each stops at its first error.
+template <typename Request, typename Response, typename AddItem, typename ReadItem>
+Task<Status> call_in_batches(Context context, const Targets& targets,
+                             rpc::Method<Request, Response> method, Request prototype,
+                             AddItem add_item, ReadItem read_item);
+
+// Calls a method that takes targets and returns their statuses.
+template <typename Request, typename Response>
+Task<Status> apply_to_targets(Context context, const Targets& targets,
+                              rpc::Method<Request, Response> method, Request prototype = {}) {
+  return call_in_batches(
+      context, targets, method, std::move(prototype),
+      [&targets](Request& request, size_t index) { *request.add_targets() = targets[index].id; },
+      [&targets](const Response& response, int position, size_t index) {
+        return check_item_status(targets[index], response.statuses(position));
+      });
+}
+
+namespace detail {
+
+template <typename Request, typename Response, typename AddItem, typename ReadItem>
+Task<Status> call_one_shard(Context context, ShardId shard, std::span<const size_t> indexes,
+                            rpc::Method<Request, Response> method, const Request& prototype,
+                            AddItem& add_item, ReadItem& read_item) {
+  for (const auto batch : split_into_batches(indexes)) {
+    Request request = prototype;
+    for (const size_t index : batch) {
+      add_item(request, index);
+    }
+    CO_ASSIGN_OR_RETURN(Response response,
+                        co_await call_shard(context, shard, method, std::move(request)));
+    for (size_t position = 0; position < batch.size(); ++position) {
+      CO_RETURN_IF_ERROR(read_item(response, position, batch[position]));
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace detail
+
+template <typename Request, typename Response, typename AddItem, typename ReadItem>
+Task<Status> call_in_batches(Context context, const Targets& targets,
+                             rpc::Method<Request, Response> method, Request prototype,
+                             AddItem add_item, ReadItem read_item) {
+  std::map<ShardId, std::vector<size_t>> indexes_by_shard;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    indexes_by_shard[targets[index].shard].push_back(index);
+  }
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(indexes_by_shard.size());
+  for (const auto& [shard, indexes] : indexes_by_shard) {
+    tasks.push_back(
+        detail::call_one_shard(context, shard, indexes, method, prototype, add_item, read_item));
+  }
+  co_return co_await run_all(std::move(tasks));
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,148 @@
+#include "management/volumes.h"
+
+#include <algorithm>
+
+#include "base/hash_map.h"
+#include "management/targets.h"
+#include "protocol/cluster_management_methods.h"
+
+namespace caldera::management {
+namespace {
+
+VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
+  return {.name = message.name(),
+          .size_bytes = message.size_bytes(),
+          .gateway = message.gateway().empty() ? std::nullopt : std::optional(message.gateway()),
+          .is_shared = message.is_shared(),
+          .shard = shard,
+          .snapshot_count = message.snapshot_count(),
+          .stored_bytes = message.stored_bytes()};
+}
+
+// Applies the change in `prototype` to `names`, as one cluster operation for each batch.
+Task<Status> change_volumes(Context context, std::span<const std::string> names,
+                            proto::ChangeVolumesRequest prototype) {
+  for (const auto batch : split_into_batches(names)) {
+    proto::ChangeVolumesRequest request = prototype;
+    request.set_request_id(generate_request_id(context));
+    request.mutable_names()->Add(batch.begin(), batch.end());
+    CO_RETURN_IF_ERROR(
+        co_await call_cluster_group(context, methods::kChangeVolumes, std::move(request)));
+  }
+  co_return Status();
+}
+
+Task<Status> check_volumes_absent(Context context, std::span<const std::string> names) {
+  CO_ASSIGN_OR_RETURN(const auto locations, co_await find_volumes(context, names));
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (locations.at(index).volume() != 0) {
+      co_return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", names[index]);
+    }
+  }
+  co_return Status();
+}
+
+// Checks the snapshots of `volumes`, which belong to `shard`.
+Task<Status> check_snapshots_detached(Context context, ShardId shard, HashSet<uint64_t> volumes) {
+  proto::ListSnapshotsRequest request;
+  request.set_volume(volumes.size() == 1 ? *volumes.begin() : 0);
+  Status status;
+  CO_RETURN_IF_ERROR(
+      co_await read_pages(context, shard, methods::kListSnapshots, request, [&](const auto& page) {
+        for (const proto::SnapshotInfo& snapshot : page.snapshots()) {
+          if (status && volumes.contains(snapshot.volume())) {
+            status = check_detached(format_snapshot_name({snapshot.volume_name(), snapshot.name()}),
+                                    snapshot.gateway());
+          }
+        }
+      }));
+  co_return status;
+}
+
+Task<Status> check_volumes_deletable(Context context, std::vector<std::string> names) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+  std::map<ShardId, HashSet<uint64_t>> volumes_with_snapshots;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    CO_RETURN_IF_ERROR(check_detached(targets[index].name, volumes[index].gateway()));
+    if (volumes[index].snapshot_count() != 0) {
+      volumes_with_snapshots[targets[index].shard].insert(volumes[index].volume());
+    }
+  }
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(volumes_with_snapshots.size());
+  for (auto& [shard, shard_volumes] : volumes_with_snapshots) {
+    tasks.push_back(check_snapshots_detached(context, shard, std::move(shard_volumes)));
+  }
+  co_return co_await run_all(std::move(tasks));
+}
+
+}  // namespace
+
+Task<Status> create_volumes(Context context, std::vector<std::string> names, uint64_t size_bytes) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
+  CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+  proto::ChangeVolumesRequest request;
+  request.mutable_create()->set_size_bytes(size_bytes);
+  co_return co_await change_volumes(context, names, std::move(request));
+}
+
+Task<Status> clone_volume(Context context, SnapshotName source, std::string name) {
+  CO_RETURN_IF_ERROR(validate_name("volume", name));
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
+  CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
+  proto::ChangeVolumesRequest request;
+  request.mutable_clone()->set_volume(source.volume);
+  request.mutable_clone()->set_snapshot(source.snapshot);
+  co_return co_await change_volumes(context, {&name, 1}, std::move(request));
+}
+
+Task<Status> delete_volumes(Context context, std::vector<std::string> names) {
+  CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
+  proto::ChangeVolumesRequest request;
+  request.mutable_remove();
+  co_return co_await change_volumes(context, names, std::move(request));
+}
+
+Task<Status> resize_volume(Context context, std::string name, uint64_t size_bytes) {
+  CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {name}));
+  const Target& target = targets.front();
+  proto::ResizeVolumesRequest request;
+  auto& item = *request.add_items();
+  item.set_volume(target.id.volume());
+  item.set_size_bytes(size_bytes);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call_shard(context, target.shard, methods::kResizeVolumes, request));
+  co_return check_item_status(target, response.statuses(0));
+}
+
+Task<Status> rename_volume(Context context, std::string name, std::string new_name) {
+  CO_RETURN_IF_ERROR(validate_name("volume", name));
+  CO_RETURN_IF_ERROR(validate_name("volume", new_name));
+  proto::ChangeVolumesRequest request;
+  request.mutable_rename()->set_new_name(new_name);
+  co_return co_await change_volumes(context, {&name, 1}, std::move(request));
+}
+
+Task<Result<std::vector<VolumeInfo>>> list_volumes(Context context) {
+  std::vector<VolumeInfo> volumes;
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+    return read_pages(context, shard, methods::kListVolumes, {}, [&, shard](const auto& page) {
+      for (const proto::VolumeInfo& volume : page.volumes()) {
+        volumes.push_back(make_volume_info(volume, shard));
+      }
+    });
+  }));
+  std::ranges::sort(volumes, {}, &VolumeInfo::name);
+  co_return volumes;
+}
+
+Task<Result<VolumeInfo>> get_volume_info(Context context, std::string name) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {name}));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+  co_return make_volume_info(volumes.front(), targets.front().shard);
+}
+
+}  // namespace caldera::management

@@ -24,7 +24,7 @@ KeyPointer parse_private_key(const std::string& text) {
 }  // namespace
 
 std::unexpected<Error> take_openssl_error(ErrorCode code, std::string_view operation) {
-  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
   ERR_clear_error();
   return make_error(code, "{}: {}", operation, reason != nullptr ? reason : "no reason reported");
 }

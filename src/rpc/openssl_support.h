@@ -21,7 +21,7 @@ using BioPointer = std::unique_ptr<BIO, OpensslDeleter<BIO_free>>;
 using CertificatePointer = std::unique_ptr<X509, OpensslDeleter<X509_free>>;
 using KeyPointer = std::unique_ptr<EVP_PKEY, OpensslDeleter<EVP_PKEY_free>>;
 
-// Returns an Error with the oldest reason in the thread's OpenSSL error queue, and empties it.
+// Returns an Error with the latest reason in the thread's OpenSSL error queue, and empties it.
 std::unexpected<Error> take_openssl_error(ErrorCode code, std::string_view operation);
 
 struct ParsedCredentials {

@@ -60,11 +60,12 @@ Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
   }
   size_t byte_count = 0;
   if (is_established_ && !failure_ && !destination.empty()) {
+    needs_input_ = false;
     if (SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &byte_count) == 1) {
       return byte_count;
     }
-    if (!SSL_want_read(ssl_.get())) {
-      set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS connection ended").error());
+    if (!needs_input_) {
+      set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS read failed").error());
     }
   }
   if (failure_) {
@@ -106,6 +107,7 @@ size_t TlsStream::read_ciphertext(MutableByteSpan destination) {
   if (!byte_count) {
     set_failure(byte_count.error());
   }
+  needs_input_ = byte_count && *byte_count == 0;
   return byte_count.value_or(0);
 }
 
@@ -130,11 +132,12 @@ void TlsStream::send_ciphertext() {
 }
 
 void TlsStream::advance_handshake() {
+  needs_input_ = false;
   is_established_ = SSL_do_handshake(ssl_.get()) == 1;
   send_ciphertext();
   if (is_established_) {
     flush_.schedule_last();
-  } else if (!SSL_want_read(ssl_.get())) {
+  } else if (!needs_input_) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS handshake failed").error());
   }
 }

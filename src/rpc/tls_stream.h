@@ -46,6 +46,10 @@ class TlsStream final : public Stream {
   bool is_established_ = false;
   std::optional<Error> failure_;
 
+  // Whether the current OpenSSL call stopped because the transport had no bytes. Unlike
+  // SSL_get_error(), this does not depend on the thread's error queue being empty.
+  bool needs_input_ = false;
+
   std::deque<Buffer> plaintext_;
   size_t plaintext_bytes_ = 0;
   Buffer ciphertext_;  // Holds `ciphertext_length_` bytes of records that are not yet queued.

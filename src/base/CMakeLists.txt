@@ -1,3 +1,9 @@
 add_caldera_module(base Boost::headers Threads::Threads ${ISAL_LIBRARY})
 target_include_directories(caldera_base PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(caldera_base PUBLIC FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL)
+
+# Sanitizers bring their own allocator. See journal/network-io.md for the gain.
+if(NOT CALDERA_SANITIZERS)
+  find_library(JEMALLOC_LIBRARY libjemalloc_pic.a REQUIRED)
+  target_link_libraries(caldera_base PUBLIC ${JEMALLOC_LIBRARY} m)
+endif()

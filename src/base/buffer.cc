@@ -5,6 +5,12 @@
 
 #include "base/units.h"
 
+// Options of jemalloc. By default it returns each freed block of 8 MiB or more to the kernel at
+// once, so the next chunk buffer would take a page fault for each page.
+extern "C" {
+const char* malloc_conf = "oversize_threshold:0";
+}
+
 namespace caldera {
 
 Buffer Buffer::allocate(size_t size) {

@@ -1,0 +1,69 @@
+#include "rpc/frame.h"
+
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "support/memory_stream.h"
+#include "unit/rpc/test_methods.h"
+
+namespace caldera::rpc {
+namespace {
+
+std::string encode_example() {
+  const Result<OutgoingFrame> frame = encode_frame({.method_id = 100, .request_id = 7},
+                                                   make_message(5), {Buffer::allocate_zeroed(3)});
+  return std::string(to_string_view(frame->header_and_body.get_bytes())) + "abc";
+}
+
+Result<std::optional<IncomingFrame>> decode_frame(std::string_view bytes) {
+  MemoryStream stream(to_bytes(bytes));
+  return FrameReader(stream).read_frame();
+}
+
+TEST(FrameTest, MatchesGoldenBytes) {
+  std::string hex;
+  for (const char byte : encode_example()) {
+    hex += fmt::format("{:02x}", static_cast<uint8_t>(byte));
+  }
+  EXPECT_EQ(hex, "3fb740c8010164000700000000000000020000000300000076a08459000000000805616263");
+}
+
+TEST(FrameTest, ResumesAfterEveryByte) {
+  const std::string bytes = encode_example() + encode_example();
+  MemoryStream stream(to_bytes(bytes), 1);
+  FrameReader reader(stream);
+  for (int frame_count = 0; frame_count < 2;) {
+    const auto frame = reader.read_frame();
+    ASSERT_TRUE(frame);
+    if (*frame) {
+      EXPECT_EQ((*frame)->header.request_id, 7);
+      EXPECT_EQ(to_string_view((*frame)->payload.get_bytes()), "abc");
+      ++frame_count;
+    }
+  }
+  EXPECT_TRUE(has_error(reader.read_frame(), ErrorCode::kUnavailable));
+}
+
+TEST(FrameTest, DetectsEveryBitFlipInHeaderAndBody) {
+  const std::string original = encode_example();
+  for (size_t bit = 0; bit < (original.size() - 3) * 8; ++bit) {
+    std::string bytes = original;
+    bytes[bit / 8] ^= static_cast<char>(1 << (bit % 8));
+    const bool is_version = bit / 8 == offsetof(FrameHeader, version);
+    EXPECT_TRUE(
+        has_error(decode_frame(bytes), is_version ? ErrorCode::kUnsupported : ErrorCode::kCorrupt))
+        << "bit " << bit;
+  }
+}
+
+TEST(FrameTest, RejectsOversizedPayload) {
+  FrameHeader header{.payload_size = kMaxPayloadSize + 1};
+  header.header_checksum = compute_checksum(get_record_bytes(header).subspan(4));
+  EXPECT_TRUE(has_error(decode_frame(to_string_view(get_record_bytes(header))),
+                        ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(encode_frame({}, Message(), BufferChain(65, Buffer::allocate(kMiB))),
+                        ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace caldera::rpc

@@ -1,0 +1,42 @@
+// Methods and helpers that the RPC tests share. ErrorBody serves as an arbitrary message.
+#pragma once
+
+#include <string>
+
+#include "rpc/client.h"
+#include "rpc/rpc.pb.h"
+#include "rpc/server.h"
+
+namespace caldera::rpc {
+
+using Message = proto::ErrorBody;
+
+inline constexpr Method<Message, Message> kEcho{10, "echo"};
+inline constexpr Method<Message, Message> kSleep{11, "sleep"};  // `code` is in milliseconds.
+inline constexpr Method<Message, Message> kFail{12, "fail"};
+inline constexpr Method<Message, void> kRecord{13, "record"};
+
+inline Message make_message(uint32_t code, std::string text = {}) {
+  Message message;
+  message.set_code(code);
+  message.set_message(std::move(text));
+  return message;
+}
+
+inline Buffer make_pattern(size_t size) {
+  Buffer buffer = Buffer::allocate(size);
+  for (size_t index = 0; index < size; ++index) {
+    buffer.data()[index] = static_cast<std::byte>((index + size) % 251);
+  }
+  return buffer;
+}
+
+inline bool has_equal_bytes(const Buffer& left, const Buffer& right) {
+  return to_string_view(left.get_bytes()) == to_string_view(right.get_bytes());
+}
+
+inline Task<Result<Reply<Message>>> echo_request(Received<Message> request) {
+  co_return Reply<Message>{std::move(request.body), {std::move(request.payload)}};
+}
+
+}  // namespace caldera::rpc

@@ -1,0 +1,146 @@
+// Credentials, and RPC through TLS on real sockets.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/scope_exit.h"
+#include "rpc/tls_network.h"
+#include "rpc/tls_stream.h"
+#include "runtime/uring/event_loop.h"
+#include "unit/rpc/test_methods.h"
+
+namespace caldera::rpc {
+namespace {
+
+using Response = Result<Received<Message>>;
+
+class TlsTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    server.handle(kEcho, [this](Received<Message> request) {
+      ++request_count;
+      return echo_request(std::move(request));
+    });
+    ASSERT_TRUE(server.listen({"127.0.0.1", 0}));
+  }
+
+  std::unique_ptr<TlsNetwork> make_network(const Credentials& issuer) {
+    return TlsNetwork::create(loop->get_network(), issue_credentials(issuer, "node").value())
+        .value();
+  }
+
+  Task<Response> call_echo(Client& client, size_t payload_size) {
+    co_return co_await client.call(server.get_address(), kEcho, Message(),
+                                   {make_pattern(payload_size)}, {.timeout = 60s});
+  }
+
+  std::unique_ptr<EventLoop> loop = EventLoop::create().value();
+  Credentials authority = generate_authority().value();
+  std::unique_ptr<TlsNetwork> network = make_network(authority);
+  int request_count = 0;
+  Server server{{*network, loop->get_random()}};
+};
+
+TEST_F(TlsTest, TransfersConcurrentPayloadsAroundRecordBoundaries) {
+  Client client({*network, loop->get_random()});
+  const std::vector<size_t> sizes{0, 100, 16352, 16384, 16385, 6 * kMiB, 1, 300 * kKiB, 4096};
+  std::vector<Task<Response>> calls;
+  calls.reserve(sizes.size());
+  for (const size_t size : sizes) {
+    calls.push_back(call_echo(client, size));
+  }
+  const std::vector<Response> responses = loop->run(wait_for_all(std::move(calls)));
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    ASSERT_TRUE(responses[index]) << responses[index].error().message;
+    EXPECT_TRUE(has_equal_bytes(responses[index]->payload, make_pattern(sizes[index])));
+  }
+}
+
+TEST_F(TlsTest, ContinuesAfterKeyUpdate) {
+  Client client({*network, loop->get_random()});
+  for (int record_index = 0; record_index < 66000; ++record_index) {
+    ASSERT_TRUE(loop->run(call_echo(client, 0)));
+  }
+}
+
+TEST_F(TlsTest, ClientRefusesServerOfAnotherCluster) {
+  const auto foreign_network = make_network(generate_authority().value());
+  Client client({*foreign_network, loop->get_random()});
+  const Response response = loop->run(call_echo(client, 1));
+  ASSERT_TRUE(has_error(response, ErrorCode::kUnavailable));
+  EXPECT_THAT(response.error().message, testing::HasSubstr("certificate verify failed"));
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_F(TlsTest, ServerRefusesPlaintextClient) {
+  Client client({loop->get_network(), loop->get_random()});
+  const Response response = loop->run(call_echo(client, 1));
+  ASSERT_TRUE(has_error(response, ErrorCode::kUnavailable));
+  EXPECT_THAT(response.error().message, testing::Not(testing::HasSubstr("no response")));
+  EXPECT_EQ(request_count, 0);
+}
+
+// Connects with a TLS context that accepts any server, so that only the server can refuse.
+class UnverifiedNetwork final : public Network {
+ public:
+  UnverifiedNetwork(Network& transport, const Credentials* credentials) : transport_(transport) {
+    if (credentials != nullptr) {
+      const ParsedCredentials parsed = parse_credentials(*credentials).value();
+      SSL_CTX_use_certificate(context_.get(), parsed.certificate.get());
+      SSL_CTX_use_PrivateKey(context_.get(), parsed.private_key.get());
+    }
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    return transport_.listen(address);
+  }
+
+  Task<Result<std::unique_ptr<Stream>>> connect(Address address) override {
+    CO_ASSIGN_OR_RETURN(auto stream, co_await transport_.connect(address));
+    co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kClient, std::move(stream));
+  }
+
+ private:
+  Network& transport_;
+  std::unique_ptr<SSL_CTX, OpensslDeleter<SSL_CTX_free>> context_{SSL_CTX_new(TLS_method())};
+};
+
+TEST_F(TlsTest, ServerAcceptsOnlyCertificatesOfItsCluster) {
+  const Credentials own = issue_credentials(authority, "client").value();
+  const Credentials foreign = issue_credentials(generate_authority().value(), "client").value();
+  for (const Credentials* credentials :
+       {&foreign, static_cast<const Credentials*>(nullptr), &own}) {
+    UnverifiedNetwork client_network(loop->get_network(), credentials);
+    Client client({client_network, loop->get_random()});
+    EXPECT_EQ(loop->run(call_echo(client, 1)).has_value(), credentials == &own);
+  }
+  EXPECT_EQ(request_count, 1);
+}
+
+TEST(CredentialsTest, SavesPrivateFileAndLoadsIt) {
+  const std::filesystem::path path = fmt::format("{}caldera-{}.pem", testing::TempDir(), getpid());
+  const ScopeExit remove_file([&] { std::filesystem::remove(path); });
+  EXPECT_TRUE(has_error(load_credentials(path), ErrorCode::kNotFound));
+  const Credentials saved = issue_credentials(generate_authority().value(), "node").value();
+  ASSERT_TRUE(save_credentials(saved, path));
+  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms(0600));
+  const Credentials loaded = load_credentials(path).value();
+  EXPECT_EQ(loaded.private_key, saved.private_key);
+  EXPECT_EQ(loaded.certificate, saved.certificate);
+  EXPECT_EQ(loaded.authority_certificate, saved.authority_certificate);
+
+  std::ofstream(path) << saved.private_key << saved.certificate;
+  EXPECT_TRUE(has_error(load_credentials(path), ErrorCode::kInvalidArgument));
+}
+
+TEST(CredentialsTest, OnlyAuthorityIssuesCertificates) {
+  const Credentials authority = generate_authority().value();
+  const Credentials node = issue_credentials(authority, "node").value();
+  EXPECT_TRUE(has_error(issue_credentials(node, "other"), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(issue_credentials(authority, ""), ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace caldera::rpc

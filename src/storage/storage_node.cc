@@ -58,7 +58,9 @@ class ClusterMembership {
   Task<Status> adopt_identity(const proto::RegisterStorageNodeResponse& response) {
     const NodeIdentity assigned{NodeId(response.node()), response.cluster_uuid()};
     const NodeIdentity stored = store_.get_identity();
-    if (stored.node == NodeId()) {
+    // A disk that returns after another one has replaced it joins as a new node.
+    if (stored.node == NodeId() ||
+        (stored.cluster_uuid == assigned.cluster_uuid && stored.node < assigned.node)) {
       CO_RETURN_IF_ERROR(co_await store_.store_identity(assigned));
     } else if (stored != assigned) {
       co_return make_error(

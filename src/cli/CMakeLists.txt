@@ -1,0 +1,12 @@
+add_caldera_module(cli caldera_gateway caldera_management caldera_metadata caldera_storage
+                   caldera_worker)
+target_compile_definitions(caldera_cli PRIVATE CALDERA_VERSION="${PROJECT_VERSION}")
+
+# Only the C library and libisal.so.2 are linked dynamically. A copy of the latter next to the
+# executable takes precedence over the system's.
+add_executable(caldera main.cc)
+target_link_libraries(caldera PRIVATE caldera_cli)
+set_target_properties(caldera PROPERTIES BUILD_RPATH "$ORIGIN" INSTALL_RPATH "$ORIGIN")
+if(NOT CALDERA_SANITIZERS)
+  target_link_options(caldera PRIVATE -static-libstdc++ -static-libgcc)
+endif()

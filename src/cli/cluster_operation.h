@@ -1,0 +1,31 @@
+// Runs the operations of the management module from a blocking command.
+#pragma once
+
+#include "cli/command.h"
+#include "cli/config/cluster_access.h"
+#include "cli/secure_loop.h"
+#include "management/context.h"
+
+namespace caldera::cli {
+
+// Connects to the cluster in the file `options.config_path`, and returns the Result or Status of
+// `operation(context, arguments...)`, whose deadline is `timeout` from now.
+template <typename T, typename... Parameters, typename... Arguments>
+Result<T> run_operation_for(Duration timeout, const GlobalOptions& options,
+                            Task<Result<T>> (*operation)(management::Context, Parameters...),
+                            Arguments&&... arguments) {
+  ASSIGN_OR_RETURN(const std::string config_path, options.get_config_path());
+  ASSIGN_OR_RETURN(const ClusterAccess access, load_toml_file(config_path, read_cluster_access));
+  ASSIGN_OR_RETURN(const SecureLoop secure, SecureLoop::create(access.credentials_path));
+  ClusterClient cluster(secure.get_runtime(), {.metadata_addresses = access.metadata_addresses});
+  const management::Context context{.cluster = cluster, .deadline = get_time() + timeout};
+  return secure.loop->run(operation(context, std::forward<Arguments>(arguments)...));
+}
+
+// The same, with the timeout of `options`.
+template <typename... Arguments>
+auto run_operation(const GlobalOptions& options, Arguments&&... arguments) {
+  return run_operation_for(options.get_timeout(), options, std::forward<Arguments>(arguments)...);
+}
+
+}  // namespace caldera::cli

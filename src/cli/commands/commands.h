@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace caldera::cli {
+
+void add_volume_commands(Command& program);
+void add_snapshot_commands(Command& program);
+void add_health_commands(Command& program);
+void add_node_commands(Command& program);
+void add_dev_commands(Command& program);
+void add_run_commands(Command& program);
+void add_credentials_commands(Command& program);
+
+// In the order of --help.
+inline void add_all_commands(Command& program) {
+  add_volume_commands(program);
+  add_snapshot_commands(program);
+  add_health_commands(program);
+  add_node_commands(program);
+  add_dev_commands(program);
+  add_run_commands(program);
+  add_credentials_commands(program);
+}
+
+}  // namespace caldera::cli

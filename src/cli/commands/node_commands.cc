@@ -1,0 +1,76 @@
+#include "cli/cluster_operation.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/reports.h"
+#include "cli/size.h"
+#include "management/nodes.h"
+
+namespace caldera::cli {
+namespace {
+
+using management::NodeInfo;
+
+// The duration of a drain grows with the stored data.
+constexpr Duration kDrainTimeout = std::chrono::days(30);
+
+struct DrainArguments {
+  std::string name;
+  bool waits_until_drained = false;
+};
+
+Json make_node_json(const NodeInfo& node) {
+  return {{"name", node.name},
+          {"role", management::format_node_role(node.role)},
+          {"up", node.is_up},
+          {"state", management::format_node_state(node.state)},
+          {"address", node.address},
+          {"host", node.host},
+          {"rack", node.rack},
+          {"capacity_bytes", node.capacity_bytes},
+          {"used_bytes", node.used_bytes}};
+}
+
+TableRow make_node_row(const NodeInfo& node) {
+  const bool has_space = node.role == management::NodeRole::kStorage;
+  return {node.name,
+          std::string(management::format_node_role(node.role)),
+          node.is_up ? "up" : "down",
+          std::string(management::format_node_state(node.state)),
+          node.address.empty() ? "-" : node.address,
+          node.rack.empty() ? "-" : node.rack,
+          has_space ? format_size(node.used_bytes) : "-",
+          has_space ? format_size(node.capacity_bytes) : "-"};
+}
+
+Status run_list(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const auto nodes, run_operation(options, management::list_nodes));
+  print_list(options, nodes,
+             {"NAME", "ROLE", "STATUS", "STATE", "ADDRESS", "RACK", "USED", "CAPACITY"},
+             make_node_row, make_node_json);
+  return {};
+}
+
+Status run_drain(const GlobalOptions& options, const DrainArguments& arguments) {
+  RETURN_IF_ERROR(run_operation(options, management::start_drain, arguments.name));
+  if (arguments.waits_until_drained) {
+    print_notice(fmt::format("Waiting until no map references {}", arguments.name));
+    RETURN_IF_ERROR(run_operation_for(options.get_timeout(kDrainTimeout), options,
+                                      management::wait_until_drained, arguments.name));
+  }
+  print_change(options, arguments.waits_until_drained ? "Drained" : "Started to drain", "node",
+               {arguments.name});
+  return {};
+}
+
+}  // namespace
+
+void add_node_commands(Command& program) {
+  Command group = program.add_group("node", "List and drain nodes");
+  auto& arguments = group.make_arguments<DrainArguments>();
+
+  group.add_command("list", "List the nodes of the cluster", run_list);
+  group.add_command("drain", "Move all fragments off a storage node", run_drain, arguments)
+      .add_text("NODE", arguments.name, "The storage node")
+      .add_flag("--wait", arguments.waits_until_drained, "Return when no map references the node");
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,47 @@
+// Output that several commands share.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "management/attachments.h"
+
+namespace caldera::cli {
+
+// Returns "volume a", "volumes a, b", or a count with the first few of `names`.
+std::string describe_names(std::string_view noun, const std::vector<std::string>& names);
+
+// Prints `verb` and describe_names(), or the JSON array [{"name"}].
+void print_change(const GlobalOptions& options, std::string_view verb, std::string_view noun,
+                  const std::vector<std::string>& names);
+
+void print_attachments(const GlobalOptions& options,
+                       const std::vector<management::Attachment>& attachments);
+
+// Prints `items` as a JSON array, or as a table under `heading`.
+template <typename Item>
+void print_list(const GlobalOptions& options, const std::vector<Item>& items, TableRow heading,
+                TableRow (*make_row)(const Item&), Json (*make_json)(const Item&)) {
+  if (options.prints_json) {
+    Json document = Json::array();
+    std::ranges::transform(items, std::back_inserter(document), make_json);
+    print_json(document);
+  } else {
+    std::vector<TableRow> rows = {std::move(heading)};
+    std::ranges::transform(items, std::back_inserter(rows), make_row);
+    print_table(rows);
+  }
+}
+
+// Returns RFC 3339 in UTC, such as "2027-01-06T00:00:00Z".
+std::string format_time(WallTime time);
+
+template <typename T>
+Json to_json_or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+}  // namespace caldera::cli

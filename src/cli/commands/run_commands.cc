@@ -1,0 +1,86 @@
+#include <unistd.h>
+
+#include "cli/commands/commands.h"
+#include "cli/config/node_config.h"
+#include "cli/files.h"
+#include "cli/pid_file.h"
+#include "cli/secure_loop.h"
+#include "rpc/server.h"
+
+namespace caldera::cli {
+namespace {
+
+// Returns the result of `role`, or cancels it and succeeds on SIGTERM or SIGINT.
+Task<Status> serve_until_signal(EventLoop& loop, Task<Status> role) {
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(loop.wait_for_termination_signal());
+  scope.spawn(store_result(std::move(role), status));
+  if (scope.size() == 2) {
+    co_await scope.wait_for_next();
+  }
+  co_return status.value_or(Status());
+}
+
+Result<SecureLoop> create_loop(const NodeConfig& node) {
+  return SecureLoop::create(node.access.credentials_path, node.source_host);
+}
+
+template <typename Config, Task<Status> (*run_role)(Runtime, Disk&, decltype(Config::options))>
+Status serve_disk_role(const Config& config) {
+  ASSIGN_OR_RETURN(const SecureLoop secure, create_loop(config.node));
+  if (config.disk.create_size > 0) {
+    RETURN_IF_ERROR(ensure_directory(config.disk.path.parent_path()));
+  }
+  ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk,
+                   secure.loop->open_disk(config.disk.path, config.disk.create_size));
+  return secure.loop->run(
+      serve_until_signal(*secure.loop, run_role(secure.get_runtime(), *disk, config.options)));
+}
+
+Status serve_gateway(const GatewayConfig& config) {
+  GatewayProcessOptions options = config.options;
+  ASSIGN_OR_RETURN(options.credentials, rpc::load_credentials(config.node.access.credentials_path));
+  return run_gateway_process(options);
+}
+
+Status serve_worker(const WorkerConfig& config) {
+  ASSIGN_OR_RETURN(const SecureLoop secure, create_loop(config.node));
+  rpc::Server counter_server(secure.get_runtime());
+  RETURN_IF_ERROR(counter_server.listen(config.node.listen_address));
+  return secure.loop->run(
+      serve_until_signal(*secure.loop, run_worker(secure.get_runtime(), config.options)));
+}
+
+template <auto read_config, auto serve>
+Status run_node(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const std::string path, options.get_config_path());
+  ASSIGN_OR_RETURN(const auto config, load_toml_file(path, read_config));
+  const NodeConfig& node = config.node;
+  FileDescriptor pid_file;
+  if (node.pid_file) {
+    ASSIGN_OR_RETURN(pid_file, acquire_pid_file(*node.pid_file));
+  }
+  set_log_level(node.log_level);
+  log_info("node starting: name={} version={} pid={}", node.name, CALDERA_VERSION, getpid());
+  RETURN_IF_ERROR(serve(config));
+  log_info("node stopped: name={}", node.name);
+  return {};
+}
+
+}  // namespace
+
+void add_run_commands(Command& program) {
+  Command group = program.add_group("run", "Run one node in the foreground, until SIGTERM");
+  group.add_command(
+      "storage", "Store fragments on one disk",
+      run_node<read_storage_config, serve_disk_role<StorageConfig, run_storage_node>>);
+  group.add_command(
+      "metadata", "Replicate the volumes and their block maps",
+      run_node<read_metadata_config, serve_disk_role<MetadataConfig, run_metadata_node>>);
+  group.add_command("gateway", "Serve volumes over NBD",
+                    run_node<read_gateway_config, serve_gateway>);
+  group.add_command("worker", "Compact and repair", run_node<read_worker_config, serve_worker>);
+}
+
+}  // namespace caldera::cli

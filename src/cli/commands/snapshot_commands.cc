@@ -1,0 +1,137 @@
+#include "cli/cluster_operation.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/reports.h"
+#include "cli/size.h"
+#include "management/attachments.h"
+#include "management/snapshots.h"
+
+namespace caldera::cli {
+namespace {
+
+using management::SnapshotInfo;
+using management::SnapshotName;
+
+struct Arguments {
+  std::vector<std::string> names;
+  std::string name;
+  std::optional<std::string> volume;
+  management::AttachOptions attach;
+  bool includes_all_volumes = false;
+  bool is_confirmed = false;
+};
+
+Result<std::vector<SnapshotName>> parse_snapshot_names(const std::vector<std::string>& texts) {
+  std::vector<SnapshotName> names;
+  for (const std::string& text : texts) {
+    ASSIGN_OR_RETURN(names.emplace_back(), management::parse_snapshot_name(text));
+  }
+  return names;
+}
+
+Json make_snapshot_json(const SnapshotInfo& snapshot) {
+  return {{"volume", snapshot.volume},
+          {"name", snapshot.name},
+          {"created_at", format_time(snapshot.created_at)},
+          {"size_bytes", snapshot.size_bytes},
+          {"gateway", to_json_or_null(snapshot.gateway)}};
+}
+
+TableRow make_snapshot_row(const SnapshotInfo& snapshot) {
+  return {management::format_snapshot_name({snapshot.volume, snapshot.name}),
+          format_size(snapshot.size_bytes), snapshot.gateway.value_or("-"),
+          format_time(snapshot.created_at)};
+}
+
+Status run_create_all(const GlobalOptions& options, const std::vector<std::string>& names) {
+  if (names.size() != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "--all takes one snapshot name, but got the {}",
+                      describe_names("name", names));
+  }
+  ASSIGN_OR_RETURN(const uint64_t volume_count,
+                   run_operation(options, management::create_snapshot_of_all_volumes, names[0]));
+  if (options.prints_json) {
+    print_json({{"name", names[0]}, {"volume_count", volume_count}});
+  } else {
+    print_line(fmt::format("Created snapshot {} of {} volumes", names[0], volume_count));
+  }
+  return {};
+}
+
+Status run_create(const GlobalOptions& options, const Arguments& arguments) {
+  if (arguments.includes_all_volumes) {
+    return run_create_all(options, arguments.names);
+  }
+  ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
+  RETURN_IF_ERROR(run_operation(options, management::create_snapshots, names));
+  print_change(options, "Created", "snapshot", arguments.names);
+  return {};
+}
+
+Status run_attach(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
+  ASSIGN_OR_RETURN(const auto attachments,
+                   run_operation(options, management::attach_snapshots, names, arguments.attach));
+  print_attachments(options, attachments);
+  return {};
+}
+
+Status run_detach(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
+  RETURN_IF_ERROR(run_operation(options, management::detach_snapshots, names));
+  print_change(options, "Detached", "snapshot", arguments.names);
+  return {};
+}
+
+Status run_list(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto snapshots,
+                   run_operation(options, management::list_snapshots, arguments.volume));
+  print_list(options, snapshots, {"NAME", "SIZE", "GATEWAY", "CREATED"}, make_snapshot_row,
+             make_snapshot_json);
+  return {};
+}
+
+Status run_rollback(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const SnapshotName name, management::parse_snapshot_name(arguments.name));
+  RETURN_IF_ERROR(confirm_action(
+      fmt::format("replace the contents of volume {} with snapshot {}", name.volume, name.snapshot),
+      arguments.is_confirmed));
+  RETURN_IF_ERROR(run_operation(options, management::roll_back_snapshot, name));
+  print_change(options, "Rolled back to", "snapshot", {arguments.name});
+  return {};
+}
+
+Status run_delete(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
+  RETURN_IF_ERROR(confirm_action("delete " + describe_names("snapshot", arguments.names),
+                                 arguments.is_confirmed));
+  RETURN_IF_ERROR(run_operation(options, management::delete_snapshots, names));
+  print_change(options, "Deleted", "snapshot", arguments.names);
+  return {};
+}
+
+}  // namespace
+
+void add_snapshot_commands(Command& program) {
+  Command group = program.add_group("snapshot", "Create, attach and delete snapshots");
+  Arguments& arguments = group.make_arguments<Arguments>();
+  const std::string names_description = "The snapshots, as VOLUME@SNAPSHOT";
+
+  group.add_command("create", "Take snapshots", run_create, arguments)
+      .add_text_list("NAME", arguments.names, names_description + ", or one SNAPSHOT with --all")
+      .add_flag("--all", arguments.includes_all_volumes, "Take a snapshot of every volume");
+  group.add_command("attach", "Attach snapshots, and print read-only URIs", run_attach, arguments)
+      .add_text_list("NAME", arguments.names, names_description)
+      .add_optional_text("--gateway", arguments.attach.gateway, "The gateway (default: any)");
+  group.add_command("detach", "Detach snapshots, and revoke their URIs", run_detach, arguments)
+      .add_text_list("NAME", arguments.names, names_description);
+  group.add_command("list", "List snapshots", run_list, arguments)
+      .add_optional_text("VOLUME", arguments.volume, "The volume (default: all)");
+  group.add_command("rollback", "Return a detached volume to a snapshot", run_rollback, arguments)
+      .add_text("NAME", arguments.name, "The snapshot, as VOLUME@SNAPSHOT")
+      .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
+  group.add_command("delete", "Delete snapshots; clones keep their data", run_delete, arguments)
+      .add_text_list("NAME", arguments.names, names_description)
+      .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
+}
+
+}  // namespace caldera::cli

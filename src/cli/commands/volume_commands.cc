@@ -1,0 +1,150 @@
+#include "cli/cluster_operation.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/reports.h"
+#include "cli/size.h"
+#include "management/attachments.h"
+#include "management/volumes.h"
+
+namespace caldera::cli {
+namespace {
+
+using management::VolumeInfo;
+
+struct Arguments {
+  std::vector<std::string> names;
+  std::string name;
+  std::string source;
+  uint64_t size_bytes = 0;
+  management::AttachOptions attach;
+  bool is_confirmed = false;
+};
+
+Json make_volume_json(const VolumeInfo& volume) {
+  return {{"name", volume.name},
+          {"size_bytes", volume.size_bytes},
+          {"gateway", to_json_or_null(volume.gateway)},
+          {"shared", volume.is_shared},
+          {"shard", volume.shard.value},
+          {"snapshot_count", volume.snapshot_count},
+          {"stored_bytes", volume.stored_bytes}};
+}
+
+std::string format_gateway(const VolumeInfo& volume) {
+  return volume.gateway.value_or("-") + (volume.is_shared ? " (shared)" : "");
+}
+
+TableRow make_volume_row(const VolumeInfo& volume) {
+  return {volume.name, format_size(volume.size_bytes), format_gateway(volume),
+          std::to_string(volume.snapshot_count), format_size(volume.stored_bytes)};
+}
+
+Status run_create(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      run_operation(options, management::create_volumes, arguments.names, arguments.size_bytes));
+  print_change(options, "Created", "volume", arguments.names);
+  return {};
+}
+
+Status run_attach(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto attachments, run_operation(options, management::attach_volumes,
+                                                         arguments.names, arguments.attach));
+  print_attachments(options, attachments);
+  return {};
+}
+
+Status run_detach(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(run_operation(options, management::detach_volumes, arguments.names));
+  print_change(options, "Detached", "volume", arguments.names);
+  return {};
+}
+
+Status run_list(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const auto volumes, run_operation(options, management::list_volumes));
+  print_list(options, volumes, {"NAME", "SIZE", "GATEWAY", "SNAPSHOTS", "STORED"}, make_volume_row,
+             make_volume_json);
+  return {};
+}
+
+Status run_info(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const VolumeInfo volume,
+                   run_operation(options, management::get_volume_info, arguments.name));
+  if (options.prints_json) {
+    print_json(make_volume_json(volume));
+    return {};
+  }
+  print_table(
+      {{"Name:", volume.name},
+       {"Size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)},
+       {"Gateway:", format_gateway(volume)},
+       {"Snapshots:", std::to_string(volume.snapshot_count)},
+       {"Shard:", std::to_string(volume.shard.value)},
+       {"Stored:", format_size(volume.stored_bytes)}});
+  return {};
+}
+
+Status run_resize(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      run_operation(options, management::resize_volume, arguments.name, arguments.size_bytes));
+  print_change(options, "Resized", "volume", {arguments.name});
+  return {};
+}
+
+Status run_clone(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto source, management::parse_snapshot_name(arguments.source));
+  RETURN_IF_ERROR(run_operation(options, management::clone_volume, source, arguments.name));
+  print_change(options, "Created", "volume", {arguments.name});
+  return {};
+}
+
+Status run_rename(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      run_operation(options, management::rename_volume, arguments.source, arguments.name));
+  print_change(options, fmt::format("Renamed {} to", arguments.source), "volume", {arguments.name});
+  return {};
+}
+
+Status run_delete(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(management::validate_volume_names(arguments.names));
+  RETURN_IF_ERROR(confirm_action(
+      fmt::format("delete {}, including snapshots", describe_names("volume", arguments.names)),
+      arguments.is_confirmed));
+  RETURN_IF_ERROR(run_operation(options, management::delete_volumes, arguments.names));
+  print_change(options, "Deleted", "volume", arguments.names);
+  return {};
+}
+
+}  // namespace
+
+void add_volume_commands(Command& program) {
+  Command group = program.add_group("volume", "Create, attach and delete volumes");
+  Arguments& arguments = group.make_arguments<Arguments>();
+
+  group.add_command("create", "Create empty volumes, which use no space", run_create, arguments)
+      .add_text_list("NAME", arguments.names, "The new volumes")
+      .add_size("--size", arguments.size_bytes, "The size of each, such as 512M, 10G or 1.5T",
+                Presence::kRequired);
+  group.add_command("attach", "Attach volumes, and print their NBD URIs", run_attach, arguments)
+      .add_text_list("NAME", arguments.names, "The volumes")
+      .add_optional_text("--gateway", arguments.attach.gateway, "The gateway (default: any)")
+      .add_flag("--force", arguments.attach.is_forced, "Fence the holder and revoke its URI")
+      .add_flag("--shared", arguments.attach.is_shared, "Let all connections write");
+  group.add_command("detach", "Detach volumes, and revoke their URIs", run_detach, arguments)
+      .add_text_list("NAME", arguments.names, "The volumes");
+  group.add_command("list", "List all volumes", run_list);
+  group.add_command("info", "Describe a volume", run_info, arguments)
+      .add_text("NAME", arguments.name, "The volume");
+  group.add_command("resize", "Grow a volume", run_resize, arguments)
+      .add_text("NAME", arguments.name, "The volume")
+      .add_size("--size", arguments.size_bytes, "The new size", Presence::kRequired);
+  group.add_command("clone", "Create a volume from a snapshot", run_clone, arguments)
+      .add_text("SOURCE", arguments.source, "The snapshot, as VOLUME@SNAPSHOT")
+      .add_text("NAME", arguments.name, "The new volume");
+  group.add_command("rename", "Rename a volume", run_rename, arguments)
+      .add_text("NAME", arguments.source, "The volume")
+      .add_text("NEW_NAME", arguments.name, "Its new name");
+  group.add_command("delete", "Delete volumes with their snapshots", run_delete, arguments)
+      .add_text_list("NAME", arguments.names, "The volumes, which must be detached")
+      .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,158 @@
+#include "cli/config/node_config.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <map>
+
+#include "management/names.h"
+
+namespace caldera::cli {
+namespace {
+
+// A metadata node's file starts at this size, and grows with its log and checkpoints.
+constexpr uint64_t kInitialMetadataDiskSize = 64 * kMiB;
+
+// Reads an address that other processes connect to.
+Address read_advertised_address(TomlReader& reader, const std::string& key) {
+  Address address = reader.get_tcp_address(key);
+  if (address.host == "0.0.0.0" || address.host == "::") {
+    reader.reject_value(key, "an address that other hosts can reach, not a wildcard");
+  }
+  return address;
+}
+
+std::string read_source_host(TomlReader& reader) {
+  std::string host = reader.get_text("source_host");
+  in6_addr parsed;
+  if (inet_pton(host.contains(':') ? AF_INET6 : AF_INET, host.c_str(), &parsed) != 1) {
+    reader.reject_value("source_host", "an IP address");
+  }
+  return host;
+}
+
+LogLevel read_log_level(TomlReader& reader) {
+  const std::map<std::string, LogLevel> levels = {{"debug", LogLevel::kDebug},
+                                                  {"info", LogLevel::kInfo},
+                                                  {"warning", LogLevel::kWarning},
+                                                  {"error", LogLevel::kError}};
+  const auto position = levels.find(reader.get_text("log_level"));
+  if (position == levels.end()) {
+    reader.reject_value("log_level", R"("debug", "info", "warning" or "error")");
+    return LogLevel::kInfo;
+  }
+  return position->second;
+}
+
+NodeConfig read_node_config(TomlReader& reader) {
+  NodeConfig node{.name = reader.get_text("name"),
+                  .access = read_cluster_access(reader),
+                  .address = read_advertised_address(reader, "address")};
+  if (const Status status = management::validate_name("node", node.name); !status) {
+    reader.reject_value("name", fmt::format("a valid name ({})", status.error()));
+  }
+  node.listen_address =
+      reader.contains("listen_address") ? reader.get_tcp_address("listen_address") : node.address;
+  if (reader.contains("source_host")) {
+    node.source_host = read_source_host(reader);
+  }
+  if (reader.contains("log_level")) {
+    node.log_level = read_log_level(reader);
+  }
+  if (reader.contains("pid_file")) {
+    node.pid_file = reader.get_path("pid_file");
+  }
+  return node;
+}
+
+// Fills the options that storage and metadata nodes have in common.
+template <typename Options>
+void read_placement(TomlReader& reader, const NodeConfig& node, Options& options) {
+  options.name = node.name;
+  options.listen_address = node.listen_address;
+  options.host = reader.contains("host") ? reader.get_text("host") : node.address.host;
+  options.rack = reader.contains("rack") ? reader.get_text("rack") : options.host;
+}
+
+void read_optional_size(TomlReader& reader, const std::string& key, uint64_t minimum,
+                        uint64_t& value) {
+  if (reader.contains(key)) {
+    value = reader.get_size(key, minimum);
+  }
+}
+
+}  // namespace
+
+StorageConfig read_storage_config(TomlReader& reader) {
+  StorageConfig config{.node = read_node_config(reader)};
+  read_placement(reader, config.node, config.options);
+  config.options.advertised_address = config.node.address;
+  config.options.metadata_addresses = config.node.access.metadata_addresses;
+  if (reader.contains("device")) {
+    config.disk.path = reader.get_path("device");
+    for (const std::string key : {"data_dir", "disk_size"}) {
+      if (reader.contains(key)) {
+        reader.reject_value(key, "no such key, because device is set");
+      }
+    }
+  } else {
+    config.disk.path = reader.get_path("data_dir") / kDiskFileName;
+    config.disk.create_size = round_down(reader.get_size("disk_size", kMinDiskSize), kIoAlignment);
+  }
+  return config;
+}
+
+MetadataConfig read_metadata_config(TomlReader& reader) {
+  MetadataConfig config{.node = read_node_config(reader)};
+  read_placement(reader, config.node, config.options);
+  config.options.address = config.node.address;
+  config.options.initial_members = config.node.access.metadata_addresses;
+  if (std::ranges::count(config.options.initial_members, config.node.address) == 0) {
+    reader.reject_value("address", "one of metadata_addresses");
+  }
+  config.disk = {.path = reader.get_path("data_dir") / kDiskFileName,
+                 .create_size = kInitialMetadataDiskSize};
+  if (reader.contains("shard_count")) {
+    config.options.initial_shard_count = reader.get_count("shard_count", 1, kMaxShardCount);
+  }
+  return config;
+}
+
+GatewayConfig read_gateway_config(TomlReader& reader) {
+  GatewayConfig config{.node = read_node_config(reader)};
+  GatewayProcessOptions& process = config.options;
+  process.source_host = config.node.source_host;
+  process.rpc_address = config.node.listen_address;
+  const bool is_unix_socket =
+      reader.contains("nbd_address") && reader.get_text("nbd_address").starts_with('/');
+  process.advertised_nbd_address = is_unix_socket ? Address{.host = reader.get_text("nbd_address")}
+                                                  : read_advertised_address(reader, "nbd_address");
+  process.nbd_addresses = reader.contains("nbd_listen_addresses")
+                              ? reader.get_addresses("nbd_listen_addresses")
+                              : std::vector{process.advertised_nbd_address};
+  if (reader.contains("thread_count")) {
+    process.thread_count = reader.get_count("thread_count", 1, kMaxGatewayThreadCount);
+  }
+
+  GatewayOptions& gateway = process.gateway;
+  gateway.name = config.node.name;
+  gateway.metadata_addresses = config.node.access.metadata_addresses;
+  read_optional_size(reader, "write_buffer_size", kMinWriteBufferSize, gateway.write_buffer_size);
+  read_optional_size(reader, "read_cache_size", 0, gateway.read_cache_size);
+  read_optional_size(reader, "map_cache_size", kMiB, gateway.map_cache_size);
+  return config;
+}
+
+WorkerConfig read_worker_config(TomlReader& reader) {
+  WorkerConfig config{.node = read_node_config(reader)};
+  config.options.name = config.node.name;
+  config.options.metadata_addresses = config.node.access.metadata_addresses;
+  if (reader.contains("max_job_count")) {
+    config.options.max_job_count = reader.get_count("max_job_count", 1, 1024);
+  }
+  read_optional_size(reader, "repair_bytes_per_second", kMiB,
+                     config.options.repair_bytes_per_second);
+  return config;
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,70 @@
+#include "cli/dev/cluster_startup.h"
+
+#include "cli/cluster_operation.h"
+#include "cli/dev/node_control.h"
+#include "cli/files.h"
+#include "cli/terminal.h"
+#include "management/status.h"
+
+namespace caldera::cli {
+namespace {
+
+constexpr Duration kExitPollInterval = 100ms;
+
+// Like management::wait_until_ready(), but fails as soon as one of `started` exits.
+Task<Status> wait_until_ready_or_exit(management::Context context,
+                                      std::span<const StartedNode> started) {
+  std::vector<std::string> names;
+  for (const StartedNode& entry : started) {
+    names.push_back(entry.node.name);
+  }
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(store_result(management::wait_until_ready(context, std::move(names)), status));
+  while (!status) {
+    co_await scope.wait_for_next(get_time() + kExitPollInterval);
+    CO_RETURN_IF_ERROR(check_nodes_running(started));
+  }
+  co_return *std::move(status);
+}
+
+// Releases `lock` before it waits for the cluster, so that `dev down` can interrupt the wait.
+Status start_cluster(const LocalCluster& cluster, FileDescriptor lock, Duration timeout) {
+  ASSIGN_OR_RETURN(const std::vector<StartedNode> started,
+                   start_nodes(cluster.get_nodes(), timeout));
+  lock = FileDescriptor();
+  return run_operation_for(timeout, {.config_path = cluster.get_client_config_path()},
+                           wait_until_ready_or_exit, started);
+}
+
+}  // namespace
+
+Result<LocalCluster> bring_up_cluster(const std::filesystem::path& directory,
+                                      const LocalClusterOptions& options, Duration timeout) {
+  RETURN_IF_ERROR(ensure_directory(directory));
+  ASSIGN_OR_RETURN(FileDescriptor lock, lock_cluster_directory(directory));
+  if (LocalCluster::is_created(directory)) {
+    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::load(directory));
+    if (options != LocalClusterOptions() && options != cluster.get_options()) {
+      print_notice(fmt::format("The cluster in {} keeps its original options", directory.string()));
+    }
+    RETURN_IF_ERROR(check_free_space(cluster, cluster.get_nodes()));
+    RETURN_IF_ERROR(start_cluster(cluster, std::move(lock), timeout));
+    return cluster;
+  }
+
+  ASSIGN_OR_RETURN(const SubnetReservation reservation, reserve_subnet(kLocalRpcPort));
+  LocalCluster cluster(directory, options, reservation.subnet);
+  RETURN_IF_ERROR(check_free_space(cluster, cluster.get_nodes()));
+  RETURN_IF_ERROR(cluster.create_files());
+  print_notice(
+      fmt::format("Starting {} nodes in {}", cluster.get_nodes().size(), directory.string()));
+  if (Status status = start_cluster(cluster, std::move(lock), timeout); !status) {
+    ASSIGN_OR_RETURN(const FileDescriptor stop_lock, lock_cluster_directory(directory));
+    RETURN_IF_ERROR(stop_nodes(cluster));
+    return std::unexpected(std::move(status).error());
+  }
+  return cluster;
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,87 @@
+#include "cli/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/units.h"
+
+namespace caldera::cli {
+namespace {
+
+constexpr size_t kMaxFileSize = kMiB;
+constexpr off_t kMaxTailSize = 8 * kKiB;
+
+Result<std::string> read_to_end(const FileDescriptor& file, const std::filesystem::path& path) {
+  std::string contents;
+  std::array<char, 16 * kKiB> buffer;
+  while (const ssize_t length = read(file.get_value(), buffer.data(), buffer.size())) {
+    if (length < 0 || contents.size() + length > kMaxFileSize) {
+      return make_system_error(length < 0 ? errno : EFBIG, "cannot read " + path.string());
+    }
+    contents.append(buffer.data(), length);
+  }
+  return contents;
+}
+
+}  // namespace
+
+bool is_present(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
+
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
+  if (descriptor < 0) {
+    return make_system_error(errno, "cannot open " + path.string());
+  }
+  return FileDescriptor(descriptor);
+}
+
+Result<std::string> read_file(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  return read_to_end(file, path);
+}
+
+Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  lseek(file.get_value(), -kMaxTailSize,
+        SEEK_END);  // Fails, and stays at the start, in a shorter file.
+  ASSIGN_OR_RETURN(std::string text, read_to_end(file, path));
+  if (text.ends_with('\n')) {
+    text.pop_back();
+  }
+  for (size_t index = text.size(); index > 0; --index) {
+    if (text[index - 1] == '\n' && --line_count == 0) {
+      return text.substr(index);
+    }
+  }
+  return text;
+}
+
+Status write_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::string temporary_path = path.string() + ".tmp";
+  ASSIGN_OR_RETURN(const FileDescriptor file,
+                   open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+  while (!contents.empty()) {
+    const ssize_t length = write(file.get_value(), contents.data(), contents.size());
+    if (length < 0) {
+      return make_system_error(errno, "cannot write " + temporary_path);
+    }
+    contents.remove_prefix(length);
+  }
+  if (fsync(file.get_value()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "cannot write " + path.string());
+  }
+  return {};
+}
+
+Status ensure_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) {
+    return make_system_error(error.value(), "cannot create the directory " + path.string());
+  }
+  return {};
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,30 @@
+// Blocking access to small files. Errors name the path.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "runtime/uring/file_descriptor.h"
+
+namespace caldera::cli {
+
+bool is_present(const std::filesystem::path& path);
+
+// Adds O_CLOEXEC to `flags`.
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
+
+// Fails if the file has more than 1 MiB.
+Result<std::string> read_file(const std::filesystem::path& path);
+
+// Returns at most the last `line_count` lines.
+Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count);
+
+// Replaces the file atomically.
+Status write_file(const std::filesystem::path& path, std::string_view contents);
+
+// Creates `path` and its missing parents.
+Status ensure_directory(const std::filesystem::path& path);
+
+}  // namespace caldera::cli

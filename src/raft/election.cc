@@ -55,11 +55,15 @@ Election::Outcome Election::get_outcome(Instant now) const {
 }
 
 bool Election::blocks_recovery(const proto::Member& member, Instant now) const {
-  if (const auto vote = votes_.find(member.address()); vote != votes_.end()) {
-    // A grant that does not count comes from a new replica: the member's disk is gone.
-    return !vote->second.is_granted;
+  if (member.replica_id() == 0) {
+    return true;
   }
-  if (member.replica_id() == 0 || !grace_start_) {
+  if (const auto vote = votes_.find(member.address()); vote != votes_.end()) {
+    // A grant that does not count comes from a new replica: the member's disk is gone. Waiting for
+    // a newer log that cannot be elected would never end.
+    return !vote->second.is_granted && vote->second.is_eligible;
+  }
+  if (!grace_start_) {
     return true;
   }
   const auto answer = answer_times_.find(member.address());

@@ -17,8 +17,9 @@ class Election {
     kUndecided,
     // A majority of replicas that are not recovering has voted for the candidate.
     kWon,
-    // A majority has voted for it, and so has every other voter, except those whose disk is gone
-    // and those that were silent for the grace period. The leader counts these voters at once.
+    // A majority has voted for it, and so has every other voter, except those whose disk is gone,
+    // those that cannot be candidates, and those that were silent for the grace period. The leader
+    // counts these voters at once.
     kWonByRecovery,
   };
 
@@ -27,6 +28,7 @@ class Election {
     uint64_t boot_nonce = 0;
     bool is_recovering = false;
     bool is_granted = false;
+    bool is_eligible = false;  // Whether the voter could be elected instead.
   };
 
   explicit Election(Duration grace_period) : grace_period_(grace_period) {}

@@ -100,6 +100,7 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_nonce(candidate_nonce);
+  response.set_is_eligible(find_electorate() != nullptr);
   if (request.is_pre_vote() && envelope.peer == state_.address) {
     handle_vote_response(reply, now);
   } else {
@@ -118,7 +119,8 @@ void Replica::handle_vote_response(const Envelope& envelope, Instant now) {
                                                         {.replica_id = message.replica_id(),
                                                          .boot_nonce = message.boot_nonce(),
                                                          .is_recovering = message.is_recovering(),
-                                                         .is_granted = response.is_granted()},
+                                                         .is_granted = response.is_granted(),
+                                                         .is_eligible = response.is_eligible()},
                                                         now);
   if (outcome == Election::Outcome::kUndecided) {
     return;

@@ -58,7 +58,7 @@ class RandomSchedule {
     }
     cluster_.run_for(2s);
     const std::optional<size_t> leader = cluster_.find_leader();
-    ASSERT_TRUE(leader);
+    ASSERT_TRUE(leader) << cluster_.describe_nodes();
     cluster_.replicate_command(*leader, "last");
     cluster_.run_for(100ms);
     EXPECT_TRUE(cluster_.is_committed("last"));

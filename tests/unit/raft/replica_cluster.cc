@@ -37,6 +37,26 @@ std::optional<size_t> ReplicaCluster::find_leader() const {
   return std::nullopt;
 }
 
+std::string ReplicaCluster::describe_nodes() const {
+  constexpr uint64_t kShortIdMask = 0xfff;
+  std::string text;
+  for (const Node& node : nodes_) {
+    if (!node.replica) {
+      continue;
+    }
+    const ReplicaState& state = node.replica->get_state();
+    text += fmt::format("\nnode={} id={:x} term={} last={}.{} commit={} is_recovering={} members=",
+                        state.address, state.hard_state.replica_id() & kShortIdMask,
+                        state.hard_state.term(), state.log.get_last_term(),
+                        state.log.get_last_index(), state.commit_index, state.is_recovering);
+    for (const proto::Member& member : state.log.get_configuration().members()) {
+      text += fmt::format("{}:{:x}{} ", member.address(), member.replica_id() & kShortIdMask,
+                          is_voter(member) ? "" : "(learner)");
+    }
+  }
+  return text;
+}
+
 void ReplicaCluster::start_node(size_t node) {
   crash_node(node);
   Node& target = nodes_[node];

@@ -48,6 +48,9 @@ class ReplicaCluster {
   // The leader of the highest term, if it has committed an entry.
   std::optional<size_t> find_leader() const;
 
+  // One line for each running node, for failure messages.
+  std::string describe_nodes() const;
+
   // Single steps.
   std::vector<Packet>& get_packets() { return packets_; }
   void advance_time(Duration duration) { now_ += duration; }

@@ -114,6 +114,21 @@ TEST(RaftRestart, RestartedReplicaDoesNotCountTowardItsOwnAdmission) {
   EXPECT_FALSE(cluster.get_state(1).is_recovering);
 }
 
+TEST(RaftRestart, NewReplicaWithTheNewestLogDoesNotBlockRecovery) {
+  ReplicaCluster cluster(3, 3);
+  cluster.elect_leader(0);
+  const DurableState old_disk = cluster.get_node(0).disk;
+  cluster.connect_only({0, 1});
+  cluster.get_node(1).disk = {};
+  cluster.start_node(1);
+  cluster.run_for(300ms);
+  ASSERT_GT(cluster.get_state(1).log.get_last_index(), old_disk.log.get_last_index());
+  cluster.get_node(0).disk = old_disk;  // As if the leader's parallel writes had been lost.
+  cluster.start_node(0);
+  cluster.connect_all();
+  expect_commit(cluster, 2s);
+}
+
 TEST(RaftRestart, ThreeEmptyDisksAfterAPowerLossAreReplaced) {
   ReplicaCluster cluster(7, 7);
   cluster.elect_leader(0);

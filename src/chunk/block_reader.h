@@ -3,11 +3,12 @@
 #include <span>
 #include <vector>
 
-#include "chunk/node_selector.h"
+#include "chunk/stripe_reader.h"
 
 namespace caldera {
 
-enum class ReadPriority { kForeground, kBackground };
+// Bounds the size of one storage request of a chunk, and so the time to verify or reconstruct it.
+inline constexpr uint32_t kMaxRowsPerRead = 128;
 
 // Consecutive blocks of a chunk.
 struct BlockSpan {
@@ -26,11 +27,11 @@ struct JournalBlock {
 // Both reads return one Buffer of kBlockSize bytes for each block, in request order; it may be a
 // slice of a larger allocation. They fail with kDataLost if at least 4 fragments are absent or
 // damaged, which also happens when the location is stale, and otherwise with kUnavailable.
-// Arguments must stay valid until the Task ends.
+// Blocks outside the object, or out of order, are kInvalidArgument. Arguments must stay valid until
+// the Task ends.
 class BlockReader {
  public:
-  BlockReader(ClusterClient& cluster, NodeSelector& nodes);
-  ~BlockReader();
+  BlockReader(ClusterClient& cluster, NodeSelector& nodes) : stripes_(cluster, nodes) {}
 
   // `spans` are ascending and disjoint.
   Task<Result<std::vector<Buffer>>> read_chunk(ShardId shard, const Chunk& chunk,
@@ -42,9 +43,16 @@ class BlockReader {
                                                  std::span<const JournalBlock> blocks,
                                                  ReadPriority priority);
 
+  StripeReader& get_stripe_reader() { return stripes_; }
+
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  // These read one storage request's worth of blocks into `output`.
+  Task<Status> read_rows(const StripeRequest& request, uint32_t fragment_index,
+                         std::span<Buffer> output);
+  Task<Status> read_cells(StripeRequest request, std::span<const JournalBlock> blocks,
+                          std::span<Buffer> output);
+
+  StripeReader stripes_;
 };
 
 }  // namespace caldera

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
+#include "chunk/erasure_code.h"
+#include "chunk/hedging.h"
 #include "chunk/node_selector.h"
 #include "protocol/session.h"
 
@@ -16,8 +17,7 @@ struct WrittenChunk {
 
 class ChunkWriter {
  public:
-  ChunkWriter(ClusterClient& cluster, NodeSelector& nodes);
-  ~ChunkWriter();
+  ChunkWriter(ClusterClient& cluster, NodeSelector& nodes) : cluster_(cluster), nodes_(nodes) {}
 
   // Codes and stores 1 to kMaxChunkBlockCount blocks. Each Buffer holds whole blocks. A fragment
   // whose node fails or is late goes to another node under a new name. The chunk's
@@ -26,9 +26,17 @@ class ChunkWriter {
   Task<Result<WrittenChunk>> write_chunk(Session& session, std::vector<Buffer> blocks,
                                          proto::SpaceClass space_class);
 
+  // Stores the nonempty `fragments` of an existing chunk under new names, with SPACE_CLASS_RECLAIM.
+  // Each goes to its present node if that accepts writes, and otherwise to another node.
+  Task<Result<WrittenChunk>> replace_fragments(Session& session, Chunk chunk,
+                                               FragmentBuffers fragments);
+
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  class Upload;
+
+  ClusterClient& cluster_;
+  NodeSelector& nodes_;
+  HedgeBudget redirect_budget_{0.25, 32};
 };
 
 }  // namespace caldera

@@ -3,9 +3,13 @@
 
 #include <array>
 
-#include "protocol/map_types.h"
+#include "base/buffer.h"
+#include "chunk/fragment_mask.h"
 
 namespace caldera {
+
+// One Buffer for each fragment index. Those of absent fragments are empty.
+using FragmentBuffers = std::array<Buffer, kFragmentCount>;
 
 // The start of one cell for each fragment index.
 using Stripe = std::array<std::byte*, kFragmentCount>;
@@ -14,6 +18,7 @@ using Stripe = std::array<std::byte*, kFragmentCount>;
 void encode_stripe(const Stripe& stripe, size_t length);
 
 // Computes the cells in `targets` from the cells in `sources`, which must have exactly 8 bits set.
+// Targets that are also sources are left unchanged.
 void reconstruct_stripe(const Stripe& stripe, size_t length, FragmentMask sources,
                         FragmentMask targets);
 

@@ -1,8 +1,10 @@
 #pragma once
 
-#include <memory>
 #include <span>
+#include <vector>
 
+#include "chunk/failure_detector.h"
+#include "chunk/node_table.h"
 #include "protocol/cluster_client.h"
 #include "protocol/map_types.h"
 
@@ -11,8 +13,7 @@ namespace caldera {
 // Chooses nodes for new fragments, from the cluster view and from what this thread has observed.
 class NodeSelector {
  public:
-  explicit NodeSelector(ClusterClient& cluster);
-  ~NodeSelector();
+  explicit NodeSelector(ClusterClient& cluster) : cluster_(cluster), failures_(cluster) {}
 
   // Returns 11 active nodes on distinct hosts, spread over racks, weighted by free space, and in a
   // random order. It never uses `excluded` nodes, and uses suspect nodes only if it must. Fails
@@ -20,29 +21,60 @@ class NodeSelector {
   Result<Placement> choose_placement(proto::SpaceClass space_class,
                                      std::span<const NodeId> excluded = {});
 
-  // Returns a node for fragment `index` that keeps the rules of choose_placement().
+  // Returns another node for fragment `index` that keeps the rules of choose_placement().
   Result<NodeId> choose_replacement(const Placement& placement, uint32_t index,
-                                    proto::SpaceClass space_class);
+                                    proto::SpaceClass space_class,
+                                    std::span<const NodeId> excluded = {});
 
   // Whether `node` is down in the view, or recently failed or delayed a request.
-  bool is_suspect(NodeId node) const;
+  bool is_suspect(NodeId node) const { return failures_.is_suspect(node); }
 
   // Whether `node` is active and not suspect.
   bool accepts_writes(NodeId node) const;
 
   // The free share of the space that SPACE_CLASS_USER may use, in [0, 1], over the nodes that are
-  // up.
+  // up. It is 1 while no space is known. The cost is linear in the number of nodes.
   double get_free_space_fraction() const;
 
-  // Makes `node` suspect for a time that grows with repeated failures.
-  void record_failure(NodeId node);
+  // Makes `node` suspect until it answers a probe, whose delay grows with repeated failures.
+  void record_failure(NodeId node) { failures_.record_failure(node); }
 
   // Records the result of an append or a put: the node's space, kNoSpace, or a failure.
-  void record_write(NodeId node, const Result<rpc::Received<proto::WriteResponse>>& result);
+  void record_write(NodeId node, const Result<rpc::Received<proto::WriteResponse>>& result,
+                    proto::SpaceClass space_class = proto::SPACE_CLASS_USER);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  struct Candidate {
+    NodeLocation location;
+    double weight;
+  };
+
+  struct Constraints {
+    proto::SpaceClass space_class;
+    std::span<const NodeId> excluded;
+    bool allows_suspect = false;
+    bool allows_down = false;
+    bool allows_full = false;
+  };
+
+  // Returns the eligible nodes among `nodes`, best first.
+  std::vector<Candidate> rank_candidates(std::span<const NodeId> nodes,
+                                         const Constraints& constraints);
+
+  // Each of these completes `selection` if it can.
+  void fill_from_nodes(SpreadSelection& selection, std::span<const NodeId> nodes,
+                       const Constraints& constraints, size_t max_rack_limit);
+  void fill_from_copysets(SpreadSelection& selection, size_t copyset_index,
+                          const Constraints& constraints);
+  Status fill_from_cluster(SpreadSelection& selection, Constraints constraints);
+
+  size_t choose_copyset();
+  size_t find_closest_copyset(const Placement& placement) const;
+  size_t get_rack_limit() const;
+
+  ClusterClient& cluster_;
+  mutable NodeTable table_;  // Follows the view lazily.
+  FailureDetector failures_;
 };
 
 }  // namespace caldera

@@ -1,0 +1,193 @@
+#include "chunk/block_reader.h"
+
+#include <optional>
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace caldera {
+namespace {
+
+constexpr size_t kMaxCellsPerRead = 128;
+
+// Rows of one data fragment.
+struct RowRequest {
+  StripeRequest stripe;
+  uint32_t fragment_index;
+};
+using RowRequestList = boost::container::small_vector<RowRequest, 1>;
+
+// Returns the number of blocks in `spans`.
+Result<size_t> validate_spans(const Chunk& chunk, std::span<const BlockSpan> spans) {
+  size_t block_count = 0;
+  uint64_t end_block = 0;
+  for (const BlockSpan& span : spans) {
+    const uint64_t previous_end =
+        std::exchange(end_block, uint64_t{span.first_block} + span.block_count);
+    if (span.first_block < previous_end || end_block > chunk.block_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "blocks [{}, {}) of chunk {} are not in [{}, {})", span.first_block,
+                        end_block, chunk.id, previous_end, chunk.block_count);
+    }
+    block_count += span.block_count;
+  }
+  return block_count;
+}
+
+Status validate_blocks(const Segment& segment, std::span<const JournalBlock> blocks) {
+  constexpr uint32_t kIndexLimit = UINT32_MAX / kCellSize;
+  uint32_t min_index = 0;
+  for (const JournalBlock& block : blocks) {
+    if (block.index < min_index || block.index >= kIndexLimit) {
+      return make_error(ErrorCode::kInvalidArgument, "block {} of segment {} is not in [{}, {})",
+                        block.index, segment.id, min_index, kIndexLimit);
+    }
+    min_index = block.index + 1;
+  }
+  return {};
+}
+
+RowRequestList split_spans(const StripeRequest& prototype, std::span<const BlockSpan> spans) {
+  const uint32_t row_count = get_row_count(prototype.chunk->block_count);
+  RowRequestList requests;
+  for (const BlockSpan& span : spans) {
+    for (uint32_t block = span.first_block; block < span.first_block + span.block_count; ++block) {
+      if (requests.empty() || requests.back().fragment_index != block / row_count ||
+          requests.back().stripe.length == kMaxRowsPerRead * kRowSize) {
+        requests.push_back({prototype, block / row_count});
+      }
+      requests.back().stripe.add_range(block % row_count * kRowSize, kRowSize);
+    }
+  }
+  return requests;
+}
+
+Task<Status> wait_for_success(std::vector<Task<Status>> tasks) {
+  for (Status& status : co_await wait_for_all(std::move(tasks))) {
+    CO_RETURN_IF_ERROR(std::move(status));
+  }
+  co_return Status();
+}
+
+// Decodes the block whose cells are at `offset` of `sources`, and returns whether it is intact.
+bool decode_block(const StripeData& data, FragmentMask sources, size_t offset, uint32_t checksum,
+                  MutableByteSpan block) {
+  Stripe stripe{};
+  for (uint32_t index = 0; index < kDataFragmentCount; ++index) {
+    stripe[index] = block.data() + index * kCellSize;
+  }
+  for (const uint32_t index : list_fragments(sources)) {
+    std::byte* cell = data.buffers[index].data() + offset;
+    if (index < kDataFragmentCount) {
+      std::memcpy(stripe[index], cell, kCellSize);
+    } else {
+      stripe[index] = cell;
+    }
+  }
+  reconstruct_stripe(stripe, kCellSize, sources, kDataFragmentMask);
+  return compute_checksum(block) == checksum;
+}
+
+// Tries every 8 of the intact fragments.
+bool decode_from_any_subset(const StripeData& data, size_t offset, uint32_t checksum,
+                            MutableByteSpan block) {
+  for (FragmentMask sources = data.intact; sources != 0; sources = (sources - 1) & data.intact) {
+    if (count_fragments(sources) == kDataFragmentCount &&
+        decode_block(data, sources, offset, checksum, block)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Task<Result<std::vector<Buffer>>> BlockReader::read_chunk(ShardId shard, const Chunk& chunk,
+                                                          std::span<const BlockSpan> spans,
+                                                          ReadPriority priority) {
+  CO_ASSIGN_OR_RETURN(const size_t block_count, validate_spans(chunk, spans));
+  const RowRequestList requests = split_spans({.shard = shard,
+                                               .chunk = &chunk,
+                                               .priority = priority,
+                                               .concurrent_bytes = block_count * kRowSize},
+                                              spans);
+  std::vector<Buffer> blocks(block_count);
+  if (requests.size() == 1) {
+    CO_RETURN_IF_ERROR(co_await read_rows(requests[0].stripe, requests[0].fragment_index, blocks));
+    co_return blocks;
+  }
+  std::vector<Task<Status>> reads;
+  std::span<Buffer> output = blocks;
+  for (const RowRequest& request : requests) {
+    const size_t row_count = request.stripe.length / kRowSize;
+    reads.push_back(read_rows(request.stripe, request.fragment_index, output.first(row_count)));
+    output = output.subspan(row_count);
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(reads)));
+  co_return blocks;
+}
+
+Task<Result<std::vector<Buffer>>> BlockReader::read_segment(ShardId shard, const Segment& segment,
+                                                            std::span<const JournalBlock> blocks,
+                                                            ReadPriority priority) {
+  CO_RETURN_IF_ERROR(validate_blocks(segment, blocks));
+  const StripeRequest prototype{.shard = shard,
+                                .segment = &segment,
+                                .priority = priority,
+                                .concurrent_bytes = blocks.size() * kBlockSize};
+  std::vector<Buffer> output(blocks.size());
+  std::vector<Task<Status>> reads;
+  for (size_t first = 0; first < blocks.size(); first += kMaxCellsPerRead) {
+    const size_t count = std::min(kMaxCellsPerRead, blocks.size() - first);
+    reads.push_back(read_cells(prototype, blocks.subspan(first, count),
+                               std::span(output).subspan(first, count)));
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(reads)));
+  co_return output;
+}
+
+Task<Status> BlockReader::read_rows(const StripeRequest& request, uint32_t fragment_index,
+                                    std::span<Buffer> output) {
+  const FragmentMask required = to_fragment_mask(fragment_index);
+  Result<StripeData> data = co_await stripes_.read_sufficient(request, required);
+  if (!data) {
+    co_return std::unexpected(std::move(data.error()));
+  }
+  reconstruct_rows(request, *data, required);
+  for (size_t row = 0; row < output.size(); ++row) {
+    output[row] = data->buffers[fragment_index].get_slice(row * kRowSize, kBlockSize);
+  }
+  co_return Status();
+}
+
+Task<Status> BlockReader::read_cells(StripeRequest request, std::span<const JournalBlock> blocks,
+                                     std::span<Buffer> output) {
+  for (const JournalBlock& block : blocks) {
+    request.add_range(block.index * kCellSize, kCellSize);
+  }
+  CO_ASSIGN_OR_RETURN(const StripeData data,
+                      co_await stripes_.read_sufficient(request, kDataFragmentMask));
+  const FragmentMask sources = select_source_fragments(data.intact);
+  const Buffer memory = Buffer::allocate(blocks.size() * kBlockSize);
+  std::optional<StripeData> all_data;
+  for (size_t position = 0; position < blocks.size(); ++position) {
+    output[position] = memory.get_slice(position * kBlockSize, kBlockSize);
+    const MutableByteSpan block = output[position].get_bytes();
+    const uint32_t checksum = blocks[position].checksum;
+    if (decode_block(data, sources, position * kCellSize, checksum, block)) {
+      continue;
+    }
+    if (!all_data) {
+      log_warning("journal block checksum mismatch: shard={} segment={} block={}", request.shard,
+                  request.segment->id, blocks[position].index);
+      all_data = co_await stripes_.read_all(request);
+    }
+    if (!decode_from_any_subset(*all_data, position * kCellSize, checksum, block)) {
+      co_return all_data->make_read_error(request);
+    }
+    co_await yield_to_loop();
+  }
+  co_return Status();
+}
+
+}  // namespace caldera

@@ -1,0 +1,196 @@
+#include "chunk/chunk_writer.h"
+
+#include "chunk/chunk_encoder.h"
+#include "protocol/storage_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr Duration kPutTimeout = 30s;
+constexpr Duration kViewTimeout = 5s;
+constexpr size_t kMaxAttemptCount = 4;
+
+// A put is late once it has taken this multiple of the median time of its siblings.
+constexpr int kLatenessFactor = 3;
+constexpr Duration kMinForegroundLateness = 20ms;
+constexpr Duration kMinBackgroundLateness = 200ms;
+
+using PutResult = Result<rpc::Received<proto::WriteResponse>>;
+
+// Returns the number of blocks in `blocks`.
+Result<uint32_t> validate_blocks(const std::vector<Buffer>& blocks) {
+  size_t block_count = 0;
+  for (const Buffer& buffer : blocks) {
+    if (buffer.size() % kBlockSize != 0) {
+      return make_error(ErrorCode::kInvalidArgument, "buffer size {} is not a multiple of {}",
+                        buffer.size(), kBlockSize);
+    }
+    block_count += buffer.size() / kBlockSize;
+  }
+  if (block_count == 0 || block_count > kMaxChunkBlockCount) {
+    return make_error(ErrorCode::kInvalidArgument, "chunk block_count={} is not in [1, {}]",
+                      block_count, kMaxChunkBlockCount);
+  }
+  return block_count;
+}
+
+}  // namespace
+
+// Stores the nonempty fragments of one chunk. The chunk always names the latest attempt of each
+// fragment. An abandoned attempt is never referenced, and so becomes garbage.
+class ChunkWriter::Upload {
+ public:
+  Upload(ChunkWriter& writer, Session& session, WrittenChunk output, FragmentBuffers fragments,
+         proto::SpaceClass space_class)
+      : writer_(writer),
+        nodes_(writer.nodes_),
+        session_(session),
+        output_(std::move(output)),
+        fragments_(std::move(fragments)),
+        space_class_(space_class) {}
+
+  // Gives fragment `index` a new name, on `node`.
+  void redirect_fragment(uint32_t index, NodeId node) {
+    output_.reservations.push_back(session_.reserve_object());
+    output_.chunk.replace_fragment(index, node, output_.reservations.back().get_id());
+  }
+
+  Result<NodeId> choose_replacement(uint32_t index) {
+    return nodes_.choose_replacement(output_.chunk.placement, index, space_class_, failed_nodes_);
+  }
+
+  Task<Result<WrittenChunk>> store_fragments() {
+    writer_.redirect_budget_.record_request();
+    TaskScope stores;
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      if (!fragments_[index].empty()) {
+        stores.spawn(store_fragment(index));
+      }
+    }
+    while (!stores.empty() && status_) {
+      co_await stores.wait_for_next();
+    }
+    CO_RETURN_IF_ERROR(status_);
+    co_return std::move(output_);
+  }
+
+ private:
+  bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
+
+  Task<> store_fragment(uint32_t index) {
+    for (size_t attempt_count = 1;; ++attempt_count) {
+      const NodeId node = output_.chunk.placement[index];
+      const bool is_last_attempt = attempt_count == kMaxAttemptCount;
+      const Status status = co_await run_attempt(index, /*may_abandon=*/!is_last_attempt);
+      if (status) {
+        co_return;
+      }
+      failed_nodes_.push_back(node);
+      const Result<NodeId> replacement = choose_replacement(index);
+      if (!replacement || is_last_attempt) {
+        status_ = make_error(
+            has_error(status, ErrorCode::kNoSpace) ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+            "cannot store fragment {} of chunk {}: node={} attempt_count={}: {}", index,
+            output_.chunk.id, node, attempt_count, status.error());
+        co_return;
+      }
+      redirect_fragment(index, *replacement);
+    }
+  }
+
+  // Puts the fragment. Fails with kTimeout if the put is late and a healthy node can take over.
+  Task<Status> run_attempt(uint32_t index, bool may_abandon) {
+    const NodeId node = output_.chunk.placement[index];
+    std::optional<Status> status;
+    TaskScope put;
+    put.spawn(put_fragment(index, status));
+    for (Instant start_time = get_time(); !status;) {
+      if (!may_abandon || !lateness_) {
+        co_await put_finished_.wait();
+      } else if (get_time() < start_time + *lateness_) {
+        co_await put_finished_.wait_until(start_time + *lateness_);
+      } else if (should_abandon(index)) {
+        nodes_.record_failure(node);
+        co_return make_error(ErrorCode::kTimeout, "the put is late");
+      } else {
+        start_time = get_time();
+      }
+    }
+    co_return *status;
+  }
+
+  bool should_abandon(uint32_t index) {
+    const Result<NodeId> replacement = choose_replacement(index);
+    return replacement && !nodes_.is_suspect(*replacement) &&
+           (nodes_.is_suspect(output_.chunk.placement[index]) ||
+            writer_.redirect_budget_.try_acquire());
+  }
+
+  Task<> put_fragment(uint32_t index, std::optional<Status>& status) {
+    const ShardId shard = session_.get_shard();
+    const NodeId node = output_.chunk.placement[index];
+    proto::PutRequest request;
+    append_record(*request.mutable_fragment(), output_.chunk.get_fragment_id(shard, index));
+    request.set_fragment_seed(compute_fragment_seed(shard, output_.chunk.id, index));
+    request.set_space_class(space_class_);
+    const rpc::Lane lane = is_foreground() ? rpc::Lane::kForeground : rpc::Lane::kBulk;
+    const PutResult result = co_await writer_.cluster_.call_node(
+        node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});
+    nodes_.record_write(node, result, space_class_);
+    status = result ? Status() : std::unexpected(result.error());
+    if (result && ++stored_count_ == kFragmentCount / 2 + 1) {
+      lateness_ = std::max(kLatenessFactor * (get_time() - start_time_),
+                           is_foreground() ? kMinForegroundLateness : kMinBackgroundLateness);
+    }
+    put_finished_.notify_all();
+  }
+
+  ChunkWriter& writer_;
+  NodeSelector& nodes_;
+  Session& session_;
+  WrittenChunk output_;
+  FragmentBuffers fragments_;
+  proto::SpaceClass space_class_;
+  Instant start_time_ = get_time();
+  size_t stored_count_ = 0;
+  std::optional<Duration> lateness_;  // Known once most fragments are stored.
+  std::vector<NodeId> failed_nodes_;
+  WaitQueue put_finished_;
+  Status status_;
+};
+
+Task<Result<WrittenChunk>> ChunkWriter::write_chunk(Session& session, std::vector<Buffer> blocks,
+                                                    proto::SpaceClass space_class) {
+  CO_ASSIGN_OR_RETURN(const uint32_t block_count, validate_blocks(blocks));
+  if (cluster_.get_view_count() == 0) {
+    CO_RETURN_IF_ERROR(co_await cluster_.refresh_view(get_time() + kViewTimeout));
+  }
+  CO_ASSIGN_OR_RETURN(const Placement placement, nodes_.choose_placement(space_class));
+  WrittenChunk output;
+  output.chunk = {.id = output.reservations.emplace_back(session.reserve_object()).get_id(),
+                  .placement = placement,
+                  .block_count = block_count,
+                  .live_block_count = block_count};
+  FragmentBuffers fragments =
+      co_await encode_chunk(session.get_shard(), output.chunk.id, std::move(blocks));
+  Upload upload(*this, session, std::move(output), std::move(fragments), space_class);
+  co_return co_await upload.store_fragments();
+}
+
+Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chunk chunk,
+                                                          FragmentBuffers fragments) {
+  Upload upload(*this, session, {.chunk = chunk}, fragments, proto::SPACE_CLASS_RECLAIM);
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    if (fragments[index].empty()) {
+      continue;
+    }
+    NodeId node = chunk.placement[index];
+    if (!nodes_.accepts_writes(node)) {
+      CO_ASSIGN_OR_RETURN(node, upload.choose_replacement(index));
+    }
+    upload.redirect_fragment(index, node);
+  }
+  co_return co_await upload.store_fragments();
+}
+
+}  // namespace caldera

@@ -1,0 +1,35 @@
+// Copysets bound the combinations of nodes that share a stripe, so that most simultaneous failures
+// of 4 nodes in a large cluster lose nothing.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "chunk/spread_selection.h"
+
+namespace caldera {
+
+// A stripe takes 11 of these nodes. The others leave room to balance space and to avoid failures.
+inline constexpr size_t kCopysetSize = 16;
+
+// The number of copysets that a node of average capacity belongs to.
+inline constexpr size_t kCopysetsPerNode = 4;
+
+using Copyset = std::vector<NodeId>;
+
+struct CopysetMember {
+  NodeLocation location;
+  uint64_t capacity_bytes = 0;
+
+  friend bool operator==(const CopysetMember&, const CopysetMember&) = default;
+};
+
+// The SplitMix64 output function of `round` << 32 | `node`, which shuffles nodes identically in
+// every build.
+uint64_t compute_shuffle_key(NodeId node, uint32_t round);
+
+// Returns copysets of distinct hosts that are spread over racks as evenly as possible. Within those
+// rules, a node's share of them follows its capacity. The order of `members` has no effect.
+std::vector<Copyset> derive_copysets(std::span<const CopysetMember> members);
+
+}  // namespace caldera

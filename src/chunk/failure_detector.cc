@@ -1,0 +1,63 @@
+#include "chunk/failure_detector.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "protocol/storage_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr Duration kMinProbeDelay = 10ms;
+constexpr Duration kMaxProbeDelay = 5s;
+constexpr int kProbeDelayFactor = 4;
+constexpr Duration kProbeRetryInterval = 100ms;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMinProbation = 200ms;
+constexpr Duration kMaxProbation = 10s;
+
+}  // namespace
+
+bool FailureDetector::is_suspect(NodeId node) const {
+  const auto history = histories_.find(node);
+  return (history != histories_.end() && history->second.is_suspect) || is_down(node);
+}
+
+void FailureDetector::record_failure(NodeId node) {
+  History& history = histories_[node];
+  if (std::exchange(history.is_suspect, true)) {
+    return;
+  }
+  history.probe_delay = get_time() < history.probation_end
+                            ? std::min(history.probe_delay * kProbeDelayFactor, kMaxProbeDelay)
+                            : kMinProbeDelay;
+  log_debug("storage node suspected: node={}", node);
+  probes_.spawn(probe_until_recovered(node));
+}
+
+bool FailureDetector::is_down(NodeId node) const {
+  const StorageNode* storage_node = cluster_.find_storage_node(node);
+  return storage_node != nullptr && !storage_node->info.is_up();
+}
+
+// Ends early if the view takes over the suspicion, or no longer has the node.
+Task<> FailureDetector::probe_until_recovered(NodeId node) {
+  const Instant start_time = get_time();
+  const Duration probe_delay = histories_.at(node).probe_delay;
+  co_await sleep_for(probe_delay);
+  while (cluster_.find_storage_node(node) != nullptr && !is_down(node)) {
+    // An empty Verify costs nothing, and checks the node's identity.
+    const auto result =
+        co_await cluster_.call_node(node, methods::kVerify, {}, {}, {.timeout = kProbeTimeout});
+    if (result || has_error(result, ErrorCode::kUnsupported)) {
+      break;
+    }
+    co_await sleep_for(std::max(probe_delay, kProbeRetryInterval));
+  }
+  History& history = histories_.at(node);
+  history.is_suspect = false;
+  history.probation_end =
+      get_time() + std::clamp(2 * (get_time() - start_time), kMinProbation, kMaxProbation);
+}
+
+}  // namespace caldera

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "protocol/cluster_client.h"
+
+namespace caldera {
+
+// One thread's suspicion of storage nodes. A suspect is probed in the background, so no request has
+// to find out whether it has recovered.
+class FailureDetector {
+ public:
+  explicit FailureDetector(ClusterClient& cluster) : cluster_(cluster) {}
+
+  // Whether `node` is down in the view, or has not answered a probe since its last failure.
+  bool is_suspect(NodeId node) const;
+
+  // Makes `node` suspect. The delay before the probe grows if it fails again soon after a recovery.
+  void record_failure(NodeId node);
+
+ private:
+  struct History {
+    bool is_suspect = false;
+    Duration probe_delay{};
+    Instant probation_end = Instant::min();  // A failure before it counts as flapping.
+  };
+
+  bool is_down(NodeId node) const;
+  Task<> probe_until_recovered(NodeId node);
+
+  ClusterClient& cluster_;
+  HashMap<NodeId, History> histories_;
+  TaskScope probes_;
+};
+
+}  // namespace caldera

@@ -1,0 +1,52 @@
+// When a late request is worth repeating on other nodes.
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/clock.h"
+
+namespace caldera {
+
+// A token bucket that keeps hedges to a fraction of the requests, so overload is not amplified.
+class HedgeBudget {
+ public:
+  HedgeBudget(double hedges_per_request, double burst_size)
+      : hedges_per_request_(hedges_per_request), burst_size_(burst_size), tokens_(burst_size) {}
+
+  void record_request() { tokens_ = std::min(tokens_ + hedges_per_request_, burst_size_); }
+
+  bool try_acquire() {
+    if (tokens_ < 1) {
+      return false;
+    }
+    tokens_ -= 1;
+    return true;
+  }
+
+ private:
+  double hedges_per_request_;
+  double burst_size_;
+  double tokens_;
+};
+
+// Derives a hedge delay from the smoothed mean and deviation of latencies, as TCP does (RFC 6298).
+class LatencyEstimator {
+ public:
+  explicit LatencyEstimator(Duration min_delay) : min_delay_(min_delay) {}
+
+  void record_latency(Duration latency) {
+    // The bound keeps one outlier, such as a pause of this process, from disabling hedges.
+    const Duration error = std::clamp(latency, Duration(), 2 * get_hedge_delay()) - mean_;
+    mean_ += error / 16;
+    deviation_ += (std::chrono::abs(error) - deviation_) / 16;
+  }
+
+  Duration get_hedge_delay() const { return std::max(min_delay_, 2 * mean_ + 4 * deviation_); }
+
+ private:
+  Duration min_delay_;
+  Duration mean_{};
+  Duration deviation_{};
+};
+
+}  // namespace caldera

@@ -1,0 +1,208 @@
+#include "chunk/node_selector.h"
+
+#include <algorithm>
+
+namespace caldera {
+namespace {
+
+// Nodes whose free space differs by less than this fraction share the load.
+constexpr double kWeightJitter = 0.1;
+
+// The number of consecutive copysets that supply substitutes before the whole cluster does.
+constexpr size_t kSubstituteCopysetCount = 4;
+
+constexpr uint32_t kUnknownRackIndex = UINT32_MAX;
+
+}  // namespace
+
+Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
+                                                 std::span<const NodeId> excluded) {
+  table_.update(cluster_);
+  const Constraints constraints{space_class, excluded};
+  SpreadSelection selection(kFragmentCount);
+  if (!table_.get_copysets().empty()) {
+    fill_from_copysets(selection, choose_copyset(), constraints);
+  }
+  RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
+
+  Placement placement;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    placement[index] = selection.get_nodes()[index].node;
+    std::swap(placement[index], placement[cluster_.get_runtime().random.draw_below(index + 1)]);
+  }
+  return placement;
+}
+
+Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint32_t index,
+                                                proto::SpaceClass space_class,
+                                                std::span<const NodeId> excluded) {
+  table_.update(cluster_);
+  if (!has_distinct_hosts(placement)) {
+    return make_error(ErrorCode::kInvalidArgument, "placement [{}] repeats a host",
+                      fmt::join(placement, ", "));
+  }
+  SpreadSelection selection(kFragmentCount);
+  for (const NodeId node : placement) {
+    if (node != placement[index]) {
+      const auto entry = table_.get_nodes().find(node);
+      const bool is_active = entry != table_.get_nodes().end();
+      selection.try_add(is_active ? entry->second.location : NodeLocation{node, kUnknownRackIndex},
+                        kFragmentCount);
+    }
+  }
+  std::vector<NodeId> all_excluded(excluded.begin(), excluded.end());
+  all_excluded.push_back(placement[index]);
+  const Constraints constraints{space_class, all_excluded};
+  if (!table_.get_copysets().empty()) {
+    fill_from_copysets(selection, find_closest_copyset(placement), constraints);
+  }
+  RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
+  return selection.get_nodes().back().node;
+}
+
+bool NodeSelector::accepts_writes(NodeId node) const {
+  const StorageNode* storage_node = cluster_.find_storage_node(node);
+  return storage_node != nullptr && storage_node->info.state() == proto::NODE_STATE_ACTIVE &&
+         !is_suspect(node);
+}
+
+double NodeSelector::get_free_space_fraction() const {
+  table_.update(cluster_);
+  uint64_t available_bytes = 0;
+  uint64_t total_bytes = 0;
+  for (const auto& [id, node] : table_.get_nodes()) {
+    if (node.is_up) {
+      available_bytes += node.space.user_available_bytes();
+      total_bytes += node.space.user_available_bytes() + node.space.used_bytes();
+    }
+  }
+  return total_bytes == 0 ? 1 : static_cast<double>(available_bytes) / total_bytes;
+}
+
+void NodeSelector::record_write(NodeId node,
+                                const Result<rpc::Received<proto::WriteResponse>>& result,
+                                proto::SpaceClass space_class) {
+  table_.update(cluster_);
+  if (result) {
+    table_.record_space(node, result->body.space());
+  } else if (result.error().code == ErrorCode::kNoSpace) {
+    table_.record_rejection(node, space_class);
+  } else {
+    record_failure(node);
+  }
+}
+
+// Preferring the most free bytes maximizes the capacity at which 11 hosts still have space.
+std::vector<NodeSelector::Candidate> NodeSelector::rank_candidates(std::span<const NodeId> nodes,
+                                                                   const Constraints& constraints) {
+  const Instant now = get_time();
+  Random& random = cluster_.get_runtime().random;
+  std::vector<Candidate> candidates;
+  candidates.reserve(nodes.size());
+  for (const NodeId id : nodes) {
+    const NodeTable::Node& node = table_.get_nodes().at(id);
+    if ((constraints.allows_suspect || !is_suspect(id)) &&
+        (constraints.allows_down || node.is_up) &&
+        (constraints.allows_full || node.has_space(constraints.space_class, now)) &&
+        std::ranges::find(constraints.excluded, id) == constraints.excluded.end()) {
+      const double jitter = 1 + kWeightJitter * random.draw_fraction();
+      candidates.push_back(
+          {node.location, static_cast<double>(node.get_free_bytes() + 1) * jitter});
+    }
+  }
+  std::ranges::sort(candidates, std::greater(), &Candidate::weight);
+  return candidates;
+}
+
+void NodeSelector::fill_from_nodes(SpreadSelection& selection, std::span<const NodeId> nodes,
+                                   const Constraints& constraints, size_t max_rack_limit) {
+  const std::vector<Candidate> candidates = rank_candidates(nodes, constraints);
+  // The first pass covers every rack, except with nodes that it would fill long before the others.
+  for (const Candidate& candidate : candidates) {
+    if (candidate.weight >= candidates[candidates.size() / 4].weight / 2) {
+      selection.try_add(candidate.location, 1);
+    }
+  }
+  selection.fill(candidates, get_rack_limit(), max_rack_limit);
+}
+
+void NodeSelector::fill_from_copysets(SpreadSelection& selection, size_t copyset_index,
+                                      const Constraints& constraints) {
+  const std::vector<Copyset>& copysets = table_.get_copysets();
+  fill_from_nodes(selection, copysets[copyset_index], constraints, get_rack_limit());
+  if (selection.is_complete()) {
+    return;
+  }
+  std::vector<NodeId> substitutes;
+  for (size_t offset = 0; offset < kSubstituteCopysetCount; ++offset) {
+    const Copyset& copyset = copysets[(copyset_index + offset) % copysets.size()];
+    substitutes.insert(substitutes.end(), copyset.begin(), copyset.end());
+  }
+  fill_from_nodes(selection, substitutes, constraints, kFragmentCount);
+}
+
+// Relaxes one constraint after another. Nodes that are down are not used in place of full ones: the
+// write would stall where it has to fail with kNoSpace.
+Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints constraints) {
+  if (selection.is_complete()) {
+    return {};
+  }
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : table_.get_nodes()) {
+    nodes.push_back(id);
+  }
+  fill_from_nodes(selection, nodes, constraints, kFragmentCount);
+  constraints.allows_suspect = true;
+  size_t host_count = 0;
+  for (const bool allows_down : {false, true}) {
+    constraints.allows_down = allows_down;
+    constraints.allows_full = false;
+    fill_from_nodes(selection, nodes, constraints, kFragmentCount);
+    if (selection.is_complete()) {
+      return {};
+    }
+    SpreadSelection with_full_nodes = selection;
+    constraints.allows_full = true;
+    fill_from_nodes(with_full_nodes, nodes, constraints, kFragmentCount);
+    if (with_full_nodes.is_complete()) {
+      return make_error(ErrorCode::kNoSpace, "{} storage hosts have space, expected {}",
+                        selection.get_nodes().size(), kFragmentCount);
+    }
+    host_count = with_full_nodes.get_nodes().size();
+  }
+  return make_error(ErrorCode::kUnavailable, "{} storage hosts are usable, expected {}", host_count,
+                    kFragmentCount);
+}
+
+// The emptier of two random copysets.
+size_t NodeSelector::choose_copyset() {
+  const std::vector<Copyset>& copysets = table_.get_copysets();
+  const auto sum_free_fractions = [&](size_t index) {
+    double sum = 0;
+    for (const NodeId node : copysets[index]) {
+      sum += table_.get_nodes().at(node).get_free_fraction();
+    }
+    return sum;
+  };
+  Random& random = cluster_.get_runtime().random;
+  const size_t first = random.draw_below(copysets.size());
+  const size_t second = random.draw_below(copysets.size());
+  return sum_free_fractions(first) >= sum_free_fractions(second) ? first : second;
+}
+
+size_t NodeSelector::find_closest_copyset(const Placement& placement) const {
+  const auto count_shared_nodes = [&](const Copyset& copyset) {
+    return std::ranges::count_if(copyset, [&](NodeId node) {
+      return std::ranges::find(placement, node) != placement.end();
+    });
+  };
+  const std::vector<Copyset>& copysets = table_.get_copysets();
+  return std::ranges::max_element(copysets, {}, count_shared_nodes) - copysets.begin();
+}
+
+size_t NodeSelector::get_rack_limit() const {
+  const size_t rack_count = std::max<size_t>(table_.get_rack_count(), 1);
+  return std::max<size_t>(kParityFragmentCount, divide_round_up(kFragmentCount, rack_count));
+}
+
+}  // namespace caldera

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "chunk/copysets.h"
+#include "protocol/cluster_client.h"
+
+namespace caldera {
+
+// The active storage nodes, their space and their copysets, as one thread knows them.
+class NodeTable {
+ public:
+  struct Node {
+    NodeLocation location;
+    bool is_up = false;
+    proto::NodeSpace space;                     // A capacity of 0 means that it is not known yet.
+    Instant report_expiry = Instant::min();     // Until then, `space` is newer than the view.
+    Instant rejection_expiry = Instant::min();  // Until then, `rejected_class` has no space.
+    proto::SpaceClass rejected_class = proto::SPACE_CLASS_USER;
+
+    uint64_t get_free_bytes() const;
+    double get_free_fraction() const;
+    bool has_space(proto::SpaceClass space_class, Instant now) const;
+  };
+
+  // Applies the view of `cluster` if it has changed.
+  void update(const ClusterClient& cluster);
+
+  void record_space(NodeId node, const proto::NodeSpace& space);
+
+  // Records that `node` has no space for `space_class`, and so none for a lower class.
+  void record_rejection(NodeId node, proto::SpaceClass space_class);
+
+  const HashMap<NodeId, Node>& get_nodes() const { return nodes_; }
+  const std::vector<Copyset>& get_copysets() const { return copysets_; }
+  size_t get_rack_count() const { return rack_count_; }
+
+ private:
+  uint64_t view_count_ = 0;
+  HashMap<NodeId, Node> nodes_;
+  size_t rack_count_ = 0;
+  std::vector<CopysetMember> members_;  // The input of `copysets_`, in NodeId order.
+  std::vector<Copyset> copysets_;
+};
+
+}  // namespace caldera

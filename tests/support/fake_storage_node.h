@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/storage_methods.h"
+#include "rpc/server.h"
+#include "support/simulator.h"
+
+namespace caldera {
+
+// Serves the storage methods from memory. Its public state survives crashes of its process, and
+// tests may change it at any time.
+class FakeStorageNode {
+ public:
+  FakeStorageNode(Process& host_process, NodeId node_id, uint64_t capacity);
+
+  proto::NodeSpace get_space() const;
+
+  Process& process;
+  const NodeId id;
+  uint64_t capacity_bytes;
+  std::map<FragmentId, std::string> fragments;
+  Duration delay{};  // Added to each read, put and append.
+  uint64_t read_count = 0;
+  uint64_t write_count = 0;
+  std::vector<FragmentId> verified_fragments;  // Every fragment that a Verify has named.
+
+ private:
+  std::unique_ptr<rpc::Server> create_server(Runtime runtime);
+  Status check_space(uint64_t length) const;
+  rpc::Reply<proto::WriteResponse> make_write_reply() const;
+
+  Task<Result<rpc::Reply<proto::WriteResponse>>> handle_append(
+      rpc::Received<proto::AppendRequest> request);
+  Task<Result<rpc::Reply<proto::WriteResponse>>> handle_put(
+      rpc::Received<proto::PutRequest> request);
+  Task<Result<rpc::Reply<proto::Empty>>> handle_read(rpc::Received<proto::ReadRequest> request);
+  Task<Result<proto::Empty>> handle_delete(proto::DeleteRequest request);
+  Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
+
+  std::map<FragmentId, uint32_t> fragment_seeds_;  // Of the chunk fragments.
+};
+
+}  // namespace caldera

@@ -40,25 +40,6 @@ Result<std::unique_ptr<Ring>> Ring::create() {
   return std::unique_ptr<Ring>(new Ring(ring));
 }
 
-Ring::Ring(const io_uring& ring) : ring_(ring) {
-  io_uring_buf_reg registration{.ring_addr = reinterpret_cast<uintptr_t>(buffer_ring_.data()),
-                                .ring_entries = kReceiveBufferCount};
-  CALDERA_ASSERT(io_uring_register_buf_ring(&ring_, &registration, 0) == 0);
-  for (unsigned id = 0; id < kReceiveBufferCount; ++id) {
-    provide_receive_buffer(id);
-  }
-}
-
-void Ring::provide_receive_buffer(unsigned id) {
-  auto* buffers = reinterpret_cast<io_uring_buf_ring*>(buffer_ring_.data());
-  io_uring_buf& entry =
-      reinterpret_cast<io_uring_buf*>(buffers)[buffers->tail % kReceiveBufferCount];
-  entry.addr = reinterpret_cast<uintptr_t>(get_receive_buffer(id));
-  entry.len = kReceiveBufferSize;
-  entry.bid = id;
-  io_uring_buf_ring_advance(buffers, 1);
-}
-
 Ring::~Ring() {
   io_uring_sqe* entry = allocate_entry();
   io_uring_prep_cancel(entry, nullptr, IORING_ASYNC_CANCEL_ANY);
@@ -149,8 +130,7 @@ void Ring::collect_completions() {
   io_uring_cqe* entry = nullptr;
   while (io_uring_peek_cqe(&ring_, &entry) == 0 && entry != nullptr) {
     if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry))) {
-      completions_.push_back({operation, entry->res, (entry->flags & IORING_CQE_F_MORE) == 0,
-                              entry->flags >> IORING_CQE_BUFFER_SHIFT});
+      completions_.push_back({operation, entry->res, (entry->flags & IORING_CQE_F_MORE) == 0});
     }
     io_uring_cqe_seen(&ring_, entry);
   }
@@ -159,8 +139,7 @@ void Ring::collect_completions() {
 void Ring::dispatch_completions() {
   // A handler that starts an operation may append to `completions_`.
   for (size_t index = 0; index < completions_.size(); ++index) {
-    const auto [operation, result, is_final, buffer_id] = completions_[index];
-    completed_buffer_id_ = buffer_id;
+    const auto [operation, result, is_final] = completions_[index];
     std::shared_ptr<void> owner;
     if (is_final) {
       owner = std::move(operation->owner_);

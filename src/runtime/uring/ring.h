@@ -7,7 +7,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/buffer.h"
 #include "base/result.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
@@ -60,35 +59,20 @@ class Ring {
   // Submits the new entries, waits up to `timeout` for a completion, and runs the handlers.
   void poll(std::optional<Duration> timeout);
 
-  // The provided buffers of multishot receives, in group 0.
-  static constexpr size_t kReceiveBufferSize = 65536;
-  static constexpr unsigned kReceiveBufferCount = 64;
-  std::byte* get_receive_buffer(unsigned id) const {
-    return receive_buffers_.data() + id * kReceiveBufferSize;
-  }
-  void provide_receive_buffer(unsigned id);
-
-  // The buffer that the completion being handled has filled.
-  unsigned get_completed_buffer_id() const { return completed_buffer_id_; }
-
  private:
   struct Completion {
     Operation* operation;
     int result;
     bool is_final;
-    unsigned buffer_id;
   };
 
-  explicit Ring(const io_uring& ring);
+  explicit Ring(const io_uring& ring) : ring_(ring) {}
 
   // Moves the completions out of the kernel's queue, so that it rarely overflows.
   void collect_completions();
   void dispatch_completions();
 
   io_uring ring_;
-  Buffer buffer_ring_ = Buffer::allocate_zeroed(kIoAlignment);
-  Buffer receive_buffers_ = Buffer::allocate(kReceiveBufferSize * kReceiveBufferCount);
-  unsigned completed_buffer_id_ = 0;
   size_t in_flight_count_ = 0;
   IntrusiveList<Runnable> before_submit_;
   std::vector<Completion> completions_;

@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <deque>
+#include <array>
 #include <system_error>
 
 #include "base/counters.h"
@@ -14,6 +14,12 @@
 
 namespace caldera::uring {
 namespace {
+
+// Each receive call also fills a buffer of this size, so small reads share one system call.
+constexpr size_t kReadAheadSize = 64 * kKiB;
+
+// After this many bytes a reader must wait, so that one fast sender cannot occupy the loop.
+constexpr size_t kMaxBytesPerWait = 512 * kKiB;
 
 // An empty output queue with a larger capacity is freed.
 constexpr size_t kMaxRetainedQueueCapacity = 128;
@@ -27,78 +33,103 @@ Error make_socket_error(int error_number) {
 
 }  // namespace
 
-// The receiving half, on a multishot receive. A prototype: a reader that stops reading exhausts
-// the provided buffers, and detach() loses input.
+// The receiving half. A multishot poll reports readiness, and recvmsg() copies straight to the
+// reader's memory. Unread input stays in the kernel, where flow control bounds it.
 class SocketInput : public std::enable_shared_from_this<SocketInput> {
  public:
-  SocketInput(Ring& ring, std::shared_ptr<FileDescriptor> socket, Buffer /*unread_input*/)
-      : ring_(ring), socket_(std::move(socket)) {}
-
-  ~SocketInput() {
-    for (const Piece& piece : pieces_) {
-      ring_.provide_receive_buffer(piece.buffer_id);
-    }
-  }
+  SocketInput(Ring& ring, std::shared_ptr<FileDescriptor> socket, Buffer unread_input)
+      : ring_(ring), socket_(std::move(socket)), read_ahead_(std::move(unread_input)) {}
 
   void start_poll() {
     io_uring_sqe* entry = ring_.allocate_entry();
-    io_uring_prep_recv_multishot(entry, socket_->get_value(), nullptr, 0, 0);
-    entry->flags |= IOSQE_BUFFER_SELECT;
-    entry->buf_group = 0;
-    ring_.start_operation(entry, receive_, shared_from_this());
+    io_uring_prep_poll_multishot(entry, socket_->get_value(), POLLIN | POLLRDHUP);
+    ring_.start_operation(entry, poll_, shared_from_this());
   }
 
+  // Makes reads fail with `error` once the bytes that were read ahead are consumed.
   void end_input(Error error) {
     if (!error_) {
       error_ = std::move(error);
-      ring_.cancel_operation(receive_);
+      ring_.cancel_operation(poll_);
       became_readable_.notify_all();
     }
   }
 
-  ByteSpan get_unread_bytes() const { return {}; }
+  ByteSpan get_unread_bytes() const { return read_ahead_.get_bytes(); }
 
   Result<size_t> read_available(MutableByteSpan destination) {
-    if (pieces_.empty()) {
-      return error_ ? Result<size_t>(std::unexpected(*error_)) : 0;
+    if (!read_ahead_.empty()) {
+      const size_t length = std::min(destination.size(), read_ahead_.size());
+      copy_bytes(read_ahead_.get_bytes().first(length), destination);
+      set_read_ahead(length, read_ahead_.size() - length);
+      return length;
     }
-    Piece& piece = pieces_.front();
-    const size_t length = std::min(destination.size(), piece.bytes.size());
-    copy_bytes(piece.bytes.first(length), destination);
-    piece.bytes = piece.bytes.subspan(length);
-    if (piece.bytes.empty()) {
-      ring_.provide_receive_buffer(piece.buffer_id);
-      pieces_.pop_front();
+    if (error_) {
+      return std::unexpected(*error_);
     }
-    return length;
+    if (!is_readable_ || bytes_since_wait_ >= kMaxBytesPerWait) {
+      return 0;
+    }
+    return receive_bytes(destination);
   }
 
-  Task<> wait_readable() { co_await became_readable_.wait(); }
+  Task<> wait_readable() {
+    bytes_since_wait_ = 0;
+    if (is_readable_ || error_ || !read_ahead_.empty()) {
+      co_await yield_to_loop();
+    } else {
+      co_await became_readable_.wait();
+    }
+  }
 
  private:
-  struct Piece {
-    unsigned buffer_id;
-    ByteSpan bytes;
-  };
+  void set_read_ahead(size_t offset, size_t length) {
+    read_ahead_ = length == 0 ? Buffer() : read_ahead_.get_slice(offset, length);
+  }
 
-  void handle_receive(int result) {
-    if (result > 0) {
-      const unsigned id = ring_.get_completed_buffer_id();
-      pieces_.push_back({id, ByteSpan(ring_.get_receive_buffer(id), result)});
-      kBytesReceived.add(result);
-      became_readable_.notify_all();
-    } else if (result != -ENOBUFS) {
-      end_input(make_socket_error(result == 0 ? ECONNRESET : -result));
+  Result<size_t> receive_bytes(MutableByteSpan destination) {
+    read_ahead_ = Buffer::allocate(kReadAheadSize);
+    std::array<iovec, 2> vectors{
+        {{destination.data(), destination.size()}, {read_ahead_.data(), kReadAheadSize}}};
+    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t result = ::recvmsg(socket_->get_value(), &message, MSG_DONTWAIT);
+    const int error_number = errno;
+    const size_t byte_count = std::max<ssize_t>(result, 0);
+    const size_t direct_count = std::min(byte_count, destination.size());
+    set_read_ahead(0, byte_count - direct_count);
+    if (result == 0 || (result < 0 && error_number != EAGAIN)) {
+      end_input(result == 0 ? Error{ErrorCode::kUnavailable, "the peer closed the connection"}
+                            : make_socket_error(error_number));
+      return std::unexpected(*error_);
     }
-    if (!receive_.is_in_flight() && !error_) {
-      start_poll();
+    // A short read has drained the socket, and new data triggers the poll again. A hangup that was
+    // already reported does not.
+    is_readable_ = has_hangup_ || byte_count == destination.size() + kReadAheadSize;
+    bytes_since_wait_ += byte_count;
+    kBytesReceived.add(byte_count);
+    return direct_count;
+  }
+
+  void handle_poll(int result) {
+    if (result < 0) {
+      end_input(make_socket_error(-result));
+      return;
+    }
+    is_readable_ = true;
+    has_hangup_ = has_hangup_ || (result & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
+    became_readable_.notify_all();
+    if (!poll_.is_in_flight() && !error_) {
+      start_poll();  // The kernel ends a multishot poll when the completion queue overflows.
     }
   }
 
   Ring& ring_;
   std::shared_ptr<FileDescriptor> socket_;
-  Ring::Operation receive_{[this](int result) { handle_receive(result); }};
-  std::deque<Piece> pieces_;
+  Ring::Operation poll_{[this](int result) { handle_poll(result); }};
+  Buffer read_ahead_;
+  size_t bytes_since_wait_ = 0;
+  bool is_readable_ = false;
+  bool has_hangup_ = false;
   std::optional<Error> error_;
   WaitQueue became_readable_;
 };

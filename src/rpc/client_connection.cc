@@ -12,6 +12,10 @@ constexpr Duration kConnectTimeout = 1s;
 // A live server sends a frame within kHeartbeatDelay of receiving a request.
 constexpr Duration kSilenceTimeout = 1500ms;
 
+// Replaces kSilenceTimeout for the first frame. A TLS handshake takes milliseconds of CPU time, and
+// a restarted server has one to perform for each of its clients.
+constexpr Duration kHandshakeTimeout = 4s;
+
 constexpr Duration kReconnectBackoff = 20ms;
 
 // Twice this is below the server's idle timeout, so a request never races with the server's close.
@@ -176,7 +180,8 @@ void ClientConnection::enqueue_request(QueuedRequest& request) {
 void ClientConnection::expect_response() {
   was_used_since_idle_check_ = true;
   if (!silence_timer_.is_pending()) {
-    silence_timer_.schedule_at(get_time() + kSilenceTimeout);
+    silence_timer_.schedule_at(get_time() +
+                               (has_received_frame_ ? kSilenceTimeout : kHandshakeTimeout));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <ctime>
@@ -88,6 +89,15 @@ int install_termination_handler() {
   return event;
 }
 
+// The usual soft limit of 1,024 is far below a gateway's connection count.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
 }  // namespace
 
 struct EventLoop::State {
@@ -105,6 +115,7 @@ struct EventLoop::State {
 };
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create(const EventLoopOptions& options) {
+  raise_descriptor_limit();
   std::optional<uring::SocketAddress> source;
   if (!options.source_host.empty()) {
     ASSIGN_OR_RETURN(const uring::SocketAddressList addresses,

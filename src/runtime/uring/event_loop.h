@@ -24,6 +24,7 @@ struct EventLoopOptions {
 // thread for as long as the loop exists. Streams, Listeners and Disks must be destroyed first.
 class EventLoop {
  public:
+  // Also raises the process's soft limit on file descriptors to the hard limit.
   static Result<std::unique_ptr<EventLoop>> create(const EventLoopOptions& options = {});
   ~EventLoop();
 

@@ -12,7 +12,7 @@
 namespace caldera::uring {
 namespace {
 
-// The largest queues that fit in two pages. Recent kernels charge them to RLIMIT_MEMLOCK, which all
+// The largest queues that fit in two pages. Some kernels charge them to RLIMIT_MEMLOCK, which all
 // processes of a user share, so the usual 8 MiB admit 1,024 loops. A full submission queue costs
 // one extra system call, and the kernel keeps overflowing completions.
 constexpr unsigned kSubmissionQueueSize = 64;

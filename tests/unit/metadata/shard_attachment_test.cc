@@ -1,0 +1,112 @@
+#include "metadata/shard/queries.h"
+#include "shard_test_support.h"
+
+namespace caldera::shard_test {
+namespace {
+
+class ShardAttachmentTest : public ShardMachineTest {
+ protected:
+  proto::AttachResponse attach_volume(const std::string& gateway, bool force = false) {
+    auto request = make_attach_request(1, gateway);
+    request.set_force(force);
+    return apply_command(commands::kAttach, request).value();
+  }
+
+  Result<proto::OpenAttachmentResponse> open_attachment(SessionId session,
+                                                        const proto::AttachResponse& attached) {
+    return apply_command(commands::kOpenAttachment, make_open_request(session, attached));
+  }
+
+  Writer writer = open_volume(1);
+  proto::AttachResponse original = attach_volume("gateway-0");
+};
+
+TEST_F(ShardAttachmentTest, SameGatewayKeepsItsAttachmentAndAnotherIsRefused) {
+  auto request = make_attach_request(1, "gateway-0");
+  request.mutable_items(0)->mutable_secret()->front() = 'x';
+  EXPECT_EQ(apply_command(commands::kAttach, request)->SerializeAsString(),
+            original.SerializeAsString());
+  const auto refused = attach_volume("gateway-1").attachments(0);
+  EXPECT_EQ(get_error_code(refused.status()), ErrorCode::kConflict);
+  EXPECT_EQ(refused.status().message(), "vm1 is attached at gateway-0");
+  EXPECT_EQ(refused.secret(), "");
+}
+
+TEST_F(ShardAttachmentTest, OpenNeedsTheSecretAndTheGateway) {
+  auto wrong_secret = original;
+  wrong_secret.mutable_attachments(0)->mutable_secret()->back() ^= 1;
+  auto wrong_gateway = original;
+  wrong_gateway.mutable_attachments(0)->set_gateway("gateway-1");
+  EXPECT_TRUE(has_error(open_attachment(open_session(), wrong_secret), ErrorCode::kFenced));
+  EXPECT_TRUE(has_error(open_attachment(open_session(), wrong_gateway), ErrorCode::kFenced));
+  EXPECT_EQ(open_attachment(writer.session, original)->epoch(), writer.hold.epoch.value);
+}
+
+TEST_F(ShardAttachmentTest, ForceFencesAtOnceAndTheNewHolderWaitsForTheRelease) {
+  const auto forced = attach_volume("gateway-1", true);
+  EXPECT_EQ(attach_volume("gateway-1", true).SerializeAsString(), forced.SerializeAsString());
+  EXPECT_EQ(commit_entries(writer, 1, {make_journal_entry(0, 0)}), kFenced);
+  EXPECT_TRUE(has_error(open_attachment(writer.session, original), ErrorCode::kFenced));
+  const SessionId session = open_session();
+  EXPECT_TRUE(has_error(open_attachment(session, forced), ErrorCode::kBusy));
+  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  const auto opened = open_attachment(session, forced);
+  EXPECT_GT(opened->epoch(), writer.hold.epoch.value);
+  EXPECT_EQ(opened->previous_session(), 0);
+}
+
+TEST_F(ShardAttachmentTest, ExpiredHoldStaysListedUntilItIsReleased) {
+  const SessionId session = open_session();
+  EXPECT_TRUE(has_error(open_attachment(session, original), ErrorCode::kBusy));
+  proto::shard_log::ExpireHolds request;
+  request.set_session(writer.session.value);
+  *request.add_holds() = to_proto(writer.hold);
+  ASSERT_TRUE(apply_command(commands::kExpireHolds, request));
+  EXPECT_EQ(open_attachment(session, original)->previous_session(), writer.session.value);
+  EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_holds.contains(writer.hold));
+  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_holds.empty());
+  EXPECT_EQ(get_map(writer).holder, session);
+}
+
+TEST_F(ShardAttachmentTest, PreviousSessionNamesTheDirectlyPrecedingHold) {
+  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  const SessionId second = open_session();
+  EXPECT_EQ(open_attachment(second, original)->previous_session(), writer.session.value);
+  EXPECT_EQ(open_attachment(second, original)->previous_session(), writer.session.value);
+  close_session(second);
+  EXPECT_EQ(open_attachment(writer.session, original)->previous_session(), second.value);
+}
+
+TEST_F(ShardAttachmentTest, DelayedReleaseDoesNotEndALaterHold) {
+  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  ASSERT_TRUE(open_attachment(writer.session, original));
+  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  EXPECT_EQ(get_map(writer).holder, writer.session);
+}
+
+TEST_F(ShardAttachmentTest, DelayedDetachDoesNotRemoveALaterAttachment) {
+  auto request = make_targets_request(1);
+  request.set_request_id("request-1");
+  ASSERT_TRUE(apply_command(commands::kDetach, request));
+  attach_volume("gateway-1");
+  ASSERT_TRUE(apply_command(commands::kDetach, request));
+  EXPECT_EQ(queries::list_volumes(get_state(), {}, 10)->volumes(0).gateway(), "gateway-1");
+}
+
+TEST_F(ShardAttachmentTest, SnapshotHoldDoesNotFenceTheVolume) {
+  commit_entries(writer, 1, {make_journal_entry(0, 0)});
+  create_snapshot(1, "daily");
+  const auto attached =
+      apply_command(commands::kAttach, make_attach_request(1, "gateway-1", "daily"));
+  const auto opened = open_attachment(open_session(), attached.value());
+  EXPECT_EQ(opened->name(), "vm1@daily");
+  EXPECT_EQ(opened->snapshot_version(), 1);
+  EXPECT_THAT(queries::list_snapshots(get_state(), {}, 10)->SerializeAsString(),
+              testing::Not(testing::HasSubstr(attached->attachments(0).secret())));
+  ASSERT_TRUE(apply_command(commands::kDetach, make_targets_request(1, "daily")));
+  EXPECT_EQ(commit_entries(writer, 1, {make_journal_entry(0, 1)}), kApplied);
+}
+
+}  // namespace
+}  // namespace caldera::shard_test

@@ -1,0 +1,43 @@
+#include "shard_test_support.h"
+
+namespace caldera::shard_test {
+namespace {
+
+using namespace std::string_literals;
+using ShardCheckpointTest = ShardMachineTest;
+
+TEST_F(ShardCheckpointTest, EncodingsMatchTheGoldenBytes) {
+  proto::OpenSessionRequest request;
+  request.set_owner("g");
+  const std::string command = encode_command(commands::kOpenSession.type, request);
+  EXPECT_EQ(command, "\x01\x01\x12\x01g"s);
+  EXPECT_EQ(machine.apply(5, command), "\x00\x08\x05"s);
+  EXPECT_THAT(read_pieces(*machine.capture_checkpoint()),
+              testing::ElementsAre("\x01\0\0\0"
+                                   "\x04\0\0\0\x0a\x02\x08\x05"
+                                   "\x07\0\0\0\x12\x05\x08\x05\x12\x01g"s));
+}
+
+TEST_F(ShardCheckpointTest, LongTailIsCutIntoBoundedPieces) {
+  Writer writer = open_volume(1);
+  ASSERT_EQ(commit_entries(writer, 1, std::vector(10'000, make_journal_entry(0, 0))), kApplied);
+  const std::vector<std::string> pieces = read_pieces(*machine.capture_checkpoint());
+  EXPECT_THAT(pieces, testing::Each(testing::SizeIs(testing::Le(64 * kKiB))));
+  ShardStateMachine restored(kShard);
+  ASSERT_TRUE(restore_pieces(restored, pieces));
+  EXPECT_EQ(restored.get_state().maps.get(writer.map).tail, get_map(writer).tail);
+}
+
+TEST_F(ShardCheckpointTest, InvalidCheckpointChangesNothing) {
+  open_volume(1);
+  std::string bytes = read_pieces(*machine.capture_checkpoint()).at(0);
+  open_volume(2);
+  EXPECT_TRUE(
+      has_error(restore_pieces(machine, {bytes.substr(0, bytes.size() - 1)}), ErrorCode::kCorrupt));
+  bytes[0] = 2;
+  EXPECT_TRUE(has_error(restore_pieces(machine, {bytes}), ErrorCode::kUnsupported));
+  EXPECT_EQ(get_state().volumes.size(), 2);
+}
+
+}  // namespace
+}  // namespace caldera::shard_test

@@ -1,0 +1,157 @@
+#include "metadata/shard/queries.h"
+#include "shard_test_support.h"
+
+namespace caldera::shard_test {
+namespace {
+
+class ShardVolumeTest : public ShardMachineTest {
+ protected:
+  std::optional<ErrorCode> create_volume(uint64_t volume) {
+    return get_error_code(apply_command(commands::kCreateVolumes, make_create_request(volume)));
+  }
+
+  std::optional<ErrorCode> create_clone(uint64_t clone, const proto::MapReference& parent) {
+    auto request = make_create_request(clone);
+    *request.mutable_items(0)->mutable_parent() = parent;
+    return get_error_code(apply_command(commands::kCreateVolumes, request));
+  }
+
+  void detach_target(uint64_t volume, const std::string& snapshot = "") {
+    EXPECT_EQ(
+        get_error_code(apply_command(commands::kDetach, make_targets_request(volume, snapshot))),
+        std::nullopt);
+  }
+};
+
+TEST_F(ShardVolumeTest, CreationIsIdempotentAndCannotFollowDeletion) {
+  EXPECT_EQ(create_volume(1), std::nullopt);
+  EXPECT_EQ(create_volume(1), std::nullopt);
+  EXPECT_EQ(get_state().maps.size(), 1);
+  for (const uint64_t volume : {1, 2}) {
+    EXPECT_EQ(delete_volume(volume), std::nullopt);
+    EXPECT_EQ(create_volume(volume), ErrorCode::kConflict);
+  }
+  proto::DeleteVolumesRequest request;
+  request.set_creation_watermark(3);
+  ASSERT_TRUE(apply_command(commands::kDeleteVolumes, request));
+  EXPECT_TRUE(get_state().volume_tombstones.empty());
+  EXPECT_EQ(create_volume(2), ErrorCode::kConflict);
+  EXPECT_EQ(create_volume(3), std::nullopt);
+}
+
+TEST_F(ShardVolumeTest, DeletionNeedsEverythingDetachedAndDropsAllObjects) {
+  Writer writer = open_volume(1);
+  const Chunk chunk = write_run(writer, 1);
+  commit_entries(writer, 3, {make_journal_entry(0, 0)});
+  create_snapshot(1, "daily");
+  ASSERT_TRUE(apply_command(commands::kAttach, make_attach_request(1, "gateway-1", "daily")));
+  EXPECT_EQ(delete_volume(1), ErrorCode::kConflict);
+  detach_target(1);
+  EXPECT_EQ(delete_volume(1), ErrorCode::kConflict);
+  EXPECT_EQ(
+      get_error_code(apply_command(commands::kDeleteSnapshots, make_targets_request(1, "daily"))),
+      ErrorCode::kConflict);
+  detach_target(1, "daily");
+  EXPECT_EQ(delete_volume(1), std::nullopt);
+  close_session(writer.session);
+  EXPECT_TRUE(is_garbage(chunk.id));
+  EXPECT_TRUE(get_state().maps.empty());
+  EXPECT_TRUE(get_state().references.get_fragment_counts().empty());
+  EXPECT_EQ(get_state().tail_entry_count, 0);
+}
+
+TEST_F(ShardVolumeTest, ResizeOnlyGrows) {
+  Writer writer = open_volume(1);
+  proto::ResizeVolumesRequest request;
+  auto& item = *request.add_items();
+  item.set_volume(1);
+  item.set_size_bytes(kBlockSize);
+  EXPECT_EQ(get_error_code(apply_command(commands::kResizeVolumes, request)),
+            ErrorCode::kInvalidArgument);
+  item.set_size_bytes(kVolumeBlockCount * kBlockSize + 512);
+  EXPECT_EQ(get_error_code(apply_command(commands::kResizeVolumes, request)), std::nullopt);
+  EXPECT_EQ(commit_entries(writer, 1, {make_journal_entry(kVolumeBlockCount, 0)}), kApplied);
+}
+
+TEST_F(ShardVolumeTest, RenameChangesTheListing) {
+  create_volume(1);
+  proto::RenameVolumesRequest request;
+  request.add_items()->set_volume(1);
+  request.mutable_items(0)->set_name("database");
+  ASSERT_EQ(get_error_code(apply_command(commands::kRenameVolumes, request)), std::nullopt);
+  EXPECT_EQ(queries::list_volumes(get_state(), {}, 10)->volumes(0).name(), "database");
+}
+
+TEST_F(ShardVolumeTest, RepeatedSnapshotRequestReturnsItsFirstResponse) {
+  create_volume(1);
+  create_volume(2);
+  create_snapshot(2, "midnight");
+  proto::CreateSnapshotsRequest request;
+  request.set_request_id("request-1");
+  request.set_all_volumes_snapshot("midnight");
+  request.set_created_at_ms(1234);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const auto response = apply_command(commands::kCreateSnapshots, request);
+    EXPECT_EQ(response->created_count(), 1);
+    EXPECT_EQ(response->existing_count(), 1);
+  }
+  EXPECT_EQ(create_snapshot(1, "midnight"), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(create_snapshot(3, "midnight"), ErrorCode::kNotFound);
+  const auto page = queries::list_snapshots(get_state(), {}, 1);
+  EXPECT_EQ(page->snapshots(0).created_at_ms(), 1234);
+  EXPECT_EQ(page->next_start_after(), 1);
+}
+
+TEST_F(ShardVolumeTest, RollbackStartsAnEmptyMapAndKeepsSnapshots) {
+  Writer writer = open_volume(1);
+  write_run(writer, 1);
+  create_snapshot(1, "first");
+  write_run(writer, 3);
+  create_snapshot(1, "second");
+  const auto request = make_targets_request(1, "first");
+  EXPECT_EQ(get_error_code(apply_command(commands::kRollbackVolumes, request)),
+            ErrorCode::kConflict);
+  detach_target(1);
+  ASSERT_EQ(get_error_code(apply_command(commands::kRollbackVolumes, request)), std::nullopt);
+  const VolumeState& volume = get_state().volumes.get(VolumeId(1));
+  EXPECT_EQ(volume.snapshots.size(), 2);
+  EXPECT_EQ(get_state().maps.get(volume.map).parent,
+            (MapReference{kShard, writer.map, Version(1)}));
+  EXPECT_FALSE(get_map(writer).is_writable);
+  ASSERT_TRUE(apply_command(commands::kDeleteSnapshots, request));
+  EXPECT_THAT(make_map_header(get_map(writer)).snapshot_versions(), testing::ElementsAre(1, 2));
+  delete_volume(1);
+  EXPECT_TRUE(get_state().maps.empty());
+}
+
+TEST_F(ShardVolumeTest, AncestorsStayUntilTheLastDescendantIsDeleted) {
+  for (uint64_t volume = 1; volume <= 2; ++volume) {
+    create_volume(volume);
+    create_snapshot(volume, "base");
+    ASSERT_EQ(
+        create_clone(volume + 1, pin_snapshot(volume, "base", volume + 1)->pins(0).reference()),
+        std::nullopt);
+    delete_volume(volume);
+  }
+  EXPECT_EQ(get_state().maps.size(), 3);
+  EXPECT_TRUE(queries::list_snapshots(get_state(), {}, 10)->snapshots().empty());
+  delete_volume(3);
+  EXPECT_TRUE(get_state().maps.empty());
+  EXPECT_TRUE(get_state().pins.empty());
+}
+
+TEST_F(ShardVolumeTest, AbortedPinCannotBeTakenOrUsed) {
+  create_volume(1);
+  create_snapshot(1, "base");
+  const proto::MapReference parent = pin_snapshot(1, "base", 2)->pins(0).reference();
+  proto::UnpinSnapshotsRequest request;
+  request.add_clones(2);
+  ASSERT_TRUE(apply_command(commands::kUnpinSnapshots, request));
+  EXPECT_EQ(get_error_code(pin_snapshot(1, "base", 2)->pins(0).status()), ErrorCode::kConflict);
+  EXPECT_EQ(create_clone(2, parent), ErrorCode::kConflict);
+  delete_volume(1);
+  EXPECT_TRUE(get_state().maps.empty());
+}
+
+}  // namespace
+}  // namespace caldera::shard_test

@@ -35,13 +35,13 @@ class ShardRandomTest : public ShardMachineTest, public testing::WithParamInterf
     const std::map<FragmentId, NodeId> referenced = scan_references();
     HashMap<NodeId, uint64_t> fragment_counts;
     for (const auto& [fragment, node] : referenced) {
-      ASSERT_FALSE(get_state().is_garbage(fragment)) << fmt::to_string(fragment);
+      ASSERT_FALSE(get_state().is_garbage(fragment)) << fmt::format("fragment={}", fragment);
       ++fragment_counts[node];
     }
     ASSERT_EQ(fragment_counts, get_state().references.get_fragment_counts());
     for (auto& [fragment, was_garbage] : garbage_history_) {
       const bool is_garbage_now = get_state().is_garbage(fragment);
-      ASSERT_TRUE(is_garbage_now || !was_garbage) << fmt::to_string(fragment);
+      ASSERT_TRUE(is_garbage_now || !was_garbage) << fmt::format("fragment={}", fragment);
       ASSERT_EQ(is_garbage_now,
                 !referenced.contains(fragment) && get_state().is_settled(fragment.object));
       was_garbage = is_garbage_now;

@@ -179,7 +179,10 @@ int Command::run_program(const std::function<void(Command&)>& add_commands,
 
   Status status = invocation.action(invocation.options);
   if (status && !std::cout.flush()) {
-    status = make_error(ErrorCode::kIo, "cannot write to stdout");
+    if (errno == EPIPE) {  // The reader, such as `head`, has exited, which needs no message.
+      return kExitFailure;
+    }
+    status = make_system_error(errno, "cannot write to stdout");
   }
   if (status) {
     return kExitSuccess;

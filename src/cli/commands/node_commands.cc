@@ -12,7 +12,7 @@ using management::NodeInfo;
 // The duration of a drain grows with the stored data.
 constexpr Duration kDrainTimeout = std::chrono::days(30);
 
-struct DrainArguments {
+struct Arguments {
   std::string name;
   bool waits_until_drained = false;
 };
@@ -49,7 +49,7 @@ Status run_list(const GlobalOptions& options) {
   return {};
 }
 
-Status run_drain(const GlobalOptions& options, const DrainArguments& arguments) {
+Status run_drain(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(run_operation(options, management::start_drain, arguments.name));
   if (arguments.waits_until_drained) {
     print_notice(fmt::format("Waiting until no map references {}", arguments.name));
@@ -61,16 +61,24 @@ Status run_drain(const GlobalOptions& options, const DrainArguments& arguments) 
   return {};
 }
 
+Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(run_operation(options, management::remove_node, arguments.name));
+  print_change(options, "Removed", "node", {arguments.name});
+  return {};
+}
+
 }  // namespace
 
 void add_node_commands(Command& program) {
-  Command group = program.add_group("node", "List and drain nodes");
-  auto& arguments = group.make_arguments<DrainArguments>();
+  Command group = program.add_group("node", "List, drain and remove nodes");
+  Arguments& arguments = group.make_arguments<Arguments>();
 
   group.add_command("list", "List the nodes of the cluster", run_list);
   group.add_command("drain", "Move all fragments off a storage node", run_drain, arguments)
       .add_text("NODE", arguments.name, "The storage node")
       .add_flag("--wait", arguments.waits_until_drained, "Return when no map references the node");
+  group.add_command("remove", "Unregister a stopped gateway or worker", run_remove, arguments)
+      .add_text("NODE", arguments.name, "The gateway or worker");
 }
 
 }  // namespace caldera::cli

@@ -150,14 +150,19 @@ Status LocalCluster::write_node_config(const LocalNode& node) const {
 
 Status LocalCluster::create_files() const {
   const std::filesystem::path credentials_directory = directory_ / "credentials";
+  std::vector<std::filesystem::path> new_paths = {credentials_directory, get_client_config_path()};
   std::vector<std::string> names = {"client"};
-  std::ranges::transform(nodes_, std::back_inserter(names), &LocalNode::name);
-  // An interrupted creation may have left some of them.
-  std::erase_if(names, [&](const std::string& name) {
-    return is_present(credentials_directory / (name + ".pem"));
-  });
-  RETURN_IF_ERROR(create_credential_files(credentials_directory, names));
+  for (const LocalNode& node : nodes_) {
+    names.push_back(node.name);
+    new_paths.insert(new_paths.end(), {node.config_path, node.data_dir});
+  }
+  if (const auto path = std::ranges::find_if(new_paths, is_present); path != new_paths.end()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{} exists, but is not part of a local cluster: choose another --dir",
+                      path->string());
+  }
 
+  RETURN_IF_ERROR(create_credential_files(credentials_directory, names));
   RETURN_IF_ERROR(ensure_directory(directory_ / "config"));
   for (const LocalNode& node : nodes_) {
     RETURN_IF_ERROR(write_node_config(node));

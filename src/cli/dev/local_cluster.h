@@ -66,7 +66,8 @@ class LocalCluster {
   // Fails with kNotFound if `directory` holds no cluster.
   static Result<LocalCluster> load(const std::filesystem::path& directory);
 
-  // Writes the credentials and the configuration files of a new cluster.
+  // Writes the credentials and the configuration files of a new cluster. Fails with
+  // kAlreadyExists, and writes nothing, if it would replace or adopt an existing file.
   Status create_files() const;
 
   const std::filesystem::path& get_directory() const { return directory_; }

@@ -70,6 +70,14 @@ TEST_F(LocalClusterTest, GeneratedFilesLoadAfterTheDirectoryMoves) {
   EXPECT_TRUE(has_error(cluster.find_node("storage-14"), ErrorCode::kNotFound));
 }
 
+TEST_F(LocalClusterTest, CreationDoesNotReplaceAnExistingFile) {
+  const LocalCluster cluster(directory, {}, {});
+  ASSERT_TRUE(write_file(cluster.get_client_config_path(), "production"));
+  EXPECT_TRUE(has_error(cluster.create_files(), ErrorCode::kAlreadyExists));
+  EXPECT_EQ(read_file(cluster.get_client_config_path()).value(), "production");
+  EXPECT_FALSE(is_present(directory / "credentials"));
+}
+
 TEST_F(LocalClusterTest, ZombieAndReusedPidAreNotRunning) {
   const LocalNode node = LocalCluster(directory, {}, {}).get_nodes().front();
   const pid_t pid = start_pid_file_holder(node);

@@ -103,16 +103,17 @@ Task<Result<std::optional<Superblock>>> load_superblock(Disk& disk, Owner owner)
     }
     co_return superblock;
   }
+  // An interrupted format may have left anything in the second page.
+  if (is_zero(first) && is_zero(prefix.get_bytes().subspan(kSuperblockAreaSize))) {
+    co_return std::nullopt;
+  }
   if (has_magic(first) || has_magic(second)) {
     co_return make_error(ErrorCode::kCorrupt, "both copies of the superblock are damaged");
   }
-  if (!is_zero(first) || !is_zero(prefix.get_bytes().subspan(kSuperblockAreaSize))) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "disk holds other data: it has no superblock, and its first {} bytes are "
-                         "not all zero",
-                         prefix_size);
-  }
-  co_return std::nullopt;
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "disk holds other data: it has no superblock, and its first {} bytes are "
+                       "not all zero",
+                       prefix_size);
 }
 
 Task<Status> store_superblock(Disk& disk, const Superblock& superblock) {

@@ -1,0 +1,188 @@
+#include "store_harness.h"
+
+namespace caldera::storage {
+namespace {
+
+class FragmentStoreTest : public testing::Test, public StoreHarness {
+ protected:
+  const FragmentId first_id = make_fragment_id(1);
+  const FragmentId second_id = make_fragment_id(2);
+};
+
+Task<> append_and_count(FragmentStore& store, AppendExtent extent, Buffer data, int& count) {
+  EXPECT_TRUE(co_await store.append_extents({&extent, 1}, data));
+  ++count;
+}
+
+TEST_F(FragmentStoreTest, PipelinedAppendsShareOneWrite) {
+  const Buffer data = random.draw_buffer(4 * kCellSize);
+  const uint64_t write_count = disk.get_counters().write_count;
+  int completed_count = 0;
+  for (uint32_t offset = 0; offset < data.size(); offset += kCellSize) {
+    const Buffer cell = data.get_slice(offset, kCellSize);
+    process.spawn(
+        append_and_count(*store, describe_extent(first_id, offset, cell), cell, completed_count));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return completed_count == 4; }));
+  EXPECT_EQ(disk.get_counters().write_count, write_count + 1);
+  process.lose_power();
+  reopen_store();
+  const std::string expected = copy_to_string(data);
+  EXPECT_EQ(read_ranges(first_id, {{100, 500}, {300, 10}, {1600, 448}}),
+            expected.substr(100, 500) + expected.substr(300, 10) + expected.substr(1600));
+}
+
+TEST_F(FragmentStoreTest, RejectedAppendStoresNothing) {
+  const Buffer data = random.draw_buffer(2 * kCellSize);
+  const auto append_pair = [&](AppendExtent second) {
+    const std::array extents{describe_extent(first_id, 0, data.get_slice(0, kCellSize)), second};
+    return process.run(store->append_extents(extents, data));
+  };
+  const AppendExtent valid =
+      describe_extent(first_id, kCellSize, data.get_slice(kCellSize, kCellSize));
+  EXPECT_TRUE(
+      has_error(append_pair({first_id, 0, kCellSize, valid.checksum}), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(append_pair({second_id, kCellSize, kCellSize, valid.checksum}),
+                        ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(append_pair({first_id, kCellSize, kCellSize, 0}), ErrorCode::kCorrupt));
+  EXPECT_TRUE(has_error(append_pair({first_id, kCellSize, 1, 0}), ErrorCode::kInvalidArgument));
+  EXPECT_EQ(store->get_space().used_bytes(), 0);
+  EXPECT_TRUE(append_pair(valid));
+  EXPECT_EQ(read_whole_fragment(first_id), copy_to_string(data));
+}
+
+TEST_F(FragmentStoreTest, PutIsVerifiedAndIdempotent) {
+  const Buffer rows = draw_rows(random, 3);
+  EXPECT_TRUE(has_error(put_rows(first_id, rows.get_slice(0, 100)), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(
+      has_error(put_rows(first_id, rows.get_slice(kRowSize, kRowSize)), ErrorCode::kCorrupt));
+  EXPECT_TRUE(put_rows(first_id, rows));
+  EXPECT_TRUE(put_rows(first_id, rows));
+  EXPECT_TRUE(has_error(put_rows(first_id, draw_rows(random, 2)), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(append_data(first_id, 0, rows), ErrorCode::kConflict));
+  EXPECT_EQ(store->get_space().used_bytes(), round_up(rows.size(), wal::kPageSize));
+}
+
+TEST_F(FragmentStoreTest, NearbyRowsCostOneDiskRead) {
+  const Buffer rows = draw_rows(random, 40);
+  ASSERT_TRUE(put_rows(first_id, rows));
+  const std::string expected = copy_to_string(rows);
+  const SimulatedDisk::Counters before = disk.get_counters();
+  EXPECT_EQ(read_ranges(first_id, {{7 * kRowSize, kRowSize}}),
+            expected.substr(7 * kRowSize, kRowSize));
+  EXPECT_EQ(disk.get_counters().read_bytes, before.read_bytes + 9 * 512);
+  EXPECT_EQ(read_ranges(first_id, {{0, kRowSize}, {2 * kRowSize, kRowSize}}),
+            expected.substr(0, kRowSize) + expected.substr(2 * kRowSize, kRowSize));
+  EXPECT_EQ(disk.get_counters().read_count, before.read_count + 2);
+}
+
+TEST_F(FragmentStoreTest, RejectsInvalidRanges) {
+  ASSERT_TRUE(put_rows(first_id, draw_rows(random, 1)));
+  EXPECT_TRUE(has_error(read_ranges(second_id, {{0, 1}}), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(read_ranges(first_id, {{1, kRowSize}}), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(read_ranges(first_id, {{0xffffffff, 2}}), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(read_ranges(first_id, {{9, 1}, {0, 1}}), ErrorCode::kInvalidArgument));
+}
+
+TEST_F(FragmentStoreTest, DropsAndReportsDamagedFragments) {
+  const Buffer cell = random.draw_buffer(kCellSize);
+  const Buffer rows = draw_rows(random, 30);
+  ASSERT_TRUE(append_data(first_id, 0, cell));
+  ASSERT_TRUE(put_rows(second_id, rows));
+  std::vector<FragmentId> damaged;
+  store->set_observers({.on_damaged = [&](const FragmentId& id) { damaged.push_back(id); }});
+  EXPECT_FALSE(process.run(store->drop_if_damaged(second_id)));
+  corrupt_data(cell.get_bytes().first(16));
+  corrupt_data(rows.get_bytes().last(16));
+  EXPECT_TRUE(has_error(read_whole_fragment(first_id), ErrorCode::kCorrupt));
+  EXPECT_TRUE(process.run(store->drop_if_damaged(second_id)));
+  EXPECT_EQ(damaged, (std::vector{first_id, second_id}));
+  EXPECT_EQ(store->get_space().used_bytes(), 0);
+}
+
+TEST_F(FragmentStoreTest, KeepsWhatPrecedesDamageToTheLog) {
+  const Buffer damaged_cell = random.draw_buffer(kCellSize);
+  ASSERT_TRUE(process.run(store->store_identity({NodeId(5), "cluster"})));
+  ASSERT_TRUE(append_data(first_id, 0, random.draw_buffer(kCellSize)));
+  ASSERT_TRUE(append_data(first_id, kCellSize, damaged_cell));
+  ASSERT_TRUE(put_rows(second_id, draw_rows(random, 1)));
+  corrupt_data(damaged_cell.get_bytes().first(16));
+  reopen_store();
+  EXPECT_EQ(store->get_identity().node, NodeId(5));
+  EXPECT_EQ(store->get_index().get_length(first_id), kCellSize);
+  EXPECT_TRUE(put_rows(second_id, draw_rows(random, 2)));
+}
+
+TEST_F(FragmentStoreTest, BecomesANewNodeAfterDamageToTheCheckpoint) {
+  ASSERT_TRUE(put_rows(first_id, draw_rows(random, 1)));
+  ASSERT_TRUE(process.run(store->store_identity({NodeId(5), "cluster"})));
+  const wal::Uuid previous_uuid = store->get_disk_uuid();
+  corrupt_data(get_record_bytes(first_id));
+  reopen_store();
+  EXPECT_EQ(store->get_identity(), NodeIdentity());
+  EXPECT_NE(store->get_disk_uuid(), previous_uuid);
+  EXPECT_EQ(store->get_space().used_bytes(), 0);
+}
+
+TEST_F(FragmentStoreTest, SurvivorsDoNotPinTheLog) {
+  std::string expected;
+  const Buffer filler = random.draw_buffer(16 * kKiB);
+  for (uint64_t step = 0; step < 2000; ++step) {
+    const Buffer cell = random.draw_buffer(kCellSize);
+    ASSERT_TRUE(append_data(first_id, expected.size(), cell));
+    expected += copy_to_string(cell);
+    ASSERT_TRUE(append_data(make_fragment_id(10 + step), 0, filler));
+    ASSERT_TRUE(process.run(store->delete_fragments({make_fragment_id(10 + step)})));
+    simulator.run_for(5ms);
+  }
+  process.lose_power();
+  reopen_store();
+  EXPECT_TRUE(read_whole_fragment(first_id) == expected);
+}
+
+TEST_F(FragmentStoreTest, CancelledPutCompletesBeforeItsSpaceIsReused) {
+  const Buffer rows = draw_rows(random, 4);
+  process.execute([&] {
+    std::optional<Status> result;
+    TaskScope scope;
+    scope.spawn(
+        store_result(store->put_chunk(first_id, kSeed, proto::SPACE_CLASS_USER, rows), result));
+  });
+  simulator.run_for(10ms);
+  EXPECT_EQ(read_whole_fragment(first_id), copy_to_string(rows));
+}
+
+TEST(FragmentStoreSpaceTest, ReservesKeepAFullDiskWorking) {
+  StoreHarness harness(1, {.size = 256 * kMiB});
+  const proto::NodeSpace empty_space = harness.store->get_space();
+  const Buffer rows = draw_rows(harness.random, 256);
+  std::vector<FragmentId> fragments;
+  uint64_t expected_minimum = 200 * kMiB;
+  for (const auto space_class :
+       {proto::SPACE_CLASS_USER, proto::SPACE_CLASS_DESTAGE, proto::SPACE_CLASS_RECLAIM}) {
+    Status status;
+    while (status) {
+      fragments.push_back(make_fragment_id(fragments.size()));
+      status = harness.put_rows(fragments.back(), rows, space_class);
+    }
+    EXPECT_TRUE(has_error(status, ErrorCode::kNoSpace));
+    EXPECT_GT(harness.store->get_space().used_bytes(), expected_minimum);
+    expected_minimum = harness.store->get_space().used_bytes() + 15 * kMiB;
+  }
+  EXPECT_TRUE(has_error(harness.append_data(fragments.back(), 0, rows), ErrorCode::kNoSpace));
+  EXPECT_TRUE(harness.process.run(harness.store->store_identity({NodeId(1), "cluster"})));
+  harness.reopen_store();
+  ASSERT_TRUE(harness.process.run(harness.store->delete_fragments(fragments)));
+  harness.simulator.run_for(1s);
+  EXPECT_EQ(harness.store->get_space().used_bytes(), 0);
+  EXPECT_GT(harness.store->get_space().user_available_bytes(),
+            empty_space.user_available_bytes() - 3 * kMiB);
+}
+
+TEST(FragmentStoreSpaceTest, UsersMayFillMoreThanNineTenthsOfTwoGibibytes) {
+  const StoreHarness harness(1, {.size = 2 * kGiB});
+  EXPECT_GT(harness.store->get_space().user_available_bytes(), 2 * kGiB * 93 / 100);
+}
+
+}  // namespace
+}  // namespace caldera::storage

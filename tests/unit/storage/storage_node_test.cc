@@ -1,0 +1,258 @@
+#include "storage/storage_node.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "protocol/cluster_methods.h"
+#include "protocol/shard_methods.h"
+#include "rpc/client.h"
+#include "rpc/server.h"
+#include "store_harness.h"
+
+namespace caldera::storage {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint32_t kNode = 42;
+
+// Shard 1 is served by a FakeMetadata, and shard 2 is unreachable.
+struct MetadataState {
+  std::string cluster_uuid = "first";
+  std::set<FragmentId> garbage;
+  std::vector<FragmentLength> references;
+  std::set<FragmentId> missing;
+  proto::NodeSpace reported_space;
+};
+
+template <typename T>
+Task<Result<T>> return_response(T response) {
+  co_return response;
+}
+
+class FakeMetadata {
+ public:
+  FakeMetadata(Runtime runtime, MetadataState& state) : state_(state), server_(runtime) {
+    add_handler(methods::kGetClusterView, &FakeMetadata::get_view);
+    add_handler(methods::kRegisterStorageNode, &FakeMetadata::register_node);
+    add_handler(methods::kStorageHeartbeat, &FakeMetadata::record_heartbeat);
+    add_handler(methods::kFindGarbage, &FakeMetadata::find_garbage);
+    add_handler(methods::kListReferences, &FakeMetadata::list_references);
+    add_handler(methods::kReportMissing, &FakeMetadata::record_missing);
+    EXPECT_TRUE(server_.listen({"metadata", Process::kDefaultPort}));
+  }
+
+ private:
+  template <typename Request, typename Response>
+  void add_handler(rpc::Method<Request, Response> method,
+                   Response (FakeMetadata::*function)(const Request&)) {
+    server_.handle(method, [this, function](Request request) {
+      return return_response((this->*function)(request));
+    });
+  }
+
+  proto::ClusterView get_view(const proto::GetClusterViewRequest& /*request*/) {
+    proto::ClusterView view;
+    for (const char* address : {"metadata:7000", "unreachable:7000"}) {
+      proto::ShardInfo& shard = *view.add_shards();
+      shard.set_id(view.shards_size());
+      shard.add_replica_addresses(address);
+    }
+    return view;
+  }
+
+  proto::RegisterStorageNodeResponse register_node(
+      const proto::RegisterStorageNodeRequest& request) {
+    EXPECT_EQ(request.address(), "node:7000");
+    proto::RegisterStorageNodeResponse response;
+    response.set_node(kNode);
+    response.set_cluster_uuid(state_.cluster_uuid);
+    return response;
+  }
+
+  proto::Empty record_heartbeat(const proto::StorageHeartbeatRequest& request) {
+    state_.reported_space = request.space();
+    return {};
+  }
+
+  proto::FindGarbageResponse find_garbage(const proto::FindGarbageRequest& request) {
+    auto fragments = parse_records<FragmentId>(request.fragments()).value();
+    std::erase_if(fragments, [&](const FragmentId& id) { return !state_.garbage.contains(id); });
+    proto::FindGarbageResponse response;
+    response.set_garbage_fragments(encode_records(fragments));
+    return response;
+  }
+
+  // Returns one reference in each page.
+  proto::ListReferencesResponse list_references(const proto::ListReferencesRequest& request) {
+    proto::ListReferencesResponse response;
+    if (const size_t index = request.cursor().size(); index < state_.references.size()) {
+      append_record(*response.mutable_fragments(), state_.references[index]);
+      response.set_next_cursor(request.cursor() + '+');
+    }
+    return response;
+  }
+
+  proto::Empty record_missing(const proto::ReportMissingRequest& request) {
+    const auto fragments = parse_records<FragmentId>(request.fragments()).value();
+    state_.missing.insert(fragments.begin(), fragments.end());
+    return {};
+  }
+
+  MetadataState& state_;
+  rpc::Server server_;
+};
+
+class StorageNodeTest : public testing::Test {
+ protected:
+  StorageNodeTest() {
+    metadata.start(
+        [this](Runtime runtime) { return std::make_unique<FakeMetadata>(runtime, state); });
+    restart_node();
+  }
+
+  void restart_node() {
+    node.restart();
+    node.spawn(store_result(run_storage_node(node.get_runtime(), disk, options), exit_status));
+    simulator.run_for(100ms);
+  }
+
+  template <typename Request, typename Response>
+  auto call_node(rpc::Method<Request, Response> method, Request request, BufferChain payload = {}) {
+    request.set_node(request.node() == 0 ? kNode : request.node());
+    return user.run(client.call(node.get_address(), method, request, std::move(payload)));
+  }
+
+  auto append_cell(const FragmentId& id) {
+    const Buffer cell = simulator.get_random().draw_buffer(kCellSize);
+    proto::AppendRequest request;
+    append_record(*request.mutable_extents(), describe_extent(id, 0, cell));
+    return call_node(methods::kAppend, request, {cell});
+  }
+
+  auto put_rows(const FragmentId& id, const Buffer& rows) {
+    proto::PutRequest request;
+    append_record(*request.mutable_fragment(), id);
+    request.set_fragment_seed(kSeed);
+    return call_node(methods::kPut, request, {rows});
+  }
+
+  std::vector<uint64_t> list_sequences() {
+    std::vector<uint64_t> sequences;
+    const auto response = call_node(methods::kListFragments, {}).value();
+    const auto entries = parse_records<FragmentLength>(response.body.fragments()).value();
+    sequences.reserve(entries.size());
+    for (const FragmentLength& entry : entries) {
+      sequences.push_back(entry.fragment.object.sequence);
+    }
+    return sequences;
+  }
+
+  MetadataState state;
+  std::optional<Status> exit_status;
+  Simulator simulator{1};
+  Process& metadata = simulator.add_process("metadata");
+  Process& node = simulator.add_process("node");
+  Process& user = simulator.add_process("user");
+  SimulatedDisk& disk = node.add_disk({.size = 8 * kMiB});
+  rpc::Client& client = user.create<rpc::Client>(user.get_runtime());
+  StorageOptions options{.name = "node",
+                         .listen_address = node.get_address(),
+                         .metadata_addresses = {metadata.get_address()},
+                         .sweep = {.page_size = 2}};
+};
+
+TEST_F(StorageNodeTest, ServesWithItsStoredIdentityWhileMetadataIsDown) {
+  const Buffer rows = draw_rows(simulator.get_random(), 2);
+  ASSERT_TRUE(put_rows(make_fragment_id(2), rows));
+  ASSERT_TRUE(append_cell(make_fragment_id(1)));
+  ASSERT_TRUE(append_cell(make_fragment_id(3)));
+  simulator.run_for(2s);
+  EXPECT_EQ(state.reported_space.used_bytes(), 3 * wal::kPageSize + 2 * kCellSize);
+  metadata.crash();
+  restart_node();
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 2, 3));
+
+  proto::ReadRequest read;
+  append_record(*read.mutable_fragment(), make_fragment_id(2));
+  append_record(*read.mutable_ranges(), ByteRange{0, 2 * kRowSize});
+  EXPECT_EQ(copy_to_string(call_node(methods::kRead, read).value().payload), copy_to_string(rows));
+
+  proto::DeleteRequest deletion;
+  append_record(*deletion.mutable_fragments(), make_fragment_id(2));
+  ASSERT_TRUE(call_node(methods::kDelete, deletion));
+  EXPECT_TRUE(has_error(call_node(methods::kRead, read), ErrorCode::kNotFound));
+}
+
+TEST_F(StorageNodeTest, RejectsAnotherNodeAndMalformedRequests) {
+  proto::ReadRequest request;
+  request.set_fragment("short");
+  EXPECT_TRUE(has_error(call_node(methods::kRead, request), ErrorCode::kInvalidArgument));
+  request.set_node(kNode + 1);
+  EXPECT_TRUE(has_error(call_node(methods::kRead, request), ErrorCode::kUnavailable));
+}
+
+TEST_F(StorageNodeTest, RefusesAnotherClusterAndDeletesNothing) {
+  ASSERT_TRUE(append_cell(make_fragment_id(1)));
+  state.cluster_uuid = "second";
+  state.garbage = {make_fragment_id(1)};
+  restart_node();
+  ASSERT_TRUE(exit_status);
+  EXPECT_TRUE(has_error(*exit_status, ErrorCode::kPermissionDenied));
+  metadata.crash();
+  restart_node();
+  EXPECT_THAT(list_sequences(), ElementsAre(1));
+}
+
+TEST_F(StorageNodeTest, ExitsAfterAFailedWrite) {
+  disk.fail_next_write();
+  EXPECT_FALSE(put_rows(make_fragment_id(1), draw_rows(simulator.get_random(), 1)));
+  ASSERT_TRUE(simulator.run_until([&] { return exit_status.has_value(); }));
+  EXPECT_TRUE(has_error(*exit_status, ErrorCode::kIo));
+}
+
+TEST_F(StorageNodeTest, SweepsOnlyGarbageAndPassesAnUnavailableShard) {
+  for (uint64_t sequence = 1; sequence <= 6; ++sequence) {
+    ASSERT_TRUE(append_cell(make_fragment_id(sequence, sequence <= 2 ? 2 : 1)));
+  }
+  state.garbage = {make_fragment_id(3)};
+  simulator.run_for(30s);
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 2, 4, 5, 6));
+  state.garbage = {make_fragment_id(6)};
+  simulator.run_for(15s);
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 2, 4, 5));
+}
+
+TEST_F(StorageNodeTest, ReportsAbsentAndShortFragmentsAfterARestart) {
+  ASSERT_TRUE(append_cell(make_fragment_id(1)));
+  ASSERT_TRUE(append_cell(make_fragment_id(2)));
+  state.references = {{make_fragment_id(1), kCellSize}, {make_fragment_id(2), 2 * kCellSize}};
+  restart_node();
+  simulator.run_for(2s);
+  EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(2)));
+  state.references.push_back({make_fragment_id(3), kCellSize});
+  simulator.run_for(35s);
+  EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(2), make_fragment_id(3)));
+}
+
+TEST_F(StorageNodeTest, VerifyAndScrubReportUnreadableFragments) {
+  ASSERT_TRUE(append_cell(make_fragment_id(1)));
+  ASSERT_TRUE(put_rows(make_fragment_id(2), draw_rows(simulator.get_random(), 1)));
+  proto::VerifyRequest request;
+  append_record(*request.mutable_fragments(), make_fragment_id(1));
+  EXPECT_THAT(call_node(methods::kVerify, request).value().body.corrupt_fragments(), IsEmpty());
+  disk.set_reads_failing(true);
+  EXPECT_EQ(call_node(methods::kVerify, request).value().body.corrupt_fragments(),
+            request.fragments());
+  simulator.run_for(2s);
+  EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(1)));
+  simulator.run_for(options.scrub.pass_interval + 1min);
+  EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(1), make_fragment_id(2)));
+  EXPECT_THAT(list_sequences(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace caldera::storage

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "protocol/geometry.h"
+#include "storage/fragment_store.h"
+#include "support/simulator.h"
+
+namespace caldera::storage {
+
+inline constexpr uint32_t kSeed = 77;
+
+inline FragmentId make_fragment_id(uint64_t sequence, uint32_t shard = 1) {
+  return {{SessionId(1), sequence}, ShardId(shard), 0};
+}
+
+inline Buffer draw_rows(SeededRandom& random, uint32_t row_count) {
+  Buffer rows = random.draw_buffer(row_count * kRowSize);
+  for (uint32_t index = 0; index < row_count; ++index) {
+    write_row_checksum(rows.get_bytes().subspan(index * kRowSize, kRowSize), kSeed, index);
+  }
+  return rows;
+}
+
+inline AppendExtent describe_extent(const FragmentId& id, uint32_t offset, const Buffer& data) {
+  return {id, offset, static_cast<uint32_t>(data.size()), compute_checksum(data.get_bytes())};
+}
+
+inline std::string copy_to_string(const Buffer& buffer) {
+  return std::string(to_string_view(buffer.get_bytes()));
+}
+
+// A FragmentStore in a simulated process, which tests restart.
+class StoreHarness {
+ public:
+  explicit StoreHarness(uint64_t seed = 1, SimulatedDiskOptions disk_options = {.size = 8 * kMiB})
+      : simulator(seed), disk(process.add_disk(disk_options)) {
+    reopen_store();
+  }
+
+  void reopen_store() {
+    process.restart();
+    auto& slot = process.create<std::unique_ptr<FragmentStore>>();
+    slot = process.run(FragmentStore::open(disk, process.get_runtime().random, options)).value();
+    store = slot.get();
+  }
+
+  Status append_data(const FragmentId& id, uint32_t offset, const Buffer& data) {
+    const AppendExtent extent = describe_extent(id, offset, data);
+    return process.run(store->append_extents({&extent, 1}, data));
+  }
+
+  Status put_rows(const FragmentId& id, const Buffer& rows,
+                  proto::SpaceClass space_class = proto::SPACE_CLASS_USER) {
+    return process.run(store->put_chunk(id, kSeed, space_class, rows));
+  }
+
+  Result<std::string> read_ranges(const FragmentId& id, const std::vector<ByteRange>& ranges,
+                                  IoPriority priority = IoPriority::kForeground) {
+    ASSIGN_OR_RETURN(const auto chain, process.run(store->read_fragment(id, ranges, priority)));
+    return copy_to_string(flatten_chain(chain));
+  }
+
+  Result<std::string> read_whole_fragment(const FragmentId& id) {
+    return read_ranges(id, {{0, store->get_index().get_length(id)}});
+  }
+
+  // Corrupts the first byte of each copy of `data`, which lies within one page, on the disk.
+  void corrupt_data(ByteSpan data) {
+    for (const auto& [page_index, page] : disk.save_image().pages) {
+      const size_t offset = to_string_view(page.get_bytes()).find(to_string_view(data));
+      if (offset != std::string_view::npos) {
+        disk.corrupt_byte(page_index * kIoAlignment + offset);
+      }
+    }
+  }
+
+  Simulator simulator;
+  SeededRandom& random = simulator.get_random();
+  Process& process = simulator.add_process("node");
+  SimulatedDisk& disk;
+  StoreOptions options{.max_transfer_size = 64 * kKiB, .checkpoint_part_size = 4 * kKiB};
+  FragmentStore* store = nullptr;
+};
+
+}  // namespace caldera::storage

@@ -21,6 +21,7 @@ constexpr uint32_t kNode = 42;
 
 // Shard 1 is served by a FakeMetadata, and shard 2 is unreachable.
 struct MetadataState {
+  uint32_t node = kNode;
   std::string cluster_uuid = "first";
   std::set<FragmentId> garbage;
   std::vector<FragmentLength> references;
@@ -68,7 +69,7 @@ class FakeMetadata {
       const proto::RegisterStorageNodeRequest& request) {
     EXPECT_EQ(request.address(), "node:7000");
     proto::RegisterStorageNodeResponse response;
-    response.set_node(kNode);
+    response.set_node(state_.node);
     response.set_cluster_uuid(state_.cluster_uuid);
     return response;
   }
@@ -205,6 +206,15 @@ TEST_F(StorageNodeTest, RefusesAnotherClusterAndDeletesNothing) {
   metadata.crash();
   restart_node();
   EXPECT_THAT(list_sequences(), ElementsAre(1));
+}
+
+TEST_F(StorageNodeTest, AdoptsANewIdentifierFromItsOwnCluster) {
+  state.node = kNode + 1;
+  restart_node();
+  proto::ListFragmentsRequest request;
+  EXPECT_TRUE(has_error(call_node(methods::kListFragments, request), ErrorCode::kUnavailable));
+  request.set_node(kNode + 1);
+  EXPECT_TRUE(call_node(methods::kListFragments, request));
 }
 
 TEST_F(StorageNodeTest, ExitsAfterAFailedWrite) {

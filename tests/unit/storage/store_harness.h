@@ -15,10 +15,10 @@ inline FragmentId make_fragment_id(uint64_t sequence, uint32_t shard = 1) {
   return {{SessionId(1), sequence}, ShardId(shard), 0};
 }
 
-inline Buffer draw_rows(SeededRandom& random, uint32_t row_count) {
+inline Buffer draw_rows(SeededRandom& random, uint32_t row_count, uint32_t seed = kSeed) {
   Buffer rows = random.draw_buffer(row_count * kRowSize);
   for (uint32_t index = 0; index < row_count; ++index) {
-    write_row_checksum(rows.get_bytes().subspan(index * kRowSize, kRowSize), kSeed, index);
+    write_row_checksum(rows.get_bytes().subspan(index * kRowSize, kRowSize), seed, index);
   }
   return rows;
 }

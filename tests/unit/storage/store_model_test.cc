@@ -42,6 +42,8 @@ class StoreModel {
     if (random_.draw_bool(0.2)) {
       harness_.disk.fail_next_write();
       run_operations();
+      // Also triggers the failure if no operation has written.
+      EXPECT_FALSE(harness_.process.run(harness_.store->store_identity({})));
     }
     random_.draw_bool(0.8) ? harness_.process.lose_power() : harness_.process.crash();
   }
@@ -140,11 +142,13 @@ class StoreModel {
 
   Task<> put_chunk() {
     const uint64_t sequence = fragments_.size();
-    const Buffer rows = draw_rows(random_, 1 + random_.draw_below(random_.draw_bool(0.3) ? 40 : 3));
+    const FragmentId id = make_fragment_id(sequence);
+    const uint32_t seed = compute_fragment_seed(id.shard, id.object, id.index);
+    const Buffer rows =
+        draw_rows(random_, 1 + random_.draw_below(random_.draw_bool(0.3) ? 40 : 3), seed);
     fragments_[sequence].content = copy_to_string(rows);
     const auto space_class = static_cast<proto::SpaceClass>(random_.draw_below(3));
-    const Status status =
-        co_await harness_.store->put_chunk(make_fragment_id(sequence), kSeed, space_class, rows);
+    const Status status = co_await harness_.store->put_chunk(id, seed, space_class, rows);
     if (status) {
       fragments_[sequence].durable_length = rows.size();
     } else {

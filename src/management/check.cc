@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "management/inventory_check.h"
+#include "management/parity_check.h"
 #include "management/requests.h"
 #include "runtime/semaphore.h"
 
@@ -32,6 +33,11 @@ Task<Result<CheckReport>> run_checks(Context context, CheckOptions options) {
   CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
   CheckReport report;
   CO_RETURN_IF_ERROR(co_await check_inventories(context, options, report));
+  if (options.is_deep) {
+    for (const ShardId shard : context.cluster.get_shards()) {
+      CO_RETURN_IF_ERROR(co_await check_shard_parity(context, shard, report));
+    }
+  }
   std::ranges::sort(report.problems);
   co_return report;
 }

@@ -11,3 +11,6 @@ foreach(entry IN LISTS entries)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 endforeach()
+
+# The management operations are tested against real nodes.
+target_link_libraries(management_test PRIVATE caldera_metadata caldera_storage)

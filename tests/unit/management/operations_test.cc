@@ -1,0 +1,125 @@
+#include "management/attachments.h"
+#include "management/nodes.h"
+#include "management/snapshots.h"
+#include "management/volumes.h"
+#include "unit/management/cluster_fixture.h"
+
+namespace caldera::management {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::Pair;
+using testing::SizeIs;
+
+class OperationsTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    ASSERT_THAT(run(create_volumes, {"a", "b"}, kGiB), IsOk());
+  }
+};
+
+TEST_F(OperationsTest, ManagesVolumeLifecycle) {
+  EXPECT_THAT(run(resize_volume, "a", 64 * kTiB), IsOk());
+  EXPECT_THAT(run(resize_volume, "a", kGiB), HasError(ErrorCode::kInvalidArgument, "'a'"));
+  EXPECT_THAT(run(rename_volume, "a", "b"), HasError(ErrorCode::kAlreadyExists, "'b'"));
+  EXPECT_THAT(run(rename_volume, "a", "c"), IsOk());
+  EXPECT_THAT(run(get_volume_info, "a"), HasError(ErrorCode::kNotFound, "'a'"));
+  EXPECT_EQ(run(get_volume_info, "c").value().size_bytes, 64 * kTiB);
+  EXPECT_THAT(run(delete_volumes, {"b"}), IsOk());
+  EXPECT_THAT(run(list_volumes).value(), ElementsAre(Field(&VolumeInfo::name, "c")));
+}
+
+TEST_F(OperationsTest, OneWrongArgumentChangesNothing) {
+  std::vector<std::string> names = make_names("v", 3000);
+  names.emplace_back("b");
+  EXPECT_THAT(run(create_volumes, names, kGiB), HasError(ErrorCode::kAlreadyExists, "'b'"));
+  EXPECT_THAT(run(create_volumes, {"c", "d e"}, kGiB),
+              HasError(ErrorCode::kInvalidArgument, "d e"));
+  EXPECT_THAT(run(create_volumes, {"c", "c"}, kGiB), HasError(ErrorCode::kInvalidArgument, "'c'"));
+  EXPECT_THAT(run(delete_volumes, {"a", "x"}), HasError(ErrorCode::kNotFound, "'x'"));
+  EXPECT_THAT(run(attach_volumes, {"a", "x"}, {}), HasError(ErrorCode::kNotFound, "'x'"));
+  EXPECT_THAT(run(attach_volumes, {"a"}, {.gateway = "x"}), HasError(ErrorCode::kNotFound, "'x'"));
+  EXPECT_THAT(run(clone_volume, {"a", "x"}, "c"), HasError(ErrorCode::kNotFound, "'a@x'"));
+
+  ASSERT_THAT(run(create_snapshots, {{"b", "s"}}), IsOk());
+  EXPECT_THAT(run(create_snapshots, {{"a", "s"}, {"b", "s"}}),
+              HasError(ErrorCode::kAlreadyExists, "'b@s'"));
+  EXPECT_THAT(run(create_snapshot_of_all_volumes, "s"),
+              HasError(ErrorCode::kAlreadyExists, "'b@s'"));
+  EXPECT_THAT(run(delete_snapshots, {{"b", "s"}, {"a", "s"}}),
+              HasError(ErrorCode::kNotFound, "'a@s'"));
+  ASSERT_THAT(run(attach_snapshots, {{"b", "s"}}, {}), IsOk());
+  EXPECT_THAT(run(delete_volumes, {"a", "b"}), HasError(ErrorCode::kConflict, "'b@s'"));
+
+  EXPECT_THAT(run(list_volumes).value(), SizeIs(2));
+  EXPECT_THAT(run(list_snapshots, std::nullopt).value(), SizeIs(1));
+  EXPECT_EQ(run(get_volume_info, "a").value().gateway, std::nullopt);
+}
+
+TEST_F(OperationsTest, AttachKeepsUriUntilForcedOrDetached) {
+  const Attachment first = run(attach_volumes, {"a"}, {.gateway = "gateway-0"}).value().front();
+  EXPECT_THAT(first.uri, testing::StartsWith("nbd://gateway-0:10809/"));
+  EXPECT_EQ(run(attach_volumes, {"a"}, {}).value().front().uri, first.uri);
+  EXPECT_THAT(run(attach_volumes, {"b", "a"}, {.gateway = "gateway-1"}),
+              HasError(ErrorCode::kConflict, "gateway-0"));
+  EXPECT_THAT(run(attach_volumes, {"a"}, {.is_shared = true}),
+              HasError(ErrorCode::kConflict, "gateway-0"));
+  EXPECT_THAT(run(delete_volumes, {"b", "a"}), HasError(ErrorCode::kConflict, "gateway-0"));
+  EXPECT_EQ(run(get_volume_info, "b").value().gateway, std::nullopt);
+
+  const Attachment second = run(attach_volumes, {"a"}, {.is_forced = true}).value().front();
+  EXPECT_EQ(second.gateway, "gateway-1");
+  EXPECT_THAT(run(detach_volumes, {"a", "b"}), IsOk());
+  EXPECT_NE(run(attach_volumes, {"a"}, {.gateway = "gateway-1"}).value().front().uri, second.uri);
+}
+
+TEST_F(OperationsTest, SpreadsAttachmentsOverRunningGateways) {
+  const std::vector<std::string> names = make_names("v", 8);
+  ASSERT_THAT(run(create_volumes, names, kGiB), IsOk());
+  std::map<std::string, int> counts;
+  for (int index = 0; index < 4; ++index) {
+    ++counts[run(attach_volumes, {names[index]}, {}).value().front().gateway];
+  }
+  const auto batch = run(attach_volumes, {names.begin() + 4, names.end()}, {}).value();
+  for (const Attachment& attachment : batch) {
+    ++counts[attachment.gateway];
+  }
+  EXPECT_THAT(counts, ElementsAre(Pair("gateway-0", 4), Pair("gateway-1", 4)));
+
+  get_process("gateway-0").crash();
+  simulator.run_for(5s);
+  EXPECT_THAT(run(attach_volumes, {"a", "b"}, {}).value(),
+              testing::Each(Field(&Attachment::gateway, "gateway-1")));
+}
+
+TEST_F(OperationsTest, RollsBackOnlyDetachedVolume) {
+  ASSERT_THAT(run(create_snapshots, {{"a", "z"}}), IsOk());
+  ASSERT_THAT(run(resize_volume, "a", 2 * kGiB), IsOk());
+  ASSERT_THAT(run(create_snapshots, {{"a", "y"}}), IsOk());
+  ASSERT_THAT(run(attach_volumes, {"a"}, {}), IsOk());
+  EXPECT_THAT(run(roll_back_snapshot, {"a", "z"}), HasError(ErrorCode::kConflict, "gateway-"));
+  ASSERT_THAT(run(detach_volumes, {"a"}), IsOk());
+  EXPECT_THAT(run(roll_back_snapshot, {"a", "z"}), IsOk());
+  EXPECT_EQ(run(get_volume_info, "a").value().size_bytes, kGiB);
+  EXPECT_THAT(run(list_snapshots, "a").value(),
+              ElementsAre(Field(&SnapshotInfo::name, "z"), Field(&SnapshotInfo::name, "y")));
+}
+
+TEST_F(OperationsTest, HandlesSeveralBatchesInAddedShards) {
+  constexpr int kVolumeCount = 4500;
+  ASSERT_THAT(run(add_shards, kShardCount + 1), IsOk());
+  const std::vector<std::string> names = make_names("v", kVolumeCount);
+  ASSERT_THAT(run(create_volumes, names, kGiB), IsOk());
+  EXPECT_NEAR(get_statistics(ShardId(kShardCount + 1)).volume_count(), kVolumeCount / 3.0, 256);
+  EXPECT_EQ(run(create_snapshot_of_all_volumes, "midnight").value(), kVolumeCount + 2);
+  EXPECT_THAT(run(list_snapshots, std::nullopt).value(), SizeIs(kVolumeCount + 2));
+  EXPECT_EQ(run(attach_volumes, names, {}).value().back().name, names.back());
+  EXPECT_THAT(run(detach_volumes, names), IsOk());
+  EXPECT_THAT(run(delete_volumes, names), IsOk());
+  EXPECT_THAT(run(list_volumes).value(), SizeIs(2));
+}
+
+}  // namespace
+}  // namespace caldera::management

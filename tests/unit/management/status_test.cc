@@ -1,0 +1,134 @@
+#include "management/status.h"
+
+#include "management/volumes.h"
+#include "unit/management/cluster_fixture.h"
+
+namespace caldera::management {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class StatusTest : public ClusterFixture {
+ protected:
+  void SetUp() override { start_cluster(12); }
+
+  void crash_and_wait(const std::string& name) {
+    get_process(name).crash();
+    simulator.run_for(5s);
+  }
+};
+
+TEST_F(StatusTest, ReportsHealthyCluster) {
+  const ClusterStatus status = run(get_status);
+  EXPECT_EQ(status.health, Health::kOk);
+  EXPECT_THAT(status.problems, testing::IsEmpty());
+  EXPECT_GT(status.raw_capacity_bytes, 12 * 200 * kMiB);
+  EXPECT_EQ(status.tolerated_data_failure_count, 3);
+  EXPECT_EQ(status.tolerated_write_failure_count, 1);
+  EXPECT_EQ(status.tolerated_metadata_failure_count, 2);
+  EXPECT_EQ(status.nodes.size(), 12 + kMetadataNodeCount + kGatewayCount);
+}
+
+TEST_F(StatusTest, DeadNodeOfAnyRoleDegrades) {
+  for (const std::string name : {"storage-3", "metadata-2", "gateway-1"}) {
+    crash_and_wait(name);
+    const ClusterStatus status = run(get_status);
+    EXPECT_EQ(status.health, Health::kDegraded);
+    EXPECT_THAT(status.problems, testing::ElementsAre(HasSubstr(name)));
+    get_process(name).restart();
+    wait_until_nodes_up();
+    EXPECT_EQ(run(get_status).health, Health::kOk);
+  }
+}
+
+TEST_F(StatusTest, TenUsableHostsAreUnavailable) {
+  get_process("storage-0").crash();
+  crash_and_wait("storage-1");
+  const ClusterStatus status = run(get_status);
+  EXPECT_EQ(status.health, Health::kUnavailable);
+  EXPECT_THAT(status.problems, Contains(HasSubstr("10 storage hosts")));
+  EXPECT_THAT(get_client_process().run(wait_until_ready(make_context(5s), {"storage-1"})),
+              HasError(ErrorCode::kUnavailable, "storage-1"));
+}
+
+TEST_F(StatusTest, AnswersWithoutQuorum) {
+  for (const std::string& name : make_names("metadata-", 3)) {
+    get_process(name).pause();
+  }
+  const Instant start_time = simulator.get_time();
+  EXPECT_EQ(run(get_status).health, Health::kUnavailable);
+  EXPECT_LT(simulator.get_time() - start_time, kStatusTimeout + 1s);
+  EXPECT_THAT(get_client_process().run(create_volumes(make_context(2s), {"a"}, kGiB)),
+              HasError(ErrorCode::kUnavailable, "leader"));
+}
+
+TEST_F(StatusTest, NewLeaderKeepsLivenessAndSpace) {
+  crash_and_wait("storage-0");
+  const uint64_t capacity_bytes = run(get_status).raw_capacity_bytes;
+  find_leader(ShardId()).lose_power();
+  for (int poll = 0; poll < 60; ++poll) {
+    ASSERT_THAT(get_client_process().run(get_client().refresh_view()), IsOk());
+    for (const auto& [id, node] : get_client().get_storage_nodes()) {
+      ASSERT_EQ(node.info.is_up(), node.info.name() != "storage-0") << node.info.name();
+    }
+    simulator.run_for(100ms);
+  }
+  const ClusterStatus status = run(get_status);
+  EXPECT_EQ(status.raw_capacity_bytes, capacity_bytes);
+  EXPECT_EQ(status.tolerated_metadata_failure_count, 1);
+}
+
+TEST_F(StatusTest, SurvivesPowerLossOfAllMetadataNodes) {
+  ASSERT_THAT(run(create_volumes, make_names("v", 6000), kGiB), IsOk());
+  for (const std::string& name : make_names("metadata-", kMetadataNodeCount)) {
+    get_process(name).lose_power();
+  }
+  get_disk("metadata-4").erase();
+  for (const std::string& name : make_names("metadata-", kMetadataNodeCount)) {
+    get_process(name).restart();
+  }
+  wait_until_nodes_up();
+  const ClusterStatus status = run(get_status);
+  EXPECT_EQ(status.health, Health::kOk);
+  EXPECT_EQ(status.volume_count, 6000);
+  EXPECT_EQ(run(list_volumes).value().size(), 6000);
+}
+
+TEST_F(StatusTest, ReplacedDiskRejoinsAsNewNode) {
+  const auto get_node_id = [&] { return run(list_nodes).value().front().id; };
+  const auto swap_disk = [&](SimulatedDisk::Image image) {
+    get_process("storage-0").crash();
+    get_disk("storage-0").restore_image(std::move(image));
+    get_process("storage-0").restart();
+    simulator.run_for(5s);
+  };
+  const NodeId first_id = get_node_id();
+  const SimulatedDisk::Image first_disk = get_disk("storage-0").save_image();
+  swap_disk({.size = first_disk.size});
+  const NodeId second_id = get_node_id();
+  EXPECT_GT(second_id, first_id);
+  swap_disk(first_disk);
+  EXPECT_GT(get_node_id(), second_id);
+  EXPECT_EQ(run(get_status).health, Health::kOk);
+}
+
+TEST_F(StatusTest, DrainedNodeMayStop) {
+  EXPECT_THAT(run(wait_until_drained, "storage-0"), HasError(ErrorCode::kConflict, "storage-0"));
+  ASSERT_THAT(run(start_drain, "storage-0"), IsOk());
+  EXPECT_THAT(run(start_drain, "storage-1"), HasError(ErrorCode::kConflict, "10 hosts"));
+  EXPECT_THAT(run(wait_until_drained, "storage-0"), IsOk());
+  crash_and_wait("storage-0");
+  EXPECT_EQ(run(get_status).health, Health::kOk);
+}
+
+TEST_F(StatusTest, RemovedGatewayNoLongerDegrades) {
+  EXPECT_THAT(run(remove_node, "gateway-0"), HasError(ErrorCode::kConflict, "running"));
+  EXPECT_THAT(run(remove_node, "storage-0"), HasError(ErrorCode::kNotFound, "storage-0"));
+  crash_and_wait("gateway-0");
+  EXPECT_THAT(run(remove_node, "gateway-0"), IsOk());
+  EXPECT_EQ(run(get_status).health, Health::kOk);
+}
+
+}  // namespace
+}  // namespace caldera::management

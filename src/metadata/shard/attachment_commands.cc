@@ -43,10 +43,11 @@ void revoke_hold(ShardState& state, AttachmentId id) {
   }
 }
 
-void begin_hold(ShardState& state, AttachmentId id, SessionId session) {
+void begin_hold(ShardState& state, AttachmentId id, SessionId session, std::string holder_token) {
   AttachmentState& attachment = state.attachments.get_mutable(id);
   attachment.is_held = true;
-  attachment.previous_session = std::exchange(attachment.session, session);
+  attachment.session = session;
+  attachment.holder_token = std::move(holder_token);
   state.current_holds.emplace(session, id);
   if (!attachment.target.snapshot.empty()) {
     attachment.epoch = attachment.epoch + 1;
@@ -107,7 +108,6 @@ proto::OpenAttachmentResponse describe_hold(const ShardState& state,
   const VolumeState& volume = state.volumes.get(attachment.target.volume);
   proto::OpenAttachmentResponse response;
   response.set_epoch(attachment.epoch.value);
-  response.set_previous_session(attachment.previous_session.value);
   response.set_name(state.format_target(attachment.target));
   response.set_is_shared(attachment.is_shared);
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
@@ -157,7 +157,12 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
     return make_error(ErrorCode::kFenced, "attachment {} of shard {} is not current at gateway {}",
                       id, state.shard, request.gateway());
   }
-  if (!attachment->is_held || attachment->session != session) {
+  const bool is_last_holder = attachment->holder_token == request.holder_token();
+  if (request.is_resume() && !is_last_holder) {
+    return make_error(ErrorCode::kFenced, "another process has opened attachment {} of shard {}",
+                      id, state.shard);
+  }
+  if (!attachment->is_held || attachment->session != session || !is_last_holder) {
     const AttachmentTarget target = attachment->target;
     if (attachment->is_held) {
       revoke_hold(state, id);
@@ -166,7 +171,7 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
       return make_error(ErrorCode::kBusy, "the previous hold on {} is not yet released or expired",
                         state.format_target(target));
     }
-    begin_hold(state, id, session);
+    begin_hold(state, id, session, request.holder_token());
   }
   return describe_hold(state, state.attachments.get(id));
 }

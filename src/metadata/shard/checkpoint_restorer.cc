@@ -125,7 +125,7 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
                                 .is_held = record.is_held(),
                                 .epoch = Epoch(record.epoch()),
                                 .session = SessionId(record.session()),
-                                .previous_session = SessionId(record.previous_session())});
+                                .holder_token = record.holder_token()});
   if (record.is_held()) {
     state.current_holds.emplace(record.session(), id);
   }

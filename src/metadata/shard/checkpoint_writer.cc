@@ -111,7 +111,7 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_is_held(attachment.is_held);
   output.set_epoch(attachment.epoch.value);
   output.set_session(attachment.session.value);
-  output.set_previous_session(attachment.previous_session.value);
+  output.set_holder_token(attachment.holder_token);
   return record;
 }
 

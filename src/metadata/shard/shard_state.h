@@ -51,7 +51,7 @@ struct AttachmentState {
   bool is_held = false;
   Epoch epoch;
   SessionId session;
-  SessionId previous_session;  // Of the hold before it.
+  std::string holder_token;
 };
 
 struct HoldId {

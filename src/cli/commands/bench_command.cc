@@ -1,0 +1,227 @@
+#include <boost/algorithm/string/split.hpp>
+#include <charconv>
+
+#include "bench/benchmark.h"
+#include "cli/commands/commands.h"
+#include "cli/size.h"
+#include "cli/terminal.h"
+#include "nbd/wire.h"
+
+namespace caldera::cli {
+namespace {
+
+using OptionalText = std::optional<std::string>;
+
+constexpr uint32_t kSectorSize = 512;
+constexpr double kMaxSeconds = 86'400;
+
+// An option that is absent keeps the value of the preset.
+struct Arguments {
+  std::vector<std::string> uris;
+  OptionalText preset;
+  OptionalText write_fraction;
+  OptionalText discard_fraction;
+  OptionalText sizes;
+  OptionalText flush_interval;
+  OptionalText volume_skew;
+  OptionalText block_skew;
+  OptionalText rates;
+  OptionalText queue_depth;
+  OptionalText burst_size;
+  OptionalText warmup_seconds;
+  OptionalText duration_seconds;
+  uint32_t thread_count = bench::Workload().thread_count;
+  bool is_sequential = false;
+  bool prefills = false;
+  bool is_confirmed = false;
+};
+
+std::vector<std::string> split_list(const std::string& text, char separator) {
+  std::vector<std::string> items;
+  return boost::algorithm::split(items, text, [&](char value) { return value == separator; });
+}
+
+// Leaves `value` unchanged if `text` is absent.
+template <typename Number>
+Status parse_number(std::string_view option, const OptionalText& text, double minimum,
+                    double maximum, Number& value) {
+  if (!text) {
+    return {};
+  }
+  const auto [end, error] = std::from_chars(text->data(), text->data() + text->size(), value);
+  if (error != std::errc() || *end != 0 || !(minimum <= value && value <= maximum)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is {:?}, expected a number from {} to {}",
+                      option, *text, minimum, maximum);
+  }
+  return {};
+}
+
+Status parse_seconds(std::string_view option, const OptionalText& text, double minimum,
+                     Duration& duration) {
+  double seconds = std::chrono::duration<double>(duration).count();
+  RETURN_IF_ERROR(parse_number(option, text, minimum, kMaxSeconds, seconds));
+  duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+  return {};
+}
+
+Result<std::vector<bench::RequestSize>> parse_request_sizes(const std::string& text) {
+  std::vector<bench::RequestSize> sizes;
+  for (const std::string& item : split_list(text, ',')) {
+    const std::vector<std::string> fields = split_list(item, ':');
+    ASSIGN_OR_RETURN(const uint64_t bytes, parse_size(fields.front()));
+    if (fields.size() > 2 || bytes == 0 || bytes % kSectorSize != 0 ||
+        bytes > nbd::kMaxPayloadSize) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--sizes has {:?}, expected SIZE[:WEIGHT] with a multiple of {} up to {}",
+                        item, kSectorSize, format_size(nbd::kMaxPayloadSize));
+    }
+    sizes.push_back({.bytes = static_cast<uint32_t>(bytes)});
+    if (fields.size() == 2) {
+      RETURN_IF_ERROR(
+          parse_number("a weight of --sizes", fields.back(), 1e-6, 1e6, sizes.back().weight));
+    }
+  }
+  return sizes;
+}
+
+Result<bench::Workload> parse_workload(const Arguments& arguments) {
+  if (arguments.preset && arguments.preset != "main") {
+    return make_error(ErrorCode::kInvalidArgument, "--preset is {:?}, expected \"main\"",
+                      *arguments.preset);
+  }
+  if (arguments.rates && arguments.queue_depth) {
+    return make_error(ErrorCode::kInvalidArgument, "--rate and --queue-depth exclude each other");
+  }
+  bench::Workload load = arguments.preset ? bench::get_main_workload() : bench::Workload();
+  RETURN_IF_ERROR(parse_number("--writes", arguments.write_fraction, 0, 1, load.write_fraction));
+  RETURN_IF_ERROR(parse_number("--discards", arguments.discard_fraction, 0,
+                               1.000001 - load.write_fraction, load.discard_fraction));
+  RETURN_IF_ERROR(
+      parse_number("--flush-interval", arguments.flush_interval, 0, 1e6, load.flush_interval));
+  RETURN_IF_ERROR(parse_number("--volume-skew", arguments.volume_skew, 0, 4, load.volume_skew));
+  RETURN_IF_ERROR(parse_number("--block-skew", arguments.block_skew, 0, 4, load.block_skew));
+  RETURN_IF_ERROR(parse_number("--queue-depth", arguments.queue_depth, 1, 4096, load.queue_depth));
+  RETURN_IF_ERROR(parse_number("--burst", arguments.burst_size, 1, 4096, load.burst_size));
+  RETURN_IF_ERROR(parse_seconds("--warmup", arguments.warmup_seconds, 0, load.warmup));
+  RETURN_IF_ERROR(parse_seconds("--duration", arguments.duration_seconds, 0.1, load.duration));
+  if (arguments.sizes) {
+    ASSIGN_OR_RETURN(load.sizes, parse_request_sizes(*arguments.sizes));
+  }
+  if (arguments.rates || arguments.queue_depth) {
+    load.rates.clear();
+  }
+  if (arguments.rates) {
+    for (const std::string& item : split_list(*arguments.rates, ',')) {
+      RETURN_IF_ERROR(parse_number("--rate", item, 1, 1e8, load.rates.emplace_back()));
+    }
+  }
+  load.thread_count = arguments.thread_count;
+  load.is_sequential = arguments.is_sequential;
+  load.prefills |= arguments.prefills;
+  return load;
+}
+
+Json describe_latencies(const Histogram& latencies) {
+  const auto get_milliseconds = [&](double fraction) {
+    return static_cast<double>(latencies.get_quantile(fraction) / 1000) / 1000;
+  };
+  return {{"count", latencies.get_count()},
+          {"p50_ms", get_milliseconds(0.5)},
+          {"p99_ms", get_milliseconds(0.99)},
+          {"p999_ms", get_milliseconds(0.999)},
+          {"max_ms", get_milliseconds(1)}};
+}
+
+Json describe_phase(const bench::PhaseStatistics& phase) {
+  const bench::Latencies total = phase.get_total();
+  const double seconds = std::chrono::duration<double>(phase.elapsed).count();
+  const auto operation_count =
+      static_cast<double>(total.reads.get_count() + total.writes.get_count());
+  Json timeline = Json::array();
+  for (const bench::Latencies& interval : phase.timeline) {
+    const std::chrono::duration<double> start = bench::kTimelineInterval * timeline.size();
+    timeline.push_back({{"start_seconds", start.count()},
+                        {"reads", describe_latencies(interval.reads)},
+                        {"writes", describe_latencies(interval.writes)}});
+  }
+  return {{"target_rate", phase.target_rate ? Json(*phase.target_rate) : Json()},
+          {"seconds", seconds},
+          {"operations_per_second", std::round(operation_count / seconds)},
+          {"read_bytes", phase.read_bytes},
+          {"written_bytes", phase.written_bytes},
+          {"flush_count", phase.flush_count},
+          {"unverified_read_count", phase.unverified_read_count},
+          {"reads", describe_latencies(total.reads)},
+          {"writes", describe_latencies(total.writes)},
+          {"timeline", std::move(timeline)}};
+}
+
+void print_phases(const Json& phases) {
+  std::vector<TableRow> rows = {
+      {"OPS/S", "MIB/S", "WRITE P50/P99/MAX MS", "READ P50/P99/MAX MS", "UNVERIFIED READS"}};
+  const auto format_latencies = [](const Json& latencies) {
+    return fmt::format("{} / {} / {}", latencies["p50_ms"].dump(), latencies["p99_ms"].dump(),
+                       latencies["max_ms"].dump());
+  };
+  for (const Json& phase : phases) {
+    const double bytes = phase["read_bytes"].get<double>() + phase["written_bytes"].get<double>();
+    rows.push_back({fmt::format("{:.0f}", phase["operations_per_second"].get<double>()),
+                    fmt::format("{:.1f}", bytes / kMiB / phase["seconds"].get<double>()),
+                    format_latencies(phase["writes"]), format_latencies(phase["reads"]),
+                    phase["unverified_read_count"].dump()});
+  }
+  print_table(rows);
+}
+
+Status run_bench(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const bench::Workload workload, parse_workload(arguments));
+  std::vector<nbd::Uri> uris;
+  for (const std::string& text : arguments.uris) {
+    const Result<nbd::Uri> uri = nbd::parse_uri(text);
+    if (!uri) {
+      return make_error(ErrorCode::kInvalidArgument, "URI {}: {}", uris.size() + 1, uri.error());
+    }
+    uris.push_back(*uri);
+  }
+  if (workload.prefills || workload.write_fraction + workload.discard_fraction > 0) {
+    RETURN_IF_ERROR(confirm_action(fmt::format("overwrite the data of {} exports", uris.size()),
+                                   arguments.is_confirmed));
+  }
+  ASSIGN_OR_RETURN(const auto statistics,
+                   bench::run_benchmark(uris, workload, [](std::string_view step) {
+                     print_notice(fmt::format("step: {}", step));
+                   }));
+  Json phases = Json::array();
+  std::ranges::transform(statistics, std::back_inserter(phases), describe_phase);
+  options.prints_json ? print_json(phases) : print_phases(phases);
+  return {};
+}
+
+}  // namespace
+
+void add_bench_command(Command& program) {
+  auto& arguments = program.make_arguments<Arguments>();
+  program.add_command("bench", "Load any NBD exports, and verify every read", run_bench, arguments)
+      .add_text_list("URI", arguments.uris, "The exports, most popular first")
+      .add_optional_text("--preset", arguments.preset,
+                         "main: the mixed, skewed load of a VM host. Other options modify it")
+      .add_optional_text("--writes", arguments.write_fraction, "Share of writes, 0 (default) to 1")
+      .add_optional_text("--discards", arguments.discard_fraction, "Share of zeroing requests")
+      .add_optional_text("--sizes", arguments.sizes, "Request sizes with weights: 4K:95,64K:5")
+      .add_optional_text("--flush-interval", arguments.flush_interval, "Flush after every N writes")
+      .add_optional_text("--volume-skew", arguments.volume_skew, "Zipf exponent across exports")
+      .add_optional_text("--block-skew", arguments.block_skew, "Zipf exponent across blocks")
+      .add_flag("--sequential", arguments.is_sequential, "Use ascending offsets")
+      .add_optional_text("--rate", arguments.rates,
+                         "Open loop: total operations per second. A list runs one phase for each")
+      .add_optional_text("--burst", arguments.burst_size, "Open loop: requests in each arrival")
+      .add_optional_text("--queue-depth", arguments.queue_depth,
+                         "Closed loop: requests in flight on each export (default 1)")
+      .add_flag("--prefill", arguments.prefills, "Write every block first")
+      .add_optional_text("--warmup", arguments.warmup_seconds, "Seconds before each measurement")
+      .add_optional_text("--duration", arguments.duration_seconds, "Seconds of each measurement")
+      .add_count("--threads", arguments.thread_count, "Load generator threads", 1, 256)
+      .add_flag("--yes", arguments.is_confirmed, "Overwrite the exports without confirmation");
+}
+
+}  // namespace caldera::cli

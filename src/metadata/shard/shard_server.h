@@ -13,7 +13,7 @@ namespace caldera {
 namespace raft {
 class Group;
 class Host;
-}
+}  // namespace raft
 namespace rpc {
 class Server;
 }
@@ -34,7 +34,8 @@ class ShardServer {
   // already open. `members` are the addresses of the group's initial replicas.
   Task<Status> open_shard(ShardId shard, std::vector<Address> members);
 
-  // Both return nullptr if `shard` is not open. The result is valid for the lifetime of this object.
+  // Both return nullptr if `shard` is not open. The result is valid for the lifetime of this
+  // object.
   ShardView* find_shard(ShardId shard);
   raft::Group* find_group(ShardId shard);
 

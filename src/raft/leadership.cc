@@ -151,7 +151,7 @@ void Leadership::update_quorum_state(Instant now) {
   }
 }
 
-// Marks the followers that, with the leader, form the quorum that has acknowledged the most.
+// Marks the followers of the fastest quorum, which includes the leader unless its disk is late.
 void Leadership::select_eager_followers() {
   boost::container::small_vector<FollowerProgress*, kTypicalMemberCount> ranking;
   for (FollowerProgress& follower : followers_) {
@@ -162,7 +162,9 @@ void Leadership::select_eager_followers() {
         follower->counts_in_quorum(), std::min(follower->match_index, state_.commit_index),
         std::min(follower->confirmed_read_round, confirmed_read_round_), follower->is_eager);
   });
-  const size_t eager_count = get_quorum_size(state_.log.get_configuration()) - 1;
+  const bool is_self_in_quorum = durable_index_ >= state_.commit_index;
+  const size_t eager_count =
+      get_quorum_size(state_.log.get_configuration()) - (is_self_in_quorum ? 1 : 0);
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
     ranking[rank]->is_eager = rank < eager_count;
   }

@@ -2,11 +2,16 @@
 
 #include <iterator>
 
+#include "raft/state_machine.h"
+
 namespace caldera::raft {
 namespace {
 
 // A follower that is catching up needs every entry since its checkpoint was captured.
 constexpr uint64_t kCatchUpRetentionFactor = 8;
+
+// While the disk is stalled, further replies are dropped.
+constexpr size_t kMaxMessagesPerWrite = 4096;
 
 uint64_t draw_identifier(Random& random) {
   uint64_t identifier = 0;
@@ -188,6 +193,7 @@ void Replica::complete_write(Instant now) {
   CALDERA_ASSERT(!pending_writes_.empty());
   PendingWrite write = std::move(pending_writes_.front());
   pending_writes_.pop_front();
+  pending_write_bytes_ -= write.byte_count;
   if (leadership_ && write.term == state_.hard_state.term()) {
     leadership_->set_durable_index(write.last_index, now);
   }
@@ -206,8 +212,16 @@ std::optional<Write> Replica::take_write() {
     return std::nullopt;
   }
   const uint64_t first_index = std::exchange(written_index_, last_index) + 1;
-  pending_writes_.push_back({.term = state_.hard_state.term(), .last_index = last_index});
+  pending_writes_.push_back({.term = state_.hard_state.term(),
+                             .last_index = last_index,
+                             .byte_count = state_.log.get_bytes_after(first_index - 1)});
+  pending_write_bytes_ += pending_writes_.back().byte_count;
   return Write{state_.hard_state, first_index, state_.log.get_entries(first_index)};
+}
+
+// Followers can commit without the leader's disk, so nothing else bounds its write queue.
+bool Replica::is_disk_stalled() const {
+  return pending_write_bytes_ > 2 * state_.options.max_uncommitted_bytes + 2 * kMaxCommandSize;
 }
 
 Output Replica::take_output(Instant now) {
@@ -216,15 +230,19 @@ Output Replica::take_output(Instant now) {
     if (leadership_->has_committed_entry()) {
       finish_recovery();
     }
-    if (leadership_->has_lost_quorum(now)) {
+    if (leadership_->has_lost_quorum(now) || is_disk_stalled()) {
       become_follower(now);
     }
   } else if (now >= election_deadline_) {
     start_round(Phase::kPreVote, now);
   }
   Output output{.write = take_write()};
-  move_messages(deferred_messages_,
-                pending_writes_.empty() ? ready_messages_ : pending_writes_.back().messages);
+  if (pending_writes_.empty()) {
+    move_messages(deferred_messages_, ready_messages_);
+  } else if (pending_writes_.back().messages.size() < kMaxMessagesPerWrite) {
+    move_messages(deferred_messages_, pending_writes_.back().messages);
+  }
+  deferred_messages_.clear();
   output.messages.swap(ready_messages_);
   return output;
 }

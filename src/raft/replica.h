@@ -78,6 +78,7 @@ class Replica {
   struct PendingWrite {
     uint64_t term;
     uint64_t last_index;
+    uint64_t byte_count;
     std::vector<Envelope> messages;  // Released when the write is durable.
   };
 
@@ -88,6 +89,7 @@ class Replica {
   uint64_t get_match_hint(uint64_t previous_index) const;
   void finish_recovery();
   std::optional<Write> take_write();
+  bool is_disk_stalled() const;
 
   const proto::Configuration* find_electorate() const;
   void start_round(Phase phase, Instant now);
@@ -95,6 +97,7 @@ class Replica {
   void handle_vote_response(const Envelope& envelope, Instant now);
   bool has_live_leader(Instant now) const;
   void reset_election_timer(Instant now);
+  void wait_for_election_result(Instant now);
 
   ReplicaState state_;
   Random& random_;
@@ -113,6 +116,7 @@ class Replica {
   uint64_t written_index_;  // The entries up to this one have been part of a Write.
   bool needs_write_ = false;
   std::deque<PendingWrite> pending_writes_;
+  uint64_t pending_write_bytes_ = 0;
   std::vector<Envelope> deferred_messages_;  // They wait until the current state is durable.
   std::vector<Envelope> ready_messages_;
 };

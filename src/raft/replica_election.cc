@@ -8,11 +8,23 @@ namespace {
 // After a leader's connection breaks, the voters stand in turn, this many in a heartbeat interval.
 constexpr int kCandidatesPerHeartbeat = 5;
 
+constexpr uint64_t kMaxElectionBackoff = 4;
+
 }  // namespace
 
 void Replica::reset_election_timer(Instant now) {
   const Duration timeout = state_.options.election_timeout;
   election_deadline_ = now + random_.draw_duration(timeout, timeout * 3 / 2);
+}
+
+// An election takes two disk writes in sequence. Each term that has produced no entry lengthens the
+// timeout, so that it also ends on slow disks.
+void Replica::wait_for_election_result(Instant now) {
+  const uint64_t term_count = state_.hard_state.term() - state_.log.get_last_term();
+  reset_election_timer(now);
+  election_deadline_ +=
+      state_.options.election_timeout *
+      static_cast<int>(std::clamp<uint64_t>(term_count, 1, kMaxElectionBackoff) - 1);
 }
 
 bool Replica::has_live_leader(Instant now) const {
@@ -93,7 +105,7 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   if (is_granted && !request.is_pre_vote()) {
     state_.hard_state.set_voted_for(candidate_nonce);
     needs_write_ = true;
-    reset_election_timer(now);
+    wait_for_election_result(now);
   }
   Envelope reply = state_.make_envelope(envelope.peer);
   proto::VoteResponse& response = *reply.message.mutable_vote_response();

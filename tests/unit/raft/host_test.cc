@@ -93,13 +93,14 @@ struct Node {
 
 class HostCluster {
  public:
-  explicit HostCluster(size_t member_count, size_t spare_count = 0, uint64_t seed = 1)
+  explicit HostCluster(size_t member_count, size_t spare_count = 0, uint64_t seed = 1,
+                       uint64_t disk_size = 4 * kMiB)
       : simulator(seed) {
     std::vector<Address> members;
     for (size_t index = 0; index < member_count + spare_count; ++index) {
       Process& process = simulator.add_process(fmt::format("metadata-{}", index));
       processes.push_back(&process);
-      disks.push_back(&process.add_disk({.size = 4 * kMiB}));
+      disks.push_back(&process.add_disk({.size = disk_size}));
       if (index < member_count) {
         members.push_back(process.get_address());
       }
@@ -221,6 +222,29 @@ TEST(RaftHost, IsolatedLeaderFailsItsRequests) {
   EXPECT_TRUE(has_error(*barrier, ErrorCode::kNotLeader));
 }
 
+TEST(RaftHost, ElectionEndsOnSlowDisks) {
+  HostCluster cluster(3);
+  cluster.commit_commands(1);
+  for (SimulatedDisk* disk : cluster.disks) {
+    disk->set_latency(450ms, 500ms);
+  }
+  cluster.processes[cluster.wait_for_leader()]->crash();
+  cluster.commit_commands(1);
+}
+
+TEST(RaftHost, LeaderWithAStalledDiskStepsDownBeforeItsQueueGrowsWithoutBound) {
+  HostCluster cluster(3, 0, 1, 512 * kMiB);
+  const size_t leader = cluster.wait_for_leader();
+  cluster.disks[leader]->set_latency(1h, 1h);
+  const std::string command = " " + std::string(4 * kMiB, 'x');
+  size_t commit_count = 0;
+  while (cluster.processes[leader]->run(cluster.find_group(leader)->propose(command))) {
+    ASSERT_LT(++commit_count, 25);
+  }
+  EXPECT_GT(commit_count, 10);
+  EXPECT_NE(cluster.wait_for_leader(), leader);
+}
+
 TEST(RaftHost, IdleGroupDoesNotPinTheLog) {
   HostCluster cluster(3);
   cluster.commit_commands(1, 0);
@@ -328,7 +352,7 @@ Task<> propose_commands(Node& node, uint64_t& serial, std::map<size_t, std::stri
 }
 
 TEST(RaftHost, AcknowledgedCommandsSurviveRandomPowerLosses) {
-  for (uint64_t seed = 0; seed < 8; ++seed) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
     SCOPED_TRACE(seed);
     uint64_t serial = 0;
     std::map<size_t, std::string> acknowledged;

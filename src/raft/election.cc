@@ -42,7 +42,7 @@ Election::Outcome Election::get_outcome(Instant now) const {
     if (const Vote* vote = find_granted_vote(member)) {
       ++granted_count;
       admitted_count += vote->is_recovering ? 0 : 1;
-    } else if (is_voter(member) && blocks_recovery(member, now)) {
+    } else if (blocks_recovery(member, now)) {
       is_recovery_blocked = true;
     }
   }
@@ -54,13 +54,13 @@ Election::Outcome Election::get_outcome(Instant now) const {
                                                               : Outcome::kUndecided;
 }
 
+// Learners block too: a configuration that the candidate lacks may have promoted them.
 bool Election::blocks_recovery(const proto::Member& member, Instant now) const {
-  if (member.replica_id() == 0) {
+  if (is_voter(member) && member.replica_id() == 0) {
     return true;
   }
   if (const auto vote = votes_.find(member.address()); vote != votes_.end()) {
-    // A grant that does not count comes from a new replica: the member's disk is gone. Waiting for
-    // a newer log that cannot be elected would never end.
+    // Waiting for a newer log that cannot be elected would never end.
     return !vote->second.is_granted && vote->second.is_eligible;
   }
   if (!grace_start_) {

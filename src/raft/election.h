@@ -17,7 +17,7 @@ class Election {
     kUndecided,
     // A majority of replicas that are not recovering has voted for the candidate.
     kWon,
-    // A majority has voted for it, and so has every other voter, except those whose disk is gone,
+    // A majority has voted for it, and so has every other member, except those whose disk is gone,
     // those that cannot be candidates, and those that were silent for the grace period. The leader
     // counts these voters at once.
     kWonByRecovery,

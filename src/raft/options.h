@@ -15,7 +15,7 @@ struct ReplicaOptions {
   // that hears no quorum for twice this long steps down.
   Duration election_timeout = 600ms;
 
-  // How long a majority that includes restarted replicas waits for the other voters, which may
+  // How long a majority that includes restarted replicas waits for the other members, which may
   // hold newer logs, before it treats them as failed.
   Duration recovery_grace_period = 5s;
 

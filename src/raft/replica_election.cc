@@ -1,5 +1,7 @@
 // The candidate and voter roles. A pre-vote round asks, within the current term, whether the
 // voters would elect the candidate, so a replica that cannot win never disturbs a leader.
+#include <tuple>
+
 #include "raft/replica.h"
 
 namespace caldera::raft {
@@ -84,7 +86,7 @@ void Replica::start_round(Phase phase, Instant now) {
   request.set_last_index(state_.log.get_last_index());
   request.set_last_term(state_.log.get_last_term());
   for (const proto::Member& member : electorate->members()) {
-    if (is_voter(member) && member.address() != state_.address) {
+    if (member.address() != state_.address) {
       deferred_messages_.emplace_back(envelope).peer = member.address();
     }
   }
@@ -95,10 +97,16 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   const proto::VoteRequest& request = envelope.message.vote_request();
   const uint64_t candidate_nonce = envelope.message.boot_nonce();
   const uint64_t voted_for = state_.hard_state.voted_for();
-  const bool is_log_current =
-      std::pair(request.last_term(), request.last_index()) >=
-          std::pair(state_.log.get_last_term(), state_.log.get_last_index()) &&
-      (request.last_index() > 0 || !state_.hard_state.was_damaged());
+  const auto candidate_rank =
+      std::tuple(request.last_term(), request.last_index(), candidate_nonce);
+  const auto get_own_rank = [this](uint64_t nonce) {
+    return std::tuple(state_.log.get_last_term(), state_.log.get_last_index(), nonce);
+  };
+  if (phase_ == Phase::kPreVote && candidate_rank > get_own_rank(state_.boot_nonce)) {
+    phase_ = Phase::kNone;  // Yielding this round avoids a split vote.
+  }
+  const bool is_log_current = candidate_rank >= get_own_rank(0) &&
+                              (request.last_index() > 0 || !state_.hard_state.was_damaged());
   const bool is_granted =
       is_log_current && (request.is_pre_vote() ? !has_live_leader(now)
                                                : voted_for == 0 || voted_for == candidate_nonce);

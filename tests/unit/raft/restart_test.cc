@@ -129,6 +129,27 @@ TEST(RaftRestart, NewReplicaWithTheNewestLogDoesNotBlockRecovery) {
   expect_commit(cluster, 2s);
 }
 
+TEST(RaftRestart, RecoveryConsultsALearnerThatMayHaveBeenPromoted) {
+  ReplicaCluster cluster(2, 3);
+  cluster.elect_leader(0);
+  ASSERT_TRUE(cluster.get_leadership(0)->add_learner("2"));
+  cluster.run_for(500ms);
+  const DurableState old_disk = cluster.get_node(0).disk;
+  cluster.connect_only({0, 2});
+  ASSERT_TRUE(cluster.get_leadership(0)->promote_learner("2", cluster.get_time()));
+  cluster.replicate_command(0, "acknowledged");
+  ASSERT_TRUE(cluster.is_committed("acknowledged"));
+
+  cluster.get_node(0).disk = old_disk;
+  for (size_t node = 0; node < 3; ++node) {
+    cluster.start_node(node);
+  }
+  cluster.connect_only({0, 1});
+  EXPECT_FALSE(wait_for_leader(cluster, kGracePeriod - 1s));
+  cluster.connect_all();
+  expect_commit(cluster, 2s);
+}
+
 TEST(RaftRestart, ThreeEmptyDisksAfterAPowerLossAreReplaced) {
   ReplicaCluster cluster(7, 7);
   cluster.elect_leader(0);

@@ -89,7 +89,7 @@ Status apply_segment(FragmentIndex& index, ByteSpan& input, uint32_t count) {
   for (size_t extent_index = 0; extent_index < segment.size(); ++extent_index) {
     const LocatedExtent located = locate_extent(header.id, segment, extent_index);
     if (segment[extent_index].end_offset <= located.extent.offset ||
-        located.extent.length > rpc::kMaxPayloadSize) {
+        located.extent.length > rpc::kMaxPayloadSize || located.position > wal::kMaxLogPosition) {
       return make_error(ErrorCode::kCorrupt, "segment record is invalid: fragment={} offset={}",
                         header.id, located.extent.offset);
     }

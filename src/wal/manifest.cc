@@ -88,7 +88,7 @@ Result<Blob> claim_blob(DiskSpace& space, const proto::Blob& message) {
 }
 
 Status claim_zone(DiskSpace& space, const proto::Zone& message, ZoneTable& zones) {
-  if (message.index() >= zones.get_zone_index(std::numeric_limits<int64_t>::max())) {
+  if (message.index() >= zones.get_zone_index(kMaxLogPosition)) {
     return make_error(ErrorCode::kCorrupt, "zone index {} is out of range", message.index());
   }
   ASSIGN_OR_RETURN(auto allocation, claim_extents(space, message.extents(), zones.get_zone_size()));

@@ -11,6 +11,9 @@ namespace caldera::wal {
 // A byte offset in the log. It only increases, and is independent of the location on the disk.
 using LogPosition = uint64_t;
 
+// Bounds recovered positions, so that adding a length cannot overflow.
+inline constexpr LogPosition kMaxLogPosition = uint64_t{1} << 62;
+
 inline constexpr uint32_t kMinZoneSize = 4 * kPageSize;
 
 constexpr bool is_valid_zone_size(uint32_t size) {

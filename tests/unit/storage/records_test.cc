@@ -32,6 +32,12 @@ TEST(RecordsTest, MatchGoldenBytes) {
   EXPECT_EQ(format_hex(encode_identity({NodeId(5), "ab"})), "01000000050000006162");
 }
 
+TEST(RecordsTest, RejectAPositionThatOverflows) {
+  FragmentIndex index(wal::kMinZoneSize);
+  const std::string record = encode_fragment(SegmentFragment{{~uint64_t{0} - 1000, 512, 0}});
+  EXPECT_TRUE(has_error(apply_records(index, 0, to_bytes(record)), ErrorCode::kCorrupt));
+}
+
 TEST(RecordsTest, RejectTruncationAndAnotherVersion) {
   const std::string record = encode_fragment(SegmentFragment{{5, 6, 7}});
   for (size_t length = 1; length < record.size(); ++length) {

@@ -78,6 +78,7 @@ class StoreModel {
 
   void verify_space_returns() {
     std::vector<FragmentId> all_fragments;
+    all_fragments.reserve(fragments_.size());
     for (const auto& [sequence, fragment] : fragments_) {
       all_fragments.push_back(make_fragment_id(sequence));
     }

@@ -1,14 +1,20 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
-#include "protocol/geometry.h"
+#include "blockmap/run_writer.h"
 
 namespace caldera {
 
 struct CompactionOptions {
-  // The size of the chunks that relocation writes.
+  // The largest chunk that relocation writes, and the number of blocks that it reads at once.
   uint32_t output_chunk_block_count = 8 * kMiB / kBlockSize;
+  uint32_t pages_per_chunk = RunWriter::kDefaultPagesPerChunk;
+  // The entries that are buffered for each input run, and merged between two polls for I/O.
+  size_t window_entry_count = 2048;
+  // A job passes over the merged entries up to three times. Up to this many are merged only once.
+  size_t max_cached_entry_count = 1 << 19;
 };
 
 }  // namespace caldera

@@ -1,1 +1,162 @@
 #include "worker/worker.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "base/scope_exit.h"
+#include "blockmap/destage.h"
+#include "chunk/chunk_repair.h"
+#include "chunk/fragment_mask.h"
+#include "protocol/cluster_methods.h"
+#include "protocol/shard_methods.h"
+#include "runtime/semaphore.h"
+#include "worker/compaction.h"
+#include "worker/job_poller.h"
+
+namespace caldera {
+namespace {
+
+class Worker final : public JobExecutor {
+ public:
+  Worker(Runtime runtime, WorkerOptions options)
+      : options_(std::move(options)),
+        cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}) {}
+
+  Task<> run() {
+    tasks_.spawn(send_heartbeats());
+    for (std::set<ShardId> shards;;) {
+      for (const ShardId shard : cluster_.get_shards()) {
+        if (shards.insert(shard).second) {
+          tasks_.spawn(serve_shard(shard));
+        }
+      }
+      co_await sleep_for(options_.heartbeat_interval);
+    }
+  }
+
+  bool accepts_map_job() const override { return map_job_count_ < options_.max_job_count; }
+  bool accepts_repair() const override { return repair_count_ < options_.max_repair_count; }
+  WaitQueue& get_events() override { return events_; }
+
+  Task<Status> execute_job(Session& session, const proto::Job& job) override {
+    // Several shards may answer polls for the same free slot, so a job may still have to wait.
+    uint32_t& job_count = job.has_repair() ? repair_count_ : map_job_count_;
+    ++job_count;
+    const ScopeExit decrement([&] { --job_count; });
+    const auto slot = co_await (job.has_repair() ? repair_slots_ : map_job_slots_).acquire();
+    switch (job.kind_case()) {
+      case proto::Job::kCompaction:
+        co_return co_await run_compaction_job(io_, session, job.compaction(), options_.compaction);
+      case proto::Job::kDestage:
+        co_return co_await destage_detached_map(io_, session, MapId(job.destage().map()));
+      case proto::Job::kRepair:
+        co_return co_await repair_chunk(session, job.repair());
+      case proto::Job::KIND_NOT_SET:
+        break;
+    }
+    co_return make_error(ErrorCode::kUnsupported, "job {} has an unknown kind", job.id());
+  }
+
+ private:
+  Task<> send_heartbeats() {
+    proto::ServiceHeartbeatRequest request;
+    request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
+    request.set_name(options_.name);
+    while (true) {
+      const Instant next_time = get_time() + options_.heartbeat_interval;
+      if (const auto response =
+              co_await cluster_.get_cluster_group().call(methods::kServiceHeartbeat, request);
+          !response) {
+        log_warning("heartbeat rejected: worker={}: {}", options_.name, response.error());
+      }
+      co_await sleep_until(next_time);
+    }
+  }
+
+  Task<> serve_shard(ShardId shard) {
+    while (true) {
+      const auto session = co_await Session::open(cluster_, shard, options_.name);
+      if (!session) {
+        log_warning("session not opened: shard={}: {}", shard, session.error());
+        co_await sleep_for(options_.heartbeat_interval);
+        continue;
+      }
+      co_await JobPoller(**session, *this).run();
+      log_warning("session closed, jobs cancelled: shard={} session={}", shard,
+                  (*session)->get_id());
+      events_.notify_all();
+    }
+  }
+
+  Task<Status> repair_chunk(Session& session, const proto::RepairJob& job) {
+    CO_ASSIGN_OR_RETURN(Chunk chunk, from_proto(job.chunk()));
+    if (job.fragments() == 0 || job.fragments() > kAllFragmentsMask) {
+      co_return make_error(ErrorCode::kInvalidArgument, "invalid fragments={:#x} for chunk {}",
+                           job.fragments(), chunk.id);
+    }
+    co_await sleep_until(reserve_repair_time(uint64_t{get_row_count(chunk.block_count)} * kRowSize *
+                                             count_fragments(job.fragments())));
+    CO_ASSIGN_OR_RETURN(
+        const WrittenChunk repaired,
+        co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments()));
+    proto::RepairRequest request;
+    request.set_map(job.map());
+    *request.mutable_expected() = job.chunk();
+    *request.mutable_repaired() = to_proto(repaired.chunk);
+    CO_RETURN_IF_ERROR(co_await session.call(methods::kRepair, std::move(request)));
+    co_return Status();
+  }
+
+  // Returns when a repair that writes `byte_count` bytes may start.
+  Instant reserve_repair_time(uint64_t byte_count) {
+    const Instant start_time = std::max(next_repair_time_, get_time());
+    next_repair_time_ = start_time + Duration(1s) * byte_count / options_.repair_bytes_per_second;
+    return start_time;
+  }
+
+  WorkerOptions options_;
+  ClusterClient cluster_;
+  ObjectIo io_{cluster_};
+  Semaphore map_job_slots_{options_.max_job_count};
+  Semaphore repair_slots_{options_.max_repair_count};
+  uint32_t map_job_count_ = 0;  // Running, or waiting for a slot.
+  uint32_t repair_count_ = 0;
+  Instant next_repair_time_ = Instant::min();
+  WaitQueue events_;
+  TaskScope tasks_;
+};
+
+Status validate_options(const WorkerOptions& options) {
+  if (options.name.empty() || options.metadata_addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a worker needs a name and a metadata address: name='{}', {} addresses",
+                      options.name, options.metadata_addresses.size());
+  }
+  if (options.max_job_count == 0 || options.max_repair_count == 0 ||
+      options.repair_bytes_per_second == 0) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "max_job_count={}, max_repair_count={} and repair_bytes_per_second={} must be positive",
+        options.max_job_count, options.max_repair_count, options.repair_bytes_per_second);
+  }
+  const auto [smallest, largest] =
+      std::minmax(options.compaction.output_chunk_block_count, options.compaction.pages_per_chunk);
+  if (smallest == 0 || largest > kMaxChunkBlockCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "output_chunk_block_count={} and pages_per_chunk={} must be in [1, {}]",
+                      options.compaction.output_chunk_block_count,
+                      options.compaction.pages_per_chunk, kMaxChunkBlockCount);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> run_worker(Runtime runtime, WorkerOptions options) {
+  CO_RETURN_IF_ERROR(validate_options(options));
+  co_await Worker(runtime, std::move(options)).run();
+  co_return Status();
+}
+
+}  // namespace caldera

@@ -30,8 +30,10 @@ Status plan_inputs(const RangeState& range, const proto::CompactRequest& request
   plan.first_run_index = match.begin() - range.runs.begin();
   plan.run_count = inputs.size();
   plan.interval = {inputs.front().base_version, inputs.back().last_version};
-  for (const Run& run : inputs) {
-    plan.removed_chunks.insert(run.page_chunks.begin(), run.page_chunks.end());
+  if (!request.keeps_runs()) {
+    for (const Run& run : inputs) {
+      plan.removed_chunks.insert(run.page_chunks.begin(), run.page_chunks.end());
+    }
   }
   return {};
 }
@@ -115,12 +117,16 @@ void replace_runs(RangeState& range, const CompactionPlan& plan) {
 void apply_plan(ShardState& state, MapState& map, const proto::CompactRequest& request,
                 CompactionPlan plan) {
   RangeState& range = map.ranges.get_mutable(request.range_index());
-  if (plan.first_run_index == 0 && !has_stale_assumptions(map, request.assumptions())) {
-    range.compacted_release_count = map.release_count;
-  }
   update_live_counts(range, request);
   for (const ObjectId id : plan.removed_chunks) {
     remove_chunk(state, map, id);
+  }
+  ++map.edit_count;
+  if (request.keeps_runs()) {
+    return;
+  }
+  if (plan.first_run_index == 0 && !has_stale_assumptions(map, request.assumptions())) {
+    range.compacted_release_count = map.release_count;
   }
   replace_runs(range, plan);
   if (plan.output) {
@@ -131,7 +137,6 @@ void apply_plan(ShardState& state, MapState& map, const proto::CompactRequest& r
   if (range.runs.empty()) {
     map.ranges.erase(request.range_index());
   }
-  ++map.edit_count;
 }
 
 }  // namespace
@@ -149,7 +154,9 @@ Result<proto::Empty> compact_runs(ShardState& state, const proto::CompactRequest
   RETURN_IF_ERROR(plan_inputs(*range, request, plan));
   RETURN_IF_ERROR(check_assumptions(*map, request.assumptions()));
   RETURN_IF_ERROR(plan_chunks(*range, request, plan));
-  RETURN_IF_ERROR(plan_output(state, *range, request, plan));
+  if (!request.keeps_runs()) {
+    RETURN_IF_ERROR(plan_output(state, *range, request, plan));
+  }
   apply_plan(state, modify_map(state, map->id), request, std::move(plan));
   return proto::Empty();
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "metadata/jobs/job_options.h"
 #include "protocol/geometry.h"
 #include "runtime/clock.h"
 
@@ -32,6 +33,8 @@ struct ShardOptions {
   Duration deletion_interval = 50ms;
   // Further unreferenced fragments are left to the sweeps of their nodes.
   size_t max_pending_deletion_count = 2'000'000;
+
+  JobOptions jobs;
 };
 
 }  // namespace caldera

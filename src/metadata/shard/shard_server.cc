@@ -4,6 +4,7 @@
 
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
+#include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/volume_methods.h"
 #include "rpc/server.h"
@@ -43,6 +44,7 @@ Task<Status> ShardServer::open_shard(ShardId shard, std::vector<Address> members
   if (!shards_.contains(shard)) {
     auto opened = std::make_unique<Shard>(shard, cluster_, options_);
     CO_RETURN_IF_ERROR(opened->start_replica(host_, std::move(members)));
+    job_services_.try_emplace(shard, *opened, cluster_, options_.jobs);
     shards_.emplace(shard, std::move(opened));
   }
   co_return Status();
@@ -100,6 +102,10 @@ void ShardServer::register_data_methods() {
   route_method(methods::kFindGarbage, &Shard::find_garbage);
   route_query(methods::kListReferences, queries::list_references);
   route_command(methods::kReportMissing, commands::kMarkMissing);
+  route_method(methods::kPollJob, [this](Shard&, proto::PollJobRequest request) {
+    JobService& service = job_services_.at(ShardId(request.shard()));
+    return service.poll_job(std::move(request));
+  });
 }
 
 void ShardServer::register_management_methods() {

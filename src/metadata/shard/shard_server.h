@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "metadata/jobs/job_service.h"
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_view.h"
 #include "protocol/cluster_client.h"
@@ -60,6 +61,7 @@ class ShardServer {
   ClusterClient& cluster_;
   ShardOptions options_;
   std::map<ShardId, std::unique_ptr<Shard>> shards_;
+  std::map<ShardId, JobService> job_services_;
 };
 
 }  // namespace caldera

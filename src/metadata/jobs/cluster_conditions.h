@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/cluster_client.h"
+
+namespace caldera {
+
+// What scheduling needs to know of the storage nodes, from samples of the cluster view.
+class ClusterConditions {
+ public:
+  struct Node {
+    proto::NodeState state = proto::NODE_STATE_ACTIVE;
+    std::optional<Instant> down_time;  // The first of the consecutive samples in which it was down.
+
+    bool is_healthy() const { return state == proto::NODE_STATE_ACTIVE && !down_time; }
+  };
+
+  void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
+
+  // A node that is newer than the view counts as healthy.
+  Node get_node(NodeId node) const;
+
+  // The hosts that have a healthy node.
+  const HashSet<HostId>& get_healthy_hosts() const { return healthy_hosts_; }
+
+  // The free share of the space that user writes may fill, in [0, 1].
+  double get_free_fraction() const { return free_fraction_; }
+
+  // The blocks that one shard's compactions may write at once, reserves included.
+  uint64_t get_relocation_capacity() const { return relocation_capacity_; }
+
+ private:
+  void record_space(std::vector<const proto::NodeSpace*> spaces, size_t shard_count);
+
+  HashMap<NodeId, Node> nodes_;
+  HashSet<HostId> healthy_hosts_;
+  double free_fraction_ = 1;
+  uint64_t relocation_capacity_ = 0;
+};
+
+}  // namespace caldera

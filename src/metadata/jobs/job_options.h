@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "protocol/geometry.h"
+#include "runtime/clock.h"
+
+namespace caldera {
+
+// When a shard's leader hands out jobs. journal/compaction-policy.md and journal/repair-policy.md
+// explain the values.
+struct JobOptions {
+  Duration poll_delay = 1s;  // Of a poll that finds no job.
+  // How often cluster conditions are sampled, and unchanged ranges are examined again.
+  Duration refresh_interval = 100ms;
+  Duration claim_timeout = 5s;               // Since the last poll of the claim's session.
+  Duration retry_delay = 2s;                 // After a failed job.
+  size_t max_examined_chunk_count = 50'000;  // In one step of a sweep over the shard.
+
+  size_t max_run_count = 8;
+  // Reclamation is laziest at and above the first share of free user space, and most aggressive at
+  // and below the second.
+  double ample_free_fraction = 0.15;
+  double critical_free_fraction = 0.03;
+  // Reclamation is thorough once the shard has had no commit for this long.
+  Duration idle_delay = 5s;
+  // For one job. A range with more than 4 times as many entries gets a proportional limit.
+  uint64_t max_relocated_block_count = 256 * kMiB / kBlockSize;
+  uint32_t small_chunk_block_count = 512 * kKiB / kBlockSize;
+
+  Duration destage_delay = 2s;  // Since a map with a tail lost its holder.
+
+  // How long a node must be down before the only unavailable fragment of a chunk is rebuilt. It is
+  // divided by the square of the number of unavailable fragments.
+  Duration repair_delay = 30s;
+  Duration repair_sweep_interval = 1s;
+  size_t max_repair_job_count = 64;
+  size_t max_queued_repair_count = 65'536;
+};
+
+}  // namespace caldera

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "metadata/jobs/compaction_planner.h"
+#include "metadata/jobs/destage_planner.h"
+#include "metadata/jobs/repair_planner.h"
+
+namespace caldera {
+
+// Assigns the jobs of a shard to workers' sessions during one leader term. It does no I/O and keeps
+// nothing durable: a job of an earlier term may overlap a new one, and the shard rejects the later
+// edit. The arguments must outlive it.
+class JobScheduler {
+ public:
+  JobScheduler(const ShardState& state, uint64_t term, const JobOptions& options);
+
+  uint64_t get_term() const { return term_; }
+
+  // Call this with every change of the state before the other methods.
+  void record_map_changes(std::span<const MapId> maps);
+
+  // Samples the nodes, ends timed-out claims and advances the repair sweep, unless it did so
+  // recently.
+  void refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
+
+  // Extends and ends the claims of a session, unless a later poll has superseded `request`.
+  void record_poll(const proto::PollJobRequest& request);
+  bool is_superseded(const proto::PollJobRequest& request) const;
+
+  // Returns a job that `request` accepts, claimed for its session. Requires !is_superseded().
+  std::optional<proto::Job> claim_job(const proto::PollJobRequest& request);
+
+  // Whether neither commits nor a sweep call for frequent checks.
+  bool is_idle() const { return compactions_.is_idle() && !repairs_.is_sweeping(); }
+
+ private:
+  struct Worker {
+    uint64_t poll_sequence = 0;
+    Instant poll_time;
+    std::vector<proto::Job> claims;
+  };
+
+  std::optional<proto::Job> find_job(const proto::PollJobRequest& request);
+  void release_job(const proto::Job& job, bool has_failed);
+  void remove_silent_workers();
+
+  const ShardState& state_;
+  uint64_t term_;
+  const JobOptions& options_;
+  ClusterConditions cluster_;
+  CompactionPlanner compactions_{state_, cluster_, options_};
+  DestagePlanner destages_{state_, options_};
+  RepairPlanner repairs_{state_, cluster_, options_};
+  std::map<SessionId, Worker> workers_;
+  uint64_t job_count_ = 0;
+  Instant next_refresh_time_ = Instant::min();
+};
+
+}  // namespace caldera

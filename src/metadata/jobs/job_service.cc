@@ -1,0 +1,44 @@
+#include "metadata/jobs/job_service.h"
+
+#include <algorithm>
+
+namespace caldera {
+
+Task<Result<proto::PollJobResponse>> JobService::poll_job(proto::PollJobRequest request) {
+  const SessionId session(request.session());
+  const Instant deadline = get_time() + options_.poll_delay;
+  CO_RETURN_IF_ERROR(refresh_scheduler(session));
+  scheduler_->record_poll(request);
+  proto::PollJobResponse response;
+  while (!scheduler_->is_superseded(request)) {
+    if (std::optional<proto::Job> job = scheduler_->claim_job(request)) {
+      *response.mutable_job() = *std::move(job);
+      break;
+    }
+    const Instant next_check_time = get_time() + options_.refresh_interval;
+    co_await sleep_until(scheduler_->is_idle() ? deadline : std::min(next_check_time, deadline));
+    if (get_time() >= deadline) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(refresh_scheduler(session));
+  }
+  co_return response;
+}
+
+Status JobService::refresh_scheduler(SessionId session) {
+  const ShardState& state = shard_.get_state();
+  const uint64_t term = shard_.get_leader_term();
+  // A leader that has been replaced unawares may not know a new session.
+  if (term == 0 || session.value > state.applied_index) {
+    return make_error(ErrorCode::kNotLeader, "this replica does not lead shard {}", state.shard);
+  }
+  RETURN_IF_ERROR(state.get_session(session));
+  if (!scheduler_ || scheduler_->get_term() != term) {
+    scheduler_.emplace(state, term, options_);
+  }
+  scheduler_->record_map_changes(shard_.take_changed_maps());
+  scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size());
+  return {};
+}
+
+}  // namespace caldera

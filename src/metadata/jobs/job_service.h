@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "metadata/jobs/job_scheduler.h"
+#include "metadata/shard/shard_view.h"
+
+namespace caldera {
+
+// Answers workers' polls for one replica of a shard. It does work only while a poll waits. The
+// arguments must outlive it.
+class JobService {
+ public:
+  JobService(ShardView& shard, const ClusterClient& cluster, const JobOptions& options)
+      : shard_(shard), cluster_(cluster), options_(options) {}
+
+  // Fails with kNotLeader or kSessionClosed.
+  Task<Result<proto::PollJobResponse>> poll_job(proto::PollJobRequest request);
+
+ private:
+  // Brings `scheduler_` up to date, and checks that `session` is open.
+  Status refresh_scheduler(SessionId session);
+
+  ShardView& shard_;
+  const ClusterClient& cluster_;
+  const JobOptions& options_;
+  std::optional<JobScheduler> scheduler_;
+};
+
+}  // namespace caldera

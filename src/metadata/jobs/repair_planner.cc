@@ -1,0 +1,143 @@
+#include "metadata/jobs/repair_planner.h"
+
+#include <algorithm>
+
+#include "chunk/fragment_mask.h"
+
+namespace caldera {
+namespace {
+
+// A chunk that cannot be repaired must not keep the head of the queue from the others.
+constexpr int kRetryDelayFactor = 5;
+
+}  // namespace
+
+void RepairPlanner::advance_sweep() {
+  if (!cursor_ && get_time() >= next_sweep_time_) {
+    next_sweep_time_ = get_time() + options_.repair_sweep_interval;
+    boost::unordered::erase_if(
+        retry_times_, [now = get_time()](const auto& entry) { return entry.second <= now; });
+    if (has_unhealthy_fragments()) {
+      cursor_ = Cursor();
+    }
+  }
+  for (size_t count = 0; cursor_ && count < options_.max_examined_chunk_count;) {
+    count += 1 + sweep_next_table();
+  }
+}
+
+std::optional<proto::RepairJob> RepairPlanner::claim_job() {
+  if (claimed_chunks_.size() >= options_.max_repair_job_count || get_time() < resume_time_) {
+    return std::nullopt;
+  }
+  while (!queue_.empty()) {
+    const ObjectId id = queue_.extract(queue_.begin()).value().second;
+    const Chunk* const chunk = state_.find_chunk(id);
+    const FragmentMask targets = chunk == nullptr ? 0 : diagnose_chunk(*chunk).targets;
+    if (targets != 0 && !retry_times_.contains(id) && claimed_chunks_.insert(id).second) {
+      proto::RepairJob job;
+      job.set_map(state_.references.find_owner(id)->map.value);
+      *job.mutable_chunk() = to_proto(*chunk);
+      job.set_fragments(targets);
+      return job;
+    }
+  }
+  return std::nullopt;
+}
+
+void RepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
+  const ObjectId id = from_proto(job.chunk().id());
+  claimed_chunks_.erase(id);
+  // Compaction removes chunks during their repair, which is no reason to slow down.
+  if (has_failed && state_.find_chunk(id) != nullptr) {
+    retry_times_[id] = get_time() + options_.retry_delay * kRetryDelayFactor;
+    resume_time_ = get_time() + options_.refresh_interval;
+  }
+}
+
+bool RepairPlanner::has_unhealthy_fragments() const {
+  return state_.references.get_incomplete_object_count() > 0 ||
+         std::ranges::any_of(state_.references.get_fragment_counts(), [&](const auto& entry) {
+           return !cluster_.get_node(entry.first).is_healthy() ||
+                  state_.retired_nodes.contains(entry.first);
+         });
+}
+
+// Returns the number of chunks that it examined.
+size_t RepairPlanner::sweep_next_table() {
+  const auto position = state_.maps.lower_bound(cursor_->map);
+  if (position == state_.maps.end()) {
+    cursor_.reset();
+    return 0;
+  }
+  const MapState& map = *position->second;
+  const auto range = map.ranges.lower_bound(map.id == cursor_->map ? cursor_->range_index : 0);
+  const bool is_range = range != map.ranges.end();
+  cursor_ = is_range ? Cursor{map.id, range->first + 1} : Cursor{map.id + 1, 0};
+  const ChunkTable& chunks = is_range ? range->second->chunks : map.tail_chunks;
+  enqueue_chunks(chunks);
+  return chunks.size();
+}
+
+void RepairPlanner::enqueue_chunks(const ChunkTable& chunks) {
+  for (const Chunk& chunk : chunks) {
+    const Diagnosis diagnosis = diagnose_chunk(chunk);
+    if (diagnosis.targets != 0 && !retry_times_.contains(chunk.id)) {
+      queue_.emplace(diagnosis.available_fragment_count, chunk.id);
+      if (queue_.size() > options_.max_queued_repair_count) {
+        queue_.erase(std::prev(queue_.end()));
+      }
+    }
+  }
+}
+
+RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const {
+  FragmentMask lost = chunk.missing_fragments;
+  FragmentMask draining = 0;
+  FragmentMask down = 0;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    const ClusterConditions::Node node = cluster_.get_node(chunk.placement[index]);
+    const bool is_retired = node.state == proto::NODE_STATE_RETIRED ||
+                            state_.retired_nodes.contains(chunk.placement[index]);
+    lost |= (is_retired ? 1U : 0U) << index;
+    draining |= (node.state == proto::NODE_STATE_DRAINING ? 1U : 0U) << index;
+    down |= (node.down_time ? 1U : 0U) << index;
+  }
+  const FragmentMask unavailable = lost | down;
+  const uint32_t unavailable_count = count_fragments(unavailable);
+  FragmentMask targets = lost | draining;
+  for (const uint32_t index : list_fragments(down)) {
+    if (get_time() - *cluster_.get_node(chunk.placement[index]).down_time >=
+        options_.repair_delay / (unavailable_count * unavailable_count)) {
+      targets |= to_fragment_mask(index);
+    }
+  }
+  // A fragment that is marked missing or retired may be readable in part, so only the worker can
+  // tell that such a chunk is lost.
+  const bool is_repairable = targets != 0 && count_fragments(down) <= kParityFragmentCount;
+  return {kFragmentCount - unavailable_count,
+          is_repairable ? limit_to_spare_hosts(chunk, unavailable, targets) : FragmentMask{0}};
+}
+
+// A target on a healthy host can stay there. Any other needs a healthy host without a fragment.
+FragmentMask RepairPlanner::limit_to_spare_hosts(const Chunk& chunk, FragmentMask unavailable,
+                                                 FragmentMask targets) const {
+  const HashSet<HostId>& hosts = cluster_.get_healthy_hosts();
+  FragmentMask on_healthy_hosts = 0;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    on_healthy_hosts |= (hosts.contains(get_host_id(chunk.placement[index])) ? 1U : 0U) << index;
+  }
+  FragmentMask feasible = targets & on_healthy_hosts;
+  size_t spare_count = hosts.size() - count_fragments(on_healthy_hosts);
+  for (const FragmentMask group : {FragmentMask(targets & unavailable), targets}) {
+    for (const uint32_t index : list_fragments(group & ~feasible)) {
+      if (spare_count > 0) {
+        feasible |= to_fragment_mask(index);
+        --spare_count;
+      }
+    }
+  }
+  return feasible;
+}
+
+}  // namespace caldera

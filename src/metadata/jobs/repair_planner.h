@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "metadata/jobs/cluster_conditions.h"
+#include "metadata/jobs/job_options.h"
+#include "metadata/shard/shard_state.h"
+#include "protocol/job.pb.h"
+
+namespace caldera {
+
+// Finds the chunks to repair or to move off draining nodes, those with the fewest fragments first.
+// While the shard references an unhealthy node or a missing fragment, it sweeps over all chunks in
+// bounded steps. See journal/repair-policy.md.
+class RepairPlanner {
+ public:
+  RepairPlanner(const ShardState& state, const ClusterConditions& cluster,
+                const JobOptions& options)
+      : state_(state), cluster_(cluster), options_(options) {}
+
+  void advance_sweep();
+  bool is_sweeping() const { return cursor_.has_value(); }
+
+  // The job's chunk stays claimed until release_job().
+  std::optional<proto::RepairJob> claim_job();
+  void release_job(const proto::RepairJob& job, bool has_failed);
+
+ private:
+  struct Diagnosis {
+    uint32_t available_fragment_count = 0;
+    FragmentMask targets = 0;  // The fragments that can and should be rebuilt now.
+  };
+
+  // The next table to sweep. The tail chunks of a map follow its ranges.
+  struct Cursor {
+    MapId map;
+    uint64_t range_index = 0;
+  };
+
+  bool has_unhealthy_fragments() const;
+  size_t sweep_next_table();
+  void enqueue_chunks(const ChunkTable& chunks);
+  Diagnosis diagnose_chunk(const Chunk& chunk) const;
+  FragmentMask limit_to_spare_hosts(const Chunk& chunk, FragmentMask unavailable,
+                                    FragmentMask targets) const;
+
+  const ShardState& state_;
+  const ClusterConditions& cluster_;
+  const JobOptions& options_;
+  std::optional<Cursor> cursor_;
+  Instant next_sweep_time_ = Instant::min();
+  std::set<std::pair<uint32_t, ObjectId>> queue_;  // By the number of available fragments.
+  HashSet<ObjectId> claimed_chunks_;
+  HashMap<ObjectId, Instant> retry_times_;
+  Instant resume_time_ = Instant::min();  // Limits the rate of failing jobs.
+};
+
+}  // namespace caldera

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "protocol/job.pb.h"
+#include "rpc/method.h"
+
+namespace caldera::methods {
+
+inline constexpr rpc::Method<proto::PollJobRequest, proto::PollJobResponse> kPollJob{600,
+                                                                                     "poll_job"};
+
+}  // namespace caldera::methods

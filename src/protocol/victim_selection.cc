@@ -1,0 +1,81 @@
+#include "protocol/victim_selection.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace caldera {
+namespace {
+
+// The age at which a chunk's score equals its gain, and the ages that make a difference.
+constexpr double kReferenceAgeSeconds = 30;
+constexpr double kMinAgeSeconds = 0.5;
+constexpr double kMaxAgeSeconds = 4 * kReferenceAgeSeconds;
+
+// Bounds the concurrent reads and the edit of one job.
+constexpr size_t kMaxVictimCount = 1024;
+
+struct Candidate {
+  const Chunk* chunk;
+  double score;
+};
+
+// A young chunk will soon lose more blocks by itself, so copying it now buys less.
+double compute_age_weight(const Chunk& chunk, const proto::RelocationPolicy& policy) {
+  const auto version_count = static_cast<double>(
+      policy.newest_version() - std::min(policy.newest_version(), chunk.version.value));
+  const double age_seconds =
+      policy.newest_age_seconds() + version_count * policy.seconds_per_version();
+  return std::clamp(age_seconds, kMinAgeSeconds, kMaxAgeSeconds) / kReferenceAgeSeconds;
+}
+
+}  // namespace
+
+VictimSelection select_victims(std::span<const Chunk> chunks, const proto::CompactionJob& job) {
+  const proto::RelocationPolicy& policy = job.relocation();
+  VictimSelection selection;
+  if (policy.max_block_count() == 0) {
+    return selection;
+  }
+  std::vector<Candidate> candidates;
+  std::vector<const Chunk*> small_chunks;
+  for (const Chunk& chunk : chunks) {
+    if (chunk.version.value <= job.base_version() || chunk.version.value > job.last_version() ||
+        chunk.live_block_count == 0) {
+      continue;
+    }
+    const uint32_t dead_count =
+        chunk.block_count - std::min(chunk.live_block_count, chunk.block_count);
+    const double gain = static_cast<double>(dead_count) / chunk.live_block_count;
+    const double score = gain * compute_age_weight(chunk, policy);
+    if (dead_count > 0 && gain >= policy.min_gain() && score >= policy.min_score()) {
+      candidates.push_back({&chunk, score});
+      selection.reclaimable_block_count += dead_count;
+    } else if (chunk.block_count < policy.small_chunk_block_count()) {
+      small_chunks.push_back(&chunk);
+    }
+  }
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::pair(-candidate.score, candidate.chunk->id);
+  });
+
+  uint64_t block_count = 0;
+  const auto add_if_within_limits = [&](const Chunk* chunk) {
+    if (selection.victims.empty() ||
+        (block_count + chunk->live_block_count <= policy.max_block_count() &&
+         selection.victims.size() < kMaxVictimCount)) {
+      selection.victims.push_back(chunk);
+      block_count += chunk->live_block_count;
+    }
+  };
+  std::ranges::for_each(candidates, add_if_within_limits, &Candidate::chunk);
+  const size_t scored_count = selection.victims.size();
+  std::ranges::for_each(small_chunks, add_if_within_limits);
+  selection.coalesces_small_chunks =
+      selection.victims.size() - scored_count >= kMinCoalescedChunkCount;
+  if (!selection.coalesces_small_chunks) {
+    selection.victims.resize(scored_count);
+  }
+  return selection;
+}
+
+}  // namespace caldera

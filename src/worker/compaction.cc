@@ -1,0 +1,197 @@
+#include "worker/compaction.h"
+
+#include <algorithm>
+
+#include "blockmap/entry_flattener.h"
+#include "protocol/shard_methods.h"
+#include "protocol/victim_selection.h"
+#include "worker/relocator.h"
+#include "worker/run_merger.h"
+
+namespace caldera {
+namespace {
+
+std::span<const Run> find_input_runs(const Range& range, const proto::CompactionJob& job) {
+  const auto begin =
+      std::ranges::lower_bound(range.runs, Version(job.base_version()), {}, &Run::base_version);
+  return {begin, std::ranges::upper_bound(begin, range.runs.end(), Version(job.last_version()), {},
+                                          &Run::last_version)};
+}
+
+// Makes up to three passes over the merged entries: it counts, relocates, and writes the new run.
+class Compaction {
+ public:
+  Compaction(ObjectIo& io, Session& session, const proto::CompactionJob& job,
+             const proto::MapHeader& header, const Range& range, std::span<const Run> runs,
+             const CompactionOptions& options)
+      : io_(io),
+        session_(session),
+        job_(job),
+        header_(header),
+        runs_(runs),
+        options_(options),
+        retention_(compute_retention(header, range, runs)),
+        merger_(io.reader, range, runs, retention_, options),
+        counts_(range, runs, header.is_writable()) {}
+
+  Task<Status> run(const EditPublisher& publish) {
+    CO_RETURN_IF_ERROR(co_await count_live_blocks());
+    const Status relocation_status = co_await relocate_victims();
+    if (!relocation_status) {
+      relocator_.reset();
+    }
+    const Status run_status = co_await write_run();
+    if (!run_status) {
+      relocator_.reset();
+    }
+    proto::CompactRequest edit = build_edit();
+    edit.set_keeps_runs(!run_status);
+    if (run_status || !edit.removed_chunks().empty()) {
+      CO_RETURN_IF_ERROR(co_await publish(std::move(edit)));
+    }
+    co_return run_status ? relocation_status : run_status;
+  }
+
+ private:
+  Task<Status> visit_windows(std::function<Task<Status>(std::span<const MapEntry>)> visit) {
+    for (merger_.rewind();;) {
+      CO_ASSIGN_OR_RETURN(const std::span<const MapEntry> window, co_await merger_.read_window());
+      if (window.empty()) {
+        co_return Status();
+      }
+      CO_RETURN_IF_ERROR(co_await visit(window));
+    }
+  }
+
+  Task<Status> count_live_blocks() {
+    return visit_windows(std::bind_front(&Compaction::count_window, this));
+  }
+
+  Task<Status> count_window(std::span<const MapEntry> window) {
+    co_return counts_.add_entries(window);
+  }
+
+  Task<Status> relocate_victims() {
+    const VictimSelection selection = select_victims(counts_.get_chunks(), job_);
+    if (selection.victims.empty()) {
+      co_return Status();
+    }
+    relocator_.emplace(
+        io_, session_, counts_, selection.victims,
+        RelocatorOptions{.is_writable = header_.is_writable(),
+                         .max_chunk_block_count = options_.output_chunk_block_count,
+                         .min_chunk_block_count = job_.relocation().small_chunk_block_count()});
+    CO_RETURN_IF_ERROR(
+        co_await visit_windows(std::bind_front(&Relocator::copy_blocks, &*relocator_)));
+    co_return co_await relocator_->finish_copying();
+  }
+
+  Task<Status> write_run() {
+    RunWriter writer(io_.writer, session_, proto::SPACE_CLASS_RECLAIM, options_.pages_per_chunk);
+    CO_RETURN_IF_ERROR(
+        co_await visit_windows(std::bind_front(&Compaction::write_window, this, std::ref(writer))));
+    if (writer.get_entry_count() > 0) {
+      CO_ASSIGN_OR_RETURN(
+          output_, co_await writer.finish(runs_.front().base_version, runs_.back().last_version));
+    }
+    co_return Status();
+  }
+
+  Task<Status> write_window(RunWriter& writer, std::span<const MapEntry> window) {
+    if (!relocator_) {
+      co_return co_await writer.add_entries(window);
+    }
+    // Flattening restores run order after splits, and joins blocks that have become neighbours.
+    co_return co_await writer.add_entries(
+        flatten_entries(relocator_->redirect_entries(window), retention_.versions));
+  }
+
+  proto::CompactRequest build_edit() const {
+    proto::CompactRequest edit;
+    edit.set_map(job_.map());
+    edit.set_range_index(job_.range_index());
+    for (const Run& run : runs_) {
+      *edit.add_input_runs() = to_proto(run);
+    }
+    proto::EditAssumptions& assumptions = *edit.mutable_assumptions();
+    assumptions.set_scanned_version(runs_.back().last_version.value);
+    *assumptions.mutable_snapshot_versions() = header_.snapshot_versions();
+    assumptions.set_was_writable(header_.is_writable());
+    add_input_chunks(edit);
+    if (output_) {
+      add_output(edit);
+    }
+    return edit;
+  }
+
+  void add_input_chunks(proto::CompactRequest& edit) const {
+    for (const Chunk& chunk : counts_.get_chunks()) {
+      if (chunk.live_block_count == 0 || (relocator_ && relocator_->is_victim(chunk.id))) {
+        *edit.add_removed_chunks() = to_proto(chunk.id);
+      } else {
+        proto::CompactRequest::LiveCount& count = *edit.add_live_counts();
+        *count.mutable_chunk() = to_proto(chunk.id);
+        count.set_live_block_count(chunk.live_block_count);
+      }
+    }
+  }
+
+  void add_output(proto::CompactRequest& edit) const {
+    *edit.mutable_output_run() = to_proto(output_->run);
+    for (const WrittenChunk& written : output_->page_chunks) {
+      *edit.add_added_chunks() = to_proto(written.chunk);
+    }
+    if (relocator_) {
+      for (Chunk& chunk : relocator_->get_written_chunks()) {
+        chunk.version = runs_.back().last_version;
+        *edit.add_added_chunks() = to_proto(chunk);
+      }
+    }
+  }
+
+  ObjectIo& io_;
+  Session& session_;
+  const proto::CompactionJob& job_;
+  const proto::MapHeader& header_;
+  std::span<const Run> runs_;
+  const CompactionOptions& options_;
+  Retention retention_;
+  RunMerger merger_;
+  LiveCounts counts_;
+  std::optional<Relocator> relocator_;
+  std::optional<WrittenRun> output_;
+};
+
+Task<Status> publish_edit(Session& session, proto::CompactRequest edit) {
+  CO_RETURN_IF_ERROR(co_await session.call(methods::kCompact, std::move(edit)));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> compact_range(ObjectIo& io, Session& session, const proto::CompactionJob& job,
+                           const proto::LoadRangeResponse& loaded, const CompactionOptions& options,
+                           EditPublisher publish) {
+  CO_ASSIGN_OR_RETURN(const Range range, parse_range(session.get_shard(), loaded.range()));
+  const std::span<const Run> runs = find_input_runs(range, job);
+  if (runs.empty()) {
+    co_return make_error(ErrorCode::kConflict, "range {} of map {} has no run within ({}, {}]",
+                         job.range_index(), job.map(), job.base_version(), job.last_version());
+  }
+  Compaction compaction(io, session, job, loaded.header(), range, runs, options);
+  co_return co_await compaction.run(publish);
+}
+
+Task<Status> run_compaction_job(ObjectIo& io, Session& session, const proto::CompactionJob& job,
+                                const CompactionOptions& options) {
+  proto::LoadRangeRequest request;
+  request.set_map(job.map());
+  request.set_range_index(job.range_index());
+  CO_ASSIGN_OR_RETURN(
+      const proto::LoadRangeResponse loaded,
+      co_await io.cluster.call_shard(session.get_shard(), methods::kLoadRange, request));
+  co_return co_await compact_range(io, session, job, loaded, options,
+                                   std::bind_front(publish_edit, std::ref(session)));
+}
+
+}  // namespace caldera

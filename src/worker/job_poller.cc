@@ -1,0 +1,84 @@
+#include "worker/job_poller.h"
+
+#include <utility>
+
+#include "base/log.h"
+#include "protocol/job_methods.h"
+
+namespace caldera {
+namespace {
+
+// Longer than the delay of a poll that finds no job.
+constexpr Duration kPollTimeout = 2s;
+constexpr Duration kRetryDelay = 500ms;
+
+}  // namespace
+
+Task<> JobPoller::run() {
+  while (!session_.is_closed()) {
+    const proto::PollJobRequest request = build_request();
+    std::optional<Result<proto::PollJobResponse>> response;
+    TaskScope poll;
+    poll.spawn(send_poll(request, response));
+    while (!response && !is_outdated(request)) {
+      co_await executor_.get_events().wait();
+    }
+    // If an abandoned poll claimed a job, the next one does not list it, which ends the claim.
+    if (!response) {
+      continue;
+    }
+    if (has_error(*response, ErrorCode::kSessionClosed)) {
+      co_return;
+    }
+    if (!*response) {
+      log_warning("job poll failed: shard={}: {}", session_.get_shard(), response->error());
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
+    failed_jobs_.erase(failed_jobs_.begin(), failed_jobs_.begin() + request.failed_jobs_size());
+    if ((*response)->has_job() && running_jobs_.insert((*response)->job().id()).second) {
+      jobs_.spawn(run_job((*response)->job()));
+    }
+  }
+}
+
+proto::PollJobRequest JobPoller::build_request() {
+  proto::PollJobRequest request;
+  request.set_sequence(++last_sequence_);
+  request.mutable_running_jobs()->Add(running_jobs_.begin(), running_jobs_.end());
+  request.mutable_failed_jobs()->Add(failed_jobs_.begin(), failed_jobs_.end());
+  request.set_accepts_map_job(executor_.accepts_map_job());
+  request.set_accepts_repair(executor_.accepts_repair());
+  return request;
+}
+
+bool JobPoller::is_outdated(const proto::PollJobRequest& request) const {
+  return std::cmp_not_equal(running_jobs_.size(), request.running_jobs_size()) ||
+         (executor_.accepts_map_job() && !request.accepts_map_job()) ||
+         (executor_.accepts_repair() && !request.accepts_repair());
+}
+
+Task<> JobPoller::send_poll(proto::PollJobRequest request,
+                            std::optional<Result<proto::PollJobResponse>>& response) {
+  response = co_await session_.call(methods::kPollJob, std::move(request),
+                                    {.attempt_timeout = kPollTimeout});
+  executor_.get_events().notify_all();
+}
+
+Task<> JobPoller::run_job(proto::Job job) {
+  if (const Status status = co_await executor_.execute_job(session_, job); !status) {
+    // These errors mean that a deletion, a gateway or another job came first.
+    const bool is_superseded = has_error(status, ErrorCode::kConflict) ||
+                               has_error(status, ErrorCode::kNotFound) ||
+                               has_error(status, ErrorCode::kFenced);
+    if (!is_superseded) {
+      log_warning("job failed: shard={} job={}: {}", session_.get_shard(), job.id(),
+                  status.error());
+    }
+    failed_jobs_.push_back(job.id());
+  }
+  running_jobs_.erase(job.id());
+  executor_.get_events().notify_all();
+}
+
+}  // namespace caldera

@@ -1,0 +1,140 @@
+#include "worker/run_merger.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "blockmap/entry_flattener.h"
+
+namespace caldera {
+namespace {
+
+// Removes each zero entry below which no other entry remains for the same blocks.
+void remove_oldest_zero_entries(std::vector<MapEntry>& entries) {
+  auto first_kept = entries.end();
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    const bool hides_entry =
+        first_kept != entries.end() && first_kept->first_block == entry->first_block;
+    if (entry->kind != EntryKind::kZero || hides_entry) {
+      *--first_kept = *entry;
+    }
+  }
+  entries.erase(entries.begin(), first_kept);
+}
+
+}  // namespace
+
+Retention compute_retention(const proto::MapHeader& header, const Range& range,
+                            std::span<const Run> runs) {
+  const Version base_version = runs.front().base_version;
+  const Version last_version = runs.back().last_version;
+  Retention retention{.drops_zero_entries =
+                          !header.has_parent() && base_version == range.runs.front().base_version};
+  bool retains_last_version = header.is_writable();
+  for (const uint64_t value : header.snapshot_versions()) {
+    if (const Version version(value); version >= last_version) {
+      retains_last_version = true;
+    } else if (version > base_version) {
+      retention.versions.push_back(version);
+    }
+  }
+  if (retains_last_version) {
+    retention.versions.push_back(last_version);
+  }
+  return retention;
+}
+
+RunMerger::RunMerger(BlockReader& reader, const Range& range, std::span<const Run> runs,
+                     const Retention& retention, const CompactionOptions& options)
+    : reader_(reader), range_(range), runs_(runs), retention_(retention), options_(options) {
+  uint64_t entry_count = 0;
+  for (const Run& run : runs) {
+    entry_count += run.entry_count;
+  }
+  // Overlaps split entries, and the pieces of one entry may be repeated for each version.
+  keeps_windows_ = entry_count * retention.versions.size() <= options.max_cached_entry_count;
+}
+
+void RunMerger::rewind() {
+  next_window_index_ = 0;
+  if (retention_.versions.empty() || (keeps_windows_ && !inputs_.empty())) {
+    return;
+  }
+  windows_.clear();
+  inputs_.clear();
+  for (const Run& run : runs_) {
+    inputs_.push_back({RunScanner(reader_, range_, run)});
+  }
+}
+
+Task<Result<std::span<const MapEntry>>> RunMerger::read_window() {
+  co_await yield_to_loop();
+  if (!keeps_windows_) {
+    windows_.clear();
+    next_window_index_ = 0;
+  }
+  while (next_window_index_ == windows_.size()) {
+    CO_RETURN_IF_ERROR(co_await fill_inputs());
+    if (!has_input()) {
+      co_return std::span<const MapEntry>();
+    }
+    if (auto window = apply_retention(take_window()); !window.empty()) {
+      windows_.push_back(std::move(window));
+    } else {
+      co_await yield_to_loop();
+    }
+  }
+  co_return windows_[next_window_index_++];
+}
+
+Task<Status> RunMerger::fill_inputs() {
+  for (auto& [scanner, entries] : inputs_) {
+    // The last group of entries may continue in the next page, so a window needs two groups.
+    while (!scanner.is_finished() && (entries.size() <= options_.window_entry_count ||
+                                      entries.front().first_block == entries.back().first_block)) {
+      CO_RETURN_IF_ERROR(co_await scanner.read_page(entries));
+    }
+  }
+  co_return Status();
+}
+
+bool RunMerger::has_input() const {
+  return std::ranges::any_of(inputs_, [](const Input& input) { return !input.entries.empty(); });
+}
+
+std::vector<MapEntry> RunMerger::take_window() {
+  uint64_t end_block = std::numeric_limits<uint64_t>::max();
+  for (const auto& [scanner, entries] : inputs_) {
+    if (!scanner.is_finished()) {
+      end_block = std::min(end_block, entries.back().first_block);
+    }
+  }
+  std::vector<MapEntry> window;
+  for (auto& [scanner, entries] : inputs_) {
+    size_t consumed_count = 0;
+    for (MapEntry& entry : entries) {
+      if (entry.first_block >= end_block) {
+        break;
+      }
+      window.push_back(entry.get_overlap(0, end_block));
+      if (entry.get_end_block() > end_block) {
+        entry = entry.get_overlap(end_block, entry.get_end_block());
+      } else {
+        ++consumed_count;
+      }
+    }
+    entries.erase(entries.begin(), entries.begin() + consumed_count);
+  }
+  return window;
+}
+
+std::vector<MapEntry> RunMerger::apply_retention(std::vector<MapEntry> entries) const {
+  std::erase_if(entries,
+                [&](const MapEntry& entry) { return entry.version > retention_.versions.back(); });
+  entries = flatten_entries(std::move(entries), retention_.versions);
+  if (retention_.drops_zero_entries) {
+    remove_oldest_zero_entries(entries);
+  }
+  return entries;
+}
+
+}  // namespace caldera

@@ -8,6 +8,10 @@ namespace {
 // Nodes whose free space differs by less than this fraction share the load.
 constexpr double kWeightJitter = 0.1;
 
+// A node is taken just to cover its rack only if it has this fraction of the upper quartile's
+// weight.
+constexpr double kCoverageWeightRatio = 0.8;
+
 // The number of consecutive copysets that supply substitutes before the whole cluster does.
 constexpr size_t kSubstituteCopysetCount = 4;
 
@@ -68,15 +72,7 @@ bool NodeSelector::accepts_writes(NodeId node) const {
 
 double NodeSelector::get_free_space_fraction() const {
   table_.update(cluster_);
-  uint64_t available_bytes = 0;
-  uint64_t total_bytes = 0;
-  for (const auto& [id, node] : table_.get_nodes()) {
-    if (node.is_up) {
-      available_bytes += node.space.user_available_bytes();
-      total_bytes += node.space.user_available_bytes() + node.space.used_bytes();
-    }
-  }
-  return total_bytes == 0 ? 1 : static_cast<double>(available_bytes) / total_bytes;
+  return table_.get_free_space_fraction();
 }
 
 void NodeSelector::record_write(NodeId node,
@@ -119,7 +115,7 @@ void NodeSelector::fill_from_nodes(SpreadSelection& selection, std::span<const N
   const std::vector<Candidate> candidates = rank_candidates(nodes, constraints);
   // The first pass covers every rack, except with nodes that it would fill long before the others.
   for (const Candidate& candidate : candidates) {
-    if (candidate.weight >= candidates[candidates.size() / 4].weight / 2) {
+    if (candidate.weight >= kCoverageWeightRatio * candidates[candidates.size() / 4].weight) {
       selection.try_add(candidate.location, 1);
     }
   }

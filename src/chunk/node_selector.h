@@ -33,7 +33,7 @@ class NodeSelector {
   bool accepts_writes(NodeId node) const;
 
   // The free share of the space that SPACE_CLASS_USER may use, in [0, 1], over the nodes that are
-  // up. It is 1 while no space is known. The cost is linear in the number of nodes.
+  // up. It is 1 while no space is known.
   double get_free_space_fraction() const;
 
   // Makes `node` suspect until it answers a probe, whose delay grows with repeated failures.

@@ -47,6 +47,7 @@ void NodeTable::update(const ClusterClient& cluster) {
   HashMap<NodeId, Node> previous_nodes = std::exchange(nodes_, {});
   std::map<std::string_view, uint32_t> rack_indexes;
   std::vector<CopysetMember> members;
+  available_bytes_ = used_bytes_ = 0;
   for (const auto& [id, info] : list_active_nodes(cluster)) {
     Node& node = nodes_[id] = std::move(previous_nodes[id]);
     node.location = {id, rack_indexes.emplace(info->rack(), rack_indexes.size()).first->second};
@@ -54,6 +55,7 @@ void NodeTable::update(const ClusterClient& cluster) {
     if (now >= node.report_expiry && info->space().capacity_bytes() > 0) {
       node.space = info->space();
     }
+    adjust_totals(node, 1);
     members.push_back({node.location, node.space.capacity_bytes()});
   }
   rack_count_ = rack_indexes.size();
@@ -66,7 +68,9 @@ void NodeTable::update(const ClusterClient& cluster) {
 void NodeTable::record_space(NodeId node, const proto::NodeSpace& space) {
   const auto position = nodes_.find(node);
   if (position != nodes_.end() && space.capacity_bytes() > 0) {
+    adjust_totals(position->second, -1);
     position->second.space = space;
+    adjust_totals(position->second, 1);
     position->second.report_expiry = get_time() + kReportLifetime;
   }
 }
@@ -75,6 +79,18 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
   if (const auto position = nodes_.find(node); position != nodes_.end()) {
     position->second.rejected_class = space_class;
     position->second.rejection_expiry = get_time() + kRejectionLifetime;
+  }
+}
+
+double NodeTable::get_free_space_fraction() const {
+  const uint64_t total_bytes = available_bytes_ + used_bytes_;
+  return total_bytes == 0 ? 1 : static_cast<double>(available_bytes_) / total_bytes;
+}
+
+void NodeTable::adjust_totals(const Node& node, int sign) {
+  if (node.is_up) {
+    available_bytes_ += sign * node.space.user_available_bytes();
+    used_bytes_ += sign * node.space.used_bytes();
   }
 }
 

@@ -35,10 +35,18 @@ class NodeTable {
   const std::vector<Copyset>& get_copysets() const { return copysets_; }
   size_t get_rack_count() const { return rack_count_; }
 
+  // See NodeSelector::get_free_space_fraction().
+  double get_free_space_fraction() const;
+
  private:
+  // Adds the space of `node` to the totals if `sign` is 1, or removes it if `sign` is -1.
+  void adjust_totals(const Node& node, int sign);
+
   uint64_t view_count_ = 0;
   HashMap<NodeId, Node> nodes_;
   size_t rack_count_ = 0;
+  uint64_t available_bytes_ = 0;  // Totals of the nodes that are up.
+  uint64_t used_bytes_ = 0;
   std::vector<CopysetMember> members_;  // The input of `copysets_`, in NodeId order.
   std::vector<Copyset> copysets_;
 };

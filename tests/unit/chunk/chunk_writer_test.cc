@@ -1,0 +1,144 @@
+#include <set>
+
+#include "chunk/chunk_repair.h"
+#include "unit/chunk/object_io_fixture.h"
+
+namespace caldera {
+namespace {
+
+void expect_fully_redundant(ObjectIoFixture& fixture, const Chunk& chunk) {
+  EXPECT_TRUE(has_distinct_hosts(chunk.placement));
+  const ParityReport report =
+      fixture.run(verify_parity(fixture.io, FakeCluster::kShard, chunk)).value();
+  EXPECT_EQ(report.lost_fragments | report.unreachable_fragments, 0);
+  EXPECT_TRUE(report.is_consistent);
+  EXPECT_TRUE(fixture.read_chunk(chunk));
+}
+
+// Makes `node` part of every placement, since it has the most free space.
+FakeStorageNode& prefer_node(FakeCluster& cluster, size_t index) {
+  cluster.nodes[index].capacity_bytes *= 2;
+  cluster.refresh_view();
+  return cluster.nodes[index];
+}
+
+TEST(ChunkWriterTest, StoresChunksOfAnySize) {
+  for (const size_t block_count : {1, 7, 8, 9, 300}) {
+    ObjectIoFixture fixture(block_count);
+    const WrittenChunk written = fixture.write_chunk().value();
+    EXPECT_EQ(written.chunk.live_block_count, block_count);
+    EXPECT_TRUE(written.chunk.replacements.empty());
+    EXPECT_EQ(fixture.session.get_watermark(), written.chunk.id.sequence);
+    expect_fully_redundant(fixture, written.chunk);
+  }
+}
+
+TEST(ChunkWriterTest, LaysBlocksOutInContiguousFragments) {
+  ObjectIoFixture fixture(9);
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  EXPECT_EQ(fixture.get_fragment(chunk, 1).substr(kRowSize, kBlockSize),
+            to_string_view(fixture.blocks[3].get_bytes()));
+  EXPECT_EQ(fixture.get_fragment(chunk, 4).substr(kRowSize, kBlockSize),
+            std::string(kBlockSize, '\0'));
+}
+
+TEST(ChunkWriterTest, RejectsInvalidSizes) {
+  ObjectIoFixture fixture(0);
+  for (const size_t size : {0U, 100U, (kMaxChunkBlockCount + 1) * kBlockSize}) {
+    fixture.blocks = {Buffer::allocate(size)};
+    EXPECT_TRUE(has_error(fixture.write_chunk(), ErrorCode::kInvalidArgument));
+  }
+}
+
+TEST(ChunkWriterTest, RedirectsFailedLateAndRejectedFragmentsUnderNewNames) {
+  ObjectIoFixture fixture(20);
+  prefer_node(fixture, 0).process.crash();
+  prefer_node(fixture, 1).delay = 5s;
+  prefer_node(fixture, 2).capacity_bytes = 1;
+  Result<WrittenChunk> written;
+  EXPECT_LT(fixture.measure_duration([&] { written = fixture.write_chunk(); }), 50ms);
+  ASSERT_TRUE(written);
+  EXPECT_EQ(written->chunk.replacements.size(), 3);
+  EXPECT_EQ(written->reservations.size(), 4);
+  expect_fully_redundant(fixture, written->chunk);
+
+  fixture.simulator.run_for(10s);
+  std::set<FragmentId> names;
+  for (const FakeStorageNode& node : fixture.nodes) {
+    for (const auto& [name, data] : node.fragments) {
+      EXPECT_TRUE(names.insert(name).second);
+    }
+  }
+  EXPECT_EQ(names.size(), kFragmentCount + 1);
+}
+
+TEST(ChunkWriterTest, WaitsForASlowNodeWithElevenHosts) {
+  ObjectIoFixture fixture(20, {.node_count = 11});
+  fixture.nodes[0].delay = 3s;
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  EXPECT_TRUE(chunk.replacements.empty());
+  expect_fully_redundant(fixture, chunk);
+}
+
+TEST(ChunkWriterTest, FailsWithTenHosts) {
+  ObjectIoFixture fixture(20, {.node_count = 11});
+  fixture.nodes[0].capacity_bytes = 1;
+  EXPECT_TRUE(has_error(fixture.write_chunk(), ErrorCode::kNoSpace));
+  fixture.nodes[0].capacity_bytes = kGiB;
+  fixture.nodes[0].process.crash();
+  fixture.simulator.run_for(1s);
+  EXPECT_TRUE(has_error(fixture.write_chunk(), ErrorCode::kUnavailable));
+}
+
+TEST(ChunkWriterTest, WritesAndReadsSurviveAnyThreeFaultyNodes) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    ObjectIoFixture fixture(20, {.seed = seed, .rack_count = 4});
+    const Chunk earlier = fixture.write_chunk().value().chunk;
+    const size_t first = fixture.simulator.get_random().draw_below(12);
+    fixture.nodes[first].process.lose_power();
+    fixture.nodes[first + 1].process.crash();
+    fixture.simulator.get_links().block_link(fixture.nodes[first + 2].process.get_name(), "client");
+    expect_fully_redundant(fixture, fixture.write_chunk().value().chunk);
+    EXPECT_TRUE(fixture.read_chunk(earlier));
+  }
+}
+
+TEST(ChunkRepairTest, RebuildsInPlaceOrOnAnotherNode) {
+  ObjectIoFixture fixture(kDataFragmentCount * kMaxRowsPerRead + 1);
+  Chunk chunk = fixture.write_chunk().value().chunk;
+  fixture.get_node(chunk.placement[2]).fragments.clear();
+  fixture.get_node(chunk.placement[9]).process.crash();
+  fixture.get_node_info(chunk.placement[4]).set_state(proto::NODE_STATE_DRAINING);
+  fixture.refresh_view();
+  chunk.missing_fragments = to_fragment_mask(2);
+  const FragmentMask targets = to_fragment_mask(2) | to_fragment_mask(4) | to_fragment_mask(9);
+
+  const WrittenChunk repaired =
+      fixture.run(rebuild_fragments(fixture.io, fixture.session, chunk, targets)).value();
+  EXPECT_EQ(repaired.chunk.placement[2], chunk.placement[2]);
+  EXPECT_NE(repaired.chunk.placement[4], chunk.placement[4]);
+  EXPECT_EQ(repaired.chunk.replacements.size(), 3);
+  EXPECT_EQ(repaired.chunk.missing_fragments, 0);
+  expect_fully_redundant(fixture, repaired.chunk);
+}
+
+TEST(ChunkRepairTest, VerifyParityClassifiesDamage) {
+  ObjectIoFixture fixture(20);
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  fixture.get_fragment(chunk, 1)[0] ^= 1;
+  fixture.get_node(chunk.placement[2]).process.crash();
+  std::string& parity = fixture.get_fragment(chunk, 10);
+  parity[0] ^= 1;
+  write_row_checksum(std::as_writable_bytes(std::span(parity)).first(kRowSize),
+                     compute_fragment_seed(FakeCluster::kShard, chunk.id, 10), 0);
+
+  const ParityReport report =
+      fixture.run(verify_parity(fixture.io, FakeCluster::kShard, chunk)).value();
+  EXPECT_EQ(report.lost_fragments, to_fragment_mask(1));
+  EXPECT_EQ(report.unreachable_fragments, to_fragment_mask(2));
+  EXPECT_FALSE(report.is_consistent);
+}
+
+}  // namespace
+}  // namespace caldera

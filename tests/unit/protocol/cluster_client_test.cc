@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include "protocol/shard_methods.h"
+#include "support/fake_cluster.h"
+
+namespace caldera {
+namespace {
+
+class ClusterClientTest : public testing::Test, public FakeCluster {
+ protected:
+  auto call_node(NodeId node) { return run(cluster_client.call_node(node, methods::kVerify, {})); }
+};
+
+TEST_F(ClusterClientTest, DiscoversANodeThatTheViewLacks) {
+  const proto::StorageNodeInfo info = get_node_info(nodes.back().id);
+  metadata.before_view_request = {};
+  metadata.view.mutable_storage_nodes()->RemoveLast();
+  refresh_view();
+  EXPECT_TRUE(has_error(call_node(nodes.back().id), ErrorCode::kUnavailable));
+  *metadata.view.add_storage_nodes() = info;
+  EXPECT_TRUE(call_node(nodes.back().id));
+}
+
+TEST_F(ClusterClientTest, KeepsItsViewWhileMetadataIsDown) {
+  metadata.process.crash();
+  EXPECT_TRUE(has_error(run(cluster_client.refresh_view(client.get_clock().get_time() + 5s)),
+                        ErrorCode::kUnavailable));
+  EXPECT_TRUE(call_node(nodes[0].id));
+}
+
+TEST_F(ClusterClientTest, RejectsAnUnknownShard) {
+  EXPECT_TRUE(has_error(run(cluster_client.call_shard(ShardId(9), methods::kOpenSession, {})),
+                        ErrorCode::kInvalidArgument));
+}
+
+class SessionTest : public testing::Test, public FakeCluster {
+ protected:
+  bool has_lease() {
+    return client.execute([&] { return session.has_lease(); });
+  }
+};
+
+TEST_F(SessionTest, WatermarkStaysAtTheOldestReservation) {
+  std::optional<ObjectReservation> first = session.reserve_object();
+  const ObjectReservation second = session.reserve_object();
+  session.reserve_object();
+  simulator.run_for(1s);
+  EXPECT_EQ(metadata.open_sessions.at(session.get_id()), first->get_id().sequence);
+  first.reset();
+  simulator.run_for(1s);
+  EXPECT_EQ(metadata.open_sessions.at(session.get_id()), second.get_id().sequence);
+}
+
+TEST_F(SessionTest, LeaseEndsBeforeTheShardsAndReturnsWithTheConnection) {
+  ASSERT_TRUE(simulator.run_until([&] { return has_lease(); }));
+  EXPECT_FALSE(simulator.run_until([&] { return !has_lease(); }, 10s));
+  simulator.get_links().isolate_host(client.get_name());
+  EXPECT_TRUE(simulator.run_until([&] { return !has_lease(); }, FakeMetadata::kLeaseDuration));
+  simulator.get_links().heal();
+  EXPECT_TRUE(simulator.run_until([&] { return has_lease(); }));
+}
+
+TEST_F(SessionTest, ResponseThatArrivesDuringAPauseGrantsNoLease) {
+  simulator.run_for(1s);
+  client.pause();
+  simulator.run_for(10s);
+  metadata.process.crash();
+  client.resume();
+  EXPECT_FALSE(simulator.run_until([&] { return has_lease(); }, 1s));
+}
+
+TEST_F(SessionTest, NoticesThatTheShardClosedIt) {
+  metadata.open_sessions.clear();
+  EXPECT_TRUE(simulator.run_until([&] { return session.is_closed(); }));
+  EXPECT_FALSE(has_lease());
+}
+
+TEST_F(SessionTest, CloseRemovesItFromTheShard) {
+  EXPECT_TRUE(run(session.close(Instant::max())));
+  EXPECT_TRUE(metadata.open_sessions.empty());
+  EXPECT_FALSE(has_lease());
+}
+
+}  // namespace
+}  // namespace caldera

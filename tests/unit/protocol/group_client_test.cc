@@ -1,0 +1,85 @@
+#include "protocol/group_client.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/shard_methods.h"
+#include "rpc/server.h"
+#include "support/simulator.h"
+
+namespace caldera {
+namespace {
+
+class GroupClientTest : public testing::Test {
+ protected:
+  GroupClientTest() {
+    std::vector<Address> addresses;
+    for (size_t index = 0; index < 3; ++index) {
+      Process& replica = *replicas.emplace_back(&simulator.add_process(fmt::format("m{}", index)));
+      auto& server = replica.create<rpc::Server>(replica.get_runtime());
+      server.handle(methods::kOpenSession,
+                    std::bind_front(&GroupClientTest::handle_open, this, index));
+      addresses.push_back(replica.get_address());
+      EXPECT_TRUE(replica.execute([&] { return server.listen(addresses.back()); }));
+    }
+    group =
+        &client.create<GroupClient>(client.create<rpc::Client>(client.get_runtime()), addresses);
+  }
+
+  Task<Result<proto::OpenSessionResponse>> handle_open(size_t index,
+                                                       proto::OpenSessionRequest /*request*/) {
+    called_replicas.push_back(index);
+    if (index != leader_index) {
+      co_return std::unexpected(Error{ErrorCode::kNotLeader, "not the leader",
+                                      format_address(replicas[leader_index]->get_address())});
+    }
+    co_await sleep_for(leader_delay);
+    co_return leader_result;
+  }
+
+  Result<proto::OpenSessionResponse> call_group(Duration timeout = 60s) {
+    return client.run(group->call(methods::kOpenSession, {},
+                                  {.deadline = client.get_clock().get_time() + timeout}));
+  }
+
+  Simulator simulator{1};
+  Process& client = simulator.add_process("client");
+  std::vector<Process*> replicas;
+  GroupClient* group;
+  size_t leader_index = 2;
+  Duration leader_delay{};
+  Result<proto::OpenSessionResponse> leader_result;
+  std::vector<size_t> called_replicas;
+};
+
+TEST_F(GroupClientTest, FollowsTheHintAndRemembersTheLeader) {
+  EXPECT_TRUE(call_group());
+  EXPECT_TRUE(call_group());
+  EXPECT_EQ(called_replicas, (std::vector<size_t>{0, 2, 2}));
+}
+
+TEST_F(GroupClientTest, SkipsCrashedAndPausedReplicas) {
+  replicas[0]->crash();
+  replicas[1]->pause();
+  EXPECT_TRUE(call_group());
+}
+
+TEST_F(GroupClientTest, ExtendsTheTimeoutForASlowLeader) {
+  leader_delay = 3s;
+  EXPECT_TRUE(call_group());
+}
+
+TEST_F(GroupClientTest, DoesNotRetryADefiniteError) {
+  leader_index = 0;
+  leader_result = make_error(ErrorCode::kFenced, "fenced");
+  EXPECT_TRUE(has_error(call_group(), ErrorCode::kFenced));
+  EXPECT_EQ(called_replicas.size(), 1);
+}
+
+TEST_F(GroupClientTest, FailsAtTheDeadline) {
+  replicas[2]->lose_power();
+  EXPECT_TRUE(has_error(call_group(5s), ErrorCode::kUnavailable));
+  EXPECT_LT(simulator.get_time(), Instant(5500ms));
+}
+
+}  // namespace
+}  // namespace caldera

@@ -7,6 +7,7 @@
 namespace caldera {
 
 void fail_assertion(const char* condition, std::source_location location) {
+  set_log_sink({});  // A test's sink may discard messages.
   log_error("assertion failed at {}:{}: {}", location.file_name(), location.line(), condition);
   std::abort();
 }

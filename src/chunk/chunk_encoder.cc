@@ -6,7 +6,7 @@ namespace caldera {
 namespace {
 
 // About 200 microseconds of work. A count, unlike a clock, keeps simulations deterministic.
-constexpr uint32_t kRowsPerYield = 16;
+constexpr uint32_t kRowsPerYield = 8;
 
 std::vector<const std::byte*> list_blocks(const std::vector<Buffer>& buffers) {
   std::vector<const std::byte*> blocks;

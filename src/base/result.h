@@ -28,6 +28,7 @@ enum class ErrorCode : uint8_t {
   kNotLeader = 14,    // The request was not applied. Error::detail may hold the leader's address.
   kBusy = 15,         // The request was not applied, and may succeed later.
   kUnsupported = 16,
+  kOverloaded = 17,  // A queue was full. The request was not applied.
 };
 
 struct Error {

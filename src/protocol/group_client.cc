@@ -31,15 +31,17 @@ rpc::CallOptions GroupClient::Retry::get_call_options() const {
 }
 
 Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Error error) {
-  if (error.code != ErrorCode::kNotLeader && error.code != ErrorCode::kUnavailable &&
-      error.code != ErrorCode::kTimeout) {
+  const bool is_unknown =
+      error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+  const bool is_overloaded = error.code == ErrorCode::kOverloaded;
+  if (!is_unknown && !is_overloaded && error.code != ErrorCode::kNotLeader) {
     co_return std::unexpected(std::move(error));
   }
-  if (error.code != ErrorCode::kNotLeader && retry.options.has_unknown_attempt != nullptr) {
+  if (is_unknown && retry.options.has_unknown_attempt != nullptr) {
     *retry.options.has_unknown_attempt = true;
   }
   // A concurrent call may already have found a better replica.
-  if (replicas_[leader_index_] == failed_replica) {
+  if (!is_overloaded && replicas_[leader_index_] == failed_replica) {
     const auto hint = std::ranges::find(replicas_, error.detail, format_address);
     const bool has_hint = hint != replicas_.end() && *hint != failed_replica;
     leader_index_ = has_hint ? hint - replicas_.begin() : (leader_index_ + 1) % replicas_.size();

@@ -24,8 +24,9 @@ class GroupClient {
 
   void set_replicas(std::vector<Address> replicas);
 
-  // Repeats `request`, which must be idempotent, while it fails with kNotLeader, kUnavailable or
-  // kTimeout. Fails with kUnavailable at the deadline. The first attempt starts inline.
+  // Repeats `request`, which must be idempotent, while it fails with kNotLeader, kOverloaded,
+  // kUnavailable or kTimeout. Fails with kUnavailable at the deadline. The first attempt starts
+  // inline.
   template <typename Request, typename Response>
   Task<Result<Response>> call(rpc::Method<Request, Response> method, const Request& request,
                               RetryOptions options = {}) {

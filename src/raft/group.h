@@ -45,7 +45,7 @@ class Group {
 
   // Replicates `command`, and returns the result of StateMachine::apply(). The command is appended
   // before the Task first suspends, so commands apply in the order in which their Tasks started.
-  // Cancelling the Task does not withdraw the command. Fails with kBusy if too many bytes are
+  // Cancelling the Task does not withdraw the command. Fails with kOverloaded if too many bytes are
   // uncommitted, and with kInvalidArgument above kMaxCommandSize.
   virtual Task<Result<std::string>> propose(std::string command) = 0;
 

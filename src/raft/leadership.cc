@@ -63,7 +63,7 @@ Result<uint64_t> Leadership::propose(std::string_view command) {
   }
   const uint64_t uncommitted_bytes = state_.log.get_bytes_after(state_.commit_index);
   if (uncommitted_bytes >= state_.options.max_uncommitted_bytes) {
-    return make_error(ErrorCode::kBusy, "replication is behind: uncommitted_bytes={}",
+    return make_error(ErrorCode::kOverloaded, "replication is behind: uncommitted_bytes={}",
                       uncommitted_bytes);
   }
   return append_entry(EntryType::kCommand, command);

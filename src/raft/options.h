@@ -28,7 +28,7 @@ struct ReplicaOptions {
 
   uint64_t max_append_bytes = 512 * kKiB;      // For one message.
   uint64_t max_in_flight_bytes = 2 * kMiB;     // For one follower.
-  uint64_t max_uncommitted_bytes = 32 * kMiB;  // Proposals fail with kBusy above this.
+  uint64_t max_uncommitted_bytes = 32 * kMiB;  // Proposals fail with kOverloaded above this.
   uint64_t max_retained_bytes = 32 * kMiB;     // Applied entries kept for lagging followers.
 };
 

@@ -16,12 +16,12 @@ namespace caldera::rpc {
 struct ServerOptions {
   size_t max_connection_count = 16384;
 
-  // A request beyond this many running handlers of its connection fails with kBusy.
+  // A request beyond this many running handlers of its connection fails with kOverloaded.
   size_t max_requests_per_connection = 16384;
 
   // The total size of the requests above 4 KiB that are being received or handled. A request that
-  // does not fit pauses its connection, and fails with kBusy after `admission_timeout`. Smaller
-  // requests are exempt, so long polls neither consume this budget nor wait for it.
+  // does not fit pauses its connection, and fails with kOverloaded after `admission_timeout`.
+  // Smaller requests are exempt, so long polls neither consume this budget nor wait for it.
   size_t max_request_bytes = 256 * kMiB;
   Duration admission_timeout = 2s;
 

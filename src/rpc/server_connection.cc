@@ -126,7 +126,7 @@ Task<Status> ServerConnection::reject_request() {
   }
   CO_RETURN_IF_ERROR(std::move(is_skipped));
   kRequestsRejected.add();
-  const auto busy = make_error(ErrorCode::kBusy,
+  const auto busy = make_error(ErrorCode::kOverloaded,
                                "RPC server is overloaded: method_id={} request_size={} "
                                "running_request_count={}",
                                header.method_id, header.get_content_size(), handlers_.size());

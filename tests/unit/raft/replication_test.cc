@@ -90,7 +90,7 @@ TEST_F(RaftReplication, ProposalsAreBounded) {
   for (int count = 0; count < 4; ++count) {
     ASSERT_TRUE(get_leadership().propose(std::string(8 * kMiB, 'x')));
   }
-  EXPECT_TRUE(has_error(get_leadership().propose("a"), ErrorCode::kBusy));
+  EXPECT_TRUE(has_error(get_leadership().propose("a"), ErrorCode::kOverloaded));
 }
 
 TEST_F(RaftReplication, LearnerIsPromotedOnlyAfterItHasCaughtUp) {

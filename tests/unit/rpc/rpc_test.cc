@@ -180,7 +180,7 @@ TEST_F(RpcTest, DetectsPartitionAndRecovers) {
 TEST_F(RpcTest, RejectsRequestsAboveCountLimit) {
   start_server({.max_requests_per_connection = 1});
   spawn_call(start_call(kSleep, 1000));
-  EXPECT_TRUE(has_error(user.run(start_call(kSleep, 1, 100 * kKiB)), ErrorCode::kBusy));
+  EXPECT_TRUE(has_error(user.run(start_call(kSleep, 1, 100 * kKiB)), ErrorCode::kOverloaded));
   simulator.run_for(2s);
   EXPECT_THAT(started_codes, testing::ElementsAre(1000));
   EXPECT_TRUE(call_echo());
@@ -201,7 +201,7 @@ TEST_F(RpcTest, LongHandlerAtByteLimitDoesNotStarveLaterRequests) {
   spawn_call(start_call(kSleep, 60'000, 80 * kKiB, 2min));
   spawn_call(start_call(kSleep, 1, 80 * kKiB));
   EXPECT_TRUE(call_echo());
-  EXPECT_TRUE(has_error(*responses[1], ErrorCode::kBusy));
+  EXPECT_TRUE(has_error(*responses[1], ErrorCode::kOverloaded));
 }
 
 TEST_F(RpcTest, ResponseBacklogPausesAndResumesConnection) {

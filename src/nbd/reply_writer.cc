@@ -6,7 +6,7 @@
 namespace caldera::nbd {
 namespace {
 
-constexpr size_t kHeaderSpaceSize = 512;
+constexpr size_t kHeaderSpaceSize = 256;
 constexpr size_t kMaxExtentCount = 16384;
 
 ChunkHeader make_chunk_header(const RequestHeader& request, ChunkType type, size_t length) {

@@ -14,3 +14,7 @@ foreach(name throw_delegate raw_logging_internal)
   find_library(ABSL_${name}_LIBRARY libabsl_${name}.a REQUIRED)
   list(APPEND ABSL_BTREE_LIBRARIES ${ABSL_${name}_LIBRARY})
 endforeach()
+
+# libcrypto.a and libisal.so.2 both define gf_mul. If the executable exported libcrypto's, ISA-L
+# would call it in place of its own.
+add_link_options(LINKER:--exclude-libs,libcrypto.a)

@@ -16,31 +16,44 @@ using CodingTables =
     std::array<uint8_t, kParityFragmentCount * kDataFragmentCount * kTableBytesPerCoefficient>;
 using CellList = boost::container::static_vector<uint8_t*, kFragmentCount>;
 
+template <size_t RowCount>
+Matrix<RowCount> select_rows(const Matrix<kFragmentCount>& generator, FragmentMask mask) {
+  Matrix<RowCount> rows{};
+  auto* output = rows.begin();
+  for (const uint32_t index : list_fragments(mask)) {
+    output = std::copy_n(&generator[index * kDataFragmentCount], kDataFragmentCount, output);
+  }
+  return rows;
+}
+
+CellList list_rows(std::span<uint8_t> matrix) {
+  CellList rows;
+  for (size_t offset = 0; offset < matrix.size(); offset += kDataFragmentCount) {
+    rows.push_back(&matrix[offset]);
+  }
+  return rows;
+}
+
 // The rows of the targets in the generator matrix, times the inverse of the rows of the sources.
 CodingTables compute_tables(FragmentMask sources, FragmentMask targets) {
   constexpr size_t kWidth = kDataFragmentCount;
   Matrix<kFragmentCount> generator;
   gf_gen_cauchy1_matrix(generator.data(), kFragmentCount, kWidth);
 
-  Matrix<kWidth> source_rows;
-  auto* output = source_rows.begin();
-  for (const uint32_t source : list_fragments(sources)) {
-    output = std::copy_n(&generator[source * kWidth], kWidth, output);
-  }
+  Matrix<kWidth> source_rows = select_rows<kWidth>(generator, sources);
   Matrix<kWidth> inverse;
   CALDERA_ASSERT(gf_invert_matrix(source_rows.data(), inverse.data(), kWidth) == 0);
 
+  // Encoding the rows of `inverse` multiplies the matrices. gf_mul() must not be called here: the
+  // name would bind to an unrelated function of the statically linked libcrypto.
+  Matrix<kParityFragmentCount> target_rows = select_rows<kParityFragmentCount>(generator, targets);
   Matrix<kParityFragmentCount> coefficients{};
-  output = coefficients.begin();
-  for (const uint32_t target : list_fragments(targets)) {
-    for (size_t column = 0; column < kWidth; ++column, ++output) {
-      for (size_t term = 0; term < kWidth; ++term) {
-        *output ^= gf_mul(generator[target * kWidth + term], inverse[term * kWidth + column]);
-      }
-    }
-  }
+  const int target_count = count_fragments(targets);
   CodingTables tables;
-  ec_init_tables(kWidth, count_fragments(targets), coefficients.data(), tables.data());
+  ec_init_tables(kWidth, target_count, target_rows.data(), tables.data());
+  ec_encode_data(kWidth, kWidth, target_count, tables.data(), list_rows(inverse).data(),
+                 list_rows(coefficients).data());
+  ec_init_tables(kWidth, target_count, coefficients.data(), tables.data());
   return tables;
 }
 

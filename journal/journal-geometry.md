@@ -24,7 +24,7 @@ journaled blocks, so those reads follow only a takeover or an eviction.
 Chunks use 8 contiguous data fragments. A read of up to a fragment's length goes to one or two nodes,
 where round-robin striping would send a 32 KiB read to 8. Each row carries its checksum, so the reader
 verifies a block end to end with one request and the map stores no checksum for it. The price is that
-a 4,100-byte row is not sector-aligned: the node reads 9 or 10 sectors of 512 bytes for it, or 2 of
+a 4,100-byte row is not sector-aligned: the node reads 9 sectors of 512 bytes for it, or 2 of
 4,096.
 
 ## Measurements

@@ -59,9 +59,9 @@ TEST(CopysetsTest, MembershipsFollowCapacity) {
 }
 
 TEST(CopysetsTest, DisksOfOneHostNeverShareACopyset) {
-  std::vector<CopysetMember> members;
-  for (uint32_t index = 0; index < 48; ++index) {
-    members.push_back({{make_node_id(HostId(index % 12 + 1), index), 0}, kTiB});
+  std::vector<CopysetMember> members(48);
+  for (uint32_t index = 0; index < members.size(); ++index) {
+    members[index] = {{make_node_id(HostId(index % 12 + 1), index), 0}, kTiB};
   }
   for (const Copyset& copyset : derive_copysets(members)) {
     std::set<HostId> hosts;

@@ -111,9 +111,9 @@ TEST(NodeSelectorTest, NodeThatIsDownDoesNotHideAFullCluster) {
 
 TEST(NodeSelectorTest, PlacementsAndReplacementsStayInOneCopyset) {
   FakeCluster cluster({.node_count = 200, .rack_count = 20});
-  std::vector<CopysetMember> members;
-  for (uint32_t index = 0; index < 200; ++index) {
-    members.push_back({{cluster.nodes[index].id, index % 20}, kGiB});
+  std::vector<CopysetMember> members(200);
+  for (uint32_t index = 0; index < members.size(); ++index) {
+    members[index] = {{cluster.nodes[index].id, index % 20}, kGiB};
   }
   const std::vector<Copyset> copysets = derive_copysets(members);
   for (int iteration = 0; iteration < 100; ++iteration) {

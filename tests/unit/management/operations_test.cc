@@ -1,7 +1,9 @@
 #include "management/attachments.h"
 #include "management/nodes.h"
 #include "management/snapshots.h"
+#include "management/targets.h"
 #include "management/volumes.h"
+#include "protocol/cluster_management_methods.h"
 #include "unit/management/cluster_fixture.h"
 
 namespace caldera::management {
@@ -105,6 +107,28 @@ TEST_F(OperationsTest, RollsBackOnlyDetachedVolume) {
   EXPECT_EQ(run(get_volume_info, "a").value().size_bytes, kGiB);
   EXPECT_THAT(run(list_snapshots, "a").value(),
               ElementsAre(Field(&SnapshotInfo::name, "z"), Field(&SnapshotInfo::name, "y")));
+}
+
+TEST_F(OperationsTest, LateDuplicateOfRefusedDeletionDeletesNothing) {
+  ASSERT_THAT(run(attach_volumes, {"a"}, {}), IsOk());
+  const Target target = run(resolve_volumes, {"a"}).value().front();
+  // This skips the client's validation, as a concurrent attach does.
+  proto::ChangeVolumesRequest request;
+  request.set_request_id("deletion");
+  request.add_names("a");
+  request.mutable_remove();
+  EXPECT_THAT(get_client_process().run(
+                  call_cluster_group(make_context(), methods::kChangeVolumes, request)),
+              HasError(ErrorCode::kConflict, "gateway-"));
+  ASSERT_THAT(run(detach_volumes, {"a"}), IsOk());
+
+  proto::DeleteVolumesRequest duplicate;
+  duplicate.set_request_id(request.request_id());
+  duplicate.add_volumes(target.id.volume());
+  ASSERT_THAT(get_client_process().run(
+                  get_client().call_shard(target.shard, methods::kDeleteVolumes, duplicate)),
+              IsOk());
+  EXPECT_THAT(run(get_volume_info, "a"), IsOk());
 }
 
 TEST_F(OperationsTest, HandlesSeveralBatchesInAddedShards) {

@@ -86,8 +86,9 @@ class CheckTest : public ClusterFixture {
 
   Task<> churn_volumes(int& deletion_count) {
     while (true) {
-      EXPECT_THAT(co_await create_written_volume("temporary"), IsOk());
-      EXPECT_THAT(co_await delete_volumes(make_context(), {"temporary"}), IsOk());
+      EXPECT_THAT(co_await create_written_volume("temporary"), is_success());
+      co_await sleep_for(200ms);
+      EXPECT_THAT(co_await delete_volumes(make_context(), {"temporary"}), is_success());
       ++deletion_count;
     }
   }
@@ -105,7 +106,7 @@ class CheckTest : public ClusterFixture {
     append_record(*request.mutable_fragments(), chunk.get_fragment_id(kShard, index));
     ASSERT_THAT(get_client_process().run(
                     get_client().call_node(chunk.placement[index], methods::kDelete, request)),
-                IsOk());
+                is_success());
   }
 
   Session* session = nullptr;
@@ -142,7 +143,7 @@ TEST_F(CheckTest, CountsFragmentOfReplacedDiskAsMissing) {
 TEST_F(CheckTest, UncommittedChunkIsOrphanOnlyAfterItsSessionCloses) {
   const WrittenChunk uncommitted = get_client_process().run(write_chunk()).value();
   EXPECT_THAT(count_findings(), FieldsAre(0, 0, 0));
-  ASSERT_THAT(get_client_process().run(session->close(Instant::max())), IsOk());
+  ASSERT_THAT(get_client_process().run(session->close(Instant::max())), is_success());
   EXPECT_THAT(count_findings({.orphan_delay = 0s}), FieldsAre(0, 0, kFragmentCount));
   simulator.run_for(30s);
   EXPECT_THAT(count_findings(), FieldsAre(0, 0, 0));
@@ -171,7 +172,7 @@ TEST_F(CheckTest, DeepCheckFindsWrongParityWithValidChecksum) {
   write_row_checksum(row.get_bytes(), request.fragment_seed(), 0);
   ASSERT_THAT(get_client_process().run(
                   get_client().call_node(chunk.placement[kIndex], methods::kPut, request, {row})),
-              IsOk());
+              is_success());
   EXPECT_THAT(count_findings({.is_deep = true}), FieldsAre(0, 1, 0));
 }
 
@@ -183,23 +184,22 @@ TEST_F(CheckTest, ReportsNothingWhileVolumesAreWrittenAndDeleted) {
   Process& checker = simulator.add_process("checker");
   auto& cluster = checker.create<ClusterClient>(checker.get_runtime(),
                                                 ClusterClientOptions{get_metadata_addresses()});
-  simulator.get_links().set_link_delay("checker", get_node_name(0), 20ms);
+  simulator.get_links().set_link_delay("checker", get_node_name(0), 500ms);
   while (deletion_count < 200 && !HasFailure()) {
-    EXPECT_THAT(
-        get_counts(
-            checker.run(check_cluster({cluster, Instant::max()}, {.is_deep = true})).value()),
-        FieldsAre(0, 0, 0));
+    const CheckReport report =
+        checker.run(check_cluster({cluster, Instant::max()}, {.is_deep = true})).value();
+    EXPECT_THAT(get_counts(report), FieldsAre(0, 0, 0)) << testing::PrintToString(report.problems);
   }
   get_client_process().crash();
 }
 
 TEST_F(CheckTest, DrainWaitsForLastReference) {
   const std::string name = get_node_name(0);
-  ASSERT_THAT(run(start_drain, name), IsOk());
+  ASSERT_THAT(run(start_drain, name), is_success());
   EXPECT_THAT(get_client_process().run(wait_until_drained(make_context(5s), name)),
-              HasError(ErrorCode::kUnavailable, "still draining"));
-  ASSERT_THAT(run(delete_volumes, {"vm"}), IsOk());
-  EXPECT_THAT(run(wait_until_drained, name), IsOk());
+              is_error(ErrorCode::kUnavailable, "still draining"));
+  ASSERT_THAT(run(delete_volumes, {"vm"}), is_success());
+  EXPECT_THAT(run(wait_until_drained, name), is_success());
 }
 
 TEST_F(CheckTest, StatusReportsUnreadableData) {

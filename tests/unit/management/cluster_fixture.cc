@@ -10,7 +10,7 @@
 namespace caldera::management {
 namespace {
 
-Task<> expect_no_exit(Task<Status> node) { EXPECT_THAT(co_await node, IsOk()); }
+Task<> expect_no_exit(Task<Status> node) { EXPECT_THAT(co_await node, is_success()); }
 
 // Runs `make_task(runtime)` as the role of `process`.
 template <typename Function>
@@ -96,7 +96,7 @@ void ClusterFixture::wait_until_nodes_up() {
   for (const auto& [name, process] : processes_) {
     names.push_back(name);
   }
-  ASSERT_THAT(run(wait_until_ready, names), IsOk());
+  ASSERT_THAT(run(wait_until_ready, names), is_success());
 }
 
 Process& ClusterFixture::find_leader(ShardId shard) {

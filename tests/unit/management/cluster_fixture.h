@@ -13,14 +13,14 @@
 
 namespace caldera::management {
 
-MATCHER(IsOk, "") {
+MATCHER(is_success, "") {
   if (!arg) {
     *result_listener << arg.error().message;
   }
   return arg.has_value();
 }
 
-MATCHER_P2(HasError, code, text, "") {
+MATCHER_P2(is_error, code, text, "") {
   if (!arg) {
     *result_listener << arg.error().message;
   }

@@ -25,8 +25,8 @@ class OperationFaultsTest : public ClusterFixture, public testing::WithParamInte
   void SetUp() override {
     // Consecutive volumes then alternate between the shards.
     start_cluster(0, 1);
-    ASSERT_THAT(run(create_volumes, {"base"}, kGiB), IsOk());
-    ASSERT_THAT(run(create_snapshots, {{"base", "image"}}), IsOk());
+    ASSERT_THAT(run(create_volumes, {"base"}, kGiB), is_success());
+    ASSERT_THAT(run(create_snapshots, {{"base", "image"}}), is_success());
   }
 
   // Calls `run_case` with growing delays, until its operation ends before the fault.
@@ -71,7 +71,7 @@ class OperationFaultsTest : public ClusterFixture, public testing::WithParamInte
 
   // A leaked pin or volume would keep a map.
   void expect_no_map_left() {
-    EXPECT_THAT(run(delete_volumes, {"base"}), IsOk());
+    EXPECT_THAT(run(delete_volumes, {"base"}), is_success());
     simulator.run_for(5s);
     for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
       EXPECT_EQ(get_statistics(ShardId(shard)).map_count(), 0);
@@ -109,11 +109,11 @@ TEST_P(OperationFaultsTest, CreatesAllVolumesOrNone) {
     const bool exists = has_volume("a");
     EXPECT_EQ(has_volume("b"), exists);
     if (result) {
-      EXPECT_THAT(*result, IsOk());
+      EXPECT_THAT(*result, is_success());
       EXPECT_TRUE(exists);
     }
     if (exists) {
-      EXPECT_THAT(run(delete_volumes, {"a", "b"}), IsOk());
+      EXPECT_THAT(run(delete_volumes, {"a", "b"}), is_success());
     }
   });
   expect_no_map_left();
@@ -124,12 +124,12 @@ TEST_P(OperationFaultsTest, ClonesAcrossShardsWithoutLeakingPin) {
     const auto result = run_with_fault(clone_volume(make_context(), {"base", "image"}, "clone"));
     const bool exists = has_volume("clone");
     if (result) {
-      EXPECT_THAT(*result, IsOk());
+      EXPECT_THAT(*result, is_success());
       EXPECT_TRUE(exists);
     }
     if (exists) {
       EXPECT_NE(run(get_volume_info, "clone")->shard, run(get_volume_info, "base")->shard);
-      EXPECT_THAT(run(delete_volumes, {"clone"}), IsOk());
+      EXPECT_THAT(run(delete_volumes, {"clone"}), is_success());
     }
   });
   expect_no_map_left();
@@ -145,7 +145,7 @@ TEST_P(OperationFaultsTest, AbortsCloneOfMissingSnapshot) {
     request.mutable_clone()->set_snapshot("missing");
     if (const auto result =
             run_with_fault(call_cluster_group(make_context(), methods::kChangeVolumes, request))) {
-      EXPECT_THAT(*result, HasError(ErrorCode::kNotFound, "missing"));
+      EXPECT_THAT(*result, is_error(ErrorCode::kNotFound, "missing"));
     }
     EXPECT_FALSE(has_volume("clone"));
   });
@@ -154,17 +154,17 @@ TEST_P(OperationFaultsTest, AbortsCloneOfMissingSnapshot) {
 
 TEST_P(OperationFaultsTest, DeletesAllVolumesOrNone) {
   sweep_delays([&] {
-    ASSERT_THAT(run(clone_volume, {"base", "image"}, "a"), IsOk());
-    ASSERT_THAT(run(create_volumes, {"b"}, kGiB), IsOk());
+    ASSERT_THAT(run(clone_volume, {"base", "image"}, "a"), is_success());
+    ASSERT_THAT(run(create_volumes, {"b"}, kGiB), is_success());
     const auto result = run_with_fault(delete_volumes(make_context(), {"a", "b"}));
     const bool exists = has_volume("a");
     EXPECT_EQ(has_volume("b"), exists);
     if (result) {
-      EXPECT_THAT(*result, IsOk());
+      EXPECT_THAT(*result, is_success());
       EXPECT_FALSE(exists);
     }
     if (exists) {
-      EXPECT_THAT(run(delete_volumes, {"a", "b"}), IsOk());
+      EXPECT_THAT(run(delete_volumes, {"a", "b"}), is_success());
     }
   });
   expect_no_map_left();
@@ -176,17 +176,17 @@ TEST_P(OperationFaultsTest, RenamesInDirectoryAndShard) {
     const bool is_renamed = has_volume("renamed");
     EXPECT_NE(has_volume("base"), is_renamed);
     if (result) {
-      EXPECT_THAT(*result, IsOk());
+      EXPECT_THAT(*result, is_success());
       EXPECT_TRUE(is_renamed);
     }
     if (is_renamed) {
-      EXPECT_THAT(run(rename_volume, "renamed", "base"), IsOk());
+      EXPECT_THAT(run(rename_volume, "renamed", "base"), is_success());
     }
   });
 }
 
 TEST_P(OperationFaultsTest, TakesExactlyOneSnapshotOfEachVolume) {
-  ASSERT_THAT(run(create_volumes, {"a", "b", "c"}, kGiB), IsOk());
+  ASSERT_THAT(run(create_volumes, {"a", "b", "c"}, kGiB), is_success());
   int case_count = 0;
   sweep_delays([&] {
     const std::string name = fmt::format("s{}", ++case_count);
@@ -194,7 +194,7 @@ TEST_P(OperationFaultsTest, TakesExactlyOneSnapshotOfEachVolume) {
     if (!result) {
       return;
     }
-    ASSERT_THAT(*result, IsOk());
+    ASSERT_THAT(*result, is_success());
     EXPECT_EQ(**result, 4);
     for (const char* const volume : {"base", "a", "b", "c"}) {
       EXPECT_EQ(std::ranges::count(run(list_snapshots, volume).value(), name, &SnapshotInfo::name),
@@ -207,7 +207,7 @@ TEST_P(OperationFaultsTest, ForcedAttachReturnsCurrentUri) {
   sweep_delays([&] {
     if (const auto result =
             run_with_fault(attach_volumes(make_context(), {"base"}, {.is_forced = true}))) {
-      ASSERT_THAT(*result, IsOk());
+      ASSERT_THAT(*result, is_success());
       EXPECT_EQ(run(attach_volumes, {"base"}, {}).value().front().uri, result->value().front().uri);
     }
   });

@@ -18,42 +18,42 @@ class OperationsTest : public ClusterFixture {
  protected:
   void SetUp() override {
     start_cluster();
-    ASSERT_THAT(run(create_volumes, {"a", "b"}, kGiB), IsOk());
+    ASSERT_THAT(run(create_volumes, {"a", "b"}, kGiB), is_success());
   }
 };
 
 TEST_F(OperationsTest, ManagesVolumeLifecycle) {
-  EXPECT_THAT(run(resize_volume, "a", 64 * kTiB), IsOk());
-  EXPECT_THAT(run(resize_volume, "a", kGiB), HasError(ErrorCode::kInvalidArgument, "'a'"));
-  EXPECT_THAT(run(rename_volume, "a", "b"), HasError(ErrorCode::kAlreadyExists, "'b'"));
-  EXPECT_THAT(run(rename_volume, "a", "c"), IsOk());
-  EXPECT_THAT(run(get_volume_info, "a"), HasError(ErrorCode::kNotFound, "'a'"));
+  EXPECT_THAT(run(resize_volume, "a", 64 * kTiB), is_success());
+  EXPECT_THAT(run(resize_volume, "a", kGiB), is_error(ErrorCode::kInvalidArgument, "'a'"));
+  EXPECT_THAT(run(rename_volume, "a", "b"), is_error(ErrorCode::kAlreadyExists, "'b'"));
+  EXPECT_THAT(run(rename_volume, "a", "c"), is_success());
+  EXPECT_THAT(run(get_volume_info, "a"), is_error(ErrorCode::kNotFound, "'a'"));
   EXPECT_EQ(run(get_volume_info, "c").value().size_bytes, 64 * kTiB);
-  EXPECT_THAT(run(delete_volumes, {"b"}), IsOk());
+  EXPECT_THAT(run(delete_volumes, {"b"}), is_success());
   EXPECT_THAT(run(list_volumes).value(), ElementsAre(Field(&VolumeInfo::name, "c")));
 }
 
 TEST_F(OperationsTest, OneWrongArgumentChangesNothing) {
   std::vector<std::string> names = make_names("v", 3000);
   names.emplace_back("b");
-  EXPECT_THAT(run(create_volumes, names, kGiB), HasError(ErrorCode::kAlreadyExists, "'b'"));
+  EXPECT_THAT(run(create_volumes, names, kGiB), is_error(ErrorCode::kAlreadyExists, "'b'"));
   EXPECT_THAT(run(create_volumes, {"c", "d e"}, kGiB),
-              HasError(ErrorCode::kInvalidArgument, "d e"));
-  EXPECT_THAT(run(create_volumes, {"c", "c"}, kGiB), HasError(ErrorCode::kInvalidArgument, "'c'"));
-  EXPECT_THAT(run(delete_volumes, {"a", "x"}), HasError(ErrorCode::kNotFound, "'x'"));
-  EXPECT_THAT(run(attach_volumes, {"a", "x"}, {}), HasError(ErrorCode::kNotFound, "'x'"));
-  EXPECT_THAT(run(attach_volumes, {"a"}, {.gateway = "x"}), HasError(ErrorCode::kNotFound, "'x'"));
-  EXPECT_THAT(run(clone_volume, {"a", "x"}, "c"), HasError(ErrorCode::kNotFound, "'a@x'"));
+              is_error(ErrorCode::kInvalidArgument, "d e"));
+  EXPECT_THAT(run(create_volumes, {"c", "c"}, kGiB), is_error(ErrorCode::kInvalidArgument, "'c'"));
+  EXPECT_THAT(run(delete_volumes, {"a", "x"}), is_error(ErrorCode::kNotFound, "'x'"));
+  EXPECT_THAT(run(attach_volumes, {"a", "x"}, {}), is_error(ErrorCode::kNotFound, "'x'"));
+  EXPECT_THAT(run(attach_volumes, {"a"}, {.gateway = "x"}), is_error(ErrorCode::kNotFound, "'x'"));
+  EXPECT_THAT(run(clone_volume, {"a", "x"}, "c"), is_error(ErrorCode::kNotFound, "'a@x'"));
 
-  ASSERT_THAT(run(create_snapshots, {{"b", "s"}}), IsOk());
+  ASSERT_THAT(run(create_snapshots, {{"b", "s"}}), is_success());
   EXPECT_THAT(run(create_snapshots, {{"a", "s"}, {"b", "s"}}),
-              HasError(ErrorCode::kAlreadyExists, "'b@s'"));
+              is_error(ErrorCode::kAlreadyExists, "'b@s'"));
   EXPECT_THAT(run(create_snapshot_of_all_volumes, "s"),
-              HasError(ErrorCode::kAlreadyExists, "'b@s'"));
+              is_error(ErrorCode::kAlreadyExists, "'b@s'"));
   EXPECT_THAT(run(delete_snapshots, {{"b", "s"}, {"a", "s"}}),
-              HasError(ErrorCode::kNotFound, "'a@s'"));
-  ASSERT_THAT(run(attach_snapshots, {{"b", "s"}}, {}), IsOk());
-  EXPECT_THAT(run(delete_volumes, {"a", "b"}), HasError(ErrorCode::kConflict, "'b@s'"));
+              is_error(ErrorCode::kNotFound, "'a@s'"));
+  ASSERT_THAT(run(attach_snapshots, {{"b", "s"}}, {}), is_success());
+  EXPECT_THAT(run(delete_volumes, {"a", "b"}), is_error(ErrorCode::kConflict, "'b@s'"));
 
   EXPECT_THAT(run(list_volumes).value(), SizeIs(2));
   EXPECT_THAT(run(list_snapshots, std::nullopt).value(), SizeIs(1));
@@ -65,21 +65,21 @@ TEST_F(OperationsTest, AttachKeepsUriUntilForcedOrDetached) {
   EXPECT_THAT(first.uri, testing::StartsWith("nbd://gateway-0:10809/"));
   EXPECT_EQ(run(attach_volumes, {"a"}, {}).value().front().uri, first.uri);
   EXPECT_THAT(run(attach_volumes, {"b", "a"}, {.gateway = "gateway-1"}),
-              HasError(ErrorCode::kConflict, "gateway-0"));
+              is_error(ErrorCode::kConflict, "gateway-0"));
   EXPECT_THAT(run(attach_volumes, {"a"}, {.is_shared = true}),
-              HasError(ErrorCode::kConflict, "gateway-0"));
-  EXPECT_THAT(run(delete_volumes, {"b", "a"}), HasError(ErrorCode::kConflict, "gateway-0"));
+              is_error(ErrorCode::kConflict, "gateway-0"));
+  EXPECT_THAT(run(delete_volumes, {"b", "a"}), is_error(ErrorCode::kConflict, "gateway-0"));
   EXPECT_EQ(run(get_volume_info, "b").value().gateway, std::nullopt);
 
   const Attachment second = run(attach_volumes, {"a"}, {.is_forced = true}).value().front();
   EXPECT_EQ(second.gateway, "gateway-1");
-  EXPECT_THAT(run(detach_volumes, {"a", "b"}), IsOk());
+  EXPECT_THAT(run(detach_volumes, {"a", "b"}), is_success());
   EXPECT_NE(run(attach_volumes, {"a"}, {.gateway = "gateway-1"}).value().front().uri, second.uri);
 }
 
 TEST_F(OperationsTest, SpreadsAttachmentsOverRunningGateways) {
   const std::vector<std::string> names = make_names("v", 8);
-  ASSERT_THAT(run(create_volumes, names, kGiB), IsOk());
+  ASSERT_THAT(run(create_volumes, names, kGiB), is_success());
   std::map<std::string, int> counts;
   for (int index = 0; index < 4; ++index) {
     ++counts[run(attach_volumes, {names[index]}, {}).value().front().gateway];
@@ -97,20 +97,20 @@ TEST_F(OperationsTest, SpreadsAttachmentsOverRunningGateways) {
 }
 
 TEST_F(OperationsTest, RollsBackOnlyDetachedVolume) {
-  ASSERT_THAT(run(create_snapshots, {{"a", "z"}}), IsOk());
-  ASSERT_THAT(run(resize_volume, "a", 2 * kGiB), IsOk());
-  ASSERT_THAT(run(create_snapshots, {{"a", "y"}}), IsOk());
-  ASSERT_THAT(run(attach_volumes, {"a"}, {}), IsOk());
-  EXPECT_THAT(run(roll_back_snapshot, {"a", "z"}), HasError(ErrorCode::kConflict, "gateway-"));
-  ASSERT_THAT(run(detach_volumes, {"a"}), IsOk());
-  EXPECT_THAT(run(roll_back_snapshot, {"a", "z"}), IsOk());
+  ASSERT_THAT(run(create_snapshots, {{"a", "z"}}), is_success());
+  ASSERT_THAT(run(resize_volume, "a", 2 * kGiB), is_success());
+  ASSERT_THAT(run(create_snapshots, {{"a", "y"}}), is_success());
+  ASSERT_THAT(run(attach_volumes, {"a"}, {}), is_success());
+  EXPECT_THAT(run(roll_back_snapshot, {"a", "z"}), is_error(ErrorCode::kConflict, "gateway-"));
+  ASSERT_THAT(run(detach_volumes, {"a"}), is_success());
+  EXPECT_THAT(run(roll_back_snapshot, {"a", "z"}), is_success());
   EXPECT_EQ(run(get_volume_info, "a").value().size_bytes, kGiB);
   EXPECT_THAT(run(list_snapshots, "a").value(),
               ElementsAre(Field(&SnapshotInfo::name, "z"), Field(&SnapshotInfo::name, "y")));
 }
 
 TEST_F(OperationsTest, LateDuplicateOfRefusedDeletionDeletesNothing) {
-  ASSERT_THAT(run(attach_volumes, {"a"}, {}), IsOk());
+  ASSERT_THAT(run(attach_volumes, {"a"}, {}), is_success());
   const Target target = run(resolve_volumes, {"a"}).value().front();
   // This skips the client's validation, as a concurrent attach does.
   proto::ChangeVolumesRequest request;
@@ -119,29 +119,29 @@ TEST_F(OperationsTest, LateDuplicateOfRefusedDeletionDeletesNothing) {
   request.mutable_remove();
   EXPECT_THAT(get_client_process().run(
                   call_cluster_group(make_context(), methods::kChangeVolumes, request)),
-              HasError(ErrorCode::kConflict, "gateway-"));
-  ASSERT_THAT(run(detach_volumes, {"a"}), IsOk());
+              is_error(ErrorCode::kConflict, "gateway-"));
+  ASSERT_THAT(run(detach_volumes, {"a"}), is_success());
 
   proto::DeleteVolumesRequest duplicate;
   duplicate.set_request_id(request.request_id());
   duplicate.add_volumes(target.id.volume());
   ASSERT_THAT(get_client_process().run(
                   get_client().call_shard(target.shard, methods::kDeleteVolumes, duplicate)),
-              IsOk());
-  EXPECT_THAT(run(get_volume_info, "a"), IsOk());
+              is_success());
+  EXPECT_THAT(run(get_volume_info, "a"), is_success());
 }
 
 TEST_F(OperationsTest, HandlesSeveralBatchesInAddedShards) {
   constexpr int kVolumeCount = 4500;
-  ASSERT_THAT(run(add_shards, kShardCount + 1), IsOk());
+  ASSERT_THAT(run(add_shards, kShardCount + 1), is_success());
   const std::vector<std::string> names = make_names("v", kVolumeCount);
-  ASSERT_THAT(run(create_volumes, names, kGiB), IsOk());
+  ASSERT_THAT(run(create_volumes, names, kGiB), is_success());
   EXPECT_NEAR(get_statistics(ShardId(kShardCount + 1)).volume_count(), kVolumeCount / 3.0, 256);
   EXPECT_EQ(run(create_snapshot_of_all_volumes, "midnight").value(), kVolumeCount + 2);
   EXPECT_THAT(run(list_snapshots, std::nullopt).value(), SizeIs(kVolumeCount + 2));
   EXPECT_EQ(run(attach_volumes, names, {}).value().back().name, names.back());
-  EXPECT_THAT(run(detach_volumes, names), IsOk());
-  EXPECT_THAT(run(delete_volumes, names), IsOk());
+  EXPECT_THAT(run(detach_volumes, names), is_success());
+  EXPECT_THAT(run(delete_volumes, names), is_success());
   EXPECT_THAT(run(list_volumes).value(), SizeIs(2));
 }
 

@@ -49,7 +49,7 @@ TEST_F(StatusTest, TenUsableHostsAreUnavailable) {
   EXPECT_EQ(status.health, Health::kUnavailable);
   EXPECT_THAT(status.problems, Contains(HasSubstr("10 storage hosts")));
   EXPECT_THAT(get_client_process().run(wait_until_ready(make_context(5s), {"storage-1"})),
-              HasError(ErrorCode::kUnavailable, "storage-1"));
+              is_error(ErrorCode::kUnavailable, "storage-1"));
 }
 
 TEST_F(StatusTest, AnswersWithoutQuorum) {
@@ -60,7 +60,7 @@ TEST_F(StatusTest, AnswersWithoutQuorum) {
   EXPECT_EQ(run(get_status).health, Health::kUnavailable);
   EXPECT_LT(simulator.get_time() - start_time, kStatusTimeout + 1s);
   EXPECT_THAT(get_client_process().run(create_volumes(make_context(2s), {"a"}, kGiB)),
-              HasError(ErrorCode::kUnavailable, "leader"));
+              is_error(ErrorCode::kUnavailable, "leader"));
 }
 
 TEST_F(StatusTest, NewLeaderKeepsLivenessAndSpace) {
@@ -68,7 +68,7 @@ TEST_F(StatusTest, NewLeaderKeepsLivenessAndSpace) {
   const uint64_t capacity_bytes = run(get_status).raw_capacity_bytes;
   find_leader(ShardId()).lose_power();
   for (int poll = 0; poll < 60; ++poll) {
-    ASSERT_THAT(get_client_process().run(get_client().refresh_view()), IsOk());
+    ASSERT_THAT(get_client_process().run(get_client().refresh_view()), is_success());
     for (const auto& [id, node] : get_client().get_storage_nodes()) {
       ASSERT_EQ(node.info.is_up(), node.info.name() != "storage-0") << node.info.name();
     }
@@ -80,7 +80,7 @@ TEST_F(StatusTest, NewLeaderKeepsLivenessAndSpace) {
 }
 
 TEST_F(StatusTest, SurvivesPowerLossOfAllMetadataNodes) {
-  ASSERT_THAT(run(create_volumes, make_names("v", 6000), kGiB), IsOk());
+  ASSERT_THAT(run(create_volumes, make_names("v", 6000), kGiB), is_success());
   for (const std::string& name : make_names("metadata-", kMetadataNodeCount)) {
     get_process(name).lose_power();
   }
@@ -114,19 +114,19 @@ TEST_F(StatusTest, ReplacedDiskRejoinsAsNewNode) {
 }
 
 TEST_F(StatusTest, DrainedNodeMayStop) {
-  EXPECT_THAT(run(wait_until_drained, "storage-0"), HasError(ErrorCode::kConflict, "storage-0"));
-  ASSERT_THAT(run(start_drain, "storage-0"), IsOk());
-  EXPECT_THAT(run(start_drain, "storage-1"), HasError(ErrorCode::kConflict, "10 hosts"));
-  EXPECT_THAT(run(wait_until_drained, "storage-0"), IsOk());
+  EXPECT_THAT(run(wait_until_drained, "storage-0"), is_error(ErrorCode::kConflict, "storage-0"));
+  ASSERT_THAT(run(start_drain, "storage-0"), is_success());
+  EXPECT_THAT(run(start_drain, "storage-1"), is_error(ErrorCode::kConflict, "10 hosts"));
+  EXPECT_THAT(run(wait_until_drained, "storage-0"), is_success());
   crash_and_wait("storage-0");
   EXPECT_EQ(run(get_status).health, Health::kOk);
 }
 
 TEST_F(StatusTest, RemovedGatewayNoLongerDegrades) {
-  EXPECT_THAT(run(remove_node, "gateway-0"), HasError(ErrorCode::kConflict, "running"));
-  EXPECT_THAT(run(remove_node, "storage-0"), HasError(ErrorCode::kNotFound, "storage-0"));
+  EXPECT_THAT(run(remove_node, "gateway-0"), is_error(ErrorCode::kConflict, "running"));
+  EXPECT_THAT(run(remove_node, "storage-0"), is_error(ErrorCode::kNotFound, "storage-0"));
   crash_and_wait("gateway-0");
-  EXPECT_THAT(run(remove_node, "gateway-0"), IsOk());
+  EXPECT_THAT(run(remove_node, "gateway-0"), is_success());
   EXPECT_EQ(run(get_status).health, Health::kOk);
 }
 

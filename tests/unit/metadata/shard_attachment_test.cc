@@ -52,7 +52,6 @@ TEST_F(ShardAttachmentTest, ForceFencesAtOnceAndTheNewHolderWaitsForTheRelease) 
   ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
   const auto opened = open_attachment(session, forced);
   EXPECT_GT(opened->epoch(), writer.hold.epoch.value);
-  EXPECT_EQ(opened->previous_session(), 0);
 }
 
 TEST_F(ShardAttachmentTest, ExpiredHoldStaysListedUntilItIsReleased) {
@@ -62,20 +61,28 @@ TEST_F(ShardAttachmentTest, ExpiredHoldStaysListedUntilItIsReleased) {
   request.set_session(writer.session.value);
   *request.add_holds() = to_proto(writer.hold);
   ASSERT_TRUE(apply_command(commands::kExpireHolds, request));
-  EXPECT_EQ(open_attachment(session, original)->previous_session(), writer.session.value);
+  EXPECT_TRUE(open_attachment(session, original));
   EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_holds.contains(writer.hold));
   ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
   EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_holds.empty());
   EXPECT_EQ(get_map(writer).holder, session);
 }
 
-TEST_F(ShardAttachmentTest, PreviousSessionNamesTheDirectlyPrecedingHold) {
-  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
-  const SessionId second = open_session();
-  EXPECT_EQ(open_attachment(second, original)->previous_session(), writer.session.value);
-  EXPECT_EQ(open_attachment(second, original)->previous_session(), writer.session.value);
-  close_session(second);
-  EXPECT_EQ(open_attachment(writer.session, original)->previous_session(), second.value);
+TEST_F(ShardAttachmentTest, OnlyTheLastHolderCanResume) {
+  close_session(writer.session);
+  const auto open_and_close = [&](const std::string& holder_token, bool is_resume) {
+    const SessionId session = open_session();
+    auto request = make_open_request(session, original);
+    request.set_holder_token(holder_token);
+    request.set_is_resume(is_resume);
+    auto response = apply_command(commands::kOpenAttachment, request);
+    close_session(session);
+    return response;
+  };
+  EXPECT_TRUE(open_and_close("first", false));
+  EXPECT_TRUE(open_and_close("first", true));
+  EXPECT_TRUE(open_and_close("second", false));
+  EXPECT_TRUE(has_error(open_and_close("first", true), ErrorCode::kFenced));
 }
 
 TEST_F(ShardAttachmentTest, DelayedReleaseDoesNotEndALaterHold) {

@@ -5,24 +5,43 @@
 #include "cli/files.h"
 #include "cli/terminal.h"
 #include "management/status.h"
+#include "protocol/geometry.h"
 
 namespace caldera::cli {
 namespace {
 
-constexpr Duration kExitPollInterval = 100ms;
+constexpr Duration kPollInterval = 100ms;
 
-// Like management::wait_until_ready(), but fails as soon as one of `started` exits.
-Task<Status> wait_until_ready_or_exit(management::Context context,
-                                      std::span<const StartedNode> started) {
+// Waits for `started`, and then for `host_count` storage hosts, which may include nodes that a
+// concurrent command has started.
+Task<Status> wait_until_writable(management::Context context, std::span<const StartedNode> started,
+                                 uint32_t host_count) {
   std::vector<std::string> names;
   for (const StartedNode& entry : started) {
     names.push_back(entry.node.name);
   }
+  CO_RETURN_IF_ERROR(co_await management::wait_until_ready(context, std::move(names)));
+  while (true) {
+    const uint32_t usable_count = (co_await management::get_status(context)).usable_host_count;
+    if (usable_count >= host_count) {
+      co_return Status();
+    }
+    if (get_time() >= context.deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "{} storage hosts are usable, expected {}",
+                           usable_count, host_count);
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+// Like wait_until_writable(), but fails as soon as one of `started` exits.
+Task<Status> supervise_startup(management::Context context, std::span<const StartedNode> started,
+                               uint32_t host_count) {
   std::optional<Status> status;
   TaskScope scope;
-  scope.spawn(store_result(management::wait_until_ready(context, std::move(names)), status));
+  scope.spawn(store_result(wait_until_writable(context, started, host_count), status));
   while (!status) {
-    co_await scope.wait_for_next(get_time() + kExitPollInterval);
+    co_await scope.wait_for_next(get_time() + kPollInterval);
     CO_RETURN_IF_ERROR(check_nodes_running(started));
   }
   co_return *std::move(status);
@@ -33,8 +52,9 @@ Status start_cluster(const LocalCluster& cluster, FileDescriptor lock, Duration 
   ASSIGN_OR_RETURN(const std::vector<StartedNode> started,
                    start_nodes(cluster.get_nodes(), timeout));
   lock = FileDescriptor();
+  const uint32_t host_count = std::min(cluster.get_options().storage_node_count, kFragmentCount);
   return run_operation_for(timeout, {.config_path = cluster.get_client_config_path()},
-                           wait_until_ready_or_exit, started);
+                           supervise_startup, started, host_count);
 }
 
 }  // namespace

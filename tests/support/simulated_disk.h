@@ -55,6 +55,7 @@ class SimulatedDisk final : public Disk {
   // Makes the next write or sync fail with kIo, and so every later one until close(). The data of
   // a failed write becomes volatile content.
   void fail_next_write() { is_failure_pending_ = true; }
+  void cancel_write_failure() { is_failure_pending_ = false; }
   void set_reads_failing(bool is_failing) { are_reads_failing_ = is_failing; }
   void set_latency(Duration minimum, Duration maximum);
   void set_max_size(uint64_t max_size) { options_.max_size = max_size; }

@@ -1,0 +1,130 @@
+#include "simulation/cluster.h"
+
+#include "gateway/gateway.h"
+#include "gateway/nbd_acceptor.h"
+#include "management/status.h"
+#include "nbd/wire.h"
+#include "storage/storage_node.h"
+
+namespace caldera::simulation {
+namespace {
+
+Task<> add_connection(Gateway& gateway, std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
+  gateway.add_connection(std::move(stream), std::move(handshake));
+  co_return;
+}
+
+// Does what a gateway process with one thread does.
+Task<Status> run_gateway(Runtime runtime, GatewayOptions options) {
+  const Address nbd_address{options.name, nbd::kDefaultPort};
+  CO_ASSIGN_OR_RETURN(auto listener, runtime.network.listen(nbd_address));
+  Gateway gateway(runtime, std::move(options));
+  TaskScope heartbeats;
+  heartbeats.spawn(gateway.send_heartbeats(nbd_address));
+  co_await accept_nbd_clients(std::move(listener),
+                              std::bind_front(add_connection, std::ref(gateway)));
+  co_return Status();
+}
+
+}  // namespace
+
+Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOptions options)
+    : configuration_(std::move(configuration)), simulator_(seed, options) {
+  add_nodes(NodeRole::kMetadata, configuration_.metadata_node_count);
+  add_nodes(NodeRole::kStorage, configuration_.storage_node_count);
+  add_nodes(NodeRole::kGateway, configuration_.gateway_count);
+  add_nodes(NodeRole::kWorker, configuration_.worker_count);
+  for (const Node* node : get_nodes(NodeRole::kMetadata)) {
+    metadata_addresses_.push_back(node->process.get_address());
+  }
+  for (Node& node : nodes_) {
+    node.process.start([this, &node](Runtime runtime) {
+      auto scope = std::make_unique<TaskScope>();
+      scope->spawn(supervise_role(node, runtime));
+      return scope;
+    });
+  }
+  client_.start([this](Runtime runtime) {
+    return std::make_unique<ClusterClient>(runtime, ClusterClientOptions{metadata_addresses_});
+  });
+}
+
+Cluster::~Cluster() {
+  client_.crash();
+  for (const Node& node : nodes_) {
+    node.process.crash();
+  }
+}
+
+Task<Status> Cluster::wait_until_ready() {
+  std::vector<std::string> names;
+  names.reserve(nodes_.size());
+  for (const Node& node : nodes_) {
+    names.push_back(node.get_name());
+  }
+  return management::wait_until_ready(make_context(), std::move(names));
+}
+
+bool Cluster::run_until(const std::function<bool()>& predicate, Duration timeout) {
+  simulator_.run_until([&] { return report_.get_violation() || predicate(); }, timeout);
+  return predicate();
+}
+
+std::vector<Node*> Cluster::get_nodes(NodeRole role) {
+  std::vector<Node*> nodes;
+  for (Node& node : nodes_) {
+    if (node.role == role) {
+      nodes.push_back(&node);
+    }
+  }
+  return nodes;
+}
+
+void Cluster::add_nodes(NodeRole role, uint32_t count) {
+  for (uint32_t index = 0; index < count; ++index) {
+    Process& process = simulator_.add_process(fmt::format("{}-{}", format_node_role(role), index));
+    Node& node = nodes_.emplace_back(role, process);
+    if (role == NodeRole::kStorage || role == NodeRole::kMetadata) {
+      node.rack = fmt::format("rack-{}", index % configuration_.rack_count);
+      node.disk = &process.add_disk(configuration_.disk);
+    }
+  }
+}
+
+Task<> Cluster::supervise_role(Node& node, Runtime runtime) {
+  const Status status = co_await run_role(node, runtime);
+  if (node.may_exit && has_error(status, ErrorCode::kIo)) {
+    report_.increment_counter("node.exit_after_failed_write");
+  } else {
+    report_.record_violation("{} exited: {}", node.get_name(),
+                             status ? "no error" : status.error().message);
+  }
+}
+
+Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
+  if (node.role == NodeRole::kMetadata) {
+    MetadataOptions options = configuration_.metadata;
+    options.name = options.host = node.get_name();
+    options.rack = node.rack;
+    options.address = node.process.get_address();
+    options.initial_members = metadata_addresses_;
+    return run_metadata_node(runtime, *node.disk, std::move(options));
+  }
+  const auto complete_options = [&](auto options) {
+    options.name = node.get_name();
+    options.metadata_addresses = metadata_addresses_;
+    return options;
+  };
+  if (node.role == NodeRole::kStorage) {
+    StorageOptions options = complete_options(configuration_.storage);
+    options.host = node.get_name();
+    options.rack = node.rack;
+    options.listen_address = node.process.get_address();
+    return run_storage_node(runtime, *node.disk, std::move(options));
+  }
+  return node.role == NodeRole::kGateway
+             ? run_gateway(runtime, complete_options(configuration_.gateway))
+             : run_worker(runtime, complete_options(configuration_.worker));
+}
+
+}  // namespace caldera::simulation

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "gateway/options.h"
+#include "management/context.h"
+#include "management/nodes.h"
+#include "metadata/metadata_server.h"
+#include "simulation/report.h"
+#include "storage/options.h"
+#include "support/simulator.h"
+#include "worker/worker.h"
+
+namespace caldera::simulation {
+
+using management::NodeRole;
+
+struct ClusterConfiguration {
+  uint32_t storage_node_count = 14;
+  uint32_t rack_count = 14;
+  uint32_t metadata_node_count = 3;
+  uint32_t gateway_count = 2;
+  uint32_t worker_count = 1;
+  SimulatedDiskOptions disk;
+
+  // The Cluster sets the names and the addresses.
+  StorageOptions storage;
+  MetadataOptions metadata{.initial_shard_count = 1};
+  GatewayOptions gateway;
+  WorkerOptions worker;
+};
+
+struct Node {
+  const std::string& get_name() const { return process.get_name(); }
+
+  NodeRole role;
+  Process& process;
+  std::string rack;
+  SimulatedDisk* disk = nullptr;  // Null for gateways and workers.
+  bool may_exit = false;          // Otherwise an exit of the role is a violation.
+};
+
+// The production code of every role, with one simulated host for each node and one for all clients.
+// Nodes are named ROLE-INDEX.
+class Cluster {
+ public:
+  static constexpr std::string_view kClientHost = "client";
+
+  // Starts all nodes.
+  Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOptions options = {});
+  ~Cluster();
+
+  // Returns once every node is up.
+  Task<Status> wait_until_ready();
+
+  // Runs the simulation until `predicate` holds, a violation is recorded, or `timeout` passes.
+  // Returns whether `predicate` holds.
+  bool run_until(const std::function<bool()>& predicate, Duration timeout);
+
+  // Returns a Context without a deadline, for Tasks of the client process.
+  management::Context make_context() { return {client_.get_role<ClusterClient>(), Instant::max()}; }
+
+  Simulator& get_simulator() { return simulator_; }
+  Report& get_report() { return report_; }
+  Process& get_client() { return client_; }
+  const ClusterConfiguration& get_configuration() const { return configuration_; }
+  std::deque<Node>& get_nodes() { return nodes_; }
+  std::vector<Node*> get_nodes(NodeRole role);
+  Node& get_node(NodeRole role, size_t index) { return *get_nodes(role).at(index); }
+
+ private:
+  void add_nodes(NodeRole role, uint32_t count);
+  Task<> supervise_role(Node& node, Runtime runtime);
+  Task<Status> run_role(Node& node, Runtime runtime);
+
+  ClusterConfiguration configuration_;
+  Simulator simulator_;
+  Report report_{simulator_};
+  Process& client_ = simulator_.add_process(std::string(kClientHost));
+  std::deque<Node> nodes_;
+  std::vector<Address> metadata_addresses_;
+};
+
+}  // namespace caldera::simulation

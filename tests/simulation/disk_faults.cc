@@ -1,0 +1,110 @@
+#include <algorithm>
+
+#include "management/membership.h"
+#include "simulation/fault_injector.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+namespace {
+
+// Long enough for a leader to notice that a replica has restarted.
+constexpr Duration kRecoveryPollInterval = 3s;
+
+}  // namespace
+
+bool FaultInjector::slow_down_disk() {
+  Node& node = draw_node_with_disk();
+  const SimulatedDiskOptions& normal = cluster_.get_configuration().disk;
+  return impair_nodes(
+      {&node}, draw_duration(),
+      [&] { node.disk->set_latency(normal.min_latency, draw_log_uniform(random_, 10ms, 2s)); },
+      [&] { node.disk->set_latency(normal.min_latency, normal.max_latency); });
+}
+
+// The restart keeps the data of the failed write in the volatile cache, where a later power loss
+// can still drop it.
+bool FaultInjector::fail_disk_write() {
+  Node& node = draw_node_with_disk();
+  const auto begin = [&] {
+    node.may_exit = true;
+    node.disk->fail_next_write();
+  };
+  const auto end = [&] {
+    node.may_exit = false;
+    node.disk->cancel_write_failure();
+    node.process.restart();
+  };
+  return control_process(node, draw_duration(), begin, end);
+}
+
+bool FaultInjector::corrupt_disk() {
+  Node& node = draw_node_with_disk();
+  const auto corrupt = [&] {
+    for (int count = draw_one_of(random_, {1, 5, 50}); count > 0; --count) {
+      node.disk->corrupt_random_byte();
+    }
+  };
+  // A metadata node reads its disk only when it starts.
+  if (node.role == NodeRole::kMetadata || random_.draw_bool(0.2)) {
+    return damage_disk(node, corrupt);
+  }
+  if (!budget_.may_damage(node)) {
+    return false;
+  }
+  cluster_.get_report().record_event("disk corrupted: node={}", node.get_name());
+  budget_.add_damage(node);
+  corrupt();
+  return true;
+}
+
+bool FaultInjector::restore_old_disk() {
+  Node& node = draw_node_with_disk();
+  schedule_action(draw_duration(), [this, &node, image = node.disk->save_image()] {
+    damage_disk(node, [&] { node.disk->restore_image(image); });
+  });
+  return true;
+}
+
+bool FaultInjector::erase_disk() {
+  Node& node = draw_node_with_disk();
+  return damage_disk(node, [&] { node.disk->erase(); });
+}
+
+bool FaultInjector::damage_disk(Node& node, const Action& damage) {
+  const auto begin = [&] {
+    cluster_.get_report().record_event("disk damaged: node={}", node.get_name());
+    cluster_.get_report().increment_counter(
+        fmt::format("node.{}_disk_damaged", format_node_role(node.role)));
+    budget_.add_damage(node);
+    node.process.lose_power();
+    damage();
+  };
+  const auto end = [this, &node] {
+    node.process.restart();
+    if (node.role == NodeRole::kMetadata) {
+      cluster_.get_client().execute(
+          [&] { recovery_monitors_.spawn(wait_for_metadata_recovery(node)); });
+    }
+  };
+  return budget_.may_damage(node) && control_process(node, draw_duration(), begin, end);
+}
+
+// Returns the node's share of the budget once it counts in the quorums of every group again.
+Task<> FaultInjector::wait_for_metadata_recovery(Node& node) {
+  const std::string address = format_address(node.process.get_address());
+  const auto is_recovered = [&](const proto::GroupHealth::Voter& voter) {
+    return voter.address() == address && management::is_counted_in_quorums(voter);
+  };
+  co_await sleep_for(kRecoveryPollInterval);
+  for (uint32_t group = 0; group <= cluster_.get_configuration().metadata.initial_shard_count;) {
+    const auto health = co_await load_group_health(cluster_.make_context(), ShardId(group));
+    if (health && std::ranges::any_of(health->voters(), is_recovered)) {
+      ++group;
+    } else {
+      co_await sleep_for(kRecoveryPollInterval);
+    }
+  }
+  budget_.remove_metadata_damage(node);
+}
+
+}  // namespace caldera::simulation

@@ -1,0 +1,166 @@
+// The schedule of faults, and the helpers that all fault types share.
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+namespace {
+
+constexpr Duration kMinFaultDuration = 20ms;
+constexpr Duration kDiskWriteTimeout = 500ms;
+
+}  // namespace
+
+std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
+  static constexpr FaultType kTypes[] = {
+      {"connection_reset", &FaultInjector::reset_connections},
+      {"delay", &FaultInjector::delay_traffic},
+      {"partition", &FaultInjector::partition_network},
+      {"one_way_partition", &FaultInjector::block_one_direction},
+      {"partial_partition", &FaultInjector::block_role_links},
+      {"flapping_rack", &FaultInjector::flap_rack},
+      {"pause", &FaultInjector::pause_node},
+      {"wall_clock_jump", &FaultInjector::shift_wall_clock},
+      {"crash", &FaultInjector::crash_node},
+      {"node_power_loss", &FaultInjector::cut_node_power},
+      {"gateway_and_storage_power_loss", &FaultInjector::cut_gateway_and_storage_power},
+      {"metadata_power_loss", &FaultInjector::cut_metadata_power},
+      {"cluster_power_loss", &FaultInjector::cut_all_power},
+      {"slow_disk", &FaultInjector::slow_down_disk},
+      {"failed_sync", &FaultInjector::fail_disk_write},
+      {"bit_rot", &FaultInjector::corrupt_disk},
+      {"old_disk", &FaultInjector::restore_old_disk},
+      {"empty_disk", &FaultInjector::erase_disk},
+  };
+  return kTypes;
+}
+
+std::vector<std::string_view> FaultInjector::list_fault_names() {
+  const auto names = get_fault_types() | std::views::transform(&FaultType::name);
+  return {names.begin(), names.end()};
+}
+
+FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
+    : cluster_(cluster),
+      options_(std::move(options)),
+      random_(cluster.get_simulator().get_random()()),
+      budget_(cluster.get_configuration().metadata_node_count) {}
+
+void FaultInjector::run_for(Duration duration) {
+  const Simulator& simulator = cluster_.get_simulator();
+  const Instant end_time = simulator.get_time() + duration;
+  while (simulator.get_time() < end_time && !cluster_.get_report().get_violation()) {
+    run_actions_until(simulator.get_time() + random_.draw_duration(0s, options_.max_interval));
+    if (random_.draw_bool(0.7)) {
+      wait_for_disk_write();
+    }
+    inject_random_fault();
+  }
+  run_actions_until(simulator.get_time() + draw_duration() / 2);
+  while (!actions_.empty()) {
+    actions_.extract(actions_.begin()).mapped()();
+  }
+  recovery_monitors_.cancel_all();
+}
+
+void FaultInjector::inject_random_fault() {
+  std::vector<const FaultType*> types;
+  for (const FaultType& type : get_fault_types()) {
+    if (const auto weight = options_.weights.find(type.name); weight != options_.weights.end()) {
+      types.insert(types.end(), weight->second, &type);
+    }
+  }
+  if (types.empty()) {
+    return;
+  }
+  const FaultType& type = *draw_element(random_, types);
+  if ((this->*type.inject)()) {
+    cluster_.get_report().record_event("fault injected: type={}", type.name);
+    cluster_.get_report().increment_counter(fmt::format("fault.{}", type.name));
+  }
+}
+
+// The cluster is idle for most of the virtual time, so a fault at a uniformly random time would
+// rarely interrupt an operation.
+void FaultInjector::wait_for_disk_write() {
+  const SimulatedDisk::Counters& counters = draw_node_with_disk().disk->get_counters();
+  cluster_.run_until([&, count = counters.write_count] { return counters.write_count != count; },
+                     kDiskWriteTimeout);
+  run_actions_until(cluster_.get_simulator().get_time() + draw_log_uniform(random_, 10us, 5ms));
+}
+
+void FaultInjector::run_actions_until(Instant time) {
+  const auto run_cluster_until = [&](Instant end_time) {
+    cluster_.run_until([] { return false; }, end_time - cluster_.get_simulator().get_time());
+  };
+  while (!actions_.empty() && actions_.begin()->first <= time) {
+    run_cluster_until(actions_.begin()->first);
+    actions_.extract(actions_.begin()).mapped()();
+  }
+  run_cluster_until(time);
+}
+
+void FaultInjector::schedule_action(Duration delay, Action action) {
+  actions_.emplace(cluster_.get_simulator().get_time() + delay, std::move(action));
+}
+
+bool FaultInjector::impair_nodes(const NodeList& nodes, Duration duration, const Action& begin,
+                                 Action end) {
+  if (!budget_.may_impair(nodes)) {
+    return false;
+  }
+  cluster_.get_report().record_event("fault started: nodes={} duration_ms={}",
+                                     fmt::join(nodes | std::views::transform(&Node::get_name), ","),
+                                     duration / 1ms);
+  budget_.add_impairment(nodes);
+  begin();
+  schedule_action(duration, [this, nodes, end = std::move(end)] {
+    budget_.remove_impairment(nodes);
+    end();
+  });
+  return true;
+}
+
+bool FaultInjector::control_process(Node& node, Duration duration, const Action& begin,
+                                    Action end) {
+  const auto release = [this, &node, end = std::move(end)] {
+    controlled_processes_.erase(node.get_name());
+    end();
+  };
+  if (controlled_processes_.contains(node.get_name()) ||
+      !impair_nodes({&node}, duration, begin, release)) {
+    return false;
+  }
+  controlled_processes_.insert(node.get_name());
+  return true;
+}
+
+Node& FaultInjector::draw_node() {
+  return draw_node(draw_one_of(
+      random_, {NodeRole::kStorage, NodeRole::kStorage, NodeRole::kMetadata, NodeRole::kMetadata,
+                NodeRole::kGateway, NodeRole::kGateway, NodeRole::kWorker}));
+}
+
+Node& FaultInjector::draw_node(NodeRole role) { return *draw_nodes(role, 1).front(); }
+
+Node& FaultInjector::draw_node_with_disk() {
+  return draw_node(random_.draw_bool(0.65) ? NodeRole::kStorage : NodeRole::kMetadata);
+}
+
+NodeList FaultInjector::draw_nodes(NodeRole role, size_t count) {
+  NodeList nodes = cluster_.get_nodes(role);
+  while (nodes.size() > count) {
+    nodes.erase(nodes.begin() + random_.draw_below(nodes.size()));
+  }
+  return nodes;
+}
+
+Duration FaultInjector::draw_duration() {
+  return random_.draw_bool(0.5)
+             ? draw_log_uniform(random_, kMinFaultDuration, options_.max_duration)
+             : random_.draw_duration(kMinFaultDuration, options_.max_duration);
+}
+
+}  // namespace caldera::simulation

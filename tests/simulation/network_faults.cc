@@ -1,0 +1,121 @@
+#include <algorithm>
+
+#include "simulation/fault_injector.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+namespace {
+
+using HostList = SimulatedLinks::HostList;
+
+HostList list_hosts(const NodeList& nodes) {
+  const auto names = nodes | std::views::transform(&Node::get_name);
+  return {names.begin(), names.end()};
+}
+
+}  // namespace
+
+bool FaultInjector::reset_connections() {
+  const std::string host =
+      random_.draw_bool(0.2) ? std::string(Cluster::kClientHost) : draw_node().get_name();
+  const std::string peer = random_.draw_bool(0.5) ? "" : draw_node().get_name();
+  cluster_.get_report().record_event("connections reset: host={} peer={}", host, peer);
+  cluster_.get_simulator().get_links().reset_connections(host, peer);
+  return true;
+}
+
+bool FaultInjector::delay_traffic() {
+  Node& node = draw_node();
+  SimulatedLinks& links = cluster_.get_simulator().get_links();
+  return impair_nodes(
+      {&node}, draw_duration(),
+      [&] { links.set_host_delay(node.get_name(), draw_log_uniform(random_, 1ms, 2s)); },
+      [&] { links.set_host_delay(node.get_name(), 0s); });
+}
+
+bool FaultInjector::partition_network() {
+  NodeList side = {&draw_node()};
+  const double probability = draw_one_of(random_, {0.0, 0.15, 0.5});
+  for (Node& node : cluster_.get_nodes()) {
+    if (&node != side.front() && random_.draw_bool(probability)) {
+      side.push_back(&node);
+    }
+  }
+  return block_links(side, list_hosts(side), list_other_hosts(side), true, draw_duration());
+}
+
+bool FaultInjector::block_one_direction() {
+  const NodeList side = {&draw_node()};
+  HostList sources = list_hosts(side);
+  HostList destinations = list_other_hosts(side);
+  if (random_.draw_bool(0.5)) {
+    std::swap(sources, destinations);
+  }
+  return block_links(side, sources, destinations, false, draw_duration());
+}
+
+// Separates one node from some or all nodes of one role.
+bool FaultInjector::block_role_links() {
+  Node& node = draw_node();
+  NodeList peers = draw_nodes(draw_node_with_disk().role, draw_one_of(random_, {1, 4, 100}));
+  std::erase(peers, &node);
+  return block_links({&node}, {node.get_name()}, list_hosts(peers), true, draw_duration());
+}
+
+bool FaultInjector::flap_rack() {
+  const std::string rack = draw_node(NodeRole::kStorage).rack;
+  NodeList nodes = cluster_.get_nodes(NodeRole::kStorage);
+  std::erase_if(nodes, [&](const Node* node) { return node->rack != rack; });
+  const Duration period = draw_log_uniform(random_, 100ms, 4s);
+  for (int index = draw_between(random_, 2, 8); index > 0; --index) {
+    schedule_action(period * (index - 1), [this, nodes, period] {
+      block_links(nodes, list_hosts(nodes), list_other_hosts(nodes), true, period / 2);
+    });
+  }
+  return true;
+}
+
+bool FaultInjector::block_links(const NodeList& impaired, const HostList& sources,
+                                const HostList& destinations, bool is_symmetric,
+                                Duration duration) {
+  std::vector<std::pair<std::string, std::string>> blocked;
+  for (const std::string& source : sources) {
+    for (const std::string& destination : destinations) {
+      blocked.emplace_back(source, destination);
+      if (is_symmetric) {
+        blocked.emplace_back(destination, source);
+      }
+    }
+  }
+  SimulatedLinks& links = cluster_.get_simulator().get_links();
+  const auto block = [&] {
+    for (const auto& link : blocked) {
+      ++link_block_counts_[link];
+      links.block_link(link.first, link.second);
+    }
+  };
+  const auto unblock = [this, &links, blocked] {
+    for (const auto& link : blocked) {
+      if (--link_block_counts_[link] == 0) {
+        links.unblock_link(link.first, link.second);
+      }
+    }
+  };
+  return impair_nodes(impaired, duration, block, unblock);
+}
+
+// The clients are often on neither side, so that they reach a gateway that has been cut off.
+HostList FaultInjector::list_other_hosts(const NodeList& nodes) {
+  HostList hosts;
+  for (Node& node : cluster_.get_nodes()) {
+    if (std::ranges::count(nodes, &node) == 0) {
+      hosts.push_back(node.get_name());
+    }
+  }
+  if (random_.draw_bool(0.3)) {
+    hosts.emplace_back(Cluster::kClientHost);
+  }
+  return hosts;
+}
+
+}  // namespace caldera::simulation

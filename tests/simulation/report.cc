@@ -1,0 +1,31 @@
+#include "simulation/report.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace caldera::simulation {
+
+void Report::increment_counter(std::string_view name) {
+  auto position = counters_.find(name);
+  if (position == counters_.end()) {
+    position = counters_.emplace(name, 0).first;
+  }
+  ++position->second;
+}
+
+void Report::add_event(std::string_view message) {
+  log_info("{}", message);
+  const int64_t time = simulator_.get_time().time_since_epoch().count();
+  trace_checksum_ = compute_checksum(get_record_bytes(time), trace_checksum_);
+  trace_checksum_ = compute_checksum(to_bytes(message), trace_checksum_);
+}
+
+void Report::add_violation(std::string_view message) {
+  if (!violation_) {
+    record_event("violation: {}", message);
+    const std::chrono::duration<double> time = simulator_.get_time().time_since_epoch();
+    violation_ = fmt::format("at {:.6f} s: {}", time.count(), message);
+  }
+}
+
+}  // namespace caldera::simulation

@@ -1,0 +1,147 @@
+#include "simulation/run.h"
+
+#include "management/check.h"
+#include "management/status.h"
+#include "simulation/random_choice.h"
+#include "simulation/scenario.h"
+#include "simulation/workload.h"
+
+namespace caldera::simulation {
+namespace {
+
+// Each step of a run must end within this virtual time, once no fault is active.
+constexpr Duration kStepTimeout = 120s;
+constexpr Duration kPollInterval = 1s;
+
+class Run {
+ public:
+  explicit Run(uint64_t seed)
+      : scenario_(draw_scenario(seed)),
+        cluster_(seed, scenario_.cluster, scenario_.simulator),
+        workload_(cluster_.get_client().create<Workload>(cluster_, scenario_.workload)) {}
+
+  RunResult execute() {
+    Report& report = cluster_.get_report();
+    report.record_event("scenario: {}", format_scenario(scenario_));
+    bool is_passing = run_step("startup", cluster_.wait_until_ready()) &&
+                      run_step("volume creation", workload_.create_initial_volumes());
+    for (uint32_t round = 0; is_passing && round < scenario_.round_count; ++round) {
+      is_passing = run_round();
+    }
+    if (is_passing && run_step("volume deletion", workload_.delete_volumes()) &&
+        run_step("reclamation", wait_until(&Run::check_reclamation))) {
+      report.record_event("run ended: sent_bytes={}",
+                          cluster_.get_simulator().get_links().get_sent_bytes());
+    }
+    return {report.get_violation(), report.get_trace_checksum(), report.get_counters()};
+  }
+
+ private:
+  bool run_round() {
+    cluster_.get_client().execute([&] { workload_.start(); });
+    FaultInjector(cluster_, scenario_.faults).run_for(scenario_.round_duration);
+    return run_step("completion of operations", workload_.stop()) &&
+           run_step("progress of writes", workload_.verify_progress()) &&
+           run_step("return to full redundancy", wait_until(&Run::check_redundancy)) &&
+           verify_content();
+  }
+
+  // Reads everything, in half of the runs without a cache and without any three storage nodes.
+  bool verify_content() {
+    SeededRandom& random = cluster_.get_simulator().get_random();
+    if (random.draw_bool(0.5)) {
+      return run_step("final read", workload_.verify_content());
+    }
+    for (Node* gateway : cluster_.get_nodes(NodeRole::kGateway)) {
+      gateway->process.restart();
+    }
+    NodeList stopped_nodes = cluster_.get_nodes(NodeRole::kStorage);
+    std::ranges::rotate(stopped_nodes,
+                        stopped_nodes.begin() + random.draw_below(stopped_nodes.size()));
+    stopped_nodes.resize(kParityFragmentCount);
+    for (Node* node : stopped_nodes) {
+      node->process.lose_power();
+    }
+    const bool is_passing = run_step("degraded final read", workload_.verify_content());
+    for (Node* node : stopped_nodes) {
+      node->process.restart();
+    }
+    return is_passing;
+  }
+
+  // Runs `task` in the client process. Returns false if there is a violation.
+  bool run_step(std::string_view name, Task<Status> task) {
+    Report& report = cluster_.get_report();
+    if (report.get_violation()) {
+      return false;
+    }
+    report.record_event("step started: {}", name);
+    last_problem_ = "no reply";
+    step_result_.reset();
+    cluster_.get_client().spawn(store_result(std::move(task), step_result_));
+    if (cluster_.run_until([&] { return step_result_.has_value(); }, kStepTimeout)) {
+      report.expect_success(*step_result_, name);
+    } else {
+      report.record_violation("{} timed out: {}", name, last_problem_);
+    }
+    return !report.get_violation();
+  }
+
+  Task<Status> wait_until(Task<Status> (Run::*check)()) {
+    while (true) {
+      const Status status = co_await (this->*check)();
+      if (status) {
+        co_return status;
+      }
+      last_problem_ = status.error().message;
+      co_await sleep_for(kPollInterval);
+    }
+  }
+
+  Task<Status> check_redundancy() {
+    const management::ClusterStatus status = co_await get_status(cluster_.make_context());
+    if (status.health != management::Health::kOk) {
+      co_return make_error(ErrorCode::kBusy, "{}", fmt::join(status.problems, " "));
+    }
+    CO_RETURN_IF_ERROR(co_await check_fragments());
+    co_return Status();
+  }
+
+  Task<Status> check_reclamation() {
+    const management::ClusterStatus status = co_await get_status(cluster_.make_context());
+    if (status.raw_used_bytes != 0) {
+      co_return make_error(ErrorCode::kBusy, "raw_used_bytes={}", status.raw_used_bytes);
+    }
+    CO_ASSIGN_OR_RETURN(const auto report, co_await check_fragments());
+    if (report.referenced_fragment_count != 0) {
+      co_return make_error(ErrorCode::kBusy, "referenced_fragment_count={}",
+                           report.referenced_fragment_count);
+    }
+    co_return Status();
+  }
+
+  Task<Result<management::CheckReport>> check_fragments() {
+    CO_ASSIGN_OR_RETURN(auto report,
+                        co_await check_cluster(cluster_.make_context(), {.is_deep = true}));
+    if (report.missing_fragment_count + report.corrupt_fragment_count +
+            report.orphan_fragment_count !=
+        0) {
+      co_return make_error(ErrorCode::kBusy, "missing={} corrupt={} orphan={}: {}",
+                           report.missing_fragment_count, report.corrupt_fragment_count,
+                           report.orphan_fragment_count, fmt::join(report.problems, " "));
+    }
+    co_return report;
+  }
+
+  Scenario scenario_;
+  std::optional<Status> step_result_;
+  std::string last_problem_;  // Why the current step has not ended.
+  Cluster cluster_;
+  Workload& workload_;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed) { return Run(seed).execute(); }
+
+}  // namespace caldera::simulation

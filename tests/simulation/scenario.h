@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "simulation/cluster.h"
+#include "simulation/fault_injector.h"
+#include "simulation/workload_options.h"
+
+namespace caldera::simulation {
+
+// Everything that a seed decides before its run starts.
+struct Scenario {
+  SimulatorOptions simulator;
+  ClusterConfiguration cluster;
+  WorkloadOptions workload;
+  FaultOptions faults;
+
+  // Each round runs the workload under faults, lets the cluster heal, and verifies it.
+  uint32_t round_count = 1;
+  Duration round_duration;
+};
+
+Scenario draw_scenario(uint64_t seed);
+
+// Returns the main settings, as one line.
+std::string format_scenario(const Scenario& scenario);
+
+}  // namespace caldera::simulation

@@ -1,0 +1,215 @@
+#include "simulation/volume_operator.h"
+
+#include <algorithm>
+
+#include "management/attachments.h"
+#include "management/snapshots.h"
+#include "management/volumes.h"
+#include "simulation/nbd_requests.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+namespace {
+
+constexpr Duration kWriteRetryDelay = 500ms;
+
+Status add_context(Status status, std::string_view subject) {
+  return status ? status : make_error(status.error().code, "{}: {}", subject, status.error());
+}
+
+}  // namespace
+
+VolumeOperator::VolumeOperator(WorkloadContext& context, std::string name,
+                               const CellValues& content)
+    : context_(context), name_(std::move(name)), model_(std::make_shared<VolumeModel>(content)) {}
+
+Task<Status> VolumeOperator::start_load() {
+  if (!load_) {
+    co_return co_await attach_volume(false);
+  }
+  load_->start();
+  co_return Status();
+}
+
+void VolumeOperator::stop_load() {
+  revoked_load_ = nullptr;
+  if (load_) {
+    load_->stop();
+  }
+}
+
+Task<Status> VolumeOperator::run_random_operation() {
+  SeededRandom& random = context_.random;
+  const uint64_t choice = random.draw_below(10);
+  if (choice == 0) {
+    co_return co_await resize_volume();
+  }
+  if (choice == 1 && load_) {
+    co_return co_await detach_volume();
+  }
+  if (choice <= 3 || !load_) {
+    co_return co_await attach_volume(load_ != nullptr);
+  }
+  if (snapshots_.empty() ||
+      (choice <= 6 && snapshots_.size() < context_.options.max_snapshot_count)) {
+    co_return co_await create_snapshot();
+  }
+  const std::string snapshot = draw_element(random, snapshots_).first;
+  if (choice == 7) {
+    co_return co_await roll_back_volume(snapshot);
+  }
+  CO_RETURN_IF_ERROR(co_await verify_snapshot(snapshot));
+  co_return choice == 8 ? Status() : co_await delete_snapshot(snapshot);
+}
+
+Task<Result<CellValues>> VolumeOperator::create_clone(std::string name) {
+  if (snapshots_.empty()) {
+    CO_RETURN_IF_ERROR(co_await create_snapshot());
+  }
+  const auto& [snapshot, content] = draw_element(context_.random, snapshots_);
+  record_operation("clone", fmt::format("{} {}", snapshot, name));
+  CO_RETURN_IF_ERROR(co_await management::clone_volume(context_.cluster.make_context(),
+                                                       {name_, snapshot}, std::move(name)));
+  co_return content;
+}
+
+Task<Status> VolumeOperator::verify_progress() {
+  if (!load_) {
+    CO_RETURN_IF_ERROR(co_await attach_volume(false));
+    stop_load();
+  }
+  while (!co_await load_->write_once({0, kCellsPerBlock})) {
+    co_await sleep_for(kWriteRetryDelay);
+  }
+  co_return Status();
+}
+
+Task<Status> VolumeOperator::verify_content() {
+  const CellRange range{0, model_->get_cell_count()};
+  const VolumeModel::Time start_time = model_->advance_time();
+  CO_ASSIGN_OR_RETURN(const CellValues content,
+                      co_await read_export(context_.network, load_->get_target().uri, range.end));
+  CO_RETURN_IF_ERROR(model_->check_read(range, content, start_time));
+  for (const std::string& snapshot : std::views::keys(snapshots_)) {
+    CO_RETURN_IF_ERROR(co_await verify_snapshot(snapshot));
+  }
+  co_return Status();
+}
+
+Task<Status> VolumeOperator::delete_volume() {
+  CO_RETURN_IF_ERROR(co_await detach_volume());
+  record_operation("delete_volume");
+  co_return co_await management::delete_volumes(context_.cluster.make_context(), {name_});
+}
+
+Task<Status> VolumeOperator::attach_volume(bool is_forced) {
+  const management::AttachOptions options{draw_gateway(), is_forced,
+                                          context_.random.draw_bool(0.3)};
+  record_operation(is_forced ? "takeover" : "attach", *options.gateway);
+  if (load_) {
+    load_->begin_revocation();
+  }
+  CO_ASSIGN_OR_RETURN(
+      const auto attachments,
+      co_await management::attach_volumes(context_.cluster.make_context(), {name_}, options));
+  retire_load();
+  CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+  load_ = std::make_unique<AttachmentLoad>(
+      context_, model_,
+      AttachmentLoad::Target{name_, std::move(uri), options.is_shared, ++attachment_count_});
+  load_->start();
+  co_return Status();
+}
+
+Task<Status> VolumeOperator::detach_volume() {
+  if (load_) {
+    record_operation("detach");
+    load_->begin_revocation();
+    CO_RETURN_IF_ERROR(
+        co_await management::detach_volumes(context_.cluster.make_context(), {name_}));
+    retire_load();
+  }
+  co_return Status();
+}
+
+void VolumeOperator::retire_load() {
+  if (load_) {
+    context_.report.record_event("attachment revoked: volume={}", name_);
+    load_->finish_revocation();
+    revoked_load_ = std::move(load_);
+  }
+}
+
+// Reads the new snapshot at once, so that its content is known exactly from then on.
+Task<Status> VolumeOperator::create_snapshot() {
+  const std::string snapshot = fmt::format("snapshot-{}", created_snapshot_count_++);
+  record_operation("create_snapshot", snapshot);
+  const VolumeModel::Time start_time = model_->advance_time();
+  CO_RETURN_IF_ERROR(
+      co_await management::create_snapshots(context_.cluster.make_context(), {{name_, snapshot}}));
+  const VolumeModel::Interval interval{start_time, model_->advance_time()};
+  CO_ASSIGN_OR_RETURN(snapshots_[snapshot],
+                      co_await read_snapshot(snapshot, model_->get_cell_count()));
+  co_return add_context(model_->check_snapshot(snapshots_[snapshot], interval), snapshot);
+}
+
+Task<Result<CellValues>> VolumeOperator::read_snapshot(std::string snapshot, uint32_t cell_count) {
+  const std::vector<management::SnapshotName> names = {{name_, std::move(snapshot)}};
+  const management::Context context = context_.cluster.make_context();
+  CO_ASSIGN_OR_RETURN(const auto attachments,
+                      co_await management::attach_snapshots(context, names, {draw_gateway()}));
+  CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+  auto content = co_await read_export(context_.network, std::move(uri), cell_count);
+  CO_RETURN_IF_ERROR(co_await management::detach_snapshots(context, names));
+  co_return content;
+}
+
+Task<Status> VolumeOperator::verify_snapshot(std::string snapshot) {
+  record_operation("verify_snapshot", snapshot);
+  const CellValues& expected = snapshots_.at(snapshot);
+  CO_ASSIGN_OR_RETURN(const CellValues actual, co_await read_snapshot(snapshot, expected.size()));
+  if (const auto [left, right] = std::ranges::mismatch(actual, expected); left != actual.end()) {
+    co_return make_error(ErrorCode::kCorrupt, "{}: cell {} holds write {}, expected write {}",
+                         snapshot, left - actual.begin(), *left, *right);
+  }
+  co_return Status();
+}
+
+Task<Status> VolumeOperator::delete_snapshot(std::string snapshot) {
+  record_operation("delete_snapshot", snapshot);
+  snapshots_.erase(snapshot);
+  return management::delete_snapshots(context_.cluster.make_context(), {{name_, snapshot}});
+}
+
+Task<Status> VolumeOperator::roll_back_volume(std::string snapshot) {
+  CO_RETURN_IF_ERROR(co_await detach_volume());
+  record_operation("roll_back", snapshot);
+  CO_RETURN_IF_ERROR(
+      co_await management::roll_back_snapshot(context_.cluster.make_context(), {name_, snapshot}));
+  model_ = std::make_shared<VolumeModel>(snapshots_.at(snapshot));
+  co_return co_await attach_volume(false);
+}
+
+Task<Status> VolumeOperator::resize_volume() {
+  uint32_t cell_count = model_->get_cell_count() + draw_between(context_.random, 1, 100);
+  while (get_cell_offset(cell_count) % management::kVolumeSizeAlignment != 0) {
+    ++cell_count;
+  }
+  record_operation("resize", fmt::to_string(cell_count));
+  CO_RETURN_IF_ERROR(co_await management::resize_volume(context_.cluster.make_context(), name_,
+                                                        get_cell_offset(cell_count)));
+  model_->append_cells(CellValues(cell_count - model_->get_cell_count(), kZeros));
+  co_return Status();
+}
+
+std::string VolumeOperator::draw_gateway() {
+  const std::vector<Node*> gateways = context_.cluster.get_nodes(NodeRole::kGateway);
+  return draw_element(context_.random, gateways)->get_name();
+}
+
+void VolumeOperator::record_operation(std::string_view operation, std::string_view argument) {
+  context_.report.record_event("operation: {} {} {}", operation, name_, argument);
+  context_.report.increment_counter(fmt::format("operation.{}", operation));
+}
+
+}  // namespace caldera::simulation

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "simulation/attachment_load.h"
+
+namespace caldera::simulation {
+
+// Performs the management operations on one volume, one at a time, while its clients send requests.
+// No operation has a deadline, so each must succeed: any error is a violation.
+class VolumeOperator {
+ public:
+  // The volume `name` must exist, be detached, and hold `content`.
+  VolumeOperator(WorkloadContext& context, std::string name, const CellValues& content);
+
+  const std::string& get_name() const { return name_; }
+
+  // Attaches the volume if necessary, and starts its clients.
+  Task<Status> start_load();
+  void stop_load();
+
+  // Creates, verifies or deletes a snapshot, rolls back, resizes, reattaches or takes over.
+  Task<Status> run_random_operation();
+
+  // Creates the volume `name` from a random snapshot, and returns its content.
+  Task<Result<CellValues>> create_clone(std::string name);
+
+  // Returns once a write has been acknowledged.
+  Task<Status> verify_progress();
+
+  // Reads the whole volume and all its snapshots.
+  Task<Status> verify_content();
+
+  Task<Status> delete_volume();
+
+ private:
+  Task<Status> attach_volume(bool is_forced);
+  Task<Status> detach_volume();
+  void retire_load();
+  Task<Status> create_snapshot();
+  Task<Result<CellValues>> read_snapshot(std::string snapshot, uint32_t cell_count);
+  Task<Status> verify_snapshot(std::string snapshot);
+  Task<Status> delete_snapshot(std::string snapshot);
+  Task<Status> roll_back_volume(std::string snapshot);
+  Task<Status> resize_volume();
+  std::string draw_gateway();
+  void record_operation(std::string_view operation, std::string_view argument = {});
+
+  WorkloadContext& context_;
+  std::string name_;
+  std::shared_ptr<VolumeModel> model_;
+  std::map<std::string, CellValues> snapshots_;
+  uint32_t created_snapshot_count_ = 0;
+  uint32_t attachment_count_ = 0;
+  std::unique_ptr<AttachmentLoad> load_;          // Null while the volume is detached.
+  std::unique_ptr<AttachmentLoad> revoked_load_;  // Keeps using the previous URI.
+};
+
+}  // namespace caldera::simulation

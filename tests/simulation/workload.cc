@@ -1,0 +1,161 @@
+#include "simulation/workload.h"
+
+#include "management/attachments.h"
+#include "management/volumes.h"
+#include "simulation/nbd_requests.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+namespace {
+
+constexpr Duration kMaxClusterOperationDelay = 4s;
+constexpr uint32_t kFillRequestLength = 512 * kKiB;
+
+Task<> expect_success(Report& report, std::string subject, Task<Status> task) {
+  report.expect_success(co_await task, subject);
+}
+
+// Writes the export `uri` from its start until ENOSPC, and then returns true.
+Task<Result<bool>> fill_export(Network& network, nbd::Uri uri) {
+  const Buffer data = encode_cells({0, kFillRequestLength / kBlockSize * kCellsPerBlock}, 1);
+  for (uint64_t offset = 0;;) {
+    CO_ASSIGN_OR_RETURN(const auto client, co_await connect_with_retries(network, uri));
+    Result<Buffer> reply;
+    while ((reply = co_await client->call(nbd::Command::kWrite, offset, data.size(), data))) {
+      offset += data.size();
+    }
+    if (has_error(reply, ErrorCode::kNoSpace)) {
+      co_return true;
+    }
+    if (!has_error(reply, ErrorCode::kUnavailable)) {
+      co_return std::unexpected(reply.error());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> Workload::create_initial_volumes() {
+  const uint32_t cell_count = context_.options.volume_block_count * kCellsPerBlock;
+  for (; live_volume_count_ < context_.options.initial_volume_count; ++live_volume_count_) {
+    const std::string name = make_volume_name();
+    CO_RETURN_IF_ERROR(co_await management::create_volumes(context_.cluster.make_context(), {name},
+                                                           get_cell_offset(cell_count)));
+    volumes_.emplace_back(context_, name, CellValues(cell_count, kZeros));
+  }
+  co_return Status();
+}
+
+void Workload::start() {
+  is_stopping_ = false;
+  for (auto volume = volumes_.begin(); volume != volumes_.end(); ++volume) {
+    spawn_checked(volume->get_name(), operate_volume(volume));
+  }
+  if (context_.options.fills_cluster) {
+    spawn_checked("fill", fill_cluster());
+  }
+  if (context_.options.drains_node && !std::exchange(has_drained_node_, true)) {
+    spawn_checked("drain", drain_node());
+  }
+}
+
+Task<Status> Workload::stop() {
+  is_stopping_ = true;
+  stop_requested_.notify_all();
+  co_await tasks_.join();
+  co_return Status();
+}
+
+Task<Status> Workload::verify_progress() { return visit_volumes(&VolumeOperator::verify_progress); }
+
+Task<Status> Workload::verify_content() { return visit_volumes(&VolumeOperator::verify_content); }
+
+Task<Status> Workload::delete_volumes() { return visit_volumes(&VolumeOperator::delete_volume); }
+
+void Workload::spawn_checked(std::string subject, Task<Status> task) {
+  tasks_.spawn(expect_success(context_.report, std::move(subject), std::move(task)));
+}
+
+Task<Status> Workload::operate_volume(VolumePosition volume) {
+  CO_RETURN_IF_ERROR(co_await volume->start_load());
+  while (co_await wait_for_next_operation(context_.options.max_operation_interval)) {
+    if (context_.random.draw_bool(0.1) && live_volume_count_ < context_.options.max_volume_count) {
+      CO_RETURN_IF_ERROR(co_await add_clone(*volume));
+    } else if (context_.random.draw_bool(0.05) && live_volume_count_ > 1) {
+      --live_volume_count_;
+      CO_RETURN_IF_ERROR(co_await volume->delete_volume());
+      volumes_.erase(volume);
+      co_return Status();
+    } else {
+      CO_RETURN_IF_ERROR(co_await volume->run_random_operation());
+    }
+  }
+  volume->stop_load();
+  co_return Status();
+}
+
+Task<Status> Workload::add_clone(VolumeOperator& source) {
+  ++live_volume_count_;
+  const std::string name = make_volume_name();
+  CO_ASSIGN_OR_RETURN(const CellValues content, co_await source.create_clone(name));
+  spawn_checked(name, operate_volume(volumes_.emplace(volumes_.end(), context_, name, content)));
+  co_return Status();
+}
+
+// Takes all free space with an extra volume, and deletes it when the workload stops.
+Task<Status> Workload::fill_cluster() {
+  const management::Context context = context_.cluster.make_context();
+  const std::vector<std::string> names = {make_volume_name()};
+  CO_RETURN_IF_ERROR(co_await management::create_volumes(context, names, kGiB));
+  const std::string gateway = context_.cluster.get_node(NodeRole::kGateway, 0).get_name();
+  CO_ASSIGN_OR_RETURN(const auto attachments,
+                      co_await management::attach_volumes(context, names, {gateway}));
+  CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+  std::optional<Result<bool>> is_full;
+  TaskScope writer;
+  writer.spawn(store_result(fill_export(context_.network, std::move(uri)), is_full));
+  while (!is_stopping_) {
+    co_await stop_requested_.wait();
+  }
+  writer.cancel_all();
+  if (is_full) {
+    CO_RETURN_IF_ERROR(*is_full);
+    context_.report.increment_counter("operation.fill_cluster");
+  }
+  CO_RETURN_IF_ERROR(co_await management::detach_volumes(context, names));
+  co_return co_await management::delete_volumes(context, names);
+}
+
+Task<Status> Workload::drain_node() {
+  const std::vector<Node*> nodes = context_.cluster.get_nodes(NodeRole::kStorage);
+  if (nodes.size() == kFragmentCount ||
+      !co_await wait_for_next_operation(kMaxClusterOperationDelay)) {
+    co_return Status();
+  }
+  const std::string name = draw_element(context_.random, nodes)->get_name();
+  context_.report.record_event("operation: drain {}", name);
+  context_.report.increment_counter("operation.drain");
+  CO_RETURN_IF_ERROR(co_await management::start_drain(context_.cluster.make_context(), name));
+  co_return co_await management::wait_until_drained(context_.cluster.make_context(), name);
+}
+
+Task<Status> Workload::visit_volumes(Task<Status> (VolumeOperator::*method)()) {
+  for (VolumeOperator& volume : volumes_) {
+    spawn_checked(volume.get_name(), (volume.*method)());
+  }
+  co_await tasks_.join();
+  co_return Status();
+}
+
+std::string Workload::make_volume_name() {
+  return fmt::format("volume-{}", created_volume_count_++);
+}
+
+Task<bool> Workload::wait_for_next_operation(Duration max_delay) {
+  if (!is_stopping_) {
+    co_await stop_requested_.wait_for(context_.random.draw_duration(0s, max_delay));
+  }
+  co_return !is_stopping_;
+}
+
+}  // namespace caldera::simulation

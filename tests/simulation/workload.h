@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+
+#include "simulation/volume_operator.h"
+
+namespace caldera::simulation {
+
+// All volumes of a run, with their operators and clients. It lives in the client process. An error
+// from any method is a violation.
+class Workload {
+ public:
+  Workload(Cluster& cluster, WorkloadOptions options) : context_(cluster, options) {}
+
+  Task<Status> create_initial_volumes();
+
+  // Starts requests and management operations, which continue until stop().
+  void start();
+
+  // Waits for the management operations in progress, and drops all connections.
+  Task<Status> stop();
+
+  // Returns once each volume has accepted a write.
+  Task<Status> verify_progress();
+
+  // Reads every volume and snapshot.
+  Task<Status> verify_content();
+
+  Task<Status> delete_volumes();
+
+ private:
+  using VolumePosition = std::list<VolumeOperator>::iterator;
+
+  void spawn_checked(std::string subject, Task<Status> task);
+  Task<Status> operate_volume(VolumePosition volume);
+  Task<Status> add_clone(VolumeOperator& source);
+  Task<Status> fill_cluster();
+  Task<Status> drain_node();
+  Task<Status> visit_volumes(Task<Status> (VolumeOperator::*method)());
+  std::string make_volume_name();
+
+  // Sleeps for a random time. Returns false, possibly earlier, once the workload is stopping.
+  Task<bool> wait_for_next_operation(Duration max_delay);
+
+  WorkloadContext context_;
+  std::list<VolumeOperator> volumes_;
+  size_t live_volume_count_ = 0;  // With those being created, and without those being deleted.
+  uint32_t created_volume_count_ = 0;
+  bool has_drained_node_ = false;
+  bool is_stopping_ = false;
+  WaitQueue stop_requested_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera::simulation

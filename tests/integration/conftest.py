@@ -1,0 +1,61 @@
+"""Cluster fixtures. CALDERA_BINARY selects the executable, by default that of scripts/build."""
+
+import contextlib
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import DEFAULT_OPTIONS, REPOSITORY_DIRECTORY, Cluster
+
+LOG_TAIL_LINE_COUNT = 15
+
+
+@contextlib.contextmanager
+def create_directory() -> Iterator[Path]:
+    """The directory is in the build tree, because /tmp may be a tmpfs, which lacks direct I/O."""
+    parent = REPOSITORY_DIRECTORY / "build/integration"
+    parent.mkdir(parents=True, exist_ok=True)
+    directory = Path(tempfile.mkdtemp(dir=parent))
+    try:
+        yield directory
+    finally:
+        shutil.rmtree(directory)
+
+
+@contextlib.contextmanager
+def run_cluster(**options: object) -> Iterator[Cluster]:
+    """Fails on exit if a node has crashed. pytest shows the printed logs only for failed tests."""
+    with create_directory() as directory:
+        cluster = Cluster(directory)
+        try:
+            cluster.start_all(**DEFAULT_OPTIONS | options)
+            yield cluster
+        finally:
+            for name, log in cluster.read_logs().items():
+                print(f"--- {name}", *log.splitlines()[-LOG_TAIL_LINE_COUNT:], sep="\n")
+            cluster.stop_all()
+        reports = cluster.get_crash_reports()
+        assert not reports, "\n".join(reports)
+
+
+@pytest.fixture
+def start_cluster() -> Iterator[Callable[..., Cluster]]:
+    """A function that starts a cluster for this test, with the options of Cluster.start_all()."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(run_cluster(**options))
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """A new cluster of 14 storage nodes, 7 metadata nodes, 2 gateways and 2 workers."""
+    return start_cluster()
+
+
+@pytest.fixture
+def scratch_directory() -> Iterator[Path]:
+    """Like tmp_path, but deleted after the test."""
+    with create_directory() as directory:
+        yield directory

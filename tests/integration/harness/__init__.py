@@ -1,0 +1,1 @@
+"""Drives local Caldera clusters from outside, through the CLI, NBD and signals."""

@@ -1,0 +1,22 @@
+# Repair policy
+
+## Problem
+
+Rebuilding a fragment reads eight times its size. Starting at once wastes that on every reboot, and a
+flapping rack would repeat it. Starting late leaves chunks close to loss. These rules were reasoned,
+and are checked by `job_scheduler_test.cc`; their rates were not measured.
+
+## Decision
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When? | At once for a missing, retired or draining fragment. For a node that is down, after 30 s divided by the square of the chunk's unavailable fragments: 30, 7.5 and 3.3 s. | One delay for all: too short for a reboot, or too long for a chunk with 8 fragments left. |
+| Flapping? | A node's down time restarts whenever it is up, so short outages cause no repair. | |
+| Which first? | The fewest available fragments. A drain therefore comes last. | Node by node, which leaves the worst chunks waiting. |
+| How are they found? | A sweep over the chunk tables, 50,000 chunks a step, only while the shard references an unhealthy node or a missing fragment. The queue keeps the worst 65,536. | An index from nodes to chunks: 11 more entries for each chunk, on every replica, for a rare event. |
+| No spare host? | The leader counts the healthy hosts without a fragment of the chunk, and hands out only what fits. | Letting the worker fail, which reads 8 fragments each time. |
+| A failed job? | The chunk waits 10 s, and the shard hands out no repair for 100 ms. | An immediate retry, which keeps a lost chunk at the head of the queue. |
+| How fast? | Workers pull one chunk a job: 4 at once and 128 MiB/s of rebuilt fragments for each worker, and 64 at once for each shard. Repairs have their own slots. | Slots shared with compaction, which would let a rebuild fill the cluster with garbage. |
+
+Down times are volatile, so a new leader restarts the delay. Degraded segments are not repaired: they
+are destaged, by their gateway or, without one, by a worker.

@@ -1,0 +1,65 @@
+#include "blockmap/entry_flattener.h"
+
+#include <gmock/gmock.h>
+
+#include "blockmap/run_page.h"
+#include "support/entry_model.h"
+#include "support/seeded_random.h"
+
+namespace caldera {
+namespace {
+
+MapEntry make_entry(uint64_t first_block, uint32_t block_count, uint64_t version, EntryKind kind) {
+  return {.first_block = first_block,
+          .version = Version(version),
+          .object_offset = kind == EntryKind::kZero ? 0 : static_cast<uint32_t>(first_block),
+          .block_count = block_count,
+          .kind = kind};
+}
+
+TEST(EntryFlattenerTest, PreservesEveryRetainedVersionAndNothingElse) {
+  constexpr uint64_t kBlockCount = 100;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededRandom random(seed);
+    const auto entries = draw_entries(random, Version(), 1 + seed, kBlockCount);
+    std::vector<Version> retained;
+    for (const MapEntry& entry : entries) {
+      if (&entry == &entries.back() || random.draw_below(40) == 0) {
+        retained.push_back(entry.version);
+      }
+    }
+    const auto flat = flatten_entries(entries, retained);
+    for (const Version version : retained) {
+      ASSERT_EQ(resolve_blocks(flat, version, kBlockCount),
+                resolve_blocks(entries, version, kBlockCount));
+    }
+    for (size_t index = 0; index < flat.size(); ++index) {
+      ASSERT_THAT(retained, testing::Contains(flat[index].version));
+      ASSERT_TRUE(index == 0 || is_in_run_order(flat[index - 1], flat[index]));
+    }
+  }
+}
+
+TEST(EntryFlattenerTest, KeepsALongZeroEntryWholeAboveHiddenEntries) {
+  const MapEntry zeros = make_entry(0, 1'000'000, 3, EntryKind::kZero);
+  EXPECT_THAT(flatten_entries({make_entry(5, 1, 1, EntryKind::kChunk),
+                               make_entry(900, 4, 2, EntryKind::kChunk), zeros},
+                              std::array{Version(3)}),
+              testing::ElementsAre(zeros));
+}
+
+TEST(EntryFlattenerTest, JoinsChunkEntriesButNotJournalEntries) {
+  const std::array retained = {Version(9)};
+  EXPECT_THAT(flatten_entries(
+                  {make_entry(0, 1, 1, EntryKind::kChunk), make_entry(1, 2, 2, EntryKind::kChunk)},
+                  retained),
+              testing::ElementsAre(make_entry(0, 3, 9, EntryKind::kChunk)));
+  EXPECT_THAT(flatten_entries({make_entry(0, 1, 1, EntryKind::kJournal),
+                               make_entry(1, 1, 2, EntryKind::kJournal)},
+                              retained),
+              testing::SizeIs(2));
+}
+
+}  // namespace
+}  // namespace caldera

@@ -1,0 +1,179 @@
+#include "metadata/jobs/job_scheduler.h"
+
+#include "metadata/shard/mutations.h"
+#include "protocol/victim_selection.h"
+#include "shard_test_support.h"
+
+namespace caldera::shard_test {
+namespace {
+
+class ManualClock final : public Clock {
+ public:
+  Instant get_time() const override { return time; }
+  WallTime get_wall_time() const override { return {}; }
+
+  Instant time;
+};
+
+class JobSchedulerTest : public testing::Test {
+ protected:
+  static constexpr MapId kMap{1};
+
+  JobSchedulerTest() {
+    state.maps.insert(kMap, {.id = kMap}).ranges.insert(0, {});
+    state.sessions.insert(SessionId(1), {});
+    state.sessions.insert(SessionId(2), {});
+    for (uint32_t host = 1; host <= 12; ++host) {
+      nodes[get_node(host)].info.set_is_up(true);
+    }
+    set_free_percent(50);
+  }
+
+  MapState& get_map() { return state.maps.get_mutable(kMap); }
+  proto::StorageNodeInfo& get_info(uint32_t host) { return nodes.at(get_node(host)).info; }
+
+  void set_free_percent(uint64_t percent) {
+    for (auto& [id, node] : nodes) {
+      node.info.mutable_space()->set_capacity_bytes(110 * kGiB);
+      node.info.mutable_space()->set_used_bytes((100 - percent) * kGiB);
+      node.info.mutable_space()->set_user_available_bytes(percent * kGiB);
+    }
+  }
+
+  // Adds a run with one chunk of 8000 blocks on hosts 1 to 11.
+  void add_run(uint64_t entry_count, uint32_t live_block_count = 8000, FragmentMask missing = 0) {
+    MapState& map = get_map();
+    map.ranges.get_mutable(0).runs.push_back({{map.version, map.version + 1, entry_count}});
+    map.version = map.version + 1;
+    ++map.edit_count;
+    Chunk chunk = make_chunk({SessionId(1), map.version.value});
+    chunk.version = map.version;
+    chunk.block_count = 8000;
+    chunk.live_block_count = live_block_count;
+    chunk.missing_fragments = missing;
+    add_chunk(state, map, 0, chunk);
+  }
+
+  // Polls after `delay`, and reports the jobs of earlier polls as running.
+  std::optional<proto::Job> poll_job(Duration delay = 200ms, uint64_t session = 1) {
+    clock.time += delay;
+    proto::PollJobRequest& request = requests[session];
+    request.set_session(session);
+    request.set_sequence(request.sequence() + 1);
+    request.set_accepts_map_job(true);
+    request.set_accepts_repair(true);
+    scheduler.record_map_changes({&kMap, 1});
+    scheduler.refresh_conditions(nodes, 1);
+    scheduler.record_poll(request);
+    std::optional<proto::Job> job = scheduler.claim_job(request);
+    if (job) {
+      request.add_running_jobs(job->id());
+    }
+    return job;
+  }
+
+  ManualClock clock;
+  Scheduler event_scheduler{clock};
+  Scheduler::Activation activation{event_scheduler};
+  ShardState state{kShard};
+  JobOptions options;
+  HashMap<NodeId, StorageNode> nodes;
+  JobScheduler scheduler{state, 1, options};
+  std::map<uint64_t, proto::PollJobRequest> requests;
+};
+
+TEST_F(JobSchedulerTest, MergesOnlyTheSmallRunsAboveTheLimit) {
+  add_run(1'000'000);
+  for (int count = 0; count < 7; ++count) {
+    add_run(100);
+  }
+  EXPECT_FALSE(poll_job());
+  add_run(100);
+  const proto::CompactionJob job = poll_job().value().compaction();
+  EXPECT_EQ(job.base_version(), 1);
+  EXPECT_EQ(job.last_version(), 9);
+  EXPECT_FALSE(poll_job(200ms, 2));
+}
+
+TEST_F(JobSchedulerTest, MergesNewRunsBesideALongCompaction) {
+  add_run(1'000'000);
+  ++get_map().release_count;
+  EXPECT_EQ(poll_job().value().compaction().base_version(), 0);
+  for (int count = 0; count < 8; ++count) {
+    add_run(1'000'000);
+  }
+  EXPECT_EQ(poll_job().value().compaction().base_version(), 1);
+  EXPECT_FALSE(poll_job());
+}
+
+TEST_F(JobSchedulerTest, ClaimEndsWhenItsWorkerIsSilentClosedOrFails) {
+  add_run(1);
+  ++get_map().release_count;
+  ASSERT_TRUE(poll_job());
+  EXPECT_FALSE(poll_job(options.claim_timeout / 2, 2));
+  EXPECT_TRUE(poll_job(options.claim_timeout / 2, 2));
+  state.sessions.erase(SessionId(2));
+  ASSERT_TRUE(poll_job());
+  requests[1].mutable_failed_jobs()->Swap(requests[1].mutable_running_jobs());
+  EXPECT_FALSE(poll_job());
+  EXPECT_TRUE(poll_job(options.retry_delay));
+}
+
+TEST_F(JobSchedulerTest, ReclaimsWhenSpaceIsScarce) {
+  add_run(7000, 7000);
+  EXPECT_FALSE(poll_job());
+  set_free_percent(2);
+  EXPECT_TRUE(poll_job());
+}
+
+TEST_F(JobSchedulerTest, ReclaimsWhenIdleButLeavesNearlyFullChunks) {
+  add_run(7990, 7990);
+  EXPECT_FALSE(poll_job());
+  EXPECT_FALSE(poll_job(options.idle_delay));
+  add_run(7000, 7000);
+  EXPECT_FALSE(poll_job());
+  const proto::CompactionJob job = poll_job(options.idle_delay).value().compaction();
+  const ChunkTable& chunks = get_map().ranges.get(0).chunks;
+  EXPECT_THAT(select_victims({chunks.begin(), chunks.end()}, job).victims,
+              testing::ElementsAre(chunks.find({SessionId(1), 2})));
+}
+
+TEST_F(JobSchedulerTest, DestagesOnlyMapsWithoutAHolder) {
+  add_run(1);
+  get_map().tail.resize(1);
+  get_map().holder = SessionId(2);
+  EXPECT_FALSE(poll_job());
+  EXPECT_FALSE(poll_job(options.destage_delay));
+  get_map().holder = SessionId();
+  EXPECT_FALSE(poll_job());
+  EXPECT_EQ(poll_job(options.destage_delay).value().destage().map(), kMap.value);
+  EXPECT_FALSE(poll_job(options.destage_delay));
+}
+
+TEST_F(JobSchedulerTest, RepairsTheChunkWithTheFewestFragmentsFirst) {
+  add_run(1, 8000, 0b001);
+  add_run(1, 8000, 0b110);
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b110);
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b001);
+  EXPECT_FALSE(poll_job(options.repair_sweep_interval));
+}
+
+TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {
+  add_run(1);
+  get_info(1).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  EXPECT_FALSE(poll_job(options.repair_delay - 2s));
+  EXPECT_EQ(poll_job(2s).value().repair().fragments(), 0b1);
+}
+
+TEST_F(JobSchedulerTest, DrainWaitsForASpareHost) {
+  add_run(1);
+  get_info(2).set_state(proto::NODE_STATE_DRAINING);
+  get_info(12).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  get_info(12).set_is_up(true);
+  EXPECT_EQ(poll_job(options.repair_sweep_interval).value().repair().fragments(), 0b10);
+}
+
+}  // namespace
+}  // namespace caldera::shard_test

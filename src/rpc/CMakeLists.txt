@@ -1,1 +1,1 @@
-add_caldera_module(rpc caldera_runtime OpenSSL::SSL protobuf::libprotobuf-lite)
+add_caldera_module(rpc caldera_runtime OpenSSL::SSL ${IPSEC_MB_LIBRARY} protobuf::libprotobuf-lite)

@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "rpc/gcm_provider.h"
 #include "rpc/openssl_support.h"
 #include "rpc/tls_stream.h"
 
@@ -49,7 +50,8 @@ bool configure_context(SSL_CTX* context, const ParsedCredentials& credentials) {
 Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
                                                        const Credentials& credentials) {
   ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
-  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()),
+                                   SSL_CTX_free);
   if (!context || !configure_context(context.get(), parsed)) {
     return take_openssl_error(ErrorCode::kInvalidArgument, "configure TLS");
   }

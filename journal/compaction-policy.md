@@ -65,3 +65,11 @@ larger than all newer ones together. Such a merge may run beside a long compacti
 The relocation limits of a shard's running jobs sum to at most its share of half the free space,
 reserves included. If relocation fails, the job still merges. If the merged run cannot be written, the
 job still removes the chunks without live blocks.
+
+## On a real cluster
+
+One run with 13 storage nodes of 256 MiB, one worker and one volume of 1400 MiB, which is 58% of the
+usable space. After the prefill, fio wrote 2387 MiB of random 16 KiB blocks without an error, at
+57 MiB/s on a loaded machine. Five seconds later raw usage was 1.884 GiB, against 1.880 GiB for the
+live data, and it stayed there. The space of a 1200 MiB discard returned within 12 s. The main job's
+write amplification has not been measured on a cluster.

@@ -75,8 +75,13 @@ Task<Result<LocationList>> Volume::find_locations(uint64_t first_block, uint64_t
 
 Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buffer data) {
   for (uint64_t block = first_block; block < end_block;) {
-    CO_ASSIGN_OR_RETURN(std::shared_ptr<Hold> hold, co_await wait_for_hold());
-    PendingWrite write{.hold = std::move(hold), .first_block = block};
+    Result<std::shared_ptr<Hold>> hold = co_await wait_for_hold();
+    if (!hold) {
+      co_return block == first_block
+          ? std::unexpected(hold.error())
+          : make_error(ErrorCode::kUnavailable, "fenced after a part of the write was applied");
+    }
+    PendingWrite write{.hold = *std::move(hold), .first_block = block};
     write.block_count = end_block - block;
     if (!data.empty()) {
       const uint64_t range_size = write.hold->view->get_range_block_count();

@@ -35,7 +35,7 @@ class Volume {
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
 
   // Writes `data`, or zeros if it is empty, exactly once. Fails with kUnavailable if the volume was
-  // fenced while the outcome was unknown.
+  // fenced while the outcome was unknown, or after a part was applied.
   Task<Status> write_blocks(uint64_t first_block, uint64_t end_block, Buffer data);
 
  private:

@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace caldera {
+namespace {
+
+// kFenced promises that nothing was applied, so it is the result only if it is that of both parts.
+Status combine_parts(const Status& first, const Status& second) {
+  if (has_error(first, ErrorCode::kFenced) != has_error(second, ErrorCode::kFenced)) {
+    return make_error(ErrorCode::kUnavailable, "fenced after a part of the write was applied");
+  }
+  return second || has_error(first, ErrorCode::kUnavailable) ? first : second;
+}
+
+}  // namespace
 
 Task<Status> VolumeWriter::write(uint64_t writer_serial, uint64_t offset, uint64_t length,
                                  Buffer data) {
@@ -32,11 +43,9 @@ Task<Status> VolumeWriter::write(uint64_t writer_serial, uint64_t offset, uint64
     position += size;
   }
   Status status;
-  for (const Future<Status>& part : parts) {
-    if (Status part_status = co_await part.wait();
-        !part_status && !has_error(status, ErrorCode::kUnavailable)) {
-      status = std::move(part_status);
-    }
+  for (size_t index = 0; index < parts.size(); ++index) {
+    Status part_status = co_await parts[index].wait();
+    status = index == 0 ? std::move(part_status) : combine_parts(status, part_status);
   }
   co_return status;
 }

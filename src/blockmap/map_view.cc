@@ -72,6 +72,7 @@ Task<Result<std::shared_ptr<MapView>>> MapView::load_head(MapContext& context, S
   auto view = std::make_shared<MapView>(context, MapReference{shard, map, kHeadVersion});
   CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view->load_root(true));
   view->epoch_ = Epoch(header.epoch());
+  view->is_writable_ = header.is_writable();
   co_return view;
 }
 
@@ -154,20 +155,33 @@ Task<Result<proto::MapHeader>> MapView::load_header() const {
 
 bool MapView::is_head() const { return reference_.version == kHeadVersion; }
 
+// Compaction drops the entries of a version that is not retained, so a lookup of that version in
+// the state that `header` describes would find older data.
+Status MapView::check_version_retained(const proto::MapHeader& header) const {
+  if (!is_head() &&
+      !std::ranges::binary_search(header.snapshot_versions(), reference_.version.value)) {
+    return make_error(ErrorCode::kNotFound, "map {}.{} no longer retains version {}",
+                      reference_.shard, reference_.map, reference_.version);
+  }
+  if (is_head() && Epoch(header.epoch()) != epoch_) {
+    return make_error(ErrorCode::kFenced, "map {}.{} has epoch {}, expected {}", reference_.shard,
+                      reference_.map, header.epoch(), epoch_);
+  }
+  if (is_writable_ && !header.is_writable()) {
+    return make_error(ErrorCode::kFenced, "map {}.{} no longer belongs to a volume",
+                      reference_.shard, reference_.map);
+  }
+  return {};
+}
+
 Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
   proto::LoadMapRequest request;
   request.set_map(reference_.map.value);
   CO_ASSIGN_OR_RETURN(const proto::MapRoot root, co_await context_.io.cluster.call_shard(
                                                      reference_.shard, methods::kLoadMap, request));
   const proto::MapHeader& header = root.header();
-  if (!is_head() &&
-      !std::ranges::binary_search(header.snapshot_versions(), reference_.version.value)) {
-    co_return make_error(ErrorCode::kNotFound, "map {}.{} no longer retains version {}",
-                         reference_.shard, reference_.map, reference_.version);
-  }
-  if (is_head() && !is_first_load && Epoch(header.epoch()) != epoch_) {
-    co_return make_error(ErrorCode::kFenced, "map {}.{} has epoch {}, expected {}",
-                         reference_.shard, reference_.map, header.epoch(), epoch_);
+  if (!is_head() || !is_first_load) {
+    CO_RETURN_IF_ERROR(check_version_retained(header));
   }
   // A writer's own tail is newer than any that the shard can send.
   CO_RETURN_IF_ERROR(is_head() && !is_first_load ? tail_.update_chunks(root)
@@ -250,6 +264,7 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
     request.set_range_index(range_index);
     CO_ASSIGN_OR_RETURN(auto response, co_await context_.io.cluster.call_shard(
                                            reference_.shard, methods::kLoadRange, request));
+    CO_RETURN_IF_ERROR(check_version_retained(response.header()));
     if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
       observe_edit_count(response.header().edit_count());
       response.mutable_range()->set_index(range_index);

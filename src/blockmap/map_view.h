@@ -55,6 +55,7 @@ class MapView {
   };
 
   bool is_head() const;
+  Status check_version_retained(const proto::MapHeader& header) const;
   Task<Result<proto::MapHeader>> load_root(bool is_first_load);
   Task<Status> resolve(uint64_t first_block, uint64_t end_block, LocationList& locations);
   Task<Status> resolve_in_runs(uint64_t first_block, uint64_t end_block, LocationList& locations);
@@ -67,6 +68,7 @@ class MapView {
   MapReference reference_;
   Tail tail_;
   Epoch epoch_;
+  bool is_writable_ = false;  // For a head, as of the load.
   uint64_t range_block_count_ = 0;
   uint64_t edit_count_ = 0;
   uint64_t cache_generation_ = 0;

@@ -185,7 +185,8 @@ Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uin
     if (has_error(result, ErrorCode::kFenced)) {
       hold->end();
     }
-    if (result || !hold->is_ended) {
+    // Without a lease, an error may only mean that the volume has been detached and deleted.
+    if (result || (!hold->is_ended && hold->session->get_session().has_lease())) {
       co_return result;
     }
   }

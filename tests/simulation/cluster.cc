@@ -38,9 +38,10 @@ Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOpt
     metadata_addresses_.push_back(node->process.get_address());
   }
   for (Node& node : nodes_) {
-    node.process.start([this, &node](Runtime runtime) {
+    Network& network = networks_.emplace_back(node.process.get_runtime().network, monitor_);
+    node.process.start([this, &node, &network](Runtime runtime) {
       auto scope = std::make_unique<TaskScope>();
-      scope->spawn(supervise_role(node, runtime));
+      scope->spawn(supervise_role(node, {network, runtime.random}));
       return scope;
     });
   }

@@ -8,6 +8,7 @@
 #include "management/context.h"
 #include "management/nodes.h"
 #include "metadata/metadata_server.h"
+#include "simulation/monitored_network.h"
 #include "simulation/report.h"
 #include "storage/options.h"
 #include "support/simulator.h"
@@ -40,6 +41,7 @@ struct Node {
   std::string rack;
   SimulatedDisk* disk = nullptr;  // Null for gateways and workers.
   bool may_exit = false;          // Otherwise an exit of the role is a violation.
+  bool has_lost_data = false;
 };
 
 // The production code of every role, with one simulated host for each node and one for all clients.
@@ -79,6 +81,8 @@ class Cluster {
   Simulator simulator_;
   Report report_{simulator_};
   Process& client_ = simulator_.add_process(std::string(kClientHost));
+  ProtocolMonitor monitor_{report_};
+  std::deque<MonitoredNetwork> networks_;
   std::deque<Node> nodes_;
   std::vector<Address> metadata_addresses_;
 };

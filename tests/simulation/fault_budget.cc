@@ -38,7 +38,8 @@ bool FaultBudget::may_damage(Node& node) const {
          count_metadata_failures({&node}) <= metadata_failure_limit_;
 }
 
-void FaultBudget::add_damage(const Node& node) {
+void FaultBudget::add_damage(Node& node) {
+  node.has_lost_data = true;
   (node.role == NodeRole::kStorage ? damaged_storage_ : damaged_metadata_).insert(node.get_name());
 }
 

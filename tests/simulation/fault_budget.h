@@ -25,7 +25,7 @@ class FaultBudget {
   void remove_impairment(const NodeList& nodes);
 
   bool may_damage(Node& node) const;
-  void add_damage(const Node& node);
+  void add_damage(Node& node);
   void remove_metadata_damage(const Node& node) { damaged_metadata_.erase(node.get_name()); }
 
  private:

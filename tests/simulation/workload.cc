@@ -132,11 +132,15 @@ Task<Status> Workload::drain_node() {
       !co_await wait_for_next_operation(kMaxClusterOperationDelay)) {
     co_return Status();
   }
-  const std::string name = draw_element(context_.random, nodes)->get_name();
+  const Node& node = *draw_element(context_.random, nodes);
+  const std::string& name = node.get_name();
   context_.report.record_event("operation: drain {}", name);
   context_.report.increment_counter("operation.drain");
   CO_RETURN_IF_ERROR(co_await management::start_drain(context_.cluster.make_context(), name));
-  co_return co_await management::wait_until_drained(context_.cluster.make_context(), name);
+  const Status status =
+      co_await management::wait_until_drained(context_.cluster.make_context(), name);
+  // A node that has lost its disk joins again under its name, as a new and active node.
+  co_return has_error(status, ErrorCode::kConflict) && node.has_lost_data ? Status() : status;
 }
 
 Task<Status> Workload::visit_volumes(Task<Status> (VolumeOperator::*method)()) {

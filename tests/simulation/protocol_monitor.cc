@@ -1,0 +1,159 @@
+#include "simulation/protocol_monitor.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/shard_methods.h"
+#include "protocol/storage_methods.h"
+
+namespace caldera::simulation {
+namespace {
+
+template <typename... Methods>
+std::string_view find_method_name(uint16_t id, Methods... candidates) {
+  std::string_view name;
+  ((name = candidates.id == id ? candidates.name : name), ...);
+  return name;
+}
+
+// Returns "" for a method that is not monitored.
+std::string_view get_method_name(uint16_t id) {
+  using namespace methods;
+  return find_method_name(id, kAppend, kPut, kRead, kDelete, kOpenSession, kOpenAttachment, kCommit,
+                          kLoadRange, kDestage, kCompact, kRepair, kReportMissing);
+}
+
+std::string_view format_result(const Result<std::string_view>& result) {
+  static const std::map<ErrorCode, std::string_view> kNames = {
+      {ErrorCode::kNotFound, "not_found"}, {ErrorCode::kConflict, "conflict"},
+      {ErrorCode::kFenced, "fenced"},      {ErrorCode::kSessionClosed, "session_closed"},
+      {ErrorCode::kNoSpace, "no_space"},   {ErrorCode::kCorrupt, "corrupt"},
+      {ErrorCode::kBusy, "busy"},          {ErrorCode::kNotLeader, "not_leader"}};
+  if (result) {
+    return "ok";
+  }
+  const auto name = kNames.find(result.error().code);
+  return name == kNames.end() ? "other_error" : name->second;
+}
+
+template <typename Message>
+Message parse_message(std::string_view body) {
+  Message message;
+  CALDERA_ASSERT(message.ParseFromArray(body.data(), body.size()));
+  return message;
+}
+
+}  // namespace
+
+ProtocolMonitor::ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
+  const std::string_view name = get_method_name(request.method_id);
+  if (name.empty()) {
+    return {};
+  }
+  return [this, name, ends = check_request(request)](const Result<std::string_view>& body) {
+    report_.increment_counter(fmt::format("rpc.{}.{}", name, format_result(body)));
+    if (!body) {
+      return;
+    }
+    for (const auto& [fragment, length] : ends) {
+      uint64_t& durable_length = fragments_.at(fragment).durable_length;
+      durable_length = std::max(durable_length, length);
+    }
+    if (name == methods::kCommit.name) {
+      const auto response = parse_message<proto::CommitResponse>(*body);
+      for (const int outcome : response.outcomes()) {
+        report_.increment_counter("commit." + proto::CommitResponse::Outcome_Name(outcome));
+      }
+    }
+  };
+}
+
+std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const Request& request) {
+  std::vector<FragmentEnd> ends;
+  if (request.method_id == methods::kAppend.id) {
+    const auto append = parse_message<proto::AppendRequest>(request.body);
+    const auto extents = parse_records<AppendExtent>(append.extents());
+    for (const AppendExtent& extent : extents.value()) {
+      record_target(extent.fragment, NodeId(append.node()), request.host);
+      ends.push_back({extent.fragment, extent.offset + extent.length});
+    }
+  } else if (request.method_id == methods::kPut.id) {
+    const auto put = parse_message<proto::PutRequest>(request.body);
+    ends.push_back({load_record<FragmentId>(to_bytes(put.fragment())), request.payload_size});
+    record_target(ends.back().fragment, NodeId(put.node()), request.host);
+  } else if (request.method_id == methods::kCommit.id) {
+    check_commit(parse_message<proto::CommitRequest>(request.body));
+  } else if (request.method_id == methods::kDestage.id) {
+    const auto destage = parse_message<proto::DestageRequest>(request.body);
+    for (const proto::Range& range : destage.additions()) {
+      for (const proto::Chunk& chunk : range.chunks()) {
+        check_chunk(ShardId(destage.shard()), chunk);
+      }
+    }
+  } else if (request.method_id == methods::kCompact.id) {
+    const auto compaction = parse_message<proto::CompactRequest>(request.body);
+    for (const proto::Chunk& chunk : compaction.added_chunks()) {
+      check_chunk(ShardId(compaction.shard()), chunk);
+    }
+  } else if (request.method_id == methods::kRepair.id) {
+    const auto repair = parse_message<proto::RepairRequest>(request.body);
+    check_chunk(ShardId(repair.shard()), repair.repaired());
+  }
+  return ends;
+}
+
+void ProtocolMonitor::record_target(const FragmentId& id, NodeId node, std::string_view host) {
+  const Fragment& fragment =
+      fragments_.try_emplace(id, Fragment{node, std::string(host)}).first->second;
+  if (fragment.node != node) {
+    report_.record_violation("I3: fragment {} was sent to nodes {} and {}", id, fragment.node,
+                             node);
+  }
+}
+
+void ProtocolMonitor::check_commit(const proto::CommitRequest& request) {
+  const ShardId shard(request.shard());
+  for (const proto::MapCommit& commit : request.commits()) {
+    for (const proto::Chunk& chunk : commit.chunks()) {
+      check_chunk(shard, chunk);
+    }
+    uint64_t segment_block_count = 0;
+    const auto entries = parse_records<CommitEntry>(commit.entries());
+    for (const CommitEntry& entry : entries.value()) {
+      if (entry.kind == EntryKind::kJournal) {
+        segment_block_count =
+            std::max<uint64_t>(segment_block_count, entry.object_offset + entry.block_count);
+      }
+    }
+    if (segment_block_count != 0) {
+      Chunk stripe{.id = {SessionId(request.session()), commit.segment_sequence()}};
+      std::ranges::transform(request.placements(commit.placement_index()).nodes(),
+                             stripe.placement.begin(), [](uint32_t node) { return NodeId(node); });
+      check_stripe(shard, stripe, segment_block_count * kCellSize);
+    }
+  }
+}
+
+void ProtocolMonitor::check_chunk(ShardId shard, const proto::Chunk& message) {
+  const Result<Chunk> chunk = from_proto(message);
+  if (report_.expect_success(chunk, "I1")) {
+    check_stripe(shard, *chunk, uint64_t{get_row_count(chunk->block_count)} * kRowSize);
+  }
+}
+
+void ProtocolMonitor::check_stripe(ShardId shard, const Chunk& stripe, uint64_t length) {
+  std::set<std::string_view> hosts;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    const auto position = fragments_.find(stripe.get_fragment_id(shard, index));
+    if (position != fragments_.end() && position->second.node == stripe.placement[index] &&
+        position->second.durable_length >= length) {
+      hosts.insert(position->second.host);
+    }
+  }
+  if (hosts.size() != kFragmentCount) {
+    report_.record_violation("I1: a request references object {}.{}, which is durable on {} hosts",
+                             shard, stripe.id, hosts.size());
+  }
+}
+
+}  // namespace caldera::simulation

@@ -76,11 +76,14 @@ class Compaction {
     if (selection.victims.empty()) {
       co_return Status();
     }
-    relocator_.emplace(
-        io_, session_, counts_, selection.victims,
-        RelocatorOptions{.is_writable = header_.is_writable(),
-                         .max_chunk_block_count = options_.output_chunk_block_count,
-                         .min_chunk_block_count = job_.relocation().small_chunk_block_count()});
+    // An output that counts as small would be coalesced again, without end.
+    const uint32_t small_block_count = job_.relocation().small_chunk_block_count();
+    const uint32_t max_block_count =
+        std::max(options_.output_chunk_block_count, 2 * small_block_count);
+    relocator_.emplace(io_, session_, counts_, selection.victims,
+                       RelocatorOptions{.is_writable = header_.is_writable(),
+                                        .max_chunk_block_count = max_block_count,
+                                        .min_chunk_block_count = small_block_count});
     CO_RETURN_IF_ERROR(
         co_await visit_windows(std::bind_front(&Relocator::copy_blocks, &*relocator_)));
     co_return co_await relocator_->finish_copying();

@@ -8,7 +8,8 @@
 namespace caldera {
 
 struct CompactionOptions {
-  // The largest chunk that relocation writes, and the number of blocks that it reads at once.
+  // The largest chunk that relocation writes, and the number of blocks that it reads at once. It
+  // is raised to twice the job's `small_chunk_block_count`.
   uint32_t output_chunk_block_count = 8 * kMiB / kBlockSize;
   uint32_t pages_per_chunk = RunWriter::kDefaultPagesPerChunk;
   // The entries that are buffered for each input run, and merged between two polls for I/O.

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "gateway/shard_session.h"
 #include "protocol/storage_methods.h"
 
 namespace caldera {
 namespace {
+
+const Counter kJournalHedges("journal_hedges");
 
 constexpr FragmentMask kAllFragments = (1U << kFragmentCount) - 1;
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
@@ -190,6 +193,7 @@ bool JournalWriter::try_hedge(const Attempt& attempt) {
   if (!placement_ || std::ranges::find_first_of(*placement_, late_nodes) != placement_->end()) {
     set_placement(*placement);
   }
+  kJournalHedges.add();
   hedge_credit_ = std::max(hedge_credit_ - 1, 0.0);
   return true;
 }

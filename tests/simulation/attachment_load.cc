@@ -20,6 +20,7 @@ AttachmentLoad::AttachmentLoad(WorkloadContext& context, std::shared_ptr<VolumeM
 void AttachmentLoad::start() {
   tasks_.spawn(replace_connections(Access::kReadWrite));
   tasks_.spawn(replace_connections(target_.is_shared ? Access::kReadWrite : Access::kReadOnly));
+  tasks_.spawn(query_block_status());
 }
 
 void AttachmentLoad::finish_revocation() {
@@ -109,6 +110,27 @@ Task<> AttachmentLoad::send_requests(Connection& connection, Access access,
                           range);
     } else {
       co_await send_write(connection, nbd::Command::kWrite, range);
+    }
+  }
+}
+
+// A hole is a read of zeros. An allocated extent may hold anything.
+Task<> AttachmentLoad::query_block_status() {
+  while (!is_revoked_) {
+    co_await sleep_for(context_.random.draw_duration(0s, 2 * context_.options.max_burst_interval));
+    const uint32_t cell_count = model_->get_cell_count();
+    const VolumeModel::Time start_time = model_->advance_time();
+    const auto holes = co_await find_holes(context_.network, target_.uri,
+                                           {draw_range(cell_count).begin, cell_count});
+    if ((!holes && is_revocation_requested_) ||
+        !context_.report.expect_success(holes, target_.volume + ": block status")) {
+      co_return;
+    }
+    context_.report.increment_counter("client.block_status");
+    for (const CellRange hole : *holes) {
+      context_.report.expect_success(
+          model_->check_read(hole, CellValues(hole.get_cell_count(), kZeros), start_time),
+          target_.volume + ": block status");
     }
   }
 }

@@ -51,6 +51,7 @@ class AttachmentLoad {
   Task<> replace_connections(Access access);
   Task<> use_connection(std::unique_ptr<Connection> connection, Access access, Instant end_time);
   Task<> send_requests(Connection& connection, Access access, uint32_t request_count);
+  Task<> query_block_status();
   CellRange draw_range(uint32_t cell_count);
   Task<> send_read(Connection& connection, CellRange range);
   Task<bool> send_write(Connection& connection, nbd::Command command, CellRange range);

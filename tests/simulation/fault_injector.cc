@@ -59,7 +59,7 @@ void FaultInjector::run_for(Duration duration) {
     inject_random_fault();
   }
   run_actions_until(simulator.get_time() + draw_duration() / 2);
-  while (!actions_.empty()) {
+  while (!actions_.empty() && !cluster_.get_report().get_violation()) {
     actions_.extract(actions_.begin()).mapped()();
   }
   recovery_monitors_.cancel_all();

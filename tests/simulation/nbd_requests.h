@@ -14,4 +14,7 @@ Task<Result<std::unique_ptr<nbd::Client>>> connect_with_retries(Network& network
 // Reads a whole export. Also fails if it does not have `cell_count` cells.
 Task<Result<CellValues>> read_export(Network& network, nbd::Uri uri, uint32_t cell_count);
 
+// Returns the parts of `range` that a block status request reports as zeros.
+Task<Result<std::vector<CellRange>>> find_holes(Network& network, nbd::Uri uri, CellRange range);
+
 }  // namespace caldera::simulation

@@ -1,9 +1,15 @@
 #include "simulation/report.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/log.h"
 
 namespace caldera::simulation {
+
+Report::Report(Simulator& simulator) : simulator_(simulator) {
+  simulator_.set_log_observer(std::bind_front(&Report::count_log_message, this));
+}
 
 void Report::increment_counter(std::string_view name) {
   auto position = counters_.find(name);
@@ -13,8 +19,18 @@ void Report::increment_counter(std::string_view name) {
   ++position->second;
 }
 
+void Report::count_log_message(std::string_view message) {
+  if (!is_logging_) {
+    std::string name = fmt::format("log.{}", message.substr(0, message.find(':')));
+    std::ranges::replace(name, ' ', '_');
+    increment_counter(name);
+  }
+}
+
 void Report::add_event(std::string_view message) {
+  is_logging_ = true;
   log_info("{}", message);
+  is_logging_ = false;
   const int64_t time = simulator_.get_time().time_since_epoch().count();
   trace_checksum_ = compute_checksum(get_record_bytes(time), trace_checksum_);
   trace_checksum_ = compute_checksum(to_bytes(message), trace_checksum_);

@@ -16,7 +16,9 @@ using CounterMap = std::map<std::string, uint64_t, std::less<>>;
 // What one run has observed: its trace, the paths that it reached, and its first violation.
 class Report {
  public:
-  explicit Report(const Simulator& simulator) : simulator_(simulator) {}
+  // Also counts the messages that the nodes log, by their event.
+  explicit Report(Simulator& simulator);
+  ~Report() { simulator_.set_log_observer({}); }
 
   // Logs an event, and adds it with its virtual time to the trace checksum.
   template <typename... Args>
@@ -45,10 +47,12 @@ class Report {
   const CounterMap& get_counters() const { return counters_; }
 
  private:
+  void count_log_message(std::string_view message);
   void add_event(std::string_view message);
   void add_violation(std::string_view message);
 
-  const Simulator& simulator_;
+  Simulator& simulator_;
+  bool is_logging_ = false;
   std::optional<std::string> violation_;
   uint32_t trace_checksum_ = 0;
   CounterMap counters_;

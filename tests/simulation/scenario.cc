@@ -48,6 +48,15 @@ void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
   shard.tail_entry_budget = draw_one_of(random, {50, 4'000'000});
   shard.page_size = draw_one_of(random, {16, 8192});
   shard.max_pending_deletion_count = draw_one_of(random, {20, 2'000'000});
+
+  JobOptions& jobs = shard.jobs;
+  jobs.max_examined_chunk_count = draw_one_of(random, {40, 50'000});
+  jobs.max_run_count = draw_one_of(random, {2, 8});
+  jobs.idle_delay = draw_one_of<Duration>(random, {50ms, 5s});
+  jobs.max_relocated_block_count = draw_one_of(random, {16, 65'536});
+  jobs.small_chunk_block_count = draw_one_of(random, {4, 128});
+  jobs.destage_delay = draw_one_of<Duration>(random, {10ms, 2s});
+  jobs.repair_delay = draw_one_of<Duration>(random, {500ms, 30s});
 }
 
 void draw_gateway_options(SeededRandom& random, GatewayOptions& options) {

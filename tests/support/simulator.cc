@@ -75,15 +75,18 @@ bool Simulator::run_step(Instant deadline) {
 
 void Simulator::install_log_sink() {
   const char* setting = std::getenv("CALDERA_TEST_LOG");
-  if (setting == nullptr) {
-    set_log_sink([](LogLevel /*level*/, std::string_view /*message*/) {});
-    return;
+  if (setting != nullptr) {
+    set_log_level(std::string_view(setting) == "debug" ? LogLevel::kDebug : LogLevel::kInfo);
   }
-  set_log_level(std::string_view(setting) == "debug" ? LogLevel::kDebug : LogLevel::kInfo);
-  set_log_sink([this](LogLevel /*level*/, std::string_view message) {
-    const std::chrono::duration<double> seconds = get_time().time_since_epoch();
-    fmt::print(stderr, "{:11.6f} {}: {}\n", seconds.count(),
-               current_process_ != nullptr ? current_process_->get_name() : "simulator", message);
+  set_log_sink([this, is_printed = setting != nullptr](LogLevel, std::string_view message) {
+    if (log_observer_) {
+      log_observer_(message);
+    }
+    if (is_printed) {
+      const std::chrono::duration<double> seconds = get_time().time_since_epoch();
+      fmt::print(stderr, "{:11.6f} {}: {}\n", seconds.count(),
+                 current_process_ != nullptr ? current_process_->get_name() : "simulator", message);
+    }
   });
 }
 

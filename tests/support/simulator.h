@@ -38,6 +38,8 @@ struct SimulatorOptions {
 
 class Simulator {
  public:
+  using LogObserver = std::function<void(std::string_view message)>;
+
   explicit Simulator(uint64_t seed, SimulatorOptions options = {});
   Simulator(const Simulator&) = delete;
   Simulator& operator=(const Simulator&) = delete;
@@ -55,6 +57,9 @@ class Simulator {
   // Virtual time, which starts at zero. No process's clock agrees with it.
   Instant get_time() const { return events_.get_time(); }
 
+  // `observer` receives every message that is logged.
+  void set_log_observer(LogObserver observer) { log_observer_ = std::move(observer); }
+
   uint64_t get_seed() const { return seed_; }
   SeededRandom& get_random() { return random_; }
   SimulatedLinks& get_links() { return links_; }
@@ -71,6 +76,7 @@ class Simulator {
   SeededRandom random_;
   EventQueue events_;
   SimulatedLinks links_;
+  LogObserver log_observer_;
   const Process* current_process_ = nullptr;
   std::vector<std::unique_ptr<Process>> processes_;
 };

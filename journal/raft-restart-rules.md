@@ -25,6 +25,8 @@ one, nor a lost disk from a new cluster.
 6. **A group forms by a recovery election on empty logs**, in which every initial member must vote.
    Any member that holds an entry refuses, by the ordinary log comparison. A node that has
    discarded a damaged log refuses too, for the cluster group.
+7. **No entry commits before the leader's last configuration does.** Every voter that a commit
+   counts then knows that it is a voter, so it can be a candidate and rule 3 waits for it.
 
 Two details close races with delayed messages. A vote is recorded for the candidate's nonce, not its
 id, so a leader that has forgotten its term cannot win that term again. A leader accepts a new nonce
@@ -55,6 +57,12 @@ The random schedules (`CALDERA_RAFT_SEEDS=0:100000`) found two errors in the fir
   entries were lost. A run of 20,000 seeds had passed before a change in timing exposed it, so the
   search is thin here. Both cases are now scripted in `restart_test.cc`.
 
+A review found the need for rule 7. With 6 voters and a promotion in flight, the new voter completed
+a quorum of 4 for an earlier entry, without holding its promotion. It could not be a candidate, so
+recovery ignored its refusal, and 3 old disks lost that entry although all 7 answered. This case is
+scripted too. The random schedules count a replaced disk as a fault until its promotion commits,
+and had not reached it.
+
 Counting a recovering replica's acknowledgements is caught by the model and by two scripted tests,
 but not by 1,000 random seeds.
 
@@ -62,6 +70,8 @@ but not by 1,000 random seeds.
 
 - A member that holds the only current log and is cut off for the whole grace period, while an old
   disk takes part in the recovery, loses its entries. This is where safety depends on a clock.
+- A removed member is not told, and keeps its configuration. If it keeps running, it can give old
+  disks a majority of that configuration, so it must be stopped and its disk emptied.
 - If a majority of the voters lose their disks, the group stays unavailable. There is no command to
   force it.
 - A new group waits until all of its initial members are running. If all of them are emptied, they

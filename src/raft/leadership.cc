@@ -127,12 +127,18 @@ T Leadership::get_quorum_value(T FollowerProgress::* field, T own_value) const {
   return values.size() < quorum_size ? T() : values[quorum_size - 1];
 }
 
+// An entry of an earlier term commits only together with one of this term. No entry commits before
+// the configuration whose quorum is counted: a voter that lacks its promotion cannot be a
+// candidate, so a recovery election would ignore the entries that it holds.
+uint64_t Leadership::get_min_commit_index() const {
+  return std::max(first_index_, state_.log.get_configuration_index());
+}
+
 void Leadership::update_quorum_state(Instant now) {
   quorum_time_ = std::max(quorum_time_, get_quorum_value(&FollowerProgress::response_time, now));
   const uint64_t index = get_quorum_value(&FollowerProgress::match_index, durable_index_);
   const uint64_t round = get_quorum_value(&FollowerProgress::confirmed_read_round, read_round_);
-  // An entry of an earlier term commits only together with one of this term.
-  const bool has_new_commit = index > state_.commit_index && index >= first_index_;
+  const bool has_new_commit = index > state_.commit_index && index >= get_min_commit_index();
   if (has_new_commit) {
     state_.commit_index = index;
     is_self_trusted_ = true;

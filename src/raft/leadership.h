@@ -59,6 +59,7 @@ class Leadership {
 
   uint64_t append_entry(EntryType type, std::string_view data = {});
   void adopt_boot(FollowerProgress& follower, const proto::Message& message);
+  uint64_t get_min_commit_index() const;
   void update_quorum_state(Instant now);
   void select_eager_followers();
   Instant get_send_time(const FollowerProgress& follower) const;

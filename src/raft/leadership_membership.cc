@@ -16,7 +16,7 @@ Status Leadership::check_not_transferring() const {
 // from that of a new change. Committing an entry of this term first rules it out.
 Status Leadership::check_configuration_settled() const {
   RETURN_IF_ERROR(check_not_transferring());
-  const uint64_t required_index = std::max(first_index_, state_.log.get_configuration_index());
+  const uint64_t required_index = get_min_commit_index();
   if (state_.commit_index < required_index) {
     return make_error(ErrorCode::kBusy,
                       "the configuration is not committed: commit_index={} required_index={}",

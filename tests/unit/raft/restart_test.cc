@@ -150,6 +150,36 @@ TEST(RaftRestart, RecoveryConsultsALearnerThatMayHaveBeenPromoted) {
   expect_commit(cluster, 2s);
 }
 
+// Until the promoted replica holds its promotion it cannot be a candidate, so its refusal does not
+// block a recovery election.
+TEST(RaftRestart, PromotedReplicaCommitsNothingBeforeItHoldsItsPromotion) {
+  ReplicaCluster cluster(6, 7, 1, {.max_append_bytes = 1});
+  cluster.elect_leader(0);
+  ASSERT_TRUE(cluster.get_leadership(0)->add_learner("6"));
+  cluster.run_for(500ms);
+  const std::array old_disks{cluster.get_node(0).disk, cluster.get_node(1).disk,
+                             cluster.get_node(2).disk};
+  ASSERT_TRUE(cluster.get_leadership(0)->propose("a"));
+  ASSERT_TRUE(cluster.get_leadership(0)->promote_learner("6", cluster.get_time()));
+  cluster.set_filter([](const Packet& packet) {
+    const std::vector<Entry>& entries = packet.envelope.entries;
+    const bool has_promotion =
+        !entries.empty() && entries.back().get_type() == EntryType::kConfiguration;
+    return packet.recipient < 3 || (packet.recipient == 6 && !has_promotion);
+  });
+  cluster.run_for(50ms);
+  EXPECT_FALSE(cluster.is_committed("a"));
+
+  for (size_t node = 0; node < 7; ++node) {
+    if (node < old_disks.size()) {
+      cluster.get_node(node).disk = old_disks[node];
+    }
+    cluster.start_node(node);
+  }
+  cluster.connect_all();
+  expect_commit(cluster, 2s);
+}
+
 TEST(RaftRestart, ThreeEmptyDisksAfterAPowerLossAreReplaced) {
   ReplicaCluster cluster(7, 7);
   cluster.elect_leader(0);

@@ -53,6 +53,10 @@ first 3 of 6. CPU is the scarcer resource, so it is on by default.
 In the same setting, a leader that exited was replaced after 51, 52 and 55 ms, and an idle group
 used 2.2 to 2.4% of one core over the seven processes.
 
+A paused leader breaks no connection, so the election timeout applies. In the simulator, over 300
+seeds for each of 6 settings (3 or 7 voters, 2 of 7 dead, disk latency up to 0.2 or 5 ms), the next
+leader committed after a median of 640 to 725 ms, and at most 915 ms.
+
 ## What went wrong
 
 - Random timeouts alone were assumed to separate candidates. A recovery election needs every vote,

@@ -35,6 +35,17 @@ GroupCapture capture_stored_group(const DurableState& state) {
           .entries = state.log.get_entries(prefix_index + 1)};
 }
 
+// Returns the checkpoint that replaces a damaged log. Without the cluster group no shard is opened,
+// so its `was_damaged` keeps all groups from forming again.
+wal::Checkpoint make_damage_checkpoint() {
+  proto::CheckpointHeader header;
+  header.set_version(kFormatVersion);
+  proto::CheckpointHeader::Group& description = *header.add_groups();
+  description.set_id(kClusterGroup);
+  description.mutable_hard_state()->set_was_damaged(true);
+  return {.header = header.SerializeAsString(), .blobs = std::vector<wal::Blob>(kBlobsPerGroup)};
+}
+
 wal::LogPosition get_next_checkpoint_position(const wal::Checkpoint& checkpoint,
                                               const StoreOptions& options) {
   uint64_t checkpoint_size = 0;
@@ -54,17 +65,12 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, Sto
                                     .zone_size = options.log_zone_size,
                                     .growth_step = options.disk_growth_step};
   auto recovered = co_await recover(co_await wal::Log::open(disk, random, log_options), options);
-  const bool is_damaged = has_error(recovered, ErrorCode::kCorrupt);
-  if (is_damaged) {
+  if (has_error(recovered, ErrorCode::kCorrupt)) {
     log_error("raft_log_damaged: action=rejoin_as_empty error={}", recovered.error());
-    recovered = co_await recover(co_await wal::Log::format(disk, random, log_options), options);
+    recovered = co_await recover(
+        co_await wal::Log::format(disk, random, log_options, make_damage_checkpoint()), options);
   }
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, std::move(recovered));
-  if (is_damaged) {
-    // Without the cluster group no shard is opened, so this keeps them all from forming again.
-    store->groups_[kClusterGroup].stored.state.hard_state.set_was_damaged(true);
-    CO_RETURN_IF_ERROR(co_await store->write_checkpoint());
-  }
   store->tasks_.spawn(store->report_durable_writes());
   store->tasks_.spawn(store->run_checkpoints());
   co_return store;

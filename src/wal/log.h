@@ -57,8 +57,10 @@ class Log {
   // kCorrupt (both superblocks or the manifest are damaged).
   static Task<Result<std::unique_ptr<Log>>> open(Disk& disk, Random& random, LogOptions options);
 
-  // Discards the contents of `disk`, and returns an empty log with a new UUID.
-  static Task<Result<std::unique_ptr<Log>>> format(Disk& disk, Random& random, LogOptions options);
+  // Atomically replaces the contents of `disk` with an empty log that has a new UUID and the
+  // checkpoint `initial`, whose blobs are empty and whose replay position is 0.
+  static Task<Result<std::unique_ptr<Log>>> format(Disk& disk, Random& random, LogOptions options,
+                                                   Checkpoint initial = {});
 
   // Passes the records since the checkpoint to `handler`, in order. Call it exactly once, after
   // open() or format(), and before anything that writes.

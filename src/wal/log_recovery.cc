@@ -38,7 +38,8 @@ Task<Result<std::unique_ptr<Log>>> Log::open(Disk& disk, Random& random, LogOpti
   co_return log;
 }
 
-Task<Result<std::unique_ptr<Log>>> Log::format(Disk& disk, Random& random, LogOptions options) {
+Task<Result<std::unique_ptr<Log>>> Log::format(Disk& disk, Random& random, LogOptions options,
+                                               Checkpoint initial) {
   CALDERA_ASSERT(is_valid_zone_size(options.zone_size));
   CO_RETURN_IF_ERROR(co_await ensure_minimum_size(disk, options));
   Superblock superblock{.owner = options.owner, .zone_size = options.zone_size};
@@ -47,7 +48,7 @@ Task<Result<std::unique_ptr<Log>>> Log::format(Disk& disk, Random& random, LogOp
   log->renew_nonce();
   CO_ASSIGN_OR_RETURN(SharedAllocation zone, log->space_.allocate(options.zone_size));
   log->zones_.insert_zone(0, std::move(zone));
-  CO_RETURN_IF_ERROR(co_await log->commit_checkpoint({}));
+  CO_RETURN_IF_ERROR(co_await log->commit_checkpoint(std::move(initial)));
   co_return log;
 }
 

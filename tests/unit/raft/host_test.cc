@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "rpc/server.h"
 #include "support/simulator.h"
 
@@ -156,6 +158,14 @@ class HostCluster {
     }
   }
 
+  // Corrupts every page but the superblocks.
+  void corrupt_disk(size_t index) {
+    for (uint64_t offset = 2 * kIoAlignment; offset < disks[index]->get_size();
+         offset += kIoAlignment) {
+      disks[index]->corrupt_byte(offset + 30);
+    }
+  }
+
   size_t count_voters(GroupId id = 1) {
     const size_t leader = wait_for_leader(id);
     const GroupStatus status =
@@ -205,6 +215,23 @@ TEST(RaftHost, ThreeKilledLeadersAreEachReplacedBeforeAnElectionTimeout) {
     cluster.wait_for_leader(1, 500ms);
   }
   cluster.commit_commands(10);
+}
+
+TEST(RaftHost, PausedLeaderIsReplacedWithinOneSecond) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    HostCluster cluster(7, 0, seed);
+    cluster.commit_commands(10);
+    const size_t paused = cluster.wait_for_leader();
+    cluster.processes[paused]->pause();
+    // A new leader is announced only after it has committed an entry.
+    const auto has_new_leader = [&] {
+      return std::ranges::any_of(std::views::iota(size_t{0}, size_t{7}), [&](size_t index) {
+        return index != paused && cluster.find_group(index)->is_leader();
+      });
+    };
+    EXPECT_TRUE(cluster.simulator.run_until(has_new_leader, 1s));
+  }
 }
 
 TEST(RaftHost, IsolatedLeaderFailsItsRequests) {
@@ -263,9 +290,7 @@ TEST(RaftHost, EmptyOldAndDamagedDisksRejoin) {
   }
   cluster.disks[0]->erase();
   cluster.disks[1]->restore_image(old_image);
-  for (uint64_t offset = 2 * kIoAlignment; offset < 4 * kMiB; offset += kIoAlignment) {
-    cluster.disks[2]->corrupt_byte(offset + 30);
-  }
+  cluster.corrupt_disk(2);
   for (size_t index = 0; index < 3; ++index) {
     cluster.processes[index]->restart();
   }
@@ -287,14 +312,32 @@ TEST(RaftHost, DamagedOnlyReplicaDoesNotStartEmpty) {
   HostCluster cluster(1);
   cluster.commit_commands(200);
   cluster.processes[0]->crash();
-  for (uint64_t offset = 2 * kIoAlignment; offset < 4 * kMiB; offset += kIoAlignment) {
-    cluster.disks[0]->corrupt_byte(offset + 30);
-  }
+  cluster.corrupt_disk(0);
   for (int attempt = 0; attempt < 2; ++attempt) {
     cluster.processes[0]->restart();
     ASSERT_TRUE(
         cluster.simulator.run_until([&] { return cluster.get_node(0).failure.has_value(); }));
     EXPECT_EQ(cluster.get_node(0).failure->code, ErrorCode::kCorrupt);
+  }
+}
+
+TEST(RaftHost, PowerLossWhileFormattingADamagedDiskDoesNotEraseTheDamageFlag) {
+  HostCluster cluster(1);
+  cluster.commit_commands(200);
+  Process& process = *cluster.processes[0];
+  process.crash();
+  cluster.corrupt_disk(0);
+  const SimulatedDisk::Image damaged_image = cluster.disks[0]->save_image();
+  cluster.disks[0]->set_latency(1ms, 1ms);
+  for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {
+    cluster.disks[0]->restore_image(damaged_image);
+    process.restart();
+    cluster.simulator.run_for(delay);
+    process.lose_power();
+    process.restart();
+    cluster.simulator.run_for(1s);
+    EXPECT_TRUE(cluster.get_node(0).failure) << "power loss after " << delay / 1ms << " ms";
+    process.crash();
   }
 }
 

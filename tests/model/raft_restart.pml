@@ -1,8 +1,7 @@
-// verify: spin -run -DSAFETY -E -m100000 raft_restart.pml
-// fails:  spin -DCOUNT_RECOVERING_VOTES -run -DSAFETY -E -m100000 raft_restart.pml
-// fails:  spin -DCOUNT_RECOVERING_ACKS -run -DSAFETY -E -m100000 raft_restart.pml
-// fails:  spin -DADMIT_WITHOUT_COMMIT -run -DSAFETY -E -m100000 raft_restart.pml
-// fails:  spin -DRECOVER_WITH_MAJORITY -run -DSAFETY -E -m100000 raft_restart.pml
+// Verify: spin -search -O2 -DSAFETY -E -m100000 raft_restart.pml
+//
+// Each of these macros disables one rule, and must produce a counterexample:
+// COUNT_RECOVERING_VOTES, COUNT_RECOVERING_ACKS, ADMIT_WITHOUT_COMMIT, RECOVER_WITH_MAJORITY.
 //
 // The restart rules of src/raft for three replicas, of which at most one has lost data at a time.
 //

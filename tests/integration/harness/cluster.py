@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -71,10 +72,17 @@ class Cluster:
     def get_node_names(self, role: str | None = None) -> list[str]:
         return [name for name, node in self.get_nodes().items() if role in (None, node["role"])]
 
-    def get_counter(self, counter: str) -> int:
+    def get_counter(self, counter: str, role: str | None = None) -> int:
         """Returns the sum of `counter` over the nodes that answer, since their last start."""
         nodes = json.loads(self.run_dev("counters", "--json"))["nodes"]
-        return sum((node["counters"] or {}).get(counter, 0) for node in nodes)
+        return sum((node["counters"] or {}).get(counter, 0)
+                   for node in nodes if role in (None, node["role"]))
+
+    def set_config_value(self, name: str, key: str, value: str) -> None:
+        """Edits a node's configuration file, which it reads at its next start."""
+        path = self.directory / f"config/{name}.toml"
+        config = tomllib.loads(path.read_text()) | {key: value}
+        path.write_text("".join(f"{entry} = {json.dumps(config[entry])}\n" for entry in config))
 
     def send_signal(self, names: Iterable[str], signal_number: int) -> None:
         nodes = self.get_nodes()
@@ -108,6 +116,11 @@ class Cluster:
     def create_attached_volume(self, name: str, size: int | str, *attach_options: str) -> str:
         self.run("volume", "create", name, "--size", size)
         return self.attach(name, *attach_options)
+
+    def delete_all_volumes(self) -> None:
+        names = [volume["name"] for volume in self.run_json("volume", "list")]
+        self.run("volume", "detach", *names)
+        self.run("volume", "delete", *names, "--yes")
 
     def get_status(self) -> dict[str, Any]:
         return self.run_json("status")

@@ -1,0 +1,48 @@
+# shellcheck shell=bash
+# Shared by the scripts of this directory. Sourcing it changes to the repository root.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+# Prints the first argument, limited to the range from the second to the third.
+clamp_number() {
+  local value=$(($1 < $3 ? $1 : $3))
+  echo $((value > $2 ? value : $2))
+}
+
+# Prints the number of parallel jobs: $CALDERA_JOBS, or one for each core with 1.5 GiB of memory.
+get_job_count() {
+  local memory_kib
+  memory_kib=$(awk '/^MemTotal:/ { print $2 }' /proc/meminfo)
+  echo "${CALDERA_JOBS:-$(clamp_number $((memory_kib / 1500000)) 1 "$(nproc)")}"
+}
+
+# Installs the Debian packages among the arguments that are missing.
+install_packages() {
+  local package missing_packages=()
+  for package in "$@"; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+      missing_packages+=("$package")
+    fi
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+
+  echo "Installing ${missing_packages[*]}"
+  local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300)
+  ((EUID == 0)) || apt=(sudo "${apt[@]}")
+  "${apt[@]}" update
+  "${apt[@]}" install -y --no-install-recommends "${missing_packages[@]}"
+}
+
+install_build_packages() {
+  install_packages ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
+    libabsl-dev libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev \
+    libipsec-mb-dev libisal-dev libjemalloc-dev libprotobuf-dev libspdlog-dev libssl-dev \
+    libtomlplusplus-dev liburing-dev nlohmann-json3-dev
+}
+
+# Builds the targets in the remaining arguments with the CMake preset in the first.
+build_targets() {
+  cmake --preset "$1" --log-level WARNING >/dev/null &&
+    cmake --build --preset "$1" --parallel "$(get_job_count)" --target "${@:2}"
+}

@@ -2,3 +2,18 @@ add_caldera_module(simulation caldera_gateway caldera_management caldera_metadat
                    caldera_test_support caldera_worker)
 add_executable(cluster_simulation main.cc)
 target_link_libraries(cluster_simulation PRIVATE caldera_simulation)
+
+if(CMAKE_BUILD_TYPE STREQUAL "Release")
+  # The rare paths that the fixed seeds must reach.
+  set(required_counters
+      client.write_fenced client.write_on_older_connection client.write_with_unknown_outcome
+      client.write_without_space commit.FENCED commit.OUT_OF_ORDER commit.REJECTED
+      log.closing_silent_session log.dropping_damaged_fragment log.raft_checkpoint_installed
+      node.exit_after_failed_write node.metadata_disk_damaged node.storage_disk_damaged
+      operation.drain process.journal_hedges rpc.commit.session_closed rpc.compact.conflict
+      rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok)
+  add_test(NAME cluster_simulation
+           COMMAND cluster_simulation --seeds 1-500 --require ${required_counters})
+else()
+  add_test(NAME cluster_simulation COMMAND cluster_simulation --seeds 1-40)
+endif()

@@ -1,0 +1,135 @@
+#include "base/counters.h"
+#include "management/volumes.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace caldera {
+namespace {
+
+using nbd::Command;
+
+class WritePathTest : public GatewayFixture {
+ protected:
+  enum class LostMessage { kRequest, kResponse };
+
+  // Starts a write of block 0 whose commit is unanswered until the shard has closed the session.
+  const Reply& lose_commit_and_session(nbd::Client& client, char value, LostMessage lost) {
+    const std::string gateway = get_process(NodeRole::kGateway).get_name();
+    SimulatedLinks& links = cluster->get_simulator().get_links();
+    for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      if (lost == LostMessage::kRequest) {
+        links.block_link(gateway, node->get_name());
+      } else {
+        links.block_link(node->get_name(), gateway);
+      }
+    }
+    const Reply& reply = start_request(client, Command::kWrite, 0, kBlockSize, value);
+    run_for(30s);
+    EXPECT_FALSE(reply);
+    EXPECT_EQ(get_counter("log.closing_silent_session"), 1);
+    return reply;
+  }
+
+  // Writes all 8 sectors of block 0 at once, spread over `connection_count` connections.
+  void expect_concurrent_sector_writes_survive(const nbd::Uri& uri, size_t connection_count,
+                                               char first_value) {
+    constexpr uint32_t kSectorSize = 512;
+    std::vector<nbd::Client*> clients(connection_count);
+    std::ranges::generate(clients, [&] { return &connect(uri); });
+    std::vector<const Reply*> replies;
+    std::string expected;
+    for (uint32_t sector = 0; sector < kBlockSize / kSectorSize; ++sector) {
+      const auto value = static_cast<char>(first_value + sector);
+      replies.push_back(&start_request(*clients[sector % connection_count], Command::kWrite,
+                                       sector * kSectorSize, kSectorSize, value));
+      expected.append(kSectorSize, value);
+    }
+    for (const Reply* reply : replies) {
+      EXPECT_TRUE(wait_for_reply(*reply));
+    }
+    EXPECT_EQ(read_block(*clients.front(), 0), expected);
+  }
+};
+
+TEST_F(WritePathTest, HedgesAroundEachFrozenNode) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  const uint64_t initial_hedge_count = read_counters().at("journal_hedges");
+  const std::vector<simulation::Node*> nodes = cluster->get_nodes(NodeRole::kStorage);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index]->process.pause();
+    ASSERT_TRUE(write_block(client, index, 'a' + index));
+    nodes[index]->process.resume();
+    run_for(5s);
+  }
+  EXPECT_GT(read_counters().at("journal_hedges"), initial_hedge_count);
+
+  get_process(NodeRole::kGateway).restart();
+  for (size_t index = 0; index < kParityFragmentCount; ++index) {
+    nodes[index]->process.lose_power();
+  }
+  nbd::Client& new_client = connect(volume_uri);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    EXPECT_EQ(read_block(new_client, index), make_block('a' + index));
+  }
+}
+
+TEST_F(WritePathTest, AcknowledgesNothingWithTenNodes) {
+  start_cluster({.storage_node_count = kFragmentCount});
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  get_process(NodeRole::kStorage).lose_power();
+  const Reply& journaled = start_request(client, Command::kWrite, 0, kBlockSize, 'b');
+  const Reply& direct = start_request(client, Command::kWrite, kBlockSize, 512 * kKiB, 'c');
+  run_for(60s);
+  EXPECT_FALSE(journaled);
+  EXPECT_FALSE(direct);
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+  EXPECT_EQ(read_block(client, 1), make_block(0));
+
+  get_process(NodeRole::kStorage).restart();
+  EXPECT_TRUE(wait_for_reply(journaled));
+  EXPECT_TRUE(wait_for_reply(direct));
+  EXPECT_EQ(read_block(client, 0), make_block('b'));
+  EXPECT_EQ(read_block(client, 1), make_block('c'));
+}
+
+TEST_F(WritePathTest, DoesNotRepeatAnAppliedCommitAfterASessionLoss) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  const Reply& reply = lose_commit_and_session(client, 'b', LostMessage::kResponse);
+  EXPECT_EQ(read_block(connect(create_and_attach_snapshot("during")), 0), make_block('b'));
+
+  const uint64_t append_count = get_counter("rpc.append.ok");
+  cluster->get_simulator().get_links().heal();
+  EXPECT_TRUE(wait_for_reply(reply));
+  EXPECT_EQ(get_counter("rpc.append.ok"), append_count);
+  EXPECT_EQ(read_block(client, 0), make_block('b'));
+}
+
+TEST_F(WritePathTest, RepeatsALostCommitAfterASessionLoss) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  const Reply& reply = lose_commit_and_session(client, 'b', LostMessage::kRequest);
+  EXPECT_EQ(read_block(connect(create_and_attach_snapshot("during")), 0), make_block('a'));
+
+  cluster->get_simulator().get_links().heal();
+  EXPECT_TRUE(wait_for_reply(reply));
+  EXPECT_EQ(read_block(connect(create_and_attach_snapshot("after")), 0), make_block('b'));
+}
+
+TEST_F(WritePathTest, KeepsEightConcurrentSectorWritesToOneBlock) {
+  start_cluster({}, true);
+  for (const size_t connection_count : {1, 3}) {
+    const std::string name = fmt::format("copy-{}", connection_count);
+    expect_concurrent_sector_writes_survive(volume_uri, connection_count, 'a');
+    create_and_attach_snapshot(name);
+    expect_concurrent_sector_writes_survive(volume_uri, connection_count, 'i');
+    ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {kVolume, name}, name)));
+    expect_concurrent_sector_writes_survive(attach_volume(name, true), connection_count, 'q');
+  }
+}
+
+}  // namespace
+}  // namespace caldera

@@ -1,6 +1,7 @@
-"""Cluster fixtures. CALDERA_BINARY selects the executable, by default that of scripts/build."""
+"""Cluster fixtures. docs/testing.md describes CALDERA_BINARY and CALDERA_TEST_DIRECTORY."""
 
 import contextlib
+import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
@@ -15,10 +16,10 @@ LOG_TAIL_LINE_COUNT = 15
 
 @contextlib.contextmanager
 def create_directory() -> Iterator[Path]:
-    """The directory is in the build tree, because /tmp may be a tmpfs, which lacks direct I/O."""
-    parent = REPOSITORY_DIRECTORY / "build/integration"
+    """The default is in the build tree, because /tmp may be a tmpfs, which lacks direct I/O."""
+    parent = Path(os.environ.get("CALDERA_TEST_DIRECTORY", REPOSITORY_DIRECTORY / "build"))
     parent.mkdir(parents=True, exist_ok=True)
-    directory = Path(tempfile.mkdtemp(dir=parent))
+    directory = Path(tempfile.mkdtemp(prefix="test-", dir=parent))
     try:
         yield directory
     finally:

@@ -1,0 +1,32 @@
+"""Partitions between the loopback addresses of a local cluster. Needs root."""
+
+import contextlib
+import os
+import subprocess
+import uuid
+from collections.abc import Iterable, Iterator
+
+from harness.cluster import Cluster
+
+CAN_PARTITION = os.geteuid() == 0
+
+
+@contextlib.contextmanager
+def drop_packets(cluster: Cluster, senders: Iterable[str],
+                 receivers: Iterable[str]) -> Iterator[None]:
+    """Drops one direction. Clients connect from 127.0.0.1, so they still reach every node."""
+    nodes = cluster.get_nodes()
+    sources, destinations = (", ".join(nodes[name]["host"] for name in names)
+                             for names in (senders, receivers))
+    table = f"caldera_test_{uuid.uuid4().hex}"
+    subprocess.run(["nft", "-f", "-"], check=True, text=True, input=f"""
+        table ip {table} {{
+            chain input {{
+                type filter hook input priority 0;
+                ip saddr {{ {sources} }} ip daddr {{ {destinations} }} drop
+            }}
+        }}""")
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "ip", table], check=True)

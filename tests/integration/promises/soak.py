@@ -1,0 +1,83 @@
+"""Runs rounds of random faults on one local cluster, and verifies the promises after each round.
+
+The seed selects the faults, but not the timing. The cluster's directory stays after a failure.
+"""
+
+import argparse
+import contextlib
+import itertools
+import random
+import shutil
+import time
+from pathlib import Path
+
+from harness.cluster import DEFAULT_OPTIONS, Cluster
+from promises import faults
+from promises.workload import run_workload
+
+FAULTS_PER_ROUND = 6
+MAX_VICTIM_COUNT = 3
+# The longest exceeds the session timeout.
+FAULT_SECONDS = (0, 0.2, 1, 2, 4, 7, 13)
+RECOVERY_SECONDS = (0, 0.5, 3)
+
+
+def choose_victims(cluster: Cluster, generator: random.Random) -> list[str]:
+    """Returns up to three nodes of each role, so that no data may be lost."""
+    groups = [cluster.get_node_names(role) for role in ("storage", "metadata", "gateway", "worker")]
+    groups[1] = generator.choice([groups[1], faults.get_leader_names(cluster)])
+    return [name for names in generator.sample(groups, generator.randint(1, len(groups)))
+            for name in generator.sample(
+                names, generator.randint(1, min(MAX_VICTIM_COUNT, len(names))))]
+
+
+def inject_fault(cluster: Cluster, generator: random.Random, fault: faults.Fault,
+                 names: list[str]) -> None:
+    """Half of the time, a transient fault of any number of other nodes overlaps with `fault`."""
+    overlapping_faults = [(fault, names)]
+    if generator.random() < 0.5:
+        others = faults.get_other_names(cluster, names)
+        overlapping_faults.append((generator.choice(faults.AVAILABLE_TRANSIENT_FAULTS),
+                                   generator.sample(others, generator.randint(1, len(others)))))
+    with contextlib.ExitStack() as stack:
+        for next_fault, victims in overlapping_faults:
+            print(f"{time.strftime('%T')} {next_fault.__name__} {' '.join(victims)}", flush=True)
+            stack.enter_context(next_fault(cluster, victims))
+            time.sleep(generator.choice(FAULT_SECONDS) / len(overlapping_faults))
+    time.sleep(generator.choice(RECOVERY_SECONDS))
+
+
+def run_round(cluster: Cluster, generator: random.Random, name_prefix: str) -> None:
+    """Disks are damaged once, because redundancy is known to be restored only after a round."""
+    round_faults = [generator.choice(faults.DISK_FAULTS),
+                    *generator.choices(faults.AVAILABLE_TRANSIENT_FAULTS, k=FAULTS_PER_ROUND - 1)]
+    generator.shuffle(round_faults)
+    with run_workload(cluster, name_prefix=name_prefix) as workload:
+        for fault in round_faults:
+            inject_fault(cluster, generator, fault, choose_victims(cluster, generator))
+    workload.delete_volumes()
+    assert not (reports := cluster.get_crash_reports()), "\n".join(reports)
+    assert not (names := cluster.get_stopped_node_names()), f"{names} exited"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new directory, not on a tmpfs")
+    parser.add_argument("--minutes", type=float, default=60)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    deadline = time.monotonic() + 60 * arguments.minutes
+    arguments.directory.mkdir(parents=True)
+    cluster = Cluster(arguments.directory.resolve())
+    try:
+        cluster.start_all(**DEFAULT_OPTIONS)
+        for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
+            run_round(cluster, random.Random(f"{arguments.seed} {index}"), f"round{index}-")
+            print(f"round {index} passed", flush=True)
+    finally:
+        cluster.stop_all()
+    shutil.rmtree(cluster.directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -27,6 +27,8 @@ one, nor a lost disk from a new cluster.
    discarded a damaged log refuses too, for the cluster group.
 7. **No entry commits before the leader's last configuration does.** Every voter that a commit
    counts then knows that it is a voter, so it can be a candidate and rule 3 waits for it.
+8. **A replica that is no voter in its own log compares a candidate only with its last configuration
+   and its committed entries.** By rule 7, no commit depends on it holding the entries after them.
 
 Two details close races with delayed messages. A vote is recorded for the candidate's nonce, not its
 id, so a leader that has forgotten its term cannot win that term again. A leader accepts a new nonce
@@ -62,6 +64,10 @@ a quorum of 4 for an earlier entry, without holding its promotion. It could not 
 recovery ignored its refusal, and 3 old disks lost that entry although all 7 answered. This case is
 scripted too. The random schedules count a replaced disk as a fault until its promotion commits,
 and had not reached it.
+
+Seed 6461 then showed the need for rule 8. Voter A alone held the promotion of learner D. The next
+leader, B, replicated to D only and was lost. A needed D's vote, D refused it for its older term, and
+A refused C for its shorter log, so no election could ever end.
 
 Counting a recovering replica's acknowledgements is caught by the model and by two scripted tests,
 but not by 1,000 random seeds.

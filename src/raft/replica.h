@@ -92,6 +92,7 @@ class Replica {
   bool is_disk_stalled() const;
 
   const proto::Configuration* find_electorate() const;
+  uint64_t get_vote_comparison_index() const;
   void start_round(Phase phase, Instant now);
   void handle_vote_request(const Envelope& envelope, Instant now);
   void handle_vote_response(const Envelope& envelope, Instant now);

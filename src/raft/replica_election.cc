@@ -61,6 +61,15 @@ const proto::Configuration* Replica::find_electorate() const {
              : nullptr;
 }
 
+// Returns the index of the entry that a candidate's log must be at least as new as. No commit has
+// counted a replica since a configuration in which it is no voter, so it ignores its uncommitted
+// entries after that one. They would make it refuse every candidate while it cannot be one.
+uint64_t Replica::get_vote_comparison_index() const {
+  return find_electorate() != nullptr
+             ? state_.log.get_last_index()
+             : std::max(state_.log.get_configuration_index(), state_.commit_index);
+}
+
 void Replica::start_round(Phase phase, Instant now) {
   leader_address_.clear();
   reset_election_timer(now);
@@ -99,8 +108,8 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   const uint64_t voted_for = state_.hard_state.voted_for();
   const auto candidate_rank =
       std::tuple(request.last_term(), request.last_index(), candidate_nonce);
-  const auto get_own_rank = [this](uint64_t nonce) {
-    return std::tuple(state_.log.get_last_term(), state_.log.get_last_index(), nonce);
+  const auto get_own_rank = [this, index = get_vote_comparison_index()](uint64_t nonce) {
+    return std::tuple(state_.log.get_term(index), index, nonce);
   };
   if (phase_ == Phase::kPreVote && candidate_rank > get_own_rank(state_.boot_nonce)) {
     phase_ = Phase::kNone;  // Yielding this round avoids a split vote.

@@ -180,6 +180,26 @@ TEST(RaftRestart, PromotedReplicaCommitsNothingBeforeItHoldsItsPromotion) {
   expect_commit(cluster, 2s);
 }
 
+// Node 0 needs the learner's vote, and refuses node 2. The learner cannot be a candidate.
+TEST(RaftRestart, LearnerWithTheNewestLogVotesForTheHolderOfItsUncommittedPromotion) {
+  ReplicaCluster cluster(3, 4);
+  cluster.elect_leader(0);
+  ASSERT_TRUE(cluster.get_leadership(0)->add_learner("3"));
+  cluster.run_for(500ms);
+  ASSERT_TRUE(cluster.get_leadership(0)->promote_learner("3", cluster.get_time()));
+  cluster.set_filter([](const Packet& packet) {
+    return packet.sender != 0 && packet.recipient != 0 &&
+           (packet.recipient != 2 || !packet.envelope.message.has_append_request());
+  });
+  cluster.elect_leader(1);
+  cluster.run_for(200ms);
+  ASSERT_GT(cluster.get_state(3).log.get_last_term(), cluster.get_state(0).log.get_last_term());
+
+  cluster.crash_node(1);
+  cluster.connect_all();
+  expect_commit(cluster, 3s);
+}
+
 TEST(RaftRestart, ThreeEmptyDisksAfterAPowerLossAreReplaced) {
   ReplicaCluster cluster(7, 7);
   cluster.elect_leader(0);

@@ -43,7 +43,7 @@ Result<LocalCluster> load_cluster(const Arguments& arguments) {
 Json make_node_json(const LocalNode& node) {
   return {{"name", node.name},
           {"role", management::format_node_role(node.role)},
-          {"pid", to_json_or_null(find_node_pid(node))},
+          {"pid", management::to_json_or_null(find_node_pid(node))},
           {"host", node.host},
           {"rack", node.rack},
           {"data_dir", node.data_dir.string()},
@@ -160,7 +160,7 @@ Status run_counters(const GlobalOptions& options, const Arguments& arguments) {
   if (options.prints_json) {
     Json document = make_cluster_json(cluster);
     for (size_t index = 0; index < nodes.size(); ++index) {
-      document["nodes"][index]["counters"] = to_json_or_null(counters[index]);
+      document["nodes"][index]["counters"] = management::to_json_or_null(counters[index]);
     }
     print_json(document);
     return {};

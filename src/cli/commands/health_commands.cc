@@ -28,17 +28,7 @@ void print_problems(const std::vector<std::string>& problems) {
 Status run_status(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const ClusterStatus status, run_operation(options, fetch_status));
   if (options.prints_json) {
-    print_json({{"health", management::format_health(status.health)},
-                {"raw_capacity_bytes", status.raw_capacity_bytes},
-                {"raw_used_bytes", status.raw_used_bytes},
-                {"degraded_chunk_count", status.degraded_chunk_count},
-                {"volume_count", status.volume_count},
-                {"shard_count", status.shard_count},
-                {"usable_host_count", status.usable_host_count},
-                {"tolerated_data_failure_count", status.tolerated_data_failure_count},
-                {"tolerated_write_failure_count", status.tolerated_write_failure_count},
-                {"tolerated_metadata_failure_count", status.tolerated_metadata_failure_count},
-                {"problems", status.problems}});
+    print_json(management::make_status_json(status));
     return {};
   }
   const auto up_count = std::ranges::count(status.nodes, true, &management::NodeInfo::is_up);

@@ -17,18 +17,6 @@ struct Arguments {
   bool waits_until_drained = false;
 };
 
-Json make_node_json(const NodeInfo& node) {
-  return {{"name", node.name},
-          {"role", management::format_node_role(node.role)},
-          {"up", node.is_up},
-          {"state", management::format_node_state(node.state)},
-          {"address", node.address},
-          {"host", node.host},
-          {"rack", node.rack},
-          {"capacity_bytes", node.capacity_bytes},
-          {"used_bytes", node.used_bytes}};
-}
-
 TableRow make_node_row(const NodeInfo& node) {
   const bool has_space = node.role == management::NodeRole::kStorage;
   return {node.name,
@@ -45,7 +33,7 @@ Status run_list(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const auto nodes, run_operation(options, management::list_nodes));
   print_list(options, nodes,
              {"NAME", "ROLE", "STATUS", "STATE", "ADDRESS", "RACK", "USED", "CAPACITY"},
-             make_node_row, make_node_json);
+             make_node_row, management::make_node_json);
   return {};
 }
 

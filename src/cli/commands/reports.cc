@@ -1,7 +1,5 @@
 #include "cli/commands/reports.h"
 
-#include <fmt/chrono.h>
-
 #include <span>
 
 namespace caldera::cli {
@@ -37,15 +35,9 @@ void print_attachments(const GlobalOptions& options,
     return;
   }
   Json document = Json::array();
-  for (const auto& [name, gateway, uri] : attachments) {
-    document.push_back({{"name", name}, {"gateway", gateway}, {"uri", uri}});
-  }
+  std::ranges::transform(attachments, std::back_inserter(document),
+                         management::make_attachment_json);
   print_json(document);
-}
-
-std::string format_time(WallTime time) {
-  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
-                     fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
 }
 
 }  // namespace caldera::cli

@@ -1,13 +1,12 @@
 // Output that several commands share.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/command.h"
 #include "cli/terminal.h"
-#include "management/attachments.h"
+#include "management/json.h"
 
 namespace caldera::cli {
 
@@ -34,14 +33,6 @@ void print_list(const GlobalOptions& options, const std::vector<Item>& items, Ta
     std::ranges::transform(items, std::back_inserter(rows), make_row);
     print_table(rows);
   }
-}
-
-// Returns RFC 3339 in UTC, such as "2027-01-06T00:00:00Z".
-std::string format_time(WallTime time);
-
-template <typename T>
-Json to_json_or_null(const std::optional<T>& value) {
-  return value ? Json(*value) : Json();
 }
 
 }  // namespace caldera::cli

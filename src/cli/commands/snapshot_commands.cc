@@ -28,18 +28,10 @@ Result<std::vector<SnapshotName>> parse_snapshot_names(const std::vector<std::st
   return names;
 }
 
-Json make_snapshot_json(const SnapshotInfo& snapshot) {
-  return {{"volume", snapshot.volume},
-          {"name", snapshot.name},
-          {"created_at", format_time(snapshot.created_at)},
-          {"size_bytes", snapshot.size_bytes},
-          {"gateway", to_json_or_null(snapshot.gateway)}};
-}
-
 TableRow make_snapshot_row(const SnapshotInfo& snapshot) {
   return {management::format_snapshot_name({snapshot.volume, snapshot.name}),
           format_size(snapshot.size_bytes), snapshot.gateway.value_or("-"),
-          format_time(snapshot.created_at)};
+          management::format_time(snapshot.created_at)};
 }
 
 Status run_create_all(const GlobalOptions& options, const std::vector<std::string>& names) {
@@ -50,7 +42,7 @@ Status run_create_all(const GlobalOptions& options, const std::vector<std::strin
   ASSIGN_OR_RETURN(const uint64_t volume_count,
                    run_operation(options, management::create_snapshot_of_all_volumes, names[0]));
   if (options.prints_json) {
-    print_json({{"name", names[0]}, {"volume_count", volume_count}});
+    print_json(management::make_snapshot_set_json(names[0], volume_count));
   } else {
     print_line(fmt::format("Created snapshot {} of {} volumes", names[0], volume_count));
   }
@@ -86,7 +78,7 @@ Status run_list(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto snapshots,
                    run_operation(options, management::list_snapshots, arguments.volume));
   print_list(options, snapshots, {"NAME", "SIZE", "GATEWAY", "CREATED"}, make_snapshot_row,
-             make_snapshot_json);
+             management::make_snapshot_json);
   return {};
 }
 

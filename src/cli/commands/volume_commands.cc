@@ -8,6 +8,7 @@
 namespace caldera::cli {
 namespace {
 
+using management::make_volume_json;
 using management::VolumeInfo;
 
 struct Arguments {
@@ -18,16 +19,6 @@ struct Arguments {
   management::AttachOptions attach;
   bool is_confirmed = false;
 };
-
-Json make_volume_json(const VolumeInfo& volume) {
-  return {{"name", volume.name},
-          {"size_bytes", volume.size_bytes},
-          {"gateway", to_json_or_null(volume.gateway)},
-          {"shared", volume.is_shared},
-          {"shard", volume.shard.value},
-          {"snapshot_count", volume.snapshot_count},
-          {"stored_bytes", volume.stored_bytes}};
-}
 
 std::string format_gateway(const VolumeInfo& volume) {
   return volume.gateway.value_or("-") + (volume.is_shared ? " (shared)" : "");

@@ -47,7 +47,9 @@ TEST(ReportTest, LongNameListsAreAbbreviated) {
             "6 volumes (a, b, c, d, e, ...)");
 }
 
-TEST(ReportTest, TimeIsUtc) { EXPECT_EQ(format_time(WallTime(86401s)), "1970-01-02T00:00:01Z"); }
+TEST(ReportTest, TimeIsUtc) {
+  EXPECT_EQ(management::format_time(WallTime(86401s)), "1970-01-02T00:00:01Z");
+}
 
 }  // namespace
 }  // namespace caldera::cli

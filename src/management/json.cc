@@ -1,0 +1,64 @@
+#include "management/json.h"
+
+#include <fmt/chrono.h>
+
+namespace caldera::management {
+
+Json make_attachment_json(const Attachment& attachment) {
+  return {{"name", attachment.name}, {"gateway", attachment.gateway}, {"uri", attachment.uri}};
+}
+
+Json make_node_json(const NodeInfo& node) {
+  return {{"name", node.name},
+          {"role", format_node_role(node.role)},
+          {"up", node.is_up},
+          {"state", format_node_state(node.state)},
+          {"address", node.address},
+          {"host", node.host},
+          {"rack", node.rack},
+          {"capacity_bytes", node.capacity_bytes},
+          {"used_bytes", node.used_bytes}};
+}
+
+Json make_snapshot_json(const SnapshotInfo& snapshot) {
+  return {{"volume", snapshot.volume},
+          {"name", snapshot.name},
+          {"created_at", format_time(snapshot.created_at)},
+          {"size_bytes", snapshot.size_bytes},
+          {"gateway", to_json_or_null(snapshot.gateway)}};
+}
+
+Json make_status_json(const ClusterStatus& status) {
+  return {{"health", format_health(status.health)},
+          {"raw_capacity_bytes", status.raw_capacity_bytes},
+          {"raw_used_bytes", status.raw_used_bytes},
+          {"degraded_chunk_count", status.degraded_chunk_count},
+          {"volume_count", status.volume_count},
+          {"shard_count", status.shard_count},
+          {"usable_host_count", status.usable_host_count},
+          {"tolerated_data_failure_count", status.tolerated_data_failure_count},
+          {"tolerated_write_failure_count", status.tolerated_write_failure_count},
+          {"tolerated_metadata_failure_count", status.tolerated_metadata_failure_count},
+          {"problems", status.problems}};
+}
+
+Json make_volume_json(const VolumeInfo& volume) {
+  return {{"name", volume.name},
+          {"size_bytes", volume.size_bytes},
+          {"gateway", to_json_or_null(volume.gateway)},
+          {"shared", volume.is_shared},
+          {"shard", volume.shard.value},
+          {"snapshot_count", volume.snapshot_count},
+          {"stored_bytes", volume.stored_bytes}};
+}
+
+Json make_snapshot_set_json(const std::string& name, uint64_t volume_count) {
+  return {{"name", name}, {"volume_count", volume_count}};
+}
+
+std::string format_time(WallTime time) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
+                     fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,34 @@
+// The JSON objects that the CLI prints and the API returns.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "management/attachments.h"
+#include "management/snapshots.h"
+#include "management/status.h"
+#include "management/volumes.h"
+
+namespace caldera::management {
+
+using Json = nlohmann::ordered_json;
+
+Json make_attachment_json(const Attachment& attachment);
+Json make_node_json(const NodeInfo& node);
+Json make_snapshot_json(const SnapshotInfo& snapshot);
+Json make_status_json(const ClusterStatus& status);
+Json make_volume_json(const VolumeInfo& volume);
+
+// Describes the result of create_snapshot_of_all_volumes().
+Json make_snapshot_set_json(const std::string& name, uint64_t volume_count);
+
+// Returns RFC 3339 in UTC, such as "2027-01-06T00:00:00Z".
+std::string format_time(WallTime time);
+
+template <typename T>
+Json to_json_or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+}  // namespace caldera::management

@@ -70,7 +70,9 @@ class MetadataNode {
     cluster_service_.emplace(
         ClusterContext{*cluster_group_, cluster_machine_, cluster_, options_.cluster}, server_,
         options_.initial_shard_count);
-    shard_server_.emplace(server_, *host_, cluster_, options_.shard);
+    shard_server_.emplace(
+        server_, *host_, cluster_, [this] { return cluster_machine_.get_state().cluster_uuid; },
+        options_.shard);
     // These recover without waiting for the cluster group.
     for (const raft::GroupId group : host_->list_stored_groups()) {
       CO_RETURN_IF_ERROR(co_await shard_server_->open_shard(ShardId(group), {}));

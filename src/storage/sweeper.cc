@@ -109,7 +109,10 @@ Task<size_t> Sweeper::sweep_shard(ShardId shard, std::vector<FragmentId> fragmen
     backoff_[shard] = get_time() + options_.pass_interval;
     co_return 0;
   }
-  // A shard has authority over its own fragments only.
+  // A shard has authority over its own fragments only, in its own cluster.
+  if (response->cluster_uuid() != store_.get_identity().cluster_uuid) {
+    co_return 0;
+  }
   std::erase_if(*garbage, [shard](const FragmentId& id) { return id.shard != shard; });
   const size_t count = garbage->size();
   co_return count > 0 && co_await store_.delete_fragments(*std::move(garbage)) ? count : 0;

@@ -32,8 +32,12 @@ Task<Result<Response>> run_query(ShardReplica& replica, Request request, Query q
 }  // namespace
 
 ShardServer::ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster,
-                         ShardOptions options)
-    : server_(server), host_(host), cluster_(cluster), options_(options) {
+                         std::function<std::string()> get_cluster_uuid, ShardOptions options)
+    : server_(server),
+      host_(host),
+      cluster_(cluster),
+      get_cluster_uuid_(std::move(get_cluster_uuid)),
+      options_(options) {
   register_data_methods();
   register_management_methods();
 }
@@ -99,13 +103,21 @@ void ShardServer::register_data_methods() {
   route_method(methods::kDestage, &Shard::destage_tail);
   route_command(methods::kCompact, commands::kCompact);
   route_command(methods::kRepair, commands::kRepair);
-  route_method(methods::kFindGarbage, &Shard::find_garbage);
+  route_method(methods::kFindGarbage, std::bind_front(&ShardServer::find_garbage, this));
   route_query(methods::kListReferences, queries::list_references);
   route_command(methods::kReportMissing, commands::kMarkMissing);
   route_method(methods::kPollJob, [this](Shard&, proto::PollJobRequest request) {
     JobService& service = job_services_.at(ShardId(request.shard()));
     return service.poll_job(std::move(request));
   });
+}
+
+Task<Result<proto::FindGarbageResponse>> ShardServer::find_garbage(
+    Shard& shard, proto::FindGarbageRequest request) {
+  CO_ASSIGN_OR_RETURN(proto::FindGarbageResponse response,
+                      co_await shard.find_garbage(std::move(request)));
+  response.set_cluster_uuid(get_cluster_uuid_());
+  co_return response;
 }
 
 void ShardServer::register_management_methods() {

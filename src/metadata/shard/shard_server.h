@@ -28,7 +28,8 @@ class ShardServer {
  public:
   // `host` and `cluster` must outlive this object. `server` must be destroyed before it, which
   // cancels the running handlers. `cluster` must track storage nodes.
-  ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster, ShardOptions options);
+  ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster,
+              std::function<std::string()> get_cluster_uuid, ShardOptions options);
   ~ShardServer();
 
   // Starts this process's replica of `shard`, as the Raft group with the same number, unless it is
@@ -43,6 +44,8 @@ class ShardServer {
  private:
   void register_data_methods();
   void register_management_methods();
+  Task<Result<proto::FindGarbageResponse>> find_garbage(Shard& shard,
+                                                        proto::FindGarbageRequest request);
 
   // Registers `handler(Shard&, Request)`, which returns a Task.
   template <typename Request, typename Response, typename Handler>
@@ -59,6 +62,7 @@ class ShardServer {
   rpc::Server& server_;
   raft::Host& host_;
   ClusterClient& cluster_;
+  std::function<std::string()> get_cluster_uuid_;
   ShardOptions options_;
   std::map<ShardId, std::unique_ptr<Shard>> shards_;
   std::map<ShardId, JobService> job_services_;

@@ -70,7 +70,7 @@ class ShardProcess {
  private:
   Task<> open_shards(Disk& disk, Address address, std::vector<Address> members) {
     host_ = (co_await raft::Host::open(cluster_.get_runtime(), disk, server_, {address})).value();
-    shards_.emplace(server_, *host_, cluster_, kOptions);
+    shards_.emplace(server_, *host_, cluster_, [] { return "cluster"; }, kOptions);
     for (const ShardId shard : {kShard, kOtherShard}) {
       (co_await shards_->open_shard(shard, members)).value();
     }

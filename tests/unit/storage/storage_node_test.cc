@@ -83,6 +83,7 @@ class FakeMetadata {
     auto fragments = parse_records<FragmentId>(request.fragments()).value();
     std::erase_if(fragments, [&](const FragmentId& id) { return !state_.garbage.contains(id); });
     proto::FindGarbageResponse response;
+    response.set_cluster_uuid(state_.cluster_uuid);
     response.set_garbage_fragments(encode_records(fragments));
     return response;
   }
@@ -234,6 +235,14 @@ TEST_F(StorageNodeTest, SweepsOnlyGarbageAndPassesAnUnavailableShard) {
   state.garbage = {make_fragment_id(6)};
   simulator.run_for(15s);
   EXPECT_THAT(list_sequences(), ElementsAre(1, 2, 4, 5));
+}
+
+TEST_F(StorageNodeTest, RunningNodeIgnoresTheGarbageVerdictOfAnotherCluster) {
+  ASSERT_TRUE(append_cell(make_fragment_id(1)));
+  state.cluster_uuid = "second";
+  state.garbage = {make_fragment_id(1)};
+  simulator.run_for(30s);
+  EXPECT_THAT(list_sequences(), ElementsAre(1));
 }
 
 TEST_F(StorageNodeTest, ReportsAbsentAndShortFragmentsAfterARestart) {

@@ -263,7 +263,8 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
     request.set_map(reference_.map.value);
     request.set_range_index(range_index);
     CO_ASSIGN_OR_RETURN(auto response, co_await context_.io.cluster.call_shard(
-                                           reference_.shard, methods::kLoadRange, request));
+                                           reference_.shard, methods::kLoadRange, request,
+                                           {.attempt_timeout = kDataPathAttemptTimeout}));
     CO_RETURN_IF_ERROR(check_version_retained(response.header()));
     if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
       observe_edit_count(response.header().edit_count());

@@ -112,7 +112,8 @@ Task<Result<proto::CommitResponse>> send_commit(Session& session, proto::CommitR
   request.set_watermark(session.get_watermark());
   CO_ASSIGN_OR_RETURN(auto response,
                       co_await session.call(methods::kCommit, std::move(request),
-                                            {.has_unknown_attempt = &may_be_applied}));
+                                            {.attempt_timeout = kDataPathAttemptTimeout,
+                                             .has_unknown_attempt = &may_be_applied}));
   if (response.outcomes_size() != count || response.last_snapshot_versions_size() != count ||
       response.edit_counts_size() != count) {
     may_be_applied = true;

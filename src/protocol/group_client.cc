@@ -8,6 +8,7 @@ namespace caldera {
 namespace {
 
 constexpr Duration kMaxAttemptTimeout = 8s;
+constexpr size_t kEqualTimeoutCount = 6;
 constexpr Duration kBackoffStep = 2ms;
 constexpr Duration kMaxBackoff = 50ms;
 
@@ -46,7 +47,8 @@ Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Er
     const bool has_hint = hint != replicas_.end() && *hint != failed_replica;
     leader_index_ = has_hint ? hint - replicas_.begin() : (leader_index_ + 1) % replicas_.size();
   }
-  if (error.code == ErrorCode::kTimeout && retry.options.attempt_timeout < kMaxAttemptTimeout) {
+  if (error.code == ErrorCode::kTimeout && ++retry.timeout_count >= kEqualTimeoutCount &&
+      retry.options.attempt_timeout < kMaxAttemptTimeout) {
     retry.options.attempt_timeout *= 2;
   }
   co_await sleep_for(std::min<Duration>(kBackoffStep * retry.failure_count++, kMaxBackoff));

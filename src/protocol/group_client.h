@@ -10,12 +10,17 @@ namespace caldera {
 
 struct RetryOptions {
   Instant deadline = Instant::max();
-  // For the first attempt. It doubles after each timeout, up to a bound, so slow requests finish.
+  // For the first attempts. It then doubles with each timeout, up to a bound, so slow requests
+  // finish.
   Duration attempt_timeout = 1s;
   rpc::Lane lane = rpc::Lane::kForeground;
   // If not null, set to true when an attempt ends with an unknown outcome.
   bool* has_unknown_attempt = nullptr;
 };
+
+// The attempt timeout of small requests that a client's I/O waits for. A leader that has paused is
+// replaced within a few of them.
+inline constexpr Duration kDataPathAttemptTimeout = 150ms;
 
 // Sends requests to the leader of one Raft group.
 class GroupClient {
@@ -44,6 +49,7 @@ class GroupClient {
   struct Retry {
     RetryOptions options;
     size_t failure_count = 0;
+    size_t timeout_count = 0;
 
     rpc::CallOptions get_call_options() const;
   };

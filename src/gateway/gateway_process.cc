@@ -101,12 +101,13 @@ Task<> pass_to_owner(std::span<GatewayThread> threads, std::unique_ptr<Stream> s
 
 Status run_gateway_process(const GatewayProcessOptions& options) {
   ASSIGN_OR_RETURN(const NodeLoop node, NodeLoop::create(options));
-  rpc::Server counter_server(node.get_runtime());
-  RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
   std::vector<std::unique_ptr<Listener>> listeners;
   for (const Address& address : options.nbd_addresses) {
     ASSIGN_OR_RETURN(listeners.emplace_back(), node.loop->get_network().listen(address));
   }
+  // The RPC address is bound last, so a listener on it implies the NBD listeners.
+  rpc::Server counter_server(node.get_runtime());
+  RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
 
   std::vector<GatewayThread> threads(
       options.thread_count != 0

@@ -134,7 +134,7 @@ Result<std::vector<StartedNode>> start_nodes(std::span<const LocalNode> nodes, D
     }
   }
   const auto is_listening = [](const StartedNode& entry) {
-    return has_listener(entry.node.get_service_address());
+    return has_listener(entry.node.get_rpc_address());
   };
   poll_until(timeout, [&] {
     return !check_nodes_running(started) || std::ranges::all_of(started, is_listening);

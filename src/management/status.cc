@@ -17,7 +17,14 @@ Context limit_deadline(Context context) {
 }
 
 Task<Status> load_shard_reports(Context context, ShardId shard, ClusterReports& reports) {
-  auto statistics = co_await call_shard(context, shard, methods::kGetShardStatistics, {});
+  proto::GetShardStatisticsRequest request;
+  for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
+    if (!node.info().is_up()) {
+      request.add_down_nodes(node.info().id());
+    }
+  }
+  auto statistics =
+      co_await call_shard(context, shard, methods::kGetShardStatistics, std::move(request));
   auto group = co_await load_group_health(context, shard);
   if (statistics && group) {
     reports.shards.push_back(*std::move(statistics));

@@ -8,11 +8,13 @@ namespace caldera {
 namespace {
 
 // Returns the nodes with referenced fragments that are down or retired.
-HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterClient& cluster) {
+HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterClient& cluster,
+                                       const proto::GetShardStatisticsRequest& request) {
   HashSet<NodeId> nodes;
   for (const auto& [id, fragment_count] : state.references.get_fragment_counts()) {
     const StorageNode* const node = cluster.find_storage_node(id);
     if (state.retired_nodes.contains(id) ||
+        std::ranges::count(request.down_nodes(), id.value) != 0 ||
         (node != nullptr &&
          (!node->info.is_up() || node->info.state() == proto::NODE_STATE_RETIRED))) {
       nodes.insert(id);
@@ -69,9 +71,11 @@ proto::ShardStatistics get_counts(const ShardState& state) {
 }  // namespace
 
 Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
-                                                const ClusterClient& cluster, size_t page_size) {
+                                                const ClusterClient& cluster,
+                                                const proto::GetShardStatisticsRequest& request,
+                                                size_t page_size) {
   proto::ShardStatistics statistics = get_counts(state);
-  const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster);
+  const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster, request);
   const bool has_degraded_objects =
       !unavailable_nodes.empty() || state.references.get_incomplete_object_count() != 0;
   const auto add_map = [&](MapId /*id*/, const MapState& map) {

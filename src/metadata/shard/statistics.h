@@ -8,6 +8,8 @@ namespace caldera {
 // Yields after each `page_size` objects, so the totals may span several commands. It examines
 // single chunks only if one can be degraded.
 Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
-                                                const ClusterClient& cluster, size_t page_size);
+                                                const ClusterClient& cluster,
+                                                const proto::GetShardStatisticsRequest& request,
+                                                size_t page_size);
 
 }  // namespace caldera

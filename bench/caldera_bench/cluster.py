@@ -51,7 +51,8 @@ class Cluster:
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     """The defaults are those of the main job: the gateway's caches hold 10% of its 10 GiB."""
-    parser.add_argument("--binary", type=Path, default=REPOSITORY_DIRECTORY / "build/release/caldera")
+    parser.add_argument("--binary", type=Path,
+                        default=REPOSITORY_DIRECTORY / "build/release/caldera")
     parser.add_argument("--directory", type=Path, default=REPOSITORY_DIRECTORY / "build",
                         help="where the cluster's disks are created; not a tmpfs")
     for name, default in CLUSTER_OPTIONS.items():

@@ -95,7 +95,7 @@ def format_value(value: Any) -> str:
 
 @contextlib.contextmanager
 def rotate_snapshots(cluster: Cluster, interval_seconds: float) -> Iterator[threading.Event]:
-    """Once the yielded event is set, periodically replaces each volume's snapshot with a new one."""
+    """Once the yielded event is set, periodically replaces the snapshot of each volume."""
     is_started, is_stopped = threading.Event(), threading.Event()
     errors = []
 

@@ -1,5 +1,4 @@
 # Each directory NAME becomes the executable NAME_test, which tests the module caldera_NAME.
-add_custom_target(unit_tests)
 file(GLOB entries CONFIGURE_DEPENDS LIST_DIRECTORIES true *)
 foreach(entry IN LISTS entries)
   if(IS_DIRECTORY ${entry})
@@ -11,7 +10,6 @@ foreach(entry IN LISTS entries)
                                                $<TARGET_NAME_IF_EXISTS:caldera_test_support>)
     add_test(NAME ${name}_test COMMAND ${name}_test)
     set_tests_properties(${name}_test PROPERTIES LABELS unit)
-    add_dependencies(unit_tests ${name}_test)
   endif()
 endforeach()
 

@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 
 from harness.cluster import Cluster
-from promises.firewall import CAN_PARTITION, drop_packets
+from harness.firewall import CAN_PARTITION, drop_packets
 
 Fault = Callable[[Cluster, Sequence[str]], AbstractContextManager[None]]
 

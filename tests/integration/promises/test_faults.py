@@ -6,7 +6,7 @@ import time
 import pytest
 
 from promises import faults
-from promises.firewall import CAN_PARTITION
+from harness.firewall import CAN_PARTITION
 from promises.nbd_client import Command
 from promises.volume_load import QUEUE_DEPTH, LoadOptions, send_burst
 from promises.workload import run_workload

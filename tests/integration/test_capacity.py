@@ -1,0 +1,99 @@
+"""Reclamation keeps up with overwrites, and a full cluster recovers."""
+
+import re
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness.client import Client, assert_same_data, generate_data
+from harness.cluster import KIB, MIB, Cluster
+from harness.load import create_populated_volume, run_bench
+from harness.waiting import wait_until
+
+USABLE_FRACTION = 8 / 11
+
+
+def get_resident_bytes(cluster: Cluster) -> dict[str, int]:
+    return {name: KIB * int(re.search(r"VmRSS:\s*(\d+)",
+                                      Path(f"/proc/{node['pid']}/status").read_text())[1])
+            for name, node in cluster.get_nodes().items()}
+
+
+def assert_space_returns_after_deletion(cluster: Cluster) -> None:
+    cluster.delete_all_volumes()
+    limit = 0.05 * cluster.get_status()["raw_capacity_bytes"]
+    wait_until(lambda: cluster.get_status()["raw_used_bytes"] < limit, "under 5% is allocated")
+    cluster.wait_until_consistent()
+
+
+def test_cluster_60_percent_full_takes_overwrites_of_three_times_its_capacity(start_cluster):
+    cluster = start_cluster(storage_nodes=12, disk_size="256M", write_buffer="64M")
+    capacity = cluster.get_status()["raw_capacity_bytes"]
+    idle_volume = create_populated_volume(cluster)
+    names = [f"busy{index}" for index in range(4)]
+    busy_size = 0.6 * USABLE_FRACTION * capacity - len(idle_volume.contents)
+    cluster.run("volume", "create", *names, "--size", f"{int(busy_size / len(names) / MIB)}M")
+    uris = cluster.run("volume", "attach", *names).stdout.split()
+
+    def overwrite(byte_count: int, *options: str) -> None:
+        while byte_count > 0:
+            byte_count -= run_bench(uris, "--writes=0.8", "--sizes=4K:4,16K:3,64K:3",
+                                    "--queue-depth=16", "--duration=15", *options)["written_bytes"]
+            options = ()
+
+    overwrite(capacity, "--prefill")
+    earlier_bytes = get_resident_bytes(cluster)
+    overwrite(2 * capacity)
+
+    for name, resident_bytes in get_resident_bytes(cluster).items():
+        # A worker's use depends on the jobs of the moment, and a shard's on its Raft log.
+        assert resident_bytes < 1.25 * earlier_bytes[name] + 128 * MIB, name
+    idle_volume.verify()
+    assert_space_returns_after_deletion(cluster)
+
+
+def fill_until_refused(client: Client, write_size: int) -> int:
+    """Returns the offset of the first write that got ENOSPC."""
+    for offset in range(0, client.size, 4 * MIB):
+        data = generate_data(4 * MIB, offset)
+        cookies = [client.begin_write(offset + start, data[start:start + write_size])
+                   for start in range(0, len(data), write_size)]
+        try:
+            for cookie in cookies:
+                client.wait_for_reply(cookie)
+        except nbd.Error as error:
+            assert error.errno == "ENOSPC", str(error)
+            return offset
+    pytest.fail(f"{client.size} bytes were written without ENOSPC")
+
+
+@pytest.mark.parametrize("disk_size, write_size, min_fraction", [
+    ("256M", 32 * KIB, 0.6),
+    ("256M", 4 * MIB, 0.6),
+    pytest.param("2G", 32 * KIB, 0.85, marks=pytest.mark.large),
+])
+def test_full_cluster_restarts_reads_discards_and_deletes(start_cluster, disk_size, write_size,
+                                                          min_fraction):
+    cluster = start_cluster(storage_nodes=12, disk_size=disk_size)
+    capacity = cluster.get_status()["raw_capacity_bytes"]
+    uri = cluster.create_attached_volume("vm", capacity)
+
+    stored_size = fill_until_refused(Client(uri), write_size)
+
+    assert stored_size >= min_fraction * USABLE_FRACTION * capacity
+    cluster.kill_nodes(*cluster.get_node_names())
+    cluster.start_all()
+    client = Client(uri)
+    for offset in range(0, stored_size, 4 * MIB):
+        assert_same_data(client.read(offset, 4 * MIB), generate_data(4 * MIB, offset))
+
+    used_bytes = cluster.get_status()["raw_used_bytes"]
+    client.discard(0, 512 * MIB)
+    wait_until(lambda: cluster.get_status()["raw_used_bytes"] < used_bytes - 512 * MIB,
+               "the discarded space returns")
+    client.write(0, generate_data(128 * MIB, "after the discard"))
+
+    fill_until_refused(Client(cluster.create_attached_volume("second", capacity)), write_size)
+    assert_space_returns_after_deletion(cluster)
+    create_populated_volume(cluster).verify()

@@ -1,0 +1,230 @@
+"""Acknowledged data survives the loss of nodes, and the cluster heals itself."""
+
+import os
+import random
+import shutil
+import time
+
+import pytest
+
+from harness.client import (BLOCK_SIZE, Client, assert_contents, assert_same_data, generate_data)
+from harness.cluster import MIB, Cluster
+from harness.load import create_populated_volume, repeat_in_background, run_bench
+from harness.waiting import wait_until
+
+THREE_NODES = ("storage-0", "storage-1", "storage-2")
+
+
+def wait_until_health(cluster: Cluster, health: str) -> None:
+    wait_until(lambda: cluster.run_json("status", "--timeout", 10)["health"] == health,
+               f"health is {health}")
+
+
+def assert_tolerates_three_more_failures(cluster: Cluster, volume) -> None:
+    cluster.kill_nodes("storage-5", "storage-6", "storage-7", "gateway-0")
+    cluster.start_nodes("gateway-0")
+    volume.verify()
+
+
+@pytest.mark.sanitized
+@pytest.mark.threaded
+def test_data_survives_a_clean_restart(cluster):
+    volume = create_populated_volume(cluster)
+    cluster.stop_all()
+    cluster.start_all()
+    volume.verify()
+
+
+@pytest.mark.sanitized
+def test_acknowledged_writes_survive_sigkill_of_every_process(cluster):
+    volume = create_populated_volume(cluster)
+    cluster.run("snapshot", "create", "vm@base")
+    snapshot_contents = bytes(volume.contents)
+    for _ in range(3):
+        volume.modify(300)
+        cluster.kill_nodes(*cluster.get_node_names())
+        cluster.start_all()
+        volume.verify()
+        volume.reconnect()
+
+    assert_contents(cluster.attach("vm@base"), snapshot_contents)
+    cluster.wait_until_consistent()
+
+
+@pytest.mark.sanitized
+def test_data_survives_losing_the_gateway_and_three_storage_nodes(cluster):
+    volume = create_populated_volume(cluster)
+
+    cluster.kill_nodes("gateway-0", *THREE_NODES)
+
+    volume.reconnect(cluster.attach("vm", "--gateway", "gateway-1", "--force"))
+    volume.verify()
+    volume.modify(100)
+    volume.verify()
+    wait_until_health(cluster, "degraded")
+
+
+def test_no_write_is_acknowledged_with_ten_storage_nodes(cluster):
+    volume = create_populated_volume(cluster)
+    cluster.kill_nodes(*THREE_NODES, "storage-3")
+    data = generate_data(MIB + BLOCK_SIZE, "stalled")
+    cookies = [volume.client.begin_write(0, data[:BLOCK_SIZE]),
+               volume.client.begin_write(BLOCK_SIZE, data[BLOCK_SIZE:])]
+
+    wait_until_health(cluster, "unavailable")
+    for cookie in cookies:
+        assert not volume.client.poll_reply(cookie, 8)
+
+    cluster.start_nodes("storage-3")
+    for cookie in cookies:
+        volume.client.wait_for_reply(cookie)
+    assert_contents(volume.uri, data + volume.contents[len(data):])
+
+
+def test_read_waits_while_too_few_fragments_are_reachable(start_cluster):
+    cluster = start_cluster(storage_nodes=11)
+    volume = create_populated_volume(cluster)
+    cluster.kill_nodes("gateway-0", *THREE_NODES, "storage-3")
+    cluster.start_nodes("gateway-0")
+    client = Client(volume.uri)
+
+    cookie, data = client.begin_read(0, client.size)
+
+    assert not client.poll_reply(cookie, 10)
+    cluster.start_nodes("storage-3")
+    client.wait_for_reply(cookie)
+    assert_same_data(data, volume.contents)
+
+
+def test_writes_need_only_a_majority_of_metadata_nodes(cluster):
+    volume = create_populated_volume(cluster)
+    cluster.kill_nodes("metadata-0", "metadata-1", "metadata-2")
+    volume.modify(50)
+
+    cluster.kill_nodes("metadata-3")
+    cookie = volume.client.begin_write(0, bytes(volume.contents[:BLOCK_SIZE]))
+    wait_until_health(cluster, "unavailable")
+    assert not volume.client.poll_reply(cookie, 1)
+
+    cluster.start_all()
+    volume.client.wait_for_reply(cookie)
+    volume.verify()
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("restores_old_copy", [False, True], ids=["emptied", "rolled_back"])
+@pytest.mark.parametrize("names", [THREE_NODES, ("metadata-0", "metadata-1", "metadata-2")],
+                         ids=["storage", "metadata"])
+def test_nodes_that_lost_their_data_catch_up(cluster, scratch_directory, names, restores_old_copy):
+    volume = create_populated_volume(cluster)
+    cluster.kill_nodes(*names)
+    for name in names:
+        shutil.copytree(cluster.directory / name, scratch_directory / name)
+    cluster.start_all()
+    cluster.wait_until_healthy()
+    volume.modify(500)
+
+    cluster.kill_nodes(*names)
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+        if restores_old_copy:
+            (scratch_directory / name).rename(cluster.directory / name)
+        else:
+            (cluster.directory / name).mkdir()
+    cluster.start_nodes(*names)
+
+    volume.verify()
+    cluster.wait_until_consistent()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("metadata-4", "metadata-5", "metadata-6")
+    assert_tolerates_three_more_failures(cluster, volume)
+
+
+def test_deep_check_finds_corruption_that_reads_mask(start_cluster):
+    cluster = start_cluster(storage_nodes=11)
+    volume = create_populated_volume(cluster)
+    cluster.wait_until_consistent()
+    cluster.kill_nodes("worker-0", "worker-1", "gateway-0")  # Nothing repairs before the check.
+    samples = [bytes(volume.contents[offset:offset + 64])
+               for offset in range(0, len(volume.contents), MIB // 4)]
+    with (cluster.directory / "storage-0/disk").open("r+b") as disk:
+        image = disk.read()
+        offsets = [offset for sample in samples
+                   if any(sample) and (offset := image.find(sample)) >= 0]
+        for offset in offsets:
+            os.pwrite(disk.fileno(), bytes(64), offset)
+        os.fsync(disk.fileno())
+    assert offsets, "storage-0 holds only parity"
+
+    report = cluster.run_json("check", "--deep", expected_status=1)
+
+    assert report["corrupt_fragment_count"] + report["missing_fragment_count"] > 0
+    cluster.start_all()
+    volume.verify()
+    cluster.wait_until_consistent()
+
+
+def test_drain_under_load_keeps_full_redundancy(cluster):
+    volume = create_populated_volume(cluster)
+
+    def assert_not_degraded() -> None:
+        volume.modify(20)
+        assert cluster.run_json("check")["missing_fragment_count"] == 0
+
+    with repeat_in_background(assert_not_degraded):
+        cluster.run("node", "drain", "storage-0", "--wait")
+
+    cluster.kill_nodes("storage-0")
+    assert cluster.run_json("check", "--deep")["missing_fragment_count"] == 0
+    assert_tolerates_three_more_failures(cluster, volume)
+
+
+def test_restart_of_a_storage_node_moves_almost_nothing(cluster):
+    Client(cluster.create_attached_volume("vm", "256M")).write(0, generate_data(MIB, 0) * 256)
+    cluster.wait_until_consistent()
+    sent_bytes = cluster.get_counter("network_bytes_sent", role="worker")
+
+    cluster.kill_nodes("storage-0")
+    wait_until_health(cluster, "degraded")
+    cluster.start_nodes("storage-0")
+    cluster.wait_until_healthy()
+
+    # The node holds about 25 MiB.
+    assert cluster.get_counter("network_bytes_sent", role="worker") - sent_bytes < 8 * MIB
+
+
+def test_lost_storage_node_is_rebuilt_while_hundreds_of_volumes_are_busy(cluster):
+    volume = create_populated_volume(cluster)
+    names = [f"busy{index}" for index in range(200)]
+    cluster.run("volume", "create", *names, "--size", "512K")
+    uris = cluster.run("volume", "attach", *names).stdout.split()
+
+    with repeat_in_background(
+            lambda: run_bench(uris, "--prefill", "--writes=0.5", "--rate=500", "--duration=10")):
+        cluster.kill_nodes("storage-0")
+        status = wait_until(lambda: (status := cluster.get_status())["health"] != "ok" and status,
+                            "the node is down")
+        assert status["degraded_chunk_count"] > 0
+        wait_until(lambda: cluster.get_status()["degraded_chunk_count"] == 0, "repair completes")
+
+    assert_tolerates_three_more_failures(cluster, volume)
+
+
+def test_flapping_rack_leaves_no_leftovers(start_cluster):
+    cluster = start_cluster(storage_nodes=15, racks=5)
+    rack = [name for name, node in cluster.get_nodes().items()
+            if node["role"] == "storage" and node["rack"] == "rack-0"]
+    volume = create_populated_volume(cluster)
+    generator = random.Random(1)
+
+    with repeat_in_background(lambda: volume.modify(1)):
+        for _ in range(50):
+            cluster.kill_nodes(*rack)
+            time.sleep(generator.choices([0.1, 4], [9, 1])[0])  # Some exceed the node timeout.
+            cluster.start_nodes(*rack)
+            time.sleep(0.3)
+
+    volume.verify()
+    cluster.wait_until_consistent()
+    wait_until(lambda: cluster.get_status()["raw_used_bytes"] < 2 * len(volume.contents),
+               "raw usage is near 1.375 times the live data")

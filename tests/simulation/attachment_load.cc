@@ -220,7 +220,7 @@ Outcome AttachmentLoad::classify_reply(const Result<Buffer>& reply, VolumeModel:
                                                        : "client.write_fenced");
     return Outcome::kRejected;
   }
-  if (code == ErrorCode::kNoSpace && context_.options.fills_cluster) {
+  if (code == ErrorCode::kNoSpace && context_.options.may_run_out_of_space) {
     report.increment_counter("client.write_without_space");
   } else {
     report.record_violation("{}: write: {}", target_.volume, reply.error());

@@ -15,14 +15,19 @@ Task<> add_connection(Gateway& gateway, std::unique_ptr<Stream> stream, nbd::Han
 }
 
 // Does what a gateway process with one thread does.
-Task<Status> run_gateway(Runtime runtime, GatewayOptions options) {
+Task<Status> run_gateway(Runtime runtime, GatewayOptions options,
+                         WaitQueue& termination_requested) {
   const Address nbd_address{options.name, nbd::kDefaultPort};
   CO_ASSIGN_OR_RETURN(auto listener, runtime.network.listen(nbd_address));
   Gateway gateway(runtime, std::move(options));
   TaskScope heartbeats;
   heartbeats.spawn(gateway.send_heartbeats(nbd_address));
-  co_await accept_nbd_clients(std::move(listener),
-                              std::bind_front(add_connection, std::ref(gateway)));
+  TaskScope acceptor;
+  acceptor.spawn(
+      accept_nbd_clients(std::move(listener), std::bind_front(add_connection, std::ref(gateway))));
+  co_await termination_requested.wait();
+  acceptor.cancel_all();
+  co_await gateway.stop();
   co_return Status();
 }
 
@@ -94,8 +99,8 @@ void Cluster::add_nodes(NodeRole role, uint32_t count) {
 
 Task<> Cluster::supervise_role(Node& node, Runtime runtime) {
   const Status status = co_await run_role(node, runtime);
-  if (node.may_exit && has_error(status, ErrorCode::kIo)) {
-    report_.increment_counter("node.exit_after_failed_write");
+  if (node.may_exit && (status || has_error(status, ErrorCode::kIo))) {
+    report_.increment_counter(status ? "node.exit_on_request" : "node.exit_after_failed_write");
   } else {
     report_.record_violation("{} exited: {}", node.get_name(),
                              status ? "no error" : status.error().message);
@@ -124,7 +129,8 @@ Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
     return run_storage_node(runtime, *node.disk, std::move(options));
   }
   return node.role == NodeRole::kGateway
-             ? run_gateway(runtime, complete_options(configuration_.gateway))
+             ? run_gateway(runtime, complete_options(configuration_.gateway),
+                           node.termination_requested)
              : run_worker(runtime, complete_options(configuration_.worker));
 }
 

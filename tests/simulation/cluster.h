@@ -42,6 +42,7 @@ struct Node {
   SimulatedDisk* disk = nullptr;  // Null for gateways and workers.
   bool may_exit = false;          // Otherwise an exit of the role is a violation.
   bool has_lost_data = false;
+  WaitQueue termination_requested;  // A gateway then releases its volumes and exits.
 };
 
 // The production code of every role, with one simulated host for each node and one for all clients.

@@ -51,8 +51,7 @@ bool FaultInjector::corrupt_disk() {
   if (!budget_.may_damage(node)) {
     return false;
   }
-  cluster_.get_report().record_event("disk corrupted: node={}", node.get_name());
-  budget_.add_damage(node);
+  record_damage(node);
   corrupt();
   return true;
 }
@@ -65,6 +64,29 @@ bool FaultInjector::restore_old_disk() {
   return true;
 }
 
+// A majority of the metadata replicas may then lack a committed entry.
+bool FaultInjector::restore_old_disks_in_power_loss() {
+  std::vector<std::pair<Node*, SimulatedDisk::Image>> images;
+  for (const NodeRole role : {NodeRole::kMetadata, NodeRole::kStorage}) {
+    for (Node* node : draw_nodes(role, draw_between(random_, 1, kParityFragmentCount))) {
+      images.emplace_back(node, node->disk->save_image());
+    }
+  }
+  run_actions_until(cluster_.get_simulator().get_time() + draw_log_uniform(random_, 1ms, 1s));
+  wait_for_disk_write();
+  if (!cut_all_power()) {
+    return false;
+  }
+  for (auto& [node, image] : images) {
+    if (budget_.may_damage(*node)) {
+      record_damage(*node);
+      node->disk->restore_image(std::move(image));
+      monitor_recovery(*node);
+    }
+  }
+  return true;
+}
+
 bool FaultInjector::erase_disk() {
   Node& node = draw_node_with_disk();
   return damage_disk(node, [&] { node.disk->erase(); });
@@ -72,21 +94,29 @@ bool FaultInjector::erase_disk() {
 
 bool FaultInjector::damage_disk(Node& node, const Action& damage) {
   const auto begin = [&] {
-    cluster_.get_report().record_event("disk damaged: node={}", node.get_name());
-    cluster_.get_report().increment_counter(
-        fmt::format("node.{}_disk_damaged", format_node_role(node.role)));
-    budget_.add_damage(node);
+    record_damage(node);
     node.process.lose_power();
     damage();
   };
   const auto end = [this, &node] {
     node.process.restart();
-    if (node.role == NodeRole::kMetadata) {
-      cluster_.get_client().execute(
-          [&] { recovery_monitors_.spawn(wait_for_metadata_recovery(node)); });
-    }
+    monitor_recovery(node);
   };
   return budget_.may_damage(node) && control_process(node, draw_duration(), begin, end);
+}
+
+void FaultInjector::record_damage(Node& node) {
+  Report& report = cluster_.get_report();
+  report.record_event("disk damaged: node={}", node.get_name());
+  report.increment_counter(fmt::format("node.{}_disk_damaged", format_node_role(node.role)));
+  budget_.add_damage(node);
+}
+
+void FaultInjector::monitor_recovery(Node& node) {
+  if (node.role == NodeRole::kMetadata) {
+    cluster_.get_client().execute(
+        [&] { recovery_monitors_.spawn(wait_for_metadata_recovery(node)); });
+  }
 }
 
 // Returns the node's share of the budget once it counts in the quorums of every group again.

@@ -24,6 +24,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"pause", &FaultInjector::pause_node},
       {"wall_clock_jump", &FaultInjector::shift_wall_clock},
       {"crash", &FaultInjector::crash_node},
+      {"gateway_termination", &FaultInjector::terminate_gateway},
       {"node_power_loss", &FaultInjector::cut_node_power},
       {"gateway_and_storage_power_loss", &FaultInjector::cut_gateway_and_storage_power},
       {"metadata_power_loss", &FaultInjector::cut_metadata_power},
@@ -32,6 +33,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"failed_sync", &FaultInjector::fail_disk_write},
       {"bit_rot", &FaultInjector::corrupt_disk},
       {"old_disk", &FaultInjector::restore_old_disk},
+      {"power_loss_with_old_disks", &FaultInjector::restore_old_disks_in_power_loss},
       {"empty_disk", &FaultInjector::erase_disk},
   };
   return kTypes;

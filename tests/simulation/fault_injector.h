@@ -54,6 +54,7 @@ class FaultInjector {
   bool pause_node();
   bool shift_wall_clock();
   bool crash_node();
+  bool terminate_gateway();
   bool cut_node_power();
   bool cut_gateway_and_storage_power();
   bool cut_metadata_power();
@@ -64,6 +65,7 @@ class FaultInjector {
   bool fail_disk_write();
   bool corrupt_disk();
   bool restore_old_disk();
+  bool restore_old_disks_in_power_loss();
   bool erase_disk();
 
   // Calls `begin` now and `end` after `duration`, unless the budget forbids impairing `nodes`.
@@ -76,6 +78,8 @@ class FaultInjector {
                    Duration duration);
   // Cuts the power of `node`, applies `damage` to its disk, and restarts it later.
   bool damage_disk(Node& node, const Action& damage);
+  void record_damage(Node& node);
+  void monitor_recovery(Node& node);
   Task<> wait_for_metadata_recovery(Node& node);
 
   Node& draw_node();

@@ -21,6 +21,19 @@ bool FaultInjector::crash_node() {
       node, draw_duration(), [&] { node.process.crash(); }, [&] { node.process.restart(); });
 }
 
+bool FaultInjector::terminate_gateway() {
+  Node& node = draw_node(NodeRole::kGateway);
+  const auto begin = [&] {
+    node.may_exit = true;
+    node.termination_requested.notify_all();
+  };
+  const auto end = [&] {
+    node.may_exit = false;
+    node.process.restart();
+  };
+  return control_process(node, draw_duration(), begin, end);
+}
+
 bool FaultInjector::cut_node_power() { return cut_power({&draw_node()}); }
 
 bool FaultInjector::cut_gateway_and_storage_power() {
@@ -34,20 +47,19 @@ bool FaultInjector::cut_metadata_power() {
   return cut_power(draw_nodes(NodeRole::kMetadata, draw_between(random_, 2, node_count)));
 }
 
-// All metadata nodes return at once, so none counts as impaired, and some may have lost data.
+// All nodes return well within Raft's grace period, so none counts as impaired, and some metadata
+// nodes may have lost data.
 bool FaultInjector::cut_all_power() {
   if (!controlled_processes_.empty()) {
     return false;
   }
   for (Node& node : cluster_.get_nodes()) {
-    if (node.role == NodeRole::kMetadata) {
-      node.process.lose_power();
+    controlled_processes_.insert(node.get_name());
+    node.process.lose_power();
+    schedule_action(random_.draw_duration(0s, 1s), [this, &node] {
+      controlled_processes_.erase(node.get_name());
       node.process.restart();
-    } else {
-      control_process(
-          node, random_.draw_duration(0s, 1s), [&] { node.process.lose_power(); },
-          [&] { node.process.restart(); });
-    }
+    });
   }
   return true;
 }

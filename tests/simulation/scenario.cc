@@ -11,7 +11,7 @@ void draw_topology(SeededRandom& random, ClusterConfiguration& cluster) {
   cluster.metadata_node_count = draw_one_of(random, {3, 3, 3, 5, 5, 7});
   cluster.gateway_count = draw_between(random, 2, 3);
   cluster.worker_count = draw_between(random, 1, 2);
-  cluster.disk.size = draw_one_of(random, {16, 32, 256}) * kMiB;
+  cluster.disk.size = draw_one_of(random, {4, 16, 256}) * kMiB;
   cluster.disk.sector_size = draw_one_of(random, {512, 4096});
   cluster.disk.max_latency = draw_one_of<Duration>(random, {100us, 500us, 5ms});
 }
@@ -119,7 +119,7 @@ FaultOptions draw_fault_options(SeededRandom& random) {
 Scenario draw_scenario(uint64_t seed) {
   SeededRandom random(~seed);
   Scenario scenario;
-  scenario.simulator.max_clock_drift = draw_one_of(random, {0.0, 0.02});
+  scenario.simulator.max_clock_drift = draw_one_of(random, {0.0, 0.04});
   scenario.simulator.network.max_latency = draw_one_of<Duration>(random, {50us, 200us, 3ms});
   scenario.simulator.network.window_size = draw_one_of(random, {16, 256}) * kKiB;
   draw_topology(random, scenario.cluster);
@@ -134,6 +134,7 @@ Scenario draw_scenario(uint64_t seed) {
   if (scenario.workload.fills_cluster) {
     scenario.cluster.disk.size = 2 * kMiB;
   }
+  scenario.workload.may_run_out_of_space = scenario.cluster.disk.size <= 4 * kMiB;
   return scenario;
 }
 

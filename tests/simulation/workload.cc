@@ -15,8 +15,8 @@ Task<> expect_success(Report& report, std::string subject, Task<Status> task) {
   report.expect_success(co_await task, subject);
 }
 
-// Writes the export `uri` from its start until ENOSPC, and then returns true.
-Task<Result<bool>> fill_export(Network& network, nbd::Uri uri) {
+// Writes the export `uri` from its start until ENOSPC.
+Task<Status> fill_export(Network& network, nbd::Uri uri) {
   const Buffer data = encode_cells({0, kFillRequestLength / kBlockSize * kCellsPerBlock}, 1);
   for (uint64_t offset = 0;;) {
     CO_ASSIGN_OR_RETURN(const auto client, co_await connect_with_retries(network, uri));
@@ -25,7 +25,7 @@ Task<Result<bool>> fill_export(Network& network, nbd::Uri uri) {
       offset += data.size();
     }
     if (has_error(reply, ErrorCode::kNoSpace)) {
-      co_return true;
+      co_return Status();
     }
     if (!has_error(reply, ErrorCode::kUnavailable)) {
       co_return std::unexpected(reply.error());
@@ -111,15 +111,15 @@ Task<Status> Workload::fill_cluster() {
   CO_ASSIGN_OR_RETURN(const auto attachments,
                       co_await management::attach_volumes(context, names, {gateway}));
   CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
-  std::optional<Result<bool>> is_full;
+  std::optional<Status> fill_status;
   TaskScope writer;
-  writer.spawn(store_result(fill_export(context_.network, std::move(uri)), is_full));
+  writer.spawn(store_result(fill_export(context_.network, std::move(uri)), fill_status));
   while (!is_stopping_) {
     co_await stop_requested_.wait();
   }
   writer.cancel_all();
-  if (is_full) {
-    CO_RETURN_IF_ERROR(*is_full);
+  if (fill_status) {
+    CO_RETURN_IF_ERROR(*fill_status);
     context_.report.increment_counter("operation.fill_cluster");
   }
   CO_RETURN_IF_ERROR(co_await management::detach_volumes(context, names));

@@ -25,7 +25,8 @@ struct WorkloadOptions {
   Duration max_connection_lifetime = 5s;
   Duration max_operation_interval = 2s;
 
-  bool fills_cluster = false;  // Otherwise ENOSPC is a violation.
+  bool may_run_out_of_space = false;  // Otherwise ENOSPC is a violation.
+  bool fills_cluster = false;
   bool drains_node = false;
 };
 

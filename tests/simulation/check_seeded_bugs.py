@@ -1,0 +1,123 @@
+#!/usr/bin/python3
+"""Shows that the simulation's checks can fail.
+
+Inserts one bug at a time into a copy of the sources in build/seeded-bugs, and runs seeds until one
+fails. Exits with status 1 if a bug is not detected, or if its source text no longer exists.
+"""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from typing import NamedTuple
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+COPY = REPOSITORY / "build" / "seeded-bugs"
+SEEDS_PER_BATCH = 50
+
+
+class Bug(NamedTuple):
+    name: str
+    path: str  # Below src/.
+    correct_text: str
+    faulty_text: str
+
+
+BUGS = [
+    Bug("acknowledge-on-10-fragments", "gateway/journal_writer.cc",
+        "attempt.durable_fragments |= 1U << index;",
+        "attempt.durable_fragments |= 1U << index | 1U << 10;"),
+    Bug("no-log-sync", "wal/log.cc",
+        "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
+    Bug("no-chunk-sync", "storage/fragment_store.cc",
+        "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
+    Bug("no-checkpoint-sync", "wal/log_checkpoint.cc",
+        "CO_RETURN_IF_ERROR(co_await space_.get_disk().sync());", ""),
+    Bug("no-epoch-check", "metadata/shard/commit_command.cc",
+        "map.epoch.value != commit.epoch() || map.holder.value != request.session()", "false"),
+    Bug("no-lease-check", "gateway/volume.cc",
+        "if (!hold->session->get_session().has_lease()) {", "if (false) {"),
+    Bug("delete-above-watermark", "metadata/shard/shard_state.cc",
+        "!references.find_object(fragment) &&\n         is_settled(fragment.object)",
+        "!references.find_object(fragment)"),
+    Bug("destage-across-snapshot", "blockmap/destage.cc",
+        "retained_versions_.emplace_back(version);", ""),
+    Bug("compact-across-snapshot", "worker/run_merger.cc",
+        "retention.versions.push_back(version);", ""),
+    Bug("drop-zeros-of-clone", "worker/run_merger.cc",
+        "!header.has_parent() && ", ""),
+    Bug("vote-from-old-disk", "raft/election.cc",
+        "is_recovery_blocked = true;", "is_recovery_blocked |= member.replica_id() == 0;"),
+    Bug("no-row-checksum", "chunk/stripe_reader.cc",
+        "is_intact && is_row_intact(", "is_intact || is_row_intact("),
+    Bug("no-connection-fencing", "gateway/volume_writer.cc",
+        "writer_serial < writer_serial_", "false"),
+    Bug("unlocked-read-modify-write", "gateway/volume_writer.cc",
+        "BlockLocks::Mode::kExclusive", "BlockLocks::Mode::kShared"),
+    Bug("assume-unknown-commit-applied", "gateway/volume.cc",
+        "write.last_version <= write.hold->final_version.value()", "true"),
+    Bug("read-released-version", "blockmap/map_view.cc",
+        "CO_RETURN_IF_ERROR(check_version_retained(response.header()));", ""),
+    Bug("no-orphan-sweep", "storage/sweeper.cc",
+        "return id.shard != shard;", "return id.shard == shard;"),
+]
+
+
+def copy_sources():
+    for name in ("cmake", "src", "tests"):
+        shutil.rmtree(COPY / name, ignore_errors=True)
+        shutil.copytree(REPOSITORY / name, COPY / name, copy_function=shutil.copy)
+    for name in ("CMakeLists.txt", "CMakePresets.json"):
+        shutil.copy(REPOSITORY / name, COPY)
+    run_cmake("--preset", "release", "-DCMAKE_CXX_FLAGS=-w")
+
+
+def run_cmake(*arguments):
+    subprocess.run(["cmake", *arguments], cwd=COPY, check=True, stdout=subprocess.DEVNULL)
+
+
+def find_failure(seed_count, job_count):
+    """Returns the failure count and the first failure of the first failing batch, or None."""
+    run_cmake("--build", "--preset", "release", f"-j{job_count}", "--target", "cluster_simulation")
+    for first_seed in range(1, seed_count + 1, SEEDS_PER_BATCH):
+        last_seed = first_seed + SEEDS_PER_BATCH - 1
+        output = subprocess.run(
+            [COPY / "build/release/cluster_simulation", f"--seeds={first_seed}-{last_seed}",
+             f"--jobs={job_count}"], capture_output=True, text=True, check=False).stdout
+        if failures := [line for line in output.splitlines() if line.startswith("seed ")]:
+            return f"{len(failures)} of {last_seed} seeds failed, such as {failures[0]:.160}"
+    return None
+
+
+def check_bug(bug, seed_count, job_count):
+    """Returns whether one of the first `seed_count` seeds detects `bug`."""
+    path = COPY / "src" / bug.path
+    source = path.read_text()
+    if source.count(bug.correct_text) != 1:
+        print(f"{bug.name}: {bug.correct_text!r} must occur exactly once in src/{bug.path}")
+        return False
+    path.write_text(source.replace(bug.correct_text, bug.faulty_text))
+    failure = find_failure(seed_count, job_count)
+    path.write_text(source)
+    print(f"{bug.name}: {failure or 'NOT DETECTED'}", flush=True)
+    return failure is not None
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the bugs to insert (default: all)")
+    parser.add_argument("--seed-count", type=int, default=2000)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.names) - {bug.name for bug in BUGS}:
+        parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
+    copy_sources()
+    results = [check_bug(bug, arguments.seed_count, arguments.jobs)
+               for bug in BUGS if bug.name in arguments.names or not arguments.names]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

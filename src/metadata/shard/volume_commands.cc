@@ -7,10 +7,10 @@ namespace {
 // NBD offsets are signed 64-bit integers in most clients.
 constexpr uint64_t kMaxVolumeSize = uint64_t{1} << 62;
 
-Status check_size(uint64_t size_bytes, uint64_t min_size_bytes) {
-  if (size_bytes < min_size_bytes || size_bytes > kMaxVolumeSize) {
-    return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not in [{}, {}]", size_bytes,
-                      min_size_bytes, kMaxVolumeSize);
+Status check_size(uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes > kMaxVolumeSize) {
+    return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not in [1, {}]", size_bytes,
+                      kMaxVolumeSize);
   }
   return {};
 }
@@ -46,7 +46,7 @@ Status create_volume(ShardState& state, const proto::CreateVolumesRequest::Item&
     return make_error(ErrorCode::kConflict, "volume {} with identifier {} was deleted or aborted",
                       item.name(), id);
   }
-  RETURN_IF_ERROR(check_size(item.size_bytes(), 1));
+  RETURN_IF_ERROR(check_size(item.size_bytes()));
   if (item.has_parent()) {
     RETURN_IF_ERROR(check_parent(state, id, from_proto(item.parent())));
   }
@@ -79,7 +79,11 @@ Status delete_volume(ShardState& state, uint64_t identifier) {
 Status resize_volume(ShardState& state, const proto::ResizeVolumesRequest::Item& item) {
   const VolumeId id(item.volume());
   ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
-  RETURN_IF_ERROR(check_size(item.size_bytes(), volume->size_bytes));
+  RETURN_IF_ERROR(check_size(item.size_bytes()));
+  if (item.size_bytes() < volume->size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot shrink a volume from {} to {} bytes",
+                      volume->size_bytes, item.size_bytes());
+  }
   modify_map(state, volume->map).block_count = divide_round_up(item.size_bytes(), kBlockSize);
   state.volumes.get_mutable(id).size_bytes = item.size_bytes();
   return {};

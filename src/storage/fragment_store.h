@@ -46,6 +46,9 @@ class FragmentStore {
   // Verifies a fragment. Returns true if it was damaged, and has been dropped.
   Task<bool> drop_if_damaged(FragmentId id);
 
+  // Soon writes a checkpoint, which replaces everything that a recovery would read.
+  void request_checkpoint() { cleaner_.request_checkpoint(); }
+
   const FragmentIndex& get_index() const { return state_->index; }
   proto::NodeSpace get_space() const;
 

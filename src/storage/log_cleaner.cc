@@ -51,6 +51,11 @@ void LogCleaner::notify_change() {
   changed_.notify_all();
 }
 
+void LogCleaner::request_checkpoint() {
+  is_checkpoint_requested_ = true;
+  notify_change();
+}
+
 Task<> LogCleaner::run_cleaning_loop() {
   for (;;) {
     while (!has_changes_) {
@@ -75,7 +80,7 @@ Task<Status> LogCleaner::clean_log() {
     usage = measure_usage();
     has_changes_ |= usage.sparse_garbage_bytes < previous_garbage_bytes;
   }
-  if (should_checkpoint(usage)) {
+  if (std::exchange(is_checkpoint_requested_, false) || should_checkpoint(usage)) {
     CO_RETURN_IF_ERROR(co_await write_checkpoint(state_));
     has_changes_ = true;
   }

@@ -20,6 +20,9 @@ class LogCleaner {
   // Call after each change to the store. An unchanged store costs no wakeups.
   void notify_change();
 
+  // Makes the next decision write a checkpoint.
+  void request_checkpoint();
+
  private:
   struct ZoneUsage {
     uint64_t live_bytes = 0;
@@ -49,6 +52,7 @@ class LogCleaner {
   StoreState& state_;
   CheckFunction check_fragment_;
   bool has_changes_ = true;
+  bool is_checkpoint_requested_ = false;
   WaitQueue changed_;
   TaskScope tasks_;
 };

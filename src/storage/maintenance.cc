@@ -43,6 +43,11 @@ Task<> Maintenance::run_scrub() {
     }
     const std::vector<FragmentLength> next = store_.get_index().list_fragments(cursor, 1);
     cursor.reset();
+    if (next.empty()) {
+      // Damage in the checkpoint or in the log after it would show only at the next start, and then
+      // cost intact fragments.
+      store_.request_checkpoint();
+    }
     for (const auto& [id, length] : next) {
       cursor = id;
       co_await store_.drop_if_damaged(id);

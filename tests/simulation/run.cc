@@ -12,6 +12,7 @@ namespace {
 // Each step of a run must end within this virtual time, once no fault is active.
 constexpr Duration kStepTimeout = 120s;
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kMaxScrubDuration = 5s;
 
 class Run {
  public:
@@ -26,6 +27,9 @@ class Run {
     bool is_passing = run_step("startup", cluster_.wait_until_ready()) &&
                       run_step("volume creation", workload_.create_initial_volumes());
     for (uint32_t round = 0; is_passing && round < scenario_.round_count; ++round) {
+      if (round > 0) {
+        wait_for_scrub();
+      }
       is_passing = run_round();
     }
     if (is_passing && run_step("volume deletion", workload_.delete_volumes()) &&
@@ -44,6 +48,12 @@ class Run {
            run_step("progress of writes", workload_.verify_progress()) &&
            run_step("return to full redundancy", wait_until(&Run::check_redundancy)) &&
            verify_content();
+  }
+
+  // The deep check reads only fragments. Bit rot elsewhere stays latent until a scrub pass ends.
+  void wait_for_scrub() {
+    cluster_.run_until([] { return false; },
+                       scenario_.cluster.storage.scrub.pass_interval + kMaxScrubDuration);
   }
 
   // Reads everything, in half of the runs without a cache and without any three storage nodes.

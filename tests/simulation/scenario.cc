@@ -25,6 +25,7 @@ void draw_storage_options(SeededRandom& random, StorageOptions& options) {
   options.sweep.page_size = draw_one_of(random, {8, 4096});
   options.reconcile.second_pass_delay = draw_one_of<Duration>(random, {2s, 30s});
   options.scrub.pass_interval = draw_one_of<Duration>(random, {3s, 10s});
+  options.scrub.bytes_per_second = 64 * kMiB;
 }
 
 void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {

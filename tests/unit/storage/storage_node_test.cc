@@ -257,6 +257,18 @@ TEST_F(StorageNodeTest, ReportsAbsentAndShortFragmentsAfterARestart) {
   EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(2), make_fragment_id(3)));
 }
 
+TEST_F(StorageNodeTest, ScrubKeepsADamagedLogRecordFromCostingLaterOnes) {
+  const FragmentId first_id = make_fragment_id(1);
+  ASSERT_TRUE(append_cell(first_id));
+  ASSERT_TRUE(append_cell(make_fragment_id(2)));
+  const Buffer content = disk.read_directly(0, disk.get_size());
+  disk.corrupt_byte(
+      to_string_view(content.get_bytes()).find(to_string_view(get_record_bytes(first_id))));
+  simulator.run_for(options.scrub.pass_interval + 1min);
+  restart_node();
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 2));
+}
+
 TEST_F(StorageNodeTest, VerifyAndScrubReportUnreadableFragments) {
   ASSERT_TRUE(append_cell(make_fragment_id(1)));
   ASSERT_TRUE(put_rows(make_fragment_id(2), draw_rows(simulator.get_random(), 1)));

@@ -45,6 +45,15 @@ Task<> ShardSession::release_hold(AttachmentId attachment, Epoch epoch) {
   releasing_holds_.erase({attachment, epoch});
 }
 
+std::set<ShardSession::HoldId> ShardSession::parse_holds(
+    const google::protobuf::RepeatedPtrField<proto::Hold>& messages) {
+  std::set<HoldId> holds;
+  for (const proto::Hold& message : messages) {
+    holds.emplace(message.attachment(), message.epoch());
+  }
+  return holds;
+}
+
 void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& renewal) {
   renewed_.notify_all();
   if (!renewal) {
@@ -53,23 +62,24 @@ void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& ren
     }
     return;
   }
-  revoked_holds_.clear();
-  for (const proto::Hold& hold : renewal->revoked_holds()) {
-    revoked_holds_.emplace(hold.attachment(), hold.epoch());
-  }
-  const HashSet<uint64_t> maps_to_destage(renewal->maps_to_destage().begin(),
-                                          renewal->maps_to_destage().end());
-  if (revoked_holds_.empty() && maps_to_destage.empty()) {
+  revoked_holds_ = parse_holds(renewal->revoked_holds());
+  const std::set<HoldId> holds_to_destage = parse_holds(renewal->holds_to_destage());
+  if (revoked_holds_.empty() && holds_to_destage.empty()) {
     return;
   }
+  // A delayed duplicate of an open can create a hold after its volume has closed.
+  std::set<HoldId> unserved_holds = holds_to_destage;
   for (Hold& hold : holds_) {
-    if (revoked_holds_.contains({hold.attachment, hold.epoch})) {
+    const HoldId id{hold.attachment, hold.epoch};
+    if (revoked_holds_.contains(id)) {
       hold.end();
     }
-    hold.is_destage_requested |= hold.view && maps_to_destage.contains(hold.view->get_map().value);
+    hold.is_destage_requested |= holds_to_destage.contains(id);
+    unserved_holds.erase(id);
   }
+  unserved_holds.insert(revoked_holds_.begin(), revoked_holds_.end());
   // A hold whose open is still unanswered stays unreleased, so that the shard keeps listing it.
-  for (const auto& [attachment, epoch] : revoked_holds_) {
+  for (const auto& [attachment, epoch] : unserved_holds) {
     if (!opening_attachments_.contains(attachment) &&
         !releasing_holds_.contains({attachment, epoch})) {
       start_release(attachment, epoch);

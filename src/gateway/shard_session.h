@@ -37,6 +37,8 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
  private:
   using HoldId = std::pair<AttachmentId, Epoch>;
 
+  static std::set<HoldId> parse_holds(
+      const google::protobuf::RepeatedPtrField<proto::Hold>& messages);
   void handle_renewal(const Result<proto::RenewSessionResponse>& renewal);
 
   IntrusiveList<Hold> holds_;

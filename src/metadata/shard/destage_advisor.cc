@@ -9,11 +9,11 @@ void DestageAdvisor::refresh_conditions() {
   tail_limit_ = compute_tail_limit();
 }
 
-std::vector<MapId> DestageAdvisor::list_maps_to_destage(SessionId session) const {
-  std::vector<MapId> maps;
+std::vector<HoldId> DestageAdvisor::list_holds_to_destage(SessionId session) const {
+  std::vector<HoldId> holds;
   if (tail_limit_ == kNoTailLimit && unusable_nodes_.empty() &&
       state_.references.get_incomplete_object_count() == 0) {
-    return maps;
+    return holds;
   }
   for (const AttachmentId attachment : state_.list_held_attachments(session)) {
     const AttachmentTarget& target = state_.attachments.get(attachment).target;
@@ -24,10 +24,10 @@ std::vector<MapId> DestageAdvisor::list_maps_to_destage(SessionId session) const
     if (map.tail.size() >= tail_limit_ ||
         std::ranges::any_of(map.segments,
                             [&](const TailSegment& entry) { return is_degraded(entry.segment); })) {
-      maps.push_back(map.id);
+      holds.push_back({attachment, map.epoch});
     }
   }
-  return maps;
+  return holds;
 }
 
 void DestageAdvisor::refresh_unusable_nodes() {

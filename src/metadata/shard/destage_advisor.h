@@ -18,9 +18,9 @@ class DestageAdvisor {
   // Samples the states of the nodes and the total length of the tails.
   void refresh_conditions();
 
-  // Returns the maps of `session` that have a degraded segment, or one of the longest tails of a
-  // shard that is over its budget.
-  std::vector<MapId> list_maps_to_destage(SessionId session) const;
+  // Returns the holds of `session` whose maps have a degraded segment, or one of the longest tails
+  // of a shard that is over its budget.
+  std::vector<HoldId> list_holds_to_destage(SessionId session) const;
 
  private:
   static constexpr size_t kNoTailLimit = std::numeric_limits<size_t>::max();

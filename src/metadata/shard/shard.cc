@@ -69,8 +69,8 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(SessionId id, Instant arr
   for (const auto& [hold, revoked] : session->revoked_holds) {
     *response.add_revoked_holds() = to_proto(hold);
   }
-  for (const MapId map : leader->get_destage_advisor().list_maps_to_destage(id)) {
-    response.add_maps_to_destage(map.value);
+  for (const HoldId hold : leader->get_destage_advisor().list_holds_to_destage(id)) {
+    *response.add_holds_to_destage() = to_proto(hold);
   }
   return response;
 }

@@ -1,5 +1,7 @@
 #include "management/attachments.h"
 #include "management/snapshots.h"
+#include "protocol/export_name.h"
+#include "protocol/shard_methods.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace caldera {
@@ -89,6 +91,39 @@ TEST_F(FencingTest, AFrozenGatewayServesNothingAfterATakeover) {
   EXPECT_FALSE(wait_for_reply(write));
   EXPECT_FALSE(wait_for_reply(read));
   EXPECT_EQ(read_block(connect(create_and_attach_snapshot("after")), 0), make_block('c'));
+}
+
+TEST_F(FencingTest, ReleasesAHoldThatADelayedOpenHasCreated) {
+  start_cluster({.metadata = {.initial_shard_count = 1, .shard = {.tail_entry_budget = 1}},
+                 .gateway = {.idle_volume_timeout = 20ms}});
+  auto& client = cluster->get_client().create<std::unique_ptr<nbd::Client>>(
+      run(nbd::Client::connect(cluster->get_client().get_runtime().network, volume_uri)).value());
+  ASSERT_TRUE(wait_for_reply(start_request(*client, Command::kWrite, 0, 2 * kBlockSize, 'a')));
+  cluster->get_client().execute([&] { client = nullptr; });
+  run_for(100ms);
+  ASSERT_EQ(get_counter("log.volume_closed"), 1);
+
+  // The name of a journal fragment contains the gateway's session.
+  ClusterClient& cluster_client = cluster->make_context().cluster;
+  const ExportName name = parse_export_name(volume_uri.export_name).value();
+  ASSERT_TRUE(run(cluster_client.refresh_view()));
+  const auto nodes = cluster_client.get_storage_nodes();
+  std::string fragments;
+  for (const auto& [node, description] : nodes) {
+    proto::ListReferencesRequest list;
+    list.set_node(node.value);
+    fragments +=
+        run(cluster_client.call_shard(name.shard, methods::kListReferences, list))->fragments();
+  }
+  proto::OpenAttachmentRequest open;
+  open.set_session(load_record<FragmentId>(to_bytes(fragments)).object.session.value);
+  open.set_attachment(name.attachment.value);
+  open.set_secret(name.secret);
+  open.set_gateway(get_process(NodeRole::kGateway).get_name());
+  ASSERT_TRUE(run(cluster_client.call_shard(name.shard, methods::kOpenAttachment, open)));
+  ASSERT_EQ(get_counter("rpc.destage.ok"), 0);
+  run_for(10s);
+  EXPECT_EQ(get_counter("rpc.destage.ok"), 1);
 }
 
 }  // namespace

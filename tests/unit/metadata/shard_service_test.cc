@@ -170,7 +170,7 @@ class ShardServiceTest : public testing::TestWithParam<uint64_t> {
   }
 
   bool wait_for_destage_advice(Duration timeout) {
-    return simulator.run_until([&] { return !holder.last_renewal.maps_to_destage().empty(); },
+    return simulator.run_until([&] { return !holder.last_renewal.holds_to_destage().empty(); },
                                timeout);
   }
 
@@ -264,7 +264,8 @@ TEST_P(ShardServiceTest, AdvisesDestagingAfterANodeStaysDown) {
   EXPECT_FALSE(wait_for_destage_advice(kOptions.node_down_delay - 1s));
   EXPECT_EQ(call_shard(methods::kGetShardStatistics, {}).degraded_segment_count(), 1);
   ASSERT_TRUE(wait_for_destage_advice(10s));
-  EXPECT_EQ(holder.last_renewal.maps_to_destage(0), holder.writer.map.value);
+  EXPECT_EQ(holder.last_renewal.holds_to_destage(0).attachment(),
+            holder.writer.hold.attachment.value);
 }
 
 TEST_P(ShardServiceTest, AdvisesDestagingOfAMissingSegment) {

@@ -13,7 +13,8 @@ namespace caldera {
 struct Location {
   MapEntry entry;
   ShardId shard;
-  Buffer data;                             // For kJournal, if the block is in the write buffer.
+  uint32_t ancestor_depth = 0;  // 0 for an entry of the map that was read, 1 for its parent's, ...
+  Buffer data;                  // For kJournal, if the block is in the write buffer.
   std::shared_ptr<const Segment> segment;  // For kJournal, if it is not.
   std::shared_ptr<const Chunk> chunk;      // For kChunk.
 };

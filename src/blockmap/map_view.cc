@@ -153,6 +153,14 @@ Task<Result<proto::MapHeader>> MapView::load_header() const {
   return context_.io.cluster.call_shard(reference_.shard, methods::kLoadMapHeader, request);
 }
 
+MapReference MapView::get_source(const Location& location) const {
+  const MapView* view = this;
+  for (uint32_t depth = 0; depth < location.ancestor_depth; ++depth) {
+    view = view->parent_.get();
+  }
+  return view->reference_;
+}
+
 bool MapView::is_head() const { return reference_.version == kHeadVersion; }
 
 // Compaction drops the entries of a version that is not retained, so a lookup of that version in
@@ -212,6 +220,9 @@ Task<Status> MapView::resolve(uint64_t first_block, uint64_t end_block, Location
         CO_ASSIGN_OR_RETURN(parent_, co_await load_snapshot(context_, *parent_reference_));
       }
       CO_RETURN_IF_ERROR(co_await parent_->resolve(gap.first_block, gap.end_block, lower));
+      for (Location& location : lower) {
+        ++location.ancestor_depth;
+      }
     } else {
       const auto block_count = static_cast<uint32_t>(gap.end_block - gap.first_block);
       lower.push_back({.entry = {.first_block = gap.first_block, .block_count = block_count}});

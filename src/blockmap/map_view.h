@@ -41,6 +41,9 @@ class MapView {
 
   Task<Result<proto::MapHeader>> load_header() const;
 
+  // Returns the map and the version in which this view found `location`.
+  MapReference get_source(const Location& location) const;
+
   MapContext& get_context() const { return context_; }
   MapId get_map() const { return reference_.map; }
   Epoch get_epoch() const { return epoch_; }  // As of the load.

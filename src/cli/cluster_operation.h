@@ -9,17 +9,27 @@
 namespace caldera::cli {
 
 // Connects to the cluster in the file `options.config_path`, and returns the Result or Status of
-// `operation(context, arguments...)`, whose deadline is `timeout` from now.
-template <typename T, typename... Parameters, typename... Arguments>
-Result<T> run_operation_for(Duration timeout, const GlobalOptions& options,
-                            Task<Result<T>> (*operation)(management::Context, Parameters...),
-                            Arguments&&... arguments) {
+// the Task `make_task(context, loop)`, whose deadline is `timeout` from now.
+template <typename Function>
+auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function make_task)
+    -> decltype(std::declval<EventLoop&>().run(make_task(std::declval<management::Context>(),
+                                                         std::declval<EventLoop&>()))) {
   ASSIGN_OR_RETURN(const std::string config_path, options.get_config_path());
   ASSIGN_OR_RETURN(const ClusterAccess access, load_toml_file(config_path, read_cluster_access));
   ASSIGN_OR_RETURN(const SecureLoop secure, SecureLoop::create(access.credentials_path));
   ClusterClient cluster(secure.get_runtime(), {.metadata_addresses = access.metadata_addresses});
   const management::Context context{.cluster = cluster, .deadline = get_time() + timeout};
-  return secure.loop->run(operation(context, std::forward<Arguments>(arguments)...));
+  return secure.loop->run(make_task(context, *secure.loop));
+}
+
+// The same, for `operation(context, arguments...)`.
+template <typename T, typename... Parameters, typename... Arguments>
+Result<T> run_operation_for(Duration timeout, const GlobalOptions& options,
+                            Task<Result<T>> (*operation)(management::Context, Parameters...),
+                            Arguments&&... arguments) {
+  return run_with_cluster(timeout, options, [&](management::Context context, EventLoop&) {
+    return operation(context, std::forward<Arguments>(arguments)...);
+  });
 }
 
 // The same, with the timeout of `options`.

@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include "base/log.h"
+#include "gateway/group_forwarding.h"
 #include "protocol/cluster_methods.h"
 
 namespace caldera {
@@ -18,8 +19,10 @@ size_t get_owner_thread(std::string_view export_name, size_t thread_count) {
   return name ? (name->attachment.value + name->shard.value) % thread_count : 0;
 }
 
-Gateway::Gateway(Runtime runtime, GatewayOptions options, size_t thread_index, size_t thread_count)
-    : options_(std::move(options)),
+Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
+                 size_t thread_index, size_t thread_count)
+    : client_network_(client_network),
+      options_(std::move(options)),
       thread_index_(thread_index),
       thread_count_(thread_count),
       cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}),
@@ -43,6 +46,8 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
   request.set_role(proto::ServiceHeartbeatRequest::ROLE_GATEWAY);
   request.set_name(options_.name);
   request.set_nbd_address(format_address(nbd_address));
+  request.set_group(options_.group.name);
+  request.set_group_address(options_.group.address);
   while (true) {
     if (const auto result =
             co_await cluster_.get_cluster_group().call(methods::kServiceHeartbeat, request);
@@ -59,6 +64,11 @@ Task<> Gateway::stop() {
 }
 
 Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
+  if (!options_.group.name.empty() &&
+      co_await forward_to_holder(client_network_, *stream, handshake,
+                                 std::bind_front(&Gateway::open_device, this))) {
+    co_return;
+  }
   const Status status = co_await nbd::serve_connection(*stream, std::move(handshake),
                                                        std::bind_front(&Gateway::open_device, this),
                                                        {.shared_memory = request_memory_});

@@ -16,7 +16,8 @@ size_t get_owner_thread(std::string_view export_name, size_t thread_count);
 // that get_owner_thread() assigns to it.
 class Gateway {
  public:
-  Gateway(Runtime runtime, GatewayOptions options, size_t thread_index = 0,
+  // `client_network` carries NBD, and must outlive the Gateway.
+  Gateway(Runtime runtime, Network& client_network, GatewayOptions options, size_t thread_index = 0,
           size_t thread_count = 1);
 
   // Takes over a connection whose client has named an export.
@@ -33,6 +34,7 @@ class Gateway {
   Task<Result<std::unique_ptr<nbd::BlockDevice>>> open_device(std::string export_name);
   Task<> run_volume(std::string key, std::shared_ptr<OpenVolume> open_volume);
 
+  Network& client_network_;
   GatewayOptions options_;
   size_t thread_index_;
   size_t thread_count_;

@@ -64,7 +64,7 @@ class GatewayThread {
     share.write_buffer_size /= count;
     share.read_cache_size /= count;
     share.map_cache_size /= count;
-    Gateway gateway(node->get_runtime(), std::move(share), index, count);
+    Gateway gateway(node->get_runtime(), node->loop->get_network(), std::move(share), index, count);
     loop_ = node->loop.get();
     gateway_ = &gateway;
     TaskScope heartbeats;

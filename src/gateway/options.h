@@ -34,10 +34,18 @@ struct DestageOptions {
   uint64_t idle_block_count = 256;
 };
 
+// The membership of a gateway in a gateway group.
+struct GatewayGroupOptions {
+  std::string name;            // Empty if the gateway is in no group.
+  std::string address;         // The address in the group's URIs.
+  std::string member_address;  // Where the other members reach this one.
+};
+
 // The settings of one gateway thread.
 struct GatewayOptions {
   std::string name;
   std::vector<Address> metadata_addresses;
+  GatewayGroupOptions group;
 
   uint64_t write_buffer_size = 256 * kMiB;
   uint64_t read_cache_size = 32 * kMiB;

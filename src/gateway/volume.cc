@@ -117,6 +117,8 @@ Task<Status> Volume::open_hold() {
   request.set_attachment(export_name_.attachment.value);
   request.set_secret(export_name_.secret);
   request.set_gateway(context_.options.name);
+  request.set_group(context_.options.group.name);
+  request.set_nbd_address(context_.options.group.member_address);
   request.set_holder_token(holder_token_);
   request.set_is_resume(hold_ != nullptr);
   CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));

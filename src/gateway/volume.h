@@ -19,7 +19,8 @@ struct VolumeContext {
 
 // An attached volume or snapshot, in units of whole blocks. It keeps a hold on its attachment, and
 // replaces the hold when it ends, so that requests wait through a fault. Once the attachment is
-// revoked or another process has opened it, every request fails with kFenced.
+// revoked or another process has opened it, every request fails with kFenced, or with
+// kConflict if that process is in the same gateway group.
 class Volume {
  public:
   Volume(VolumeContext context, ExportName export_name);
@@ -30,6 +31,11 @@ class Volume {
 
   // Returns the attachment's description as of some moment during the call.
   Task<Result<proto::OpenAttachmentResponse>> describe();
+
+  // Returns the description as of the last open.
+  const proto::OpenAttachmentResponse& get_description() const { return description_; }
+  MapContext& get_map_context() const { return context_.maps; }
+  ShardId get_shard() const { return export_name_.shard; }
 
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);

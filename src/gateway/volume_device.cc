@@ -21,6 +21,13 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
                 description.is_shared() || description.has_snapshot_version()},
       writer_serial_(description.is_shared() ? 0 : ++open_volume_->opened_connection_count) {}
 
+Duration VolumeDevice::admit_request(uint32_t payload_size) {
+  const proto::OpenAttachmentResponse& description = open_volume_->volume.get_description();
+  return description.has_limits()
+             ? open_volume_->limiter.admit_request(description.limits(), payload_size, get_time())
+             : Duration();
+}
+
 Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
   const uint64_t end = offset + length;
   CO_ASSIGN_OR_RETURN(BufferChain blocks,
@@ -66,6 +73,18 @@ Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(ui
     }
   }
   co_return extents;
+}
+
+Task<Status> VolumeDevice::open_dirty_bitmap(std::string name) {
+  CO_ASSIGN_OR_RETURN(dirty_bitmap_, co_await DirtyBitmap::open(open_volume_->volume, name));
+  co_return Status();
+}
+
+Task<Result<std::vector<nbd::DirtyExtent>>> VolumeDevice::get_dirty_extents(uint64_t offset,
+                                                                            uint64_t length) {
+  // The lookup fails once the attachment is revoked.
+  CO_RETURN_IF_ERROR(co_await open_volume_->volume.find_locations(0, 1));
+  co_return co_await dirty_bitmap_.get_extents(offset, length);
 }
 
 }  // namespace caldera

@@ -1,1 +1,1 @@
-add_caldera_module(management caldera_chunk caldera_protocol)
+add_caldera_module(management caldera_blockmap caldera_nbd)

@@ -8,7 +8,7 @@ namespace caldera::management {
 namespace {
 
 struct Gateways {
-  std::map<std::string, std::string> addresses;  // By name.
+  std::map<std::string, std::string> addresses;  // By the name of a gateway or a gateway group.
   std::vector<std::string> running_names;
 };
 
@@ -27,6 +27,11 @@ Task<Result<Gateways>> load_gateways(Context context) {
       if (node.is_up) {
         gateways.running_names.push_back(node.name);
       }
+    }
+  }
+  for (const proto::Membership::Service& service : membership.services()) {
+    if (const auto& member = service.registration(); !member.group().empty()) {
+      gateways.addresses.emplace(member.group(), member.group_address());
     }
   }
   co_return gateways;

@@ -10,8 +10,8 @@
 namespace caldera::management {
 
 struct AttachOptions {
-  // Absent: an existing attachment keeps its gateway, and new ones are spread over the running
-  // gateways.
+  // A gateway or a gateway group. Absent: an existing attachment keeps its gateway, and new ones
+  // are spread over the running gateways.
   std::optional<std::string> gateway;
   bool is_forced = false;  // Replaces an existing attachment, and fences its holder.
   bool is_shared = false;  // For volumes: all connections may write.

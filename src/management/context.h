@@ -7,6 +7,8 @@
 // its outcome is unknown.
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/cluster_client.h"
 
 namespace caldera::management {
@@ -16,6 +18,23 @@ struct Context {
   Instant deadline;
 
   RetryOptions get_retry_options() const { return {.deadline = deadline}; }
+};
+
+// For an operation whose duration grows with the size of a volume: each of its steps gets the
+// timeout that a Context had left.
+class RenewableContext {
+ public:
+  explicit RenewableContext(Context context)
+      : cluster_(context.cluster), timeout_(context.deadline - get_time()) {}
+
+  Context renew() const {
+    const Instant now = get_time();
+    return {cluster_, now + std::min(timeout_, Instant::max() - now)};
+  }
+
+ private:
+  ClusterClient& cluster_;
+  Duration timeout_;
 };
 
 }  // namespace caldera::management

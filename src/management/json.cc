@@ -49,7 +49,11 @@ Json make_volume_json(const VolumeInfo& volume) {
           {"shared", volume.is_shared},
           {"shard", volume.shard.value},
           {"snapshot_count", volume.snapshot_count},
-          {"stored_bytes", volume.stored_bytes}};
+          {"stored_bytes", volume.stored_bytes},
+          {"limits",
+           {{"iops", volume.limits.iops},
+            {"bytes_per_second", volume.limits.bytes_per_second},
+            {"burst_seconds", volume.limits.burst_seconds}}}};
 }
 
 Json make_snapshot_set_json(const std::string& name, uint64_t volume_count) {

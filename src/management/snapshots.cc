@@ -92,6 +92,24 @@ Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) 
                                       make_create_request());
 }
 
+Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> names) {
+  if (names.size() > kMaxBatchSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} atomic snapshots exceed the limit of {}",
+                         names.size(), kMaxBatchSize);
+  }
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
+  const auto other = std::ranges::adjacent_find(targets, std::not_equal_to(), &Target::shard);
+  if (other != targets.end()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "atomic snapshots need volumes of one shard, but '{}' is in shard {} and "
+                         "'{}' in shard {}: create one volume in the shard of the other",
+                         other[0].name, other[0].shard, other[1].name, other[1].shard);
+  }
+  proto::CreateSnapshotsRequest request = make_create_request();
+  request.set_is_atomic(true);
+  co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots, request);
+}
+
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot) {
   CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot));
   CO_RETURN_IF_ERROR(co_await check_snapshot_name_unused(context, snapshot));

@@ -20,6 +20,9 @@ struct SnapshotInfo {
 // Up to 2,048 snapshots of volumes in one shard are taken at one instant.
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names);
 
+// Takes all snapshots at one instant, or none. kConflict: the volumes are in different shards.
+Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> names);
+
 // Takes the snapshot `snapshot` of every volume, and returns the number of volumes.
 // kAlreadyExists: some volume has a snapshot of that name.
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot);

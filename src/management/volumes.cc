@@ -9,6 +9,10 @@
 namespace caldera::management {
 namespace {
 
+VolumeLimits make_volume_limits(const proto::VolumeLimits& message) {
+  return {message.iops(), message.bytes_per_second(), std::max(message.burst_seconds(), 1U)};
+}
+
 VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
   return {.name = message.name(),
           .size_bytes = message.size_bytes(),
@@ -16,7 +20,8 @@ VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
           .is_shared = message.is_shared(),
           .shard = shard,
           .snapshot_count = message.snapshot_count(),
-          .stored_bytes = message.stored_bytes()};
+          .stored_bytes = message.stored_bytes(),
+          .limits = make_volume_limits(message.limits())};
 }
 
 // Applies the change in `prototype` to `names`, as one cluster operation for each batch.
@@ -30,6 +35,17 @@ Task<Status> change_volumes(Context context, std::span<const std::string> names,
         co_await call_cluster_group(context, methods::kChangeVolumes, std::move(request)));
   }
   co_return Status();
+}
+
+// Returns a request that creates volumes in the shard of `neighbor`, or in any shard.
+Task<Result<proto::ChangeVolumesRequest>> make_creation_request(
+    Context context, std::optional<std::string> neighbor) {
+  proto::ChangeVolumesRequest request;
+  if (neighbor) {
+    CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {*neighbor}));
+    request.set_shard(targets.front().shard.value);
+  }
+  co_return request;
 }
 
 Task<Status> check_volumes_absent(Context context, std::span<const std::string> names) {
@@ -80,19 +96,30 @@ Task<Status> check_volumes_deletable(Context context, std::vector<std::string> n
 }  // namespace
 
 Task<Status> create_volumes(Context context, std::vector<std::string> names, uint64_t size_bytes) {
+  return create_volumes_with_neighbor(context, std::move(names), size_bytes, std::nullopt);
+}
+
+Task<Status> clone_volume(Context context, SnapshotName source, std::string name) {
+  return clone_volume_with_neighbor(context, std::move(source), std::move(name), std::nullopt);
+}
+
+Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::string> names,
+                                          uint64_t size_bytes,
+                                          std::optional<std::string> neighbor) {
   CO_RETURN_IF_ERROR(validate_volume_names(names));
   CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
   CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
-  proto::ChangeVolumesRequest request;
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(neighbor)));
   request.mutable_create()->set_size_bytes(size_bytes);
   co_return co_await change_volumes(context, names, std::move(request));
 }
 
-Task<Status> clone_volume(Context context, SnapshotName source, std::string name) {
+Task<Status> clone_volume_with_neighbor(Context context, SnapshotName source, std::string name,
+                                        std::optional<std::string> neighbor) {
   CO_RETURN_IF_ERROR(validate_name("volume", name));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
   CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
-  proto::ChangeVolumesRequest request;
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(neighbor)));
   request.mutable_clone()->set_volume(source.volume);
   request.mutable_clone()->set_snapshot(source.snapshot);
   co_return co_await change_volumes(context, {&name, 1}, std::move(request));
@@ -116,6 +143,27 @@ Task<Status> resize_volume(Context context, std::string name, uint64_t size_byte
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_shard(context, target.shard, methods::kResizeVolumes, request));
   co_return check_item_status(target, response.statuses(0));
+}
+
+Task<Status> set_volume_limits(Context context, std::string name, VolumeLimits limits) {
+  if (limits.bytes_per_second != 0 && limits.bytes_per_second < kMinBytesPerSecond) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "a bandwidth of {} bytes per second is below the minimum of {}",
+                         limits.bytes_per_second, kMinBytesPerSecond);
+  }
+  if (limits.burst_seconds == 0 || limits.burst_seconds > kMaxBurstSeconds) {
+    co_return make_error(ErrorCode::kInvalidArgument, "burst_seconds={} is not in [1, {}]",
+                         limits.burst_seconds, kMaxBurstSeconds);
+  }
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {name}));
+  proto::SetVolumeLimitsRequest request;
+  request.set_volume(targets.front().id.volume());
+  request.mutable_limits()->set_iops(limits.iops);
+  request.mutable_limits()->set_bytes_per_second(limits.bytes_per_second);
+  request.mutable_limits()->set_burst_seconds(limits.burst_seconds);
+  CO_RETURN_IF_ERROR(
+      co_await call_shard(context, targets.front().shard, methods::kSetVolumeLimits, request));
+  co_return Status();
 }
 
 Task<Status> rename_volume(Context context, std::string name, std::string new_name) {

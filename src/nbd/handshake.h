@@ -8,6 +8,13 @@
 
 namespace caldera::nbd {
 
+// The metadata contexts that a client has selected. They apply only to `export_name`.
+struct ContextSelection {
+  std::string export_name;
+  bool has_allocation = false;
+  std::optional<std::string> dirty_bitmap;  // The name after kDirtyBitmapContextPrefix.
+};
+
 // A negotiation in which the client has named an export and awaits the reply. It holds no Buffer,
 // so it may move to another thread. Export names are secrets: never log them.
 struct Handshake {
@@ -16,9 +23,12 @@ struct Handshake {
   bool is_description_requested = false;
   bool omits_export_padding = false;
   bool uses_structured_replies = false;
+  ContextSelection contexts;
 
-  // The export for which the client selected the context "base:allocation".
-  std::optional<std::string> allocation_export_name;
+  // Returns the contexts that apply to `export_name`.
+  ContextSelection get_active_contexts() const {
+    return contexts.export_name == export_name ? contexts : ContextSelection();
+  }
 };
 
 }  // namespace caldera::nbd

@@ -77,12 +77,19 @@ bool parse_export_request(std::string_view payload, Handshake& handshake) {
   return parser.is_complete();
 }
 
-// Every export has the same contexts, so the reply does not reveal whether the export exists.
+void send_context(Stream& stream, Option option, uint32_t id, std::string_view name) {
+  std::string context;
+  append_record(context, BigUint32(option == Option::kListMetaContext ? 0 : id));
+  send_reply(stream, option, OptionReply::kMetaContext, context.append(name));
+}
+
+// The reply does not reveal whether the export exists. So dirty bitmaps are not listed, and the
+// first one that is queried is checked only when the export is opened.
 void answer_meta_context(Stream& stream, Option option, std::string_view payload,
                          Handshake& handshake) {
   const bool is_listing = option == Option::kListMetaContext;
   if (!is_listing) {
-    handshake.allocation_export_name.reset();
+    handshake.contexts = {};
     if (!handshake.uses_structured_replies) {
       send_reply(stream, option, OptionReply::kErrorInvalid,
                  "metadata contexts require structured replies");
@@ -90,24 +97,29 @@ void answer_meta_context(Stream& stream, Option option, std::string_view payload
     }
   }
   PayloadParser parser(payload);
-  const std::string_view export_name = parser.take_string();
+  ContextSelection contexts{.export_name = std::string(parser.take_string())};
   const uint32_t query_count = parser.take_integer<BigUint32>();
-  bool matches_allocation = is_listing && query_count == 0;
+  contexts.has_allocation = is_listing && query_count == 0;
   for (uint32_t index = 0; index < query_count && parser.is_valid(); ++index) {
     const std::string_view query = parser.take_string();
-    matches_allocation |= query == kAllocationContextName || (is_listing && query == "base:");
+    contexts.has_allocation |= query == kAllocationContextName || (is_listing && query == "base:");
+    if (!is_listing && !contexts.dirty_bitmap && query.starts_with(kDirtyBitmapContextPrefix)) {
+      contexts.dirty_bitmap = query.substr(kDirtyBitmapContextPrefix.size());
+    }
   }
   if (!parser.is_complete()) {
     reject_payload(stream, option, payload);
     return;
   }
-  if (matches_allocation) {
-    std::string context;
-    append_record(context, BigUint32(is_listing ? 0 : kAllocationContextId));
-    send_reply(stream, option, OptionReply::kMetaContext, context.append(kAllocationContextName));
-    if (!is_listing) {
-      handshake.allocation_export_name = export_name;
-    }
+  if (contexts.has_allocation) {
+    send_context(stream, option, kAllocationContextId, kAllocationContextName);
+  }
+  if (contexts.dirty_bitmap) {
+    send_context(stream, option, kDirtyBitmapContextId,
+                 std::string(kDirtyBitmapContextPrefix) + *contexts.dirty_bitmap);
+  }
+  if (!is_listing) {
+    handshake.contexts = std::move(contexts);
   }
   send_reply(stream, option, OptionReply::kAck);
 }

@@ -13,6 +13,12 @@ ChunkHeader make_chunk_header(const RequestHeader& request, ChunkType type, size
   return {.type = std::to_underlying(type), .cookie = request.cookie, .length = length};
 }
 
+uint32_t get_extent_flags(const AllocationExtent& extent) {
+  return extent.is_allocated ? 0 : kExtentHole | kExtentZero;
+}
+
+uint32_t get_extent_flags(const DirtyExtent& extent) { return extent.is_dirty ? kExtentDirty : 0; }
+
 }  // namespace
 
 template <Record... Records>
@@ -54,13 +60,26 @@ void ReplyWriter::send_data(const RequestHeader& request, BufferChain data) {
 }
 
 void ReplyWriter::send_extents(const RequestHeader& request,
-                               std::span<const AllocationExtent> extents) {
+                               std::span<const AllocationExtent> allocation,
+                               std::span<const DirtyExtent> dirty_bitmap) {
+  CALDERA_ASSERT(!allocation.empty() || !dirty_bitmap.empty());
+  if (!allocation.empty()) {
+    send_context_extents(request, kAllocationContextId, allocation, dirty_bitmap.empty());
+  }
+  if (!dirty_bitmap.empty()) {
+    send_context_extents(request, kDirtyBitmapContextId, dirty_bitmap, true);
+  }
+}
+
+template <typename Extent>
+void ReplyWriter::send_context_extents(const RequestHeader& request, BigUint32 context_id,
+                                       std::span<const Extent> extents, bool is_last_chunk) {
   const size_t max_count = (request.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
   std::vector<ExtentDescriptor> descriptors;
   uint64_t remaining_length = request.length;
-  for (const AllocationExtent& extent : extents) {
+  for (const Extent& extent : extents) {
     const uint32_t length = std::min(extent.length, remaining_length);
-    const uint32_t flags = extent.is_allocated ? 0 : kExtentHole | kExtentZero;
+    const uint32_t flags = get_extent_flags(extent);
     if (!descriptors.empty() && descriptors.back().flags == flags) {
       descriptors.back().length += length;
     } else if (descriptors.size() == max_count) {
@@ -72,10 +91,12 @@ void ReplyWriter::send_extents(const RequestHeader& request,
   }
   CALDERA_ASSERT(!descriptors.empty());
   const ByteSpan payload = std::as_bytes(std::span(descriptors));
-  const BigUint32 context_id = kAllocationContextId;
-  send_records(
-      make_chunk_header(request, ChunkType::kBlockStatus, sizeof(context_id) + payload.size()),
-      context_id);
+  ChunkHeader header =
+      make_chunk_header(request, ChunkType::kBlockStatus, sizeof(context_id) + payload.size());
+  if (!is_last_chunk) {
+    header.flags = 0;
+  }
+  send_records(header, context_id);
   stream_.write(Buffer::copy_from(payload));
 }
 

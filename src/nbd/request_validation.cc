@@ -28,7 +28,7 @@ std::optional<CommandRules> get_rules(Command command, Extensions extensions) {
                           .modifies_device = true,
                           .out_of_range_error = ReplyError::kNoSpace};
     case Command::kBlockStatus:
-      if (!extensions.has_allocation_context) {
+      if (!extensions.has_allocation_context && !extensions.has_dirty_bitmap_context) {
         return std::nullopt;
       }
       return CommandRules{.allowed_flags = kCommandRequestOne};

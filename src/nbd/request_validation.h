@@ -9,6 +9,7 @@ namespace caldera::nbd {
 struct Extensions {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  bool has_dirty_bitmap_context = false;
 };
 
 // Returns the error that the protocol assigns to `request`, or kNone if it may be executed.

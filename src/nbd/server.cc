@@ -18,12 +18,21 @@ Task<Status> run_handshake_step(Task<Status> step, Duration& remaining_time) {
   co_return *std::move(status);
 }
 
+Task<Result<std::unique_ptr<BlockDevice>>> open_export(const Handshake& handshake,
+                                                       DeviceOpener& open_device) {
+  CO_ASSIGN_OR_RETURN(auto device, co_await open_device(handshake.export_name));
+  if (const std::optional<std::string> bitmap = handshake.get_active_contexts().dirty_bitmap) {
+    CO_RETURN_IF_ERROR(co_await device->open_dirty_bitmap(*bitmap));
+  }
+  co_return device;
+}
+
 // Negotiates until the client enters the transmission phase, and returns the device for it.
 Task<Result<std::unique_ptr<BlockDevice>>> finish_handshake(Stream& stream, Handshake& handshake,
                                                             DeviceOpener open_device,
                                                             Duration remaining_time) {
   while (true) {
-    Result<std::unique_ptr<BlockDevice>> device = co_await open_device(handshake.export_name);
+    Result<std::unique_ptr<BlockDevice>> device = co_await open_export(handshake, open_device);
     if (device) {
       accept_export(stream, handshake, (*device)->get_info());
       if (handshake.pending_option != Option::kInfo) {
@@ -55,9 +64,10 @@ Task<Status> serve_connection(Stream& stream, Handshake handshake, DeviceOpener 
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
                       co_await finish_handshake(stream, handshake, std::move(open_device),
                                                 limits.handshake_timeout));
-  const Extensions extensions{
-      .has_structured_replies = handshake.uses_structured_replies,
-      .has_allocation_context = handshake.allocation_export_name == handshake.export_name};
+  const ContextSelection contexts = handshake.get_active_contexts();
+  const Extensions extensions{.has_structured_replies = handshake.uses_structured_replies,
+                              .has_allocation_context = contexts.has_allocation,
+                              .has_dirty_bitmap_context = contexts.dirty_bitmap.has_value()};
   Transmission transmission(stream, *device, extensions, limits);
   co_return co_await transmission.serve_requests();
 }

@@ -85,6 +85,11 @@ Task<Status> Transmission::receive_requests() {
     request.error = validate_request(request.header, device_.get_info(), extensions_);
 
     const uint32_t size = get_payload_size(request.header, request.error);
+    if (request.header.get_command() != Command::kFlush) {
+      if (const Duration delay = device_.admit_request(size); delay > Duration::zero()) {
+        co_await sleep_for(delay);
+      }
+    }
     if (size > 0) {
       request.connection_permit = connection_memory_.try_acquire(size);
       if (!request.connection_permit) {
@@ -126,10 +131,8 @@ Task<> Transmission::execute_request(Request request) {
       report_failure(header, std::move(data).error());
     }
   } else if (command == Command::kBlockStatus) {
-    if (auto extents = co_await device_.get_allocation(header.offset, header.length)) {
-      replies_.send_extents(header, *extents);
-    } else {
-      report_failure(header, std::move(extents).error());
+    if (Status status = co_await send_block_status(header); !status) {
+      report_failure(header, std::move(status).error());
     }
   } else {
     Task<Status> modification = command == Command::kWrite
@@ -151,8 +154,22 @@ Task<> Transmission::execute_request(Request request) {
   }
 }
 
+Task<Status> Transmission::send_block_status(const RequestHeader& header) {
+  std::vector<AllocationExtent> allocation;
+  std::vector<DirtyExtent> dirty_bitmap;
+  if (extensions_.has_allocation_context) {
+    CO_ASSIGN_OR_RETURN(allocation, co_await device_.get_allocation(header.offset, header.length));
+  }
+  if (extensions_.has_dirty_bitmap_context) {
+    CO_ASSIGN_OR_RETURN(dirty_bitmap,
+                        co_await device_.get_dirty_extents(header.offset, header.length));
+  }
+  replies_.send_extents(header, allocation, dirty_bitmap);
+  co_return Status();
+}
+
 void Transmission::report_failure(const RequestHeader& header, Error error) {
-  if (error.code == ErrorCode::kUnavailable) {
+  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kConflict) {
     end_connection(std::unexpected(std::move(error)));
   } else {
     replies_.send_status(header, to_reply_error(error.code));

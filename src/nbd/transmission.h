@@ -33,6 +33,7 @@ class Transmission {
   Task<Status> receive_requests();
   Task<Status> finish_requests();
   Task<> execute_request(Request request);
+  Task<Status> send_block_status(const RequestHeader& header);
   void report_failure(const RequestHeader& header, Error error);
 
   // Awaits `transfer`, whose progress depends on the client, under the stall timeout.

@@ -73,6 +73,8 @@ inline constexpr uint16_t kExportSendFastZero = 1 << 11;
 
 inline constexpr std::string_view kAllocationContextName = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;
+inline constexpr std::string_view kDirtyBitmapContextPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kDirtyBitmapContextId = 2;
 
 struct Greeting {
   BigUint64 magic = kGreetingMagic;
@@ -142,6 +144,9 @@ enum class ChunkType : uint16_t { kOffsetData = 1, kBlockStatus = 5, kError = (1
 // Flags of an ExtentDescriptor in the context kAllocationContextName.
 inline constexpr uint32_t kExtentHole = 1 << 0;
 inline constexpr uint32_t kExtentZero = 1 << 1;
+
+// The flag of an ExtentDescriptor in a dirty bitmap context.
+inline constexpr uint32_t kExtentDirty = 1 << 0;
 
 struct RequestHeader {
   BigUint32 magic = kRequestMagic;

@@ -58,6 +58,8 @@ inline constexpr rpc::Method<proto::ListMapsRequest, proto::ListMapsResponse> kL
     516, "list_maps"};
 inline constexpr rpc::Method<proto::RetireNodesRequest, proto::BatchResponse> kRetireNodes{
     517, "retire_nodes"};
+inline constexpr rpc::Method<proto::SetVolumeLimitsRequest, proto::Empty> kSetVolumeLimits{
+    518, "set_volume_limits"};
 
 }  // namespace methods
 }  // namespace caldera

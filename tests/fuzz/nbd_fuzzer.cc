@@ -49,7 +49,7 @@ Task<Status> serve_input(uint8_t mode, ByteSpan input, Semaphore& shared_memory)
   MemoryDisk disk(4 * kKiB);
   disk.info.is_read_only = (mode & 2) != 0;
   disk.latency = (mode & 4) != 0 ? 1ms : 0ms;
-  Handshake handshake{.uses_structured_replies = true, .allocation_export_name = ""};
+  Handshake handshake{.uses_structured_replies = true, .contexts = {.has_allocation = true}};
   if ((mode & 8) != 0) {
     CO_ASSIGN_OR_RETURN(handshake, co_await begin_handshake(stream));
   }

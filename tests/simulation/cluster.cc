@@ -19,7 +19,8 @@ Task<Status> run_gateway(Runtime runtime, GatewayOptions options,
                          WaitQueue& termination_requested) {
   const Address nbd_address{options.name, nbd::kDefaultPort};
   CO_ASSIGN_OR_RETURN(auto listener, runtime.network.listen(nbd_address));
-  Gateway gateway(runtime, std::move(options));
+  options.group.member_address = format_address(nbd_address);
+  Gateway gateway(runtime, runtime.network, std::move(options));
   TaskScope heartbeats;
   heartbeats.spawn(gateway.send_heartbeats(nbd_address));
   TaskScope acceptor;

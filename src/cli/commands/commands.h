@@ -6,6 +6,8 @@ namespace caldera::cli {
 
 void add_volume_commands(Command& program);
 void add_snapshot_commands(Command& program);
+void add_volume_content_commands(Command& group);
+void add_snapshot_content_commands(Command& group);
 void add_health_commands(Command& program);
 void add_node_commands(Command& program);
 void add_bench_command(Command& program);

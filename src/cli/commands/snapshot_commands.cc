@@ -17,6 +17,7 @@ struct Arguments {
   std::optional<std::string> volume;
   management::AttachOptions attach;
   bool includes_all_volumes = false;
+  bool is_atomic = false;
   bool is_confirmed = false;
 };
 
@@ -50,11 +51,18 @@ Status run_create_all(const GlobalOptions& options, const std::vector<std::strin
 }
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
+  if (arguments.includes_all_volumes && arguments.is_atomic) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--all is atomic only within each shard, so it excludes --atomic");
+  }
   if (arguments.includes_all_volumes) {
     return run_create_all(options, arguments.names);
   }
   ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
-  RETURN_IF_ERROR(run_operation(options, management::create_snapshots, names));
+  RETURN_IF_ERROR(run_operation(
+      options,
+      arguments.is_atomic ? management::create_atomic_snapshots : management::create_snapshots,
+      names));
   print_change(options, "Created", "snapshot", arguments.names);
   return {};
 }
@@ -110,7 +118,8 @@ void add_snapshot_commands(Command& program) {
 
   group.add_command("create", "Take snapshots", run_create, arguments)
       .add_text_list("NAME", arguments.names, names_description + ", or one SNAPSHOT with --all")
-      .add_flag("--all", arguments.includes_all_volumes, "Take a snapshot of every volume");
+      .add_flag("--all", arguments.includes_all_volumes, "Take a snapshot of every volume")
+      .add_flag("--atomic", arguments.is_atomic, "Take all snapshots at one instant, or fail");
   group.add_command("attach", "Attach snapshots, and print read-only URIs", run_attach, arguments)
       .add_text_list("NAME", arguments.names, names_description)
       .add_optional_text("--gateway", arguments.attach.gateway, "The gateway (default: any)");
@@ -124,6 +133,7 @@ void add_snapshot_commands(Command& program) {
   group.add_command("delete", "Delete snapshots; clones keep their data", run_delete, arguments)
       .add_text_list("NAME", arguments.names, names_description)
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
+  add_snapshot_content_commands(group);
 }
 
 }  // namespace caldera::cli

@@ -1,6 +1,7 @@
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
+#include "cli/hypervisor_settings.h"
 #include "cli/size.h"
 #include "management/attachments.h"
 #include "management/volumes.h"
@@ -17,8 +18,21 @@ struct Arguments {
   std::string source;
   uint64_t size_bytes = 0;
   management::AttachOptions attach;
+  std::optional<std::string> format;
+  std::optional<std::string> neighbor;
+  management::VolumeLimits limits;
   bool is_confirmed = false;
 };
+
+std::string format_limits(const management::VolumeLimits& limits) {
+  if (limits.iops == 0 && limits.bytes_per_second == 0) {
+    return "-";
+  }
+  return fmt::format(
+      "{}{}bursts of {} s", limits.iops == 0 ? "" : fmt::format("{} IOPS, ", limits.iops),
+      limits.bytes_per_second == 0 ? "" : format_size(limits.bytes_per_second) + "/s, ",
+      limits.burst_seconds);
+}
 
 std::string format_gateway(const VolumeInfo& volume) {
   return volume.gateway.value_or("-") + (volume.is_shared ? " (shared)" : "");
@@ -30,16 +44,29 @@ TableRow make_volume_row(const VolumeInfo& volume) {
 }
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(
-      run_operation(options, management::create_volumes, arguments.names, arguments.size_bytes));
+  RETURN_IF_ERROR(run_operation(options, management::create_volumes_with_neighbor, arguments.names,
+                                arguments.size_bytes, arguments.neighbor));
   print_change(options, "Created", "volume", arguments.names);
   return {};
 }
 
 Status run_attach(const GlobalOptions& options, const Arguments& arguments) {
+  const std::string format = arguments.format.value_or("uri");
+  if (format != "uri" && (options.prints_json || (format != "qemu" && format != "libvirt"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --format {:?}: expected uri, or qemu or libvirt without --json",
+                      format);
+  }
   ASSIGN_OR_RETURN(const auto attachments, run_operation(options, management::attach_volumes,
                                                          arguments.names, arguments.attach));
-  print_attachments(options, attachments);
+  if (format == "uri") {
+    print_attachments(options, attachments);
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::string settings, format == "qemu"
+                                                   ? format_qemu_arguments(attachments)
+                                                   : format_libvirt_disks(attachments));
+  print_line(settings);
   return {};
 }
 
@@ -69,7 +96,8 @@ Status run_info(const GlobalOptions& options, const Arguments& arguments) {
        {"Gateway:", format_gateway(volume)},
        {"Snapshots:", std::to_string(volume.snapshot_count)},
        {"Shard:", std::to_string(volume.shard.value)},
-       {"Stored:", format_size(volume.stored_bytes)}});
+       {"Stored:", format_size(volume.stored_bytes)},
+       {"Limits:", format_limits(volume.limits)}});
   return {};
 }
 
@@ -80,9 +108,17 @@ Status run_resize(const GlobalOptions& options, const Arguments& arguments) {
   return {};
 }
 
+Status run_limit(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      run_operation(options, management::set_volume_limits, arguments.name, arguments.limits));
+  print_change(options, "Set the limits of", "volume", {arguments.name});
+  return {};
+}
+
 Status run_clone(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto source, management::parse_snapshot_name(arguments.source));
-  RETURN_IF_ERROR(run_operation(options, management::clone_volume, source, arguments.name));
+  RETURN_IF_ERROR(run_operation(options, management::clone_volume_with_neighbor, source,
+                                arguments.name, arguments.neighbor));
   print_change(options, "Created", "volume", {arguments.name});
   return {};
 }
@@ -109,14 +145,18 @@ Status run_delete(const GlobalOptions& options, const Arguments& arguments) {
 void add_volume_commands(Command& program) {
   Command group = program.add_group("volume", "Create, attach and delete volumes");
   Arguments& arguments = group.make_arguments<Arguments>();
+  const std::string neighbor_description = "Use the shard of this volume, for atomic snapshots";
 
   group.add_command("create", "Create empty volumes, which use no space", run_create, arguments)
       .add_text_list("NAME", arguments.names, "The new volumes")
       .add_size("--size", arguments.size_bytes, "The size of each, such as 512M, 10G or 1.5T",
-                Presence::kRequired);
+                Presence::kRequired)
+      .add_optional_text("--shard-of", arguments.neighbor, neighbor_description);
   group.add_command("attach", "Attach volumes, and print their NBD URIs", run_attach, arguments)
       .add_text_list("NAME", arguments.names, "The volumes")
-      .add_optional_text("--gateway", arguments.attach.gateway, "The gateway (default: any)")
+      .add_optional_text("--gateway", arguments.attach.gateway,
+                         "The gateway or gateway group (default: any gateway)")
+      .add_optional_text("--format", arguments.format, "What to print: uri, qemu or libvirt")
       .add_flag("--force", arguments.attach.is_forced, "Fence the holder and revoke its URI")
       .add_flag("--shared", arguments.attach.is_shared, "Let all connections write");
   group.add_command("detach", "Detach volumes, and revoke their URIs", run_detach, arguments)
@@ -127,15 +167,25 @@ void add_volume_commands(Command& program) {
   group.add_command("resize", "Grow a volume", run_resize, arguments)
       .add_text("NAME", arguments.name, "The volume")
       .add_size("--size", arguments.size_bytes, "The new size", Presence::kRequired);
+  group.add_command("limit", "Replace the rate limits of a volume", run_limit, arguments)
+      .add_text("NAME", arguments.name, "The volume")
+      .add_count("--iops", arguments.limits.iops, "Requests per second (default: unlimited)", 0,
+                 std::numeric_limits<uint32_t>::max())
+      .add_size("--bandwidth", arguments.limits.bytes_per_second,
+                "Bytes per second (default: unlimited)")
+      .add_count("--burst-seconds", arguments.limits.burst_seconds,
+                 "For how long an idle volume accumulates credit", 1, management::kMaxBurstSeconds);
   group.add_command("clone", "Create a volume from a snapshot", run_clone, arguments)
       .add_text("SOURCE", arguments.source, "The snapshot, as VOLUME@SNAPSHOT")
-      .add_text("NAME", arguments.name, "The new volume");
+      .add_text("NAME", arguments.name, "The new volume")
+      .add_optional_text("--shard-of", arguments.neighbor, neighbor_description);
   group.add_command("rename", "Rename a volume", run_rename, arguments)
       .add_text("NAME", arguments.source, "The volume")
       .add_text("NEW_NAME", arguments.name, "Its new name");
   group.add_command("delete", "Delete volumes with their snapshots", run_delete, arguments)
       .add_text_list("NAME", arguments.names, "The volumes, which must be detached")
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
+  add_volume_content_commands(group);
 }
 
 }  // namespace caldera::cli

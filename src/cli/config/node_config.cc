@@ -44,6 +44,20 @@ LogLevel read_log_level(TomlReader& reader) {
   return position->second;
 }
 
+GatewayGroupOptions read_gateway_group(TomlReader& reader) {
+  GatewayGroupOptions group{
+      .name = reader.get_text("group"),
+      .address = format_address(read_advertised_address(reader, "group_address")),
+      .member_address = format_address(read_advertised_address(reader, "nbd_address"))};
+  if (!management::validate_name("group", group.name) || group.name == reader.get_text("name")) {
+    reader.reject_value("group", "a valid name that no gateway has");
+  }
+  if (group.address == group.member_address) {
+    reader.reject_value("nbd_address", "this gateway's own address, not group_address");
+  }
+  return group;
+}
+
 NodeConfig read_node_config(TomlReader& reader) {
   NodeConfig node{.name = reader.get_text("name"),
                   .access = read_cluster_access(reader),
@@ -137,6 +151,9 @@ GatewayConfig read_gateway_config(TomlReader& reader) {
   GatewayOptions& gateway = process.gateway;
   gateway.name = config.node.name;
   gateway.metadata_addresses = config.node.access.metadata_addresses;
+  if (reader.contains("group")) {
+    gateway.group = read_gateway_group(reader);
+  }
   read_optional_size(reader, "write_buffer_size", kMinWriteBufferSize, gateway.write_buffer_size);
   read_optional_size(reader, "read_cache_size", 0, gateway.read_cache_size);
   read_optional_size(reader, "map_cache_size", kMiB, gateway.map_cache_size);

@@ -44,6 +44,10 @@ Status validate_registration(const Service& request) {
   RETURN_IF_ERROR(validate_field("rack", request.rack(), 0));
   switch (request.role()) {
     case Service::ROLE_GATEWAY:
+      if (!request.group().empty()) {
+        RETURN_IF_ERROR(validate_field("group", request.group(), 1));
+        RETURN_IF_ERROR(validate_address("group_address", request.group_address()));
+      }
       return validate_address("nbd_address", request.nbd_address());
     case Service::ROLE_METADATA:
       return validate_address("raft_address", request.raft_address());

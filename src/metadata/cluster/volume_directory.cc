@@ -95,6 +95,10 @@ Status VolumeDirectory::begin_operation(uint64_t index,
                                         uint32_t shard_count) {
   const Request& request = command.request();
   RETURN_IF_ERROR(validate_request(request));
+  if (request.shard() > shard_count) {
+    return make_error(ErrorCode::kInvalidArgument, "shard {} is above the shard count {}",
+                      request.shard(), shard_count);
+  }
   if (operations_.contains(request.request_id()) || find_outcome(request.request_id()) != nullptr) {
     return {};
   }
@@ -159,11 +163,13 @@ void VolumeDirectory::assign_locations(proto::VolumeOperation& operation, uint32
     if (counts[filling_shard_.value - 1] + group_size > *emptiest + max_shard_imbalance) {
       filling_shard_ = ShardId(emptiest - counts.begin() + 1);
     }
+    const ShardId shard =
+        operation.request().shard() != 0 ? ShardId(operation.request().shard()) : filling_shard_;
     for (uint64_t item = 0; item < group_size; ++item) {
       last_volume_ = last_volume_ + 1;
-      *operation.add_locations() = to_proto(VolumeLocation{last_volume_, filling_shard_});
+      *operation.add_locations() = to_proto(VolumeLocation{last_volume_, shard});
     }
-    counts[filling_shard_.value - 1] += group_size;
+    counts[shard.value - 1] += group_size;
     remaining_count -= group_size;
   }
 }

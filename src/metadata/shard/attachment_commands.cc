@@ -43,11 +43,13 @@ void revoke_hold(ShardState& state, AttachmentId id) {
   }
 }
 
-void begin_hold(ShardState& state, AttachmentId id, SessionId session, std::string holder_token) {
+void begin_hold(ShardState& state, AttachmentId id, const proto::OpenAttachmentRequest& request) {
+  const SessionId session(request.session());
   AttachmentState& attachment = state.attachments.get_mutable(id);
   attachment.is_held = true;
   attachment.session = session;
-  attachment.holder_token = std::move(holder_token);
+  attachment.holder_token = request.holder_token();
+  attachment.holder_address = request.nbd_address();
   state.current_holds.emplace(session, id);
   if (!attachment.target.snapshot.empty()) {
     attachment.epoch = attachment.epoch + 1;
@@ -110,6 +112,7 @@ proto::OpenAttachmentResponse describe_hold(const ShardState& state,
   response.set_epoch(attachment.epoch.value);
   response.set_name(state.format_target(attachment.target));
   response.set_is_shared(attachment.is_shared);
+  response.set_volume(attachment.target.volume.value);
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
     response.set_size_bytes(snapshot->size_bytes);
     response.set_map(snapshot->map.value);
@@ -117,6 +120,9 @@ proto::OpenAttachmentResponse describe_hold(const ShardState& state,
   } else {
     response.set_size_bytes(volume.size_bytes);
     response.set_map(volume.map.value);
+    if (volume.limits) {
+      *response.mutable_limits() = *volume.limits;
+    }
   }
   return response;
 }
@@ -146,21 +152,41 @@ Result<proto::BatchResponse> detach_targets(ShardState& state,
   return apply_batch(state, request.targets(), detach_target);
 }
 
+Result<const AttachmentState*> authenticate_attachment(
+    const ShardState& state, const proto::OpenAttachmentRequest& request) {
+  const AttachmentState* const attachment =
+      state.attachments.find(AttachmentId(request.attachment()));
+  if (attachment == nullptr || !are_secrets_equal(attachment->secret, request.secret()) ||
+      (attachment->gateway != request.gateway() && attachment->gateway != request.group())) {
+    return make_error(ErrorCode::kFenced, "attachment {} of shard {} is not current at gateway {}",
+                      request.attachment(), state.shard, request.gateway());
+  }
+  return attachment;
+}
+
+bool is_held_by_other_member(const AttachmentState& attachment,
+                             const proto::OpenAttachmentRequest& request) {
+  return attachment.is_held && attachment.gateway == request.group() &&
+         attachment.holder_address != request.nbd_address();
+}
+
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request) {
   const SessionId session(request.session());
   const AttachmentId id(request.attachment());
   RETURN_IF_ERROR(state.get_session(session));
-  const AttachmentState* const attachment = state.attachments.find(id);
-  if (attachment == nullptr || !are_secrets_equal(attachment->secret, request.secret()) ||
-      attachment->gateway != request.gateway()) {
-    return make_error(ErrorCode::kFenced, "attachment {} of shard {} is not current at gateway {}",
-                      id, state.shard, request.gateway());
+  ASSIGN_OR_RETURN(const AttachmentState* const attachment,
+                   authenticate_attachment(state, request));
+  if (is_held_by_other_member(*attachment, request) &&
+      attachment->session != SessionId(request.expired_session())) {
+    return make_error(ErrorCode::kConflict, "another member of group {} holds attachment {}",
+                      request.group(), id);
   }
   const bool is_last_holder = attachment->holder_token == request.holder_token();
   if (request.is_resume() && !is_last_holder) {
-    return make_error(ErrorCode::kFenced, "another process has opened attachment {} of shard {}",
-                      id, state.shard);
+    return make_error(
+        attachment->gateway == request.group() ? ErrorCode::kConflict : ErrorCode::kFenced,
+        "another process has opened attachment {} of shard {}", id, state.shard);
   }
   if (!attachment->is_held || attachment->session != session || !is_last_holder) {
     const AttachmentTarget target = attachment->target;
@@ -171,9 +197,23 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
       return make_error(ErrorCode::kBusy, "the previous hold on {} is not yet released or expired",
                         state.format_target(target));
     }
-    begin_hold(state, id, session, request.holder_token());
+    begin_hold(state, id, request);
   }
   return describe_hold(state, state.attachments.get(id));
+}
+
+Result<proto::Empty> set_volume_limits(ShardState& state,
+                                       const proto::SetVolumeLimitsRequest& request) {
+  const VolumeId id(request.volume());
+  RETURN_IF_ERROR(state.get_volume(id));
+  VolumeState& volume = state.volumes.get_mutable(id);
+  const bool is_limited = request.limits().iops() != 0 || request.limits().bytes_per_second() != 0;
+  volume.limits = is_limited ? std::optional(request.limits()) : std::nullopt;
+  if (const AttachmentState* const attachment = state.attachments.find(volume.attachment);
+      attachment != nullptr && attachment->is_held) {
+    revoke_hold(state, volume.attachment);
+  }
+  return proto::Empty();
 }
 
 Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldRequest& request) {

@@ -106,6 +106,9 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
                                               .size_bytes = record.size_bytes(),
                                               .map = MapId(record.map()),
                                               .attachment = AttachmentId(record.attachment())});
+  if (record.has_limits()) {
+    volume.limits = record.limits();
+  }
   for (const auto& snapshot : record.snapshots()) {
     volume.snapshots.push_back({.name = snapshot.name(),
                                 .map = MapId(snapshot.map()),
@@ -125,7 +128,8 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
                                 .is_held = record.is_held(),
                                 .epoch = Epoch(record.epoch()),
                                 .session = SessionId(record.session()),
-                                .holder_token = record.holder_token()});
+                                .holder_token = record.holder_token(),
+                                .holder_address = record.holder_address()});
   if (record.is_held()) {
     state.current_holds.emplace(record.session(), id);
   }

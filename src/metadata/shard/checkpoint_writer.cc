@@ -88,6 +88,9 @@ CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
   output.set_size_bytes(volume.size_bytes);
   output.set_map(volume.map.value);
   output.set_attachment(volume.attachment.value);
+  if (volume.limits) {
+    *output.mutable_limits() = *volume.limits;
+  }
   for (const SnapshotState& snapshot : volume.snapshots) {
     auto& element = *output.add_snapshots();
     element.set_name(snapshot.name);
@@ -112,6 +115,7 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_epoch(attachment.epoch.value);
   output.set_session(attachment.session.value);
   output.set_holder_token(attachment.holder_token);
+  output.set_holder_address(attachment.holder_address);
   return record;
 }
 

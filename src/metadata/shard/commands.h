@@ -24,8 +24,16 @@ Result<proto::AttachResponse> attach_targets(ShardState& state,
                                              const proto::AttachRequest& request);
 Result<proto::BatchResponse> detach_targets(ShardState& state,
                                             const proto::TargetsRequest& request);
+// Not a command. Fails with kFenced unless the secret and the gateway of `request` are current.
+Result<const AttachmentState*> authenticate_attachment(const ShardState& state,
+                                                       const proto::OpenAttachmentRequest& request);
+// Not a command. The members are those of the gateway group in `request`.
+bool is_held_by_other_member(const AttachmentState& attachment,
+                             const proto::OpenAttachmentRequest& request);
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request);
+Result<proto::Empty> set_volume_limits(ShardState& state,
+                                       const proto::SetVolumeLimitsRequest& request);
 Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldRequest& request);
 Result<proto::Empty> expire_holds(ShardState& state, const proto::shard_log::ExpireHolds& request);
 
@@ -97,12 +105,13 @@ inline constexpr Command kDeleteSnapshots{21, delete_snapshots};
 inline constexpr Command kPinSnapshots{22, pin_snapshots};
 inline constexpr Command kUnpinSnapshots{23, unpin_snapshots};
 inline constexpr Command kConfirmUnpins{24, confirm_unpins};
+inline constexpr Command kSetVolumeLimits{25, set_volume_limits};
 
 inline constexpr std::tuple kAllCommands{
     kOpenSession,     kAdvanceWatermark, kCloseSession,   kAttach,          kDetach,
     kOpenAttachment,  kReleaseHold,      kExpireHolds,    kCommit,          kDestage,
     kCompact,         kRepair,           kMarkMissing,    kRetireNodes,     kCreateVolumes,
     kDeleteVolumes,   kResizeVolumes,    kRenameVolumes,  kRollbackVolumes, kCreateSnapshots,
-    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots, kConfirmUnpins};
+    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots, kConfirmUnpins,   kSetVolumeLimits};
 
 }  // namespace caldera::commands

@@ -31,9 +31,12 @@ void LeaseTracker::record_lease(SessionId session, Instant arrival_time) {
   start_time = std::max(start_time, arrival_time);
 }
 
+Instant LeaseTracker::get_lease_expiry(SessionId session) {
+  return std::max(term_start_time_, sessions_[session].lease_start_time) + options_.lease_duration;
+}
+
 void LeaseTracker::record_revocation(SessionId session, HoldId hold) {
-  const Instant start_time = std::max(term_start_time_, sessions_[session].lease_start_time);
-  expiry_times_.emplace(start_time + options_.lease_duration, SessionHold(session, hold));
+  expiry_times_.emplace(get_lease_expiry(session), SessionHold(session, hold));
   hold_revoked_.notify_all();
 }
 

@@ -75,6 +75,30 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(SessionId id, Instant arr
   return response;
 }
 
+// The lease check only routes connections within a gateway group, so it may use stale state.
+// Fencing relies on the command alone.
+Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
+    proto::OpenAttachmentRequest request) {
+  const auto attachment = commands::authenticate_attachment(get_state(), request);
+  if (attachment && (*attachment)->gateway == request.group()) {
+    CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+    const AttachmentState& current = **attachment;
+    if (commands::is_held_by_other_member(current, request)) {
+      if (get_time() < leader->get_leases().get_lease_expiry(current.session)) {
+        co_return std::unexpected(
+            Error{ErrorCode::kConflict,
+                  fmt::format("the gateway at {} holds attachment {} of shard {}",
+                              current.holder_address, request.attachment(), request.shard()),
+                  current.holder_address});
+      }
+      request.set_expired_session(current.session.value);
+    }
+    // A new session may open before its first renewal, and must not count as expired.
+    leader->get_leases().record_lease(SessionId(request.session()), get_time());
+  }
+  co_return co_await replica_.propose(commands::kOpenAttachment, request);
+}
+
 // The ranges are serialized here, and not by the command, so that followers do not pay for them.
 Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest request) {
   CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kDestage, request));

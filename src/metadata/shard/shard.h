@@ -23,6 +23,7 @@ class Shard final : public ShardView {
   std::vector<MapId> take_changed_maps() override;
 
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
+  Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
   Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
   Task<Result<proto::BatchResponse>> create_volumes(proto::CreateVolumesRequest request);

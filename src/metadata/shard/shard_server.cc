@@ -94,7 +94,7 @@ void ShardServer::register_data_methods() {
   route_command(methods::kOpenSession, commands::kOpenSession);
   route_method(methods::kRenewSession, &Shard::renew_session);
   route_command(methods::kCloseSession, commands::kCloseSession);
-  route_command(methods::kOpenAttachment, commands::kOpenAttachment);
+  route_method(methods::kOpenAttachment, &Shard::open_attachment);
   route_command(methods::kReleaseHold, commands::kReleaseHold);
   route_command(methods::kCommit, commands::kCommit);
   route_query(methods::kLoadMap, queries::load_map);
@@ -127,6 +127,7 @@ void ShardServer::register_management_methods() {
   route_query(methods::kListVolumes, queries::list_volumes);
   route_command(methods::kResizeVolumes, commands::kResizeVolumes);
   route_command(methods::kRenameVolumes, commands::kRenameVolumes);
+  route_command(methods::kSetVolumeLimits, commands::kSetVolumeLimits);
   route_command(methods::kRollbackVolumes, commands::kRollbackVolumes);
   route_command(methods::kCreateSnapshots, commands::kCreateSnapshots);
   route_command(methods::kDeleteSnapshots, commands::kDeleteSnapshots);

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -30,6 +31,7 @@ struct VolumeState {
   MapId map;
   AttachmentId attachment;               // 0 if detached.
   std::vector<SnapshotState> snapshots;  // Oldest first.
+  std::optional<proto::VolumeLimits> limits;
 
   const SnapshotState* find_snapshot(std::string_view snapshot_name) const;
 };
@@ -52,6 +54,7 @@ struct AttachmentState {
   Epoch epoch;
   SessionId session;
   std::string holder_token;
+  std::string holder_address;  // Where the other members of a gateway group reach the holder.
 };
 
 struct HoldId {

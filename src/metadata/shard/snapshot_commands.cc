@@ -4,8 +4,7 @@
 namespace caldera::commands {
 namespace {
 
-Status create_snapshot(ShardState& state, VolumeId id, const std::string& name,
-                       int64_t created_at_ms) {
+Status check_new_snapshot(const ShardState& state, VolumeId id, const std::string& name) {
   ASSIGN_OR_RETURN(const VolumeState* const current, state.get_volume(id));
   if (name.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the snapshot name for {} is empty",
@@ -15,6 +14,12 @@ Status create_snapshot(ShardState& state, VolumeId id, const std::string& name,
     return make_error(ErrorCode::kAlreadyExists, "snapshot {}@{} already exists", current->name,
                       name);
   }
+  return {};
+}
+
+Status create_snapshot(ShardState& state, VolumeId id, const std::string& name,
+                       int64_t created_at_ms) {
+  RETURN_IF_ERROR(check_new_snapshot(state, id, name));
   VolumeState& volume = state.volumes.get_mutable(id);
   const Version version = state.maps.get(volume.map).version;
   retain_version(state, volume.map, version);
@@ -54,6 +59,11 @@ Result<const PinState*> pin_snapshot(ShardState& state,
 
 Result<proto::CreateSnapshotsResponse> create_snapshots(
     ShardState& state, const proto::CreateSnapshotsRequest& request) {
+  if (request.is_atomic()) {
+    for (const proto::Target& target : request.targets()) {
+      RETURN_IF_ERROR(check_new_snapshot(state, VolumeId(target.volume()), target.snapshot()));
+    }
+  }
   proto::CreateSnapshotsResponse response;
   uint64_t created_count = 0;
   for (const proto::Target& target : request.targets()) {

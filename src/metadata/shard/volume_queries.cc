@@ -28,6 +28,9 @@ proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const Vo
   info.set_snapshot_count(volume.snapshots.size());
   info.set_stored_bytes(compute_stored_bytes(state, volume));
   info.set_map(volume.map.value);
+  if (volume.limits) {
+    *info.mutable_limits() = *volume.limits;
+  }
   if (const std::optional<MapReference>& parent = state.maps.get(volume.map).parent) {
     *info.mutable_parent() = to_proto(*parent);
   }

@@ -1,0 +1,112 @@
+#include "cli/image_file.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <iostream>
+
+#include "cli/files.h"
+#include "cli/size.h"
+
+namespace caldera::cli {
+namespace {
+
+constexpr std::string_view kQcowMagic = "QFI\xfb";
+constexpr size_t kProgressBarWidth = 40;
+
+}  // namespace
+
+Result<ImageFile> ImageFile::open(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
+  const off_t size_bytes = lseek(file.get_value(), 0, SEEK_END);
+  if (size_bytes < 0) {
+    return make_file_error("seek in", path);
+  }
+  ImageFile image(path, std::move(file), size_bytes);
+  std::array<std::byte, kQcowMagic.size()> magic{};
+  RETURN_IF_ERROR(image.read(0, magic));
+  if (to_string_view(magic) == kQcowMagic) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is a qcow2 image, not a raw one: attach a new volume, and run "
+                      "'qemu-img convert -n --target-is-zero -O raw FILE URI'",
+                      path.string());
+  }
+  return image;
+}
+
+Result<ImageFile> ImageFile::create(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  return ImageFile(path, std::move(file), 0);
+}
+
+uint64_t ImageFile::find_data(uint64_t offset) {
+  const off_t position = lseek(file_.get_value(), static_cast<off_t>(offset), SEEK_DATA);
+  if (position >= 0) {
+    return position;
+  }
+  // Any other error means that the file cannot report holes.
+  return errno == ENXIO ? size_bytes_ : std::min(offset, size_bytes_);
+}
+
+Status ImageFile::read(uint64_t offset, MutableByteSpan destination) {
+  while (!destination.empty() && offset < size_bytes_) {
+    const ssize_t byte_count = pread(file_.get_value(), destination.data(), destination.size(),
+                                     static_cast<off_t>(offset));
+    if (byte_count < 0) {
+      return make_file_error("read", path_);
+    }
+    if (byte_count == 0) {
+      return make_error(ErrorCode::kIo, "{} has shrunk to {} bytes", path_.string(), offset);
+    }
+    offset += byte_count;
+    destination = destination.subspan(byte_count);
+  }
+  std::ranges::fill(destination, std::byte{0});
+  return {};
+}
+
+Status ImageFile::resize(uint64_t size_bytes) {
+  if (ftruncate(file_.get_value(), static_cast<off_t>(size_bytes)) != 0) {
+    return make_file_error("resize", path_);
+  }
+  size_bytes_ = size_bytes;
+  return {};
+}
+
+Status ImageFile::write(uint64_t offset, ByteSpan data) {
+  while (!data.empty()) {
+    const ssize_t byte_count =
+        pwrite(file_.get_value(), data.data(), data.size(), static_cast<off_t>(offset));
+    if (byte_count < 0) {
+      return make_file_error("write", path_);
+    }
+    offset += byte_count;
+    data = data.subspan(byte_count);
+  }
+  return {};
+}
+
+void ImageFile::report_progress(uint64_t offset) {
+  const uint64_t percent = offset * 100 / size_bytes_;
+  if (percent != shown_percent_ && isatty(STDERR_FILENO) != 0) {
+    shown_percent_ = percent;
+    std::cerr << fmt::format("\r[{:{}}] {:2}% of {}",
+                             std::string(percent * kProgressBarWidth / 100, '#'), kProgressBarWidth,
+                             percent, format_size(size_bytes_));
+  }
+}
+
+void ImageFile::end_progress() {
+  if (std::exchange(shown_percent_, std::nullopt)) {
+    std::cerr << "\r\033[K";
+  }
+}
+
+Status ImageFile::sync() {
+  if (fsync(file_.get_value()) != 0) {
+    return make_file_error("sync", path_);
+  }
+  return sync_parent_directory(std::filesystem::absolute(path_));
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+
+#include "management/images.h"
+#include "runtime/uring/file_descriptor.h"
+
+namespace caldera::cli {
+
+// A raw image in a file, with blocking I/O. It shows a progress bar if stderr is a terminal.
+class ImageFile final : public management::Image {
+ public:
+  // Accepts a regular file or a block device. Fails with kInvalidArgument for a qcow2 image.
+  static Result<ImageFile> open(const std::filesystem::path& path);
+
+  // Fails if `path` exists.
+  static Result<ImageFile> create(const std::filesystem::path& path);
+
+  uint64_t get_size() const override { return size_bytes_; }
+  uint64_t find_data(uint64_t offset) override;
+  Status read(uint64_t offset, MutableByteSpan destination) override;
+  Status resize(uint64_t size_bytes) override;
+  Status write(uint64_t offset, ByteSpan data) override;
+  void report_progress(uint64_t offset) override;
+
+  // Erases the progress bar.
+  void end_progress();
+
+  // Makes the file durable.
+  Status sync();
+
+ private:
+  ImageFile(std::filesystem::path path, FileDescriptor file, uint64_t size_bytes)
+      : path_(std::move(path)), file_(std::move(file)), size_bytes_(size_bytes) {}
+
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  uint64_t size_bytes_;
+  std::optional<uint64_t> shown_percent_;
+};
+
+}  // namespace caldera::cli

@@ -1,0 +1,56 @@
+#include "gateway/dirty_bitmap.h"
+
+#include <algorithm>
+
+#include "blockmap/map_difference.h"
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+namespace {
+
+// Bounds the map entries that one request compares, and so the delay of other volumes' requests.
+constexpr uint64_t kMaxComparedBlockCount = 32768;
+
+}  // namespace
+
+Task<Result<DirtyBitmap>> DirtyBitmap::open(const Volume& volume, std::string base_snapshot) {
+  const proto::OpenAttachmentResponse description = volume.get_description();
+  if (!description.has_snapshot_version()) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "volume '{}' has no dirty bitmaps: attach a snapshot", description.name());
+  }
+  MapContext& maps = volume.get_map_context();
+  proto::TargetsRequest request;
+  proto::Target& base = *request.add_targets();
+  base.set_volume(description.volume());
+  base.set_snapshot(base_snapshot);
+  CO_ASSIGN_OR_RETURN(
+      const auto response,
+      co_await maps.io.cluster.call_shard(volume.get_shard(), methods::kGetSnapshots, request));
+  CO_RETURN_IF_ERROR(from_item_status(response.statuses(0)));
+
+  const MapReference target{volume.get_shard(), MapId(description.map()),
+                            Version(description.snapshot_version())};
+  DirtyBitmap bitmap;
+  CO_ASSIGN_OR_RETURN(bitmap.base_, co_await MapView::load_snapshot(
+                                        maps, from_proto(response.snapshots(0).reference())));
+  CO_ASSIGN_OR_RETURN(bitmap.target_, co_await MapView::load_snapshot(maps, target));
+  co_return bitmap;
+}
+
+Task<Result<std::vector<nbd::DirtyExtent>>> DirtyBitmap::get_extents(uint64_t offset,
+                                                                     uint64_t length) {
+  const uint64_t first_block = offset / kBlockSize;
+  const uint64_t end_block =
+      std::min(first_block + kMaxComparedBlockCount, divide_round_up(offset + length, kBlockSize));
+  CO_ASSIGN_OR_RETURN(const auto compared,
+                      co_await compare_views(base_.get(), *target_, first_block, end_block));
+  std::vector<nbd::DirtyExtent> extents;
+  for (const ComparedExtent& extent : compared) {
+    const uint64_t start = std::max(offset, extent.first_block * kBlockSize);
+    extents.push_back({extent.end_block * kBlockSize - start, extent.is_changed});
+  }
+  co_return extents;
+}
+
+}  // namespace caldera

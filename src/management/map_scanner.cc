@@ -1,0 +1,51 @@
+#include "management/map_scanner.h"
+
+#include "management/targets.h"
+
+namespace caldera::management {
+namespace {
+
+constexpr size_t kMapCacheSize = 64 * kMiB;
+
+// Bounds the map entries in memory.
+constexpr uint64_t kStepBlockCount = kGiB / kBlockSize;
+
+}  // namespace
+
+MapScanner::MapScanner(Context context)
+    : context_(context), io_(context.cluster), maps_(io_, kMapCacheSize, 0) {}
+
+Task<Result<MappedDisk>> MapScanner::load_snapshot(SnapshotName name) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context_.renew(), {name}));
+  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context_.renew(), targets));
+  CO_ASSIGN_OR_RETURN(
+      auto view, co_await MapView::load_snapshot(maps_, from_proto(snapshots.front().reference())));
+  co_return MappedDisk{std::move(view), snapshots.front().size_bytes()};
+}
+
+Task<Result<MappedDisk>> MapScanner::load_volume(std::string name) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context_.renew(), {name}));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context_.renew(), targets));
+  CO_ASSIGN_OR_RETURN(auto view, co_await MapView::load_head(maps_, targets.front().shard,
+                                                             MapId(volumes.front().map())));
+  co_return MappedDisk{std::move(view), volumes.front().size_bytes()};
+}
+
+Task<Status> MapScanner::compare_disks(MappedDisk base, MappedDisk target,
+                                       std::function<void(const ComparedRange&)> visit_range) {
+  const uint64_t block_count = divide_round_up(target.size_bytes, kBlockSize);
+  for (uint64_t block = 0; block < block_count; block += kStepBlockCount) {
+    CO_ASSIGN_OR_RETURN(const auto extents,
+                        co_await compare_views(base.view.get(), *target.view, block,
+                                               std::min(block + kStepBlockCount, block_count)));
+    for (const ComparedExtent& extent : extents) {
+      const uint64_t offset = extent.first_block * kBlockSize;
+      const uint64_t end = std::min(extent.end_block * kBlockSize, target.size_bytes);
+      visit_range({offset, end - offset, extent.is_changed, extent.is_zero});
+    }
+    co_await yield_to_loop();
+  }
+  co_return Status();
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,48 @@
+// Reads block maps directly, without a gateway or an attachment.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "blockmap/map_difference.h"
+#include "management/context.h"
+#include "management/names.h"
+#include "protocol/volume.pb.h"
+
+namespace caldera::management {
+
+// A volume or a snapshot. It must not outlive the MapScanner that loaded it.
+struct MappedDisk {
+  std::shared_ptr<MapView> view;
+  uint64_t size_bytes = 0;
+};
+
+struct ComparedRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  bool is_changed = false;
+  bool is_zero = false;  // In the target.
+};
+
+// Each lookup of a name has the timeout that `context` had left at construction. Reads of maps wait
+// through faults.
+class MapScanner {
+ public:
+  explicit MapScanner(Context context);
+
+  Task<Result<MappedDisk>> load_snapshot(SnapshotName name);
+
+  // Writes during a scan may or may not be visible. A scan fails if a gateway opens the volume.
+  Task<Result<MappedDisk>> load_volume(std::string name);
+
+  // Passes ascending ranges that cover `target` to `visit_range`. An empty `base` stands for zeros.
+  static Task<Status> compare_disks(MappedDisk base, MappedDisk target,
+                                    std::function<void(const ComparedRange&)> visit_range);
+
+ private:
+  RenewableContext context_;
+  ObjectIo io_;
+  MapContext maps_;
+};
+
+}  // namespace caldera::management

@@ -1,0 +1,130 @@
+"""A Linux guest under QEMU's software emulation, which commits SQLite transactions on ext4."""
+
+import re
+import shlex
+import shutil
+import sqlite3
+import subprocess
+from pathlib import Path
+
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
+           "virtio_blk"]
+
+INITRAMFS_SCRIPT = f"""#!/busybox sh
+for module in {" ".join(MODULES)}; do /busybox insmod /$module.ko; done
+/busybox mkdir -p /dev /root
+/busybox mount -t devtmpfs devtmpfs /dev
+/busybox mount -t ext4 -o errors=panic /dev/vda /root
+/busybox mount --bind /dev /root/dev
+exec /busybox chroot /root /workload
+"""
+
+# Any failure ends the init process, and so the guest.
+WORKLOAD_SCRIPT = """#!/busybox sh
+set -e
+query() { /usr/bin/sqlite3 -bail /data/test.db "$@"; }
+query 'CREATE TABLE IF NOT EXISTS records(id INTEGER PRIMARY KEY, value BLOB UNIQUE)'
+[ "$(query 'PRAGMA integrity_check')" = ok ]
+id=$(query 'SELECT count(*) FROM records')
+echo "recovered $id;"
+{
+  echo 'PRAGMA synchronous = EXTRA;'
+  while id=$((id + 1)); do
+    echo "INSERT INTO records VALUES($id, randomblob(1000));"
+    echo "SELECT 'committed $id;';"
+  done
+} | query
+"""
+
+
+def run_tool(*arguments: object, **options: object) -> bytes:
+    result = subprocess.run(list(map(str, arguments)), capture_output=True,
+                            timeout=TIMEOUT_SECONDS, **options)
+    assert result.returncode == 0, f"{arguments}: {result.stdout!r} {result.stderr!r}"
+    return result.stdout
+
+
+def find_kernel() -> Path:
+    return max(Path("/boot").glob("vmlinuz-*-cloud-amd64"))
+
+
+def create_root_directory(directory: Path, script_name: str, script: str) -> None:
+    directory.mkdir()
+    shutil.copy("/bin/busybox", directory)
+    (directory / script_name).write_text(script)
+    (directory / script_name).chmod(0o755)
+
+
+def build_initramfs(path: Path) -> None:
+    root = path.with_suffix(".root")
+    create_root_directory(root, "init", INITRAMFS_SCRIPT)
+    drivers = Path("/lib/modules", find_kernel().name.removeprefix("vmlinuz-"), "kernel/drivers")
+    for module in MODULES:
+        shutil.copy(next(drivers.rglob(f"{module}.ko")), root)
+    names = "\n".join(entry.name for entry in root.iterdir()).encode()
+    path.write_bytes(run_tool("/bin/busybox", "cpio", "-o", "-H", "newc", input=names, cwd=root))
+
+
+def build_disk_image(path: Path) -> None:
+    root = path.with_suffix(".root")
+    create_root_directory(root, "workload", WORKLOAD_SCRIPT)
+    libraries = re.findall(r"/\S+", run_tool("ldd", "/usr/bin/sqlite3").decode())
+    run_tool("cp", "--parents", "--dereference", "/usr/bin/sqlite3", *libraries, root)
+    for name in ("data", "dev"):
+        (root / name).mkdir()
+    run_tool("/sbin/mke2fs", "-t", "ext4", "-b", 4096, "-d", root, path, "1G")
+
+
+def check_disk_image(path: Path, committed_count: int) -> None:
+    """Recovers the file system and the database as after a power loss, and checks both."""
+    run_tool("/sbin/e2fsck", "-p", "-E", "journal_only", path)
+    run_tool("/sbin/e2fsck", "-f", "-n", path)
+    directory = path.with_suffix(".files")
+    directory.mkdir()
+    run_tool("/sbin/debugfs", "-R", f"rdump /data {directory}", path)
+    database = sqlite3.connect(directory / "data/test.db")
+    assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+    row_count, last_id = database.execute("SELECT count(*), max(id) FROM records").fetchone()
+    database.close()
+    assert row_count == last_id >= committed_count
+
+
+class Guest:
+    """A QEMU process, which is killed at the end of a `with` statement."""
+
+    def __init__(self, console_path: Path, initramfs: Path, disk_arguments: str,
+                 *extra_arguments: str) -> None:
+        self.console_path = console_path
+        console_path.touch()
+        self.process = subprocess.Popen(
+            ["qemu-system-x86_64", "-accel", "tcg", "-m", "192", "-nodefaults", "-no-reboot",
+             "-display", "none", "-monitor", "stdio", "-serial", f"file:{console_path}",
+             "-kernel", find_kernel(), "-initrd", initramfs,
+             "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+             *shlex.split(disk_arguments), *extra_arguments],
+            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True)
+
+    def __enter__(self) -> "Guest":
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.process.kill()
+        self.process.communicate()
+
+    def get_count(self, event: str) -> int:
+        """Returns the last transaction that the console has reported with `event`, or 0."""
+        console = self.console_path.read_text(errors="replace")
+        assert self.process.poll() is None and "error" not in console, console[-4000:]
+        return max(map(int, re.findall(rf"{event} (\d+);", console)), default=0)
+
+    def wait_for_commits(self) -> int:
+        """Returns the last committed transaction after further progress."""
+        first_count = wait_until(lambda: self.get_count("committed"), "the guest commits")
+        wait_until(lambda: self.get_count("committed") >= first_count + 20, "the guest continues")
+        return self.get_count("committed")
+
+    def start_migration(self, socket_path: Path) -> None:
+        wait_until(socket_path.exists, "the destination listens")
+        print(f"migrate -d unix:{socket_path}", file=self.process.stdin, flush=True)

@@ -72,10 +72,10 @@ void Counter::add(uint64_t amount) const {
   value.store(value.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
 }
 
-std::map<std::string, uint64_t> read_counters() {
+CounterValues read_counters() {
   Registry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);
-  std::map<std::string, uint64_t> totals;
+  CounterValues totals;
   for (const auto& [name, index] : registry.indexes) {
     uint64_t& total = totals[name];
     for (const auto* list : {&registry.active_slots, &registry.unused_slots}) {

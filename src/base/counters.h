@@ -22,7 +22,9 @@ class Counter {
   size_t index_;
 };
 
+using CounterValues = std::map<std::string, uint64_t>;
+
 // Returns each counter's sum over all threads, including those that have exited.
-std::map<std::string, uint64_t> read_counters();
+CounterValues read_counters();
 
 }  // namespace caldera

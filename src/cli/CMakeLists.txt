@@ -1,4 +1,4 @@
-add_caldera_module(cli caldera_bench caldera_gateway caldera_management caldera_metadata caldera_storage
+add_caldera_module(cli caldera_api caldera_bench caldera_gateway caldera_metadata caldera_storage
                    caldera_worker)
 target_compile_definitions(caldera_cli PRIVATE CALDERA_VERSION="${PROJECT_VERSION}")
 

@@ -2,14 +2,33 @@
 
 #include <map>
 
+#include "api/tokens.h"
 #include "cli/files.h"
 #include "management/names.h"
 #include "rpc/credentials.h"
 
 namespace caldera::cli {
+namespace {
+
+constexpr mode_t kPrivateFileMode = 0600;
+
+Status create_missing_api_files(const std::filesystem::path& directory,
+                                const rpc::Credentials& authority) {
+  for (const char* file_name : {"admin.token", "read-only.token"}) {
+    if (!is_present(directory / file_name)) {
+      ASSIGN_OR_RETURN(const std::string token, api::generate_token());
+      RETURN_IF_ERROR(write_file(directory / file_name, token + "\n", kPrivateFileMode));
+    }
+  }
+  const std::filesystem::path path = directory / "authority.crt";
+  return is_present(path) ? Status() : write_file(path, authority.certificate, kPrivateFileMode);
+}
+
+}  // namespace
 
 Status create_credential_files(const std::filesystem::path& directory,
-                               const std::vector<std::string>& names) {
+                               const std::vector<std::string>& names,
+                               const std::vector<std::string>& hosts) {
   const std::filesystem::path authority_path = directory / "authority.pem";
   const bool has_authority = is_present(authority_path);
   ASSIGN_OR_RETURN(const rpc::Credentials authority, has_authority
@@ -25,7 +44,7 @@ Status create_credential_files(const std::filesystem::path& directory,
     if (is_present(path)) {
       return make_error(ErrorCode::kAlreadyExists, "{} already exists", path.string());
     }
-    ASSIGN_OR_RETURN(files[path], rpc::issue_credentials(authority, name));
+    ASSIGN_OR_RETURN(files[path], rpc::issue_credentials(authority, name, hosts));
   }
 
   RETURN_IF_ERROR(ensure_directory(directory));
@@ -35,7 +54,7 @@ Status create_credential_files(const std::filesystem::path& directory,
   for (const auto& [path, credentials] : files) {
     RETURN_IF_ERROR(rpc::save_credentials(credentials, path));
   }
-  return {};
+  return create_missing_api_files(directory, authority);
 }
 
 }  // namespace caldera::cli

@@ -29,8 +29,8 @@ Result<std::string> read_to_end(const FileDescriptor& file, const std::filesyste
 
 bool is_present(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
 
-Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, mode);
   if (descriptor < 0) {
     return make_system_error(errno, "cannot open " + path.string());
   }
@@ -58,10 +58,11 @@ Result<std::string> read_last_lines(const std::filesystem::path& path, size_t li
   return text;
 }
 
-Status write_file(const std::filesystem::path& path, std::string_view contents) {
+Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
   const std::string temporary_path = path.string() + ".tmp";
+  unlink(temporary_path.c_str());  // An existing file would keep its mode.
   ASSIGN_OR_RETURN(const FileDescriptor file,
-                   open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+                   open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
   while (!contents.empty()) {
     const ssize_t length = write(file.get_value(), contents.data(), contents.size());
     if (length < 0) {

@@ -13,7 +13,7 @@ namespace caldera::cli {
 bool is_present(const std::filesystem::path& path);
 
 // Adds O_CLOEXEC to `flags`.
-Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
 
 // Fails if the file has more than 1 MiB.
 Result<std::string> read_file(const std::filesystem::path& path);
@@ -22,7 +22,7 @@ Result<std::string> read_file(const std::filesystem::path& path);
 Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count);
 
 // Replaces the file atomically.
-Status write_file(const std::filesystem::path& path, std::string_view contents);
+Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644);
 
 // Creates `path` and its missing parents.
 Status ensure_directory(const std::filesystem::path& path);

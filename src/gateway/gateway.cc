@@ -45,6 +45,7 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
   proto::ServiceHeartbeatRequest request;
   request.set_role(proto::ServiceHeartbeatRequest::ROLE_GATEWAY);
   request.set_name(options_.name);
+  request.set_rpc_address(options_.rpc_address);
   request.set_nbd_address(format_address(nbd_address));
   request.set_group(options_.group.name);
   request.set_group_address(options_.group.address);

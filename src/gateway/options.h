@@ -44,6 +44,7 @@ struct GatewayGroupOptions {
 // The settings of one gateway thread.
 struct GatewayOptions {
   std::string name;
+  std::string rpc_address;  // Where the process serves its counters, if it does.
   std::vector<Address> metadata_addresses;
   GatewayGroupOptions group;
 

@@ -2,12 +2,26 @@
 
 #include <algorithm>
 
+#include "base/request_counters.h"
+
 namespace caldera {
 namespace {
 
 // A block status request advances in steps of this many blocks, and ends early once it has seen as
 // many map entries.
 constexpr uint64_t kAllocationStepBlockCount = 8192;
+
+const RequestCounters kReads("nbd_read");
+const RequestCounters kWrites("nbd_write");
+const RequestCounters kZeroWrites("nbd_zero");
+
+Task<Status> measure_request(const RequestCounters& counters, uint64_t length,
+                             Task<Status> request) {
+  const Instant start_time = get_time();
+  Status status = co_await request;
+  counters.add(get_time() - start_time, length, status.has_value());
+  co_return status;
+}
 
 }  // namespace
 
@@ -30,9 +44,11 @@ Duration VolumeDevice::admit_request(uint32_t payload_size) {
 
 Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
   const uint64_t end = offset + length;
-  CO_ASSIGN_OR_RETURN(BufferChain blocks,
-                      co_await open_volume_->volume.read_blocks(offset / kBlockSize,
-                                                                divide_round_up(end, kBlockSize)));
+  const Instant start_time = get_time();
+  Result<BufferChain> result = co_await open_volume_->volume.read_blocks(
+      offset / kBlockSize, divide_round_up(end, kBlockSize));
+  kReads.add(get_time() - start_time, length, result.has_value());
+  CO_ASSIGN_OR_RETURN(BufferChain blocks, std::move(result));
   if (const size_t last_length = end % kBlockSize; last_length != 0) {
     blocks.back() = blocks.back().get_slice(0, last_length);
   }
@@ -44,11 +60,13 @@ Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
 
 Task<Status> VolumeDevice::write(uint64_t offset, Buffer data) {
   const size_t length = data.size();
-  return open_volume_->writer.write(writer_serial_, offset, length, std::move(data));
+  return measure_request(
+      kWrites, length, open_volume_->writer.write(writer_serial_, offset, length, std::move(data)));
 }
 
 Task<Status> VolumeDevice::write_zeroes(uint64_t offset, uint64_t length) {
-  return open_volume_->writer.write(writer_serial_, offset, length, {});
+  return measure_request(kZeroWrites, length,
+                         open_volume_->writer.write(writer_serial_, offset, length, {}));
 }
 
 Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(uint64_t offset,

@@ -101,6 +101,8 @@ void assess_redundancy(const ClusterReports& reports, ClusterStatus& status) {
   uint32_t max_lost_count = 0;
   for (const proto::ShardStatistics& shard : reports.shards) {
     status.degraded_chunk_count += shard.degraded_chunk_count() + shard.degraded_segment_count();
+    status.stored_bytes += shard.stored_bytes();
+    status.segment_count += shard.segment_count();
     max_lost_count = std::max(max_lost_count, shard.max_lost_fragment_count());
   }
   status.tolerated_data_failure_count = subtract_saturating(kParityFragmentCount, max_lost_count);

@@ -33,6 +33,7 @@ NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
           .host = node.host(),
           .rack = info.rack(),
           .address = info.address(),
+          .rpc_address = info.address(),
           .state = convert_node_state(info.state()),
           .is_up = info.is_up(),
           .id = NodeId(info.id()),
@@ -70,6 +71,7 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
       const NodeInfo unregistered{.name = voter.address(),
                                   .role = NodeRole::kMetadata,
                                   .address = voter.address(),
+                                  .rpc_address = voter.address(),
                                   .is_up = true};
       metadata_nodes.try_emplace(voter.address(), unregistered).first->second.is_up &=
           is_counted_in_quorums(voter);
@@ -88,6 +90,7 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                        .role = registration.role() == Service::ROLE_GATEWAY ? NodeRole::kGateway
                                                                             : NodeRole::kWorker,
                        .address = registration.nbd_address(),
+                       .rpc_address = registration.rpc_address(),
                        .is_up = service.is_up()});
     } else if (const auto position = metadata_nodes.find(registration.raft_address());
                position != metadata_nodes.end()) {

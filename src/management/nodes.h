@@ -22,6 +22,7 @@ struct NodeInfo {
   std::string host;     // Empty for gateways and workers.
   std::string rack;     // Empty for gateways and workers.
   std::string address;  // For a gateway, its NBD address. Empty for a worker.
+  std::string rpc_address;
   NodeState state = NodeState::kActive;
   bool is_up = false;
 

@@ -27,6 +27,8 @@ struct ClusterStatus {
   uint64_t raw_used_bytes = 0;
 
   uint64_t degraded_chunk_count = 0;  // Chunks and segments with fewer than 11 usable fragments.
+  uint64_t stored_bytes = 0;          // The data that maps reference, before coding.
+  uint64_t segment_count = 0;
   uint64_t volume_count = 0;
   uint32_t shard_count = 0;
   bool is_metadata_available = false;  // Whether every group has a leader.

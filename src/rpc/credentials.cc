@@ -1,12 +1,15 @@
 #include "rpc/credentials.h"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <vector>
 
 #include "base/units.h"
 #include "rpc/openssl_support.h"
@@ -49,8 +52,29 @@ bool set_identity(X509* certificate, const char* name_field, std::string_view na
          X509_set_pubkey(certificate, key) == 1;
 }
 
+// Returns the value of a subjectAltName extension, in OpenSSL's configuration syntax.
+Result<std::string> format_alternative_names(std::span<const std::string> hosts) {
+  std::vector<std::string> names;
+  for (const std::string& host : hosts) {
+    in6_addr address;
+    const bool is_address =
+        inet_pton(host.contains(':') ? AF_INET6 : AF_INET, host.c_str(), &address) == 1;
+    const auto is_name_character = [](unsigned char character) {
+      return std::isalnum(character) != 0 || character == '.' || character == '-';
+    };
+    if (!is_address && (host.empty() || !std::ranges::all_of(host, is_name_character))) {
+      return make_error(ErrorCode::kInvalidArgument, "host {:?} is not a DNS name or an IP address",
+                        host);
+    }
+    names.push_back((is_address ? "IP:" : "DNS:") + host);
+  }
+  return fmt::to_string(fmt::join(names, ","));
+}
+
 // Returns a new key and its certificate, which is a self-signed authority if `issuer` is null.
-Result<Credentials> generate_credentials(std::string_view name, const ParsedCredentials* issuer) {
+Result<Credentials> generate_credentials(std::string_view name, const ParsedCredentials* issuer,
+                                         std::span<const std::string> hosts = {}) {
+  ASSIGN_OR_RETURN(const std::string alternative_names, format_alternative_names(hosts));
   const bool is_authority = issuer == nullptr;
   const KeyPointer key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   const CertificatePointer owner(X509_new());
@@ -60,6 +84,8 @@ Result<Credentials> generate_credentials(std::string_view name, const ParsedCred
   if (!key || !owner || !set_identity(certificate, is_authority ? "O" : "CN", name, key.get()) ||
       !add_extension(certificate, NID_basic_constraints,
                      is_authority ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE") ||
+      (!hosts.empty() &&
+       !add_extension(certificate, NID_subject_alt_name, alternative_names.c_str())) ||
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) != 1 ||
       X509_sign(certificate, issuer_key, EVP_sha256()) == 0) {
     return take_openssl_error(ErrorCode::kInvalidArgument,
@@ -88,14 +114,15 @@ Result<Credentials> generate_authority() {
   return generate_credentials("Caldera cluster authority", nullptr);
 }
 
-Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name) {
+Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name,
+                                      std::span<const std::string> hosts) {
   ASSIGN_OR_RETURN(const ParsedCredentials issuer, parse_credentials(authority));
   if (X509_check_ca(issuer.certificate.get()) == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot issue a certificate for name {:?}: the issuer is not an authority",
                       name);
   }
-  return generate_credentials(name, &issuer);
+  return generate_credentials(name, &issuer, hosts);
 }
 
 Status save_credentials(const Credentials& credentials, const std::filesystem::path& path) {

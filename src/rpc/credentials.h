@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -21,7 +22,9 @@ struct Credentials {
 Result<Credentials> generate_authority();
 
 // Returns new credentials that `authority` signs. `name` has 1 to 64 bytes and is informational.
-Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name);
+// `hosts` are the DNS names and IP addresses for which HTTPS clients accept the certificate.
+Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name,
+                                      std::span<const std::string> hosts = {});
 
 // Atomically and durably writes one PEM file with mode 0600.
 Status save_credentials(const Credentials& credentials, const std::filesystem::path& path);

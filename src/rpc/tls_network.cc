@@ -48,12 +48,16 @@ bool configure_context(SSL_CTX* context, const ParsedCredentials& credentials) {
 }  // namespace
 
 Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
-                                                       const Credentials& credentials) {
+                                                       const Credentials& credentials,
+                                                       ClientCertificates client_certificates) {
   ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()),
                                    SSL_CTX_free);
   if (!context || !configure_context(context.get(), parsed)) {
     return take_openssl_error(ErrorCode::kInvalidArgument, "configure TLS");
+  }
+  if (client_certificates == ClientCertificates::kNotRequested) {
+    SSL_CTX_set_verify(context.get(), SSL_VERIFY_NONE, nullptr);
   }
   return std::unique_ptr<TlsNetwork>(new TlsNetwork(transport, std::move(context)));
 }
@@ -64,6 +68,7 @@ Result<std::unique_ptr<Listener>> TlsNetwork::listen(const Address& address) {
 }
 
 Task<Result<std::unique_ptr<Stream>>> TlsNetwork::connect(Address address) {
+  CALDERA_ASSERT(SSL_CTX_get_verify_mode(context_.get()) != SSL_VERIFY_NONE);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
                       co_await transport_.connect(std::move(address)));
   co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kClient, std::move(stream));

@@ -9,6 +9,10 @@
 
 namespace caldera::rpc {
 
+// kNotRequested is for listeners whose protocol authenticates its clients, such as HTTPS. Such a
+// network must not connect().
+enum class ClientCertificates { kRequired, kNotRequested };
+
 // Adds mutually authenticated TLS 1.3 to a Network. A peer is accepted if and only if the same
 // authority signed its certificate.
 //
@@ -18,8 +22,9 @@ namespace caldera::rpc {
 class TlsNetwork final : public Network {
  public:
   // `transport` must outlive the result. Fails with kInvalidArgument for unusable `credentials`.
-  static Result<std::unique_ptr<TlsNetwork>> create(Network& transport,
-                                                    const Credentials& credentials);
+  static Result<std::unique_ptr<TlsNetwork>> create(
+      Network& transport, const Credentials& credentials,
+      ClientCertificates client_certificates = ClientCertificates::kRequired);
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
   Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;

@@ -63,6 +63,7 @@ class Worker final : public JobExecutor {
     proto::ServiceHeartbeatRequest request;
     request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
     request.set_name(options_.name);
+    request.set_rpc_address(options_.rpc_address);
     while (true) {
       const Instant next_time = get_time() + options_.heartbeat_interval;
       if (const auto response =

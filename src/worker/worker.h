@@ -12,6 +12,7 @@ namespace caldera {
 
 struct WorkerOptions {
   std::string name;
+  std::string rpc_address;                  // Where the process serves its counters, if it does.
   std::vector<Address> metadata_addresses;  // The replicas of the cluster group.
 
   // The jobs that run at once, over all shards. Each holds a few chunks in memory.

@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/split.hpp>
+
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "cli/credential_directory.h"
@@ -8,10 +10,15 @@ namespace {
 struct Arguments {
   std::vector<std::string> names;
   std::string directory;
+  std::optional<std::string> hosts;
 };
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(create_credential_files(arguments.directory, arguments.names));
+  std::vector<std::string> hosts;
+  if (arguments.hosts) {
+    boost::split(hosts, *arguments.hosts, std::bind_front(std::equal_to(), ','));
+  }
+  RETURN_IF_ERROR(create_credential_files(arguments.directory, arguments.names, hosts));
   print_change(options, "Created", "credential", arguments.names);
   return {};
 }
@@ -25,7 +32,9 @@ void add_credentials_commands(Command& program) {
   group.add_command("create", "Write DIR/NAME.pem for nodes and clients", run_create, arguments)
       .add_text_list("NAME", arguments.names, "The nodes and clients")
       .add_text("--dir", arguments.directory,
-                "The directory of the cluster's authority.pem, which is created if it is missing");
+                "The directory of the cluster's authority.pem, which is created if it is missing")
+      .add_optional_text("--hosts", arguments.hosts,
+                         "The DNS names and IP addresses of the HTTPS API, separated by commas");
 }
 
 }  // namespace caldera::cli

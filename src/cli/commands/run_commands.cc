@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "cli/api_thread.h"
 #include "cli/commands/commands.h"
 #include "cli/config/node_config.h"
 #include "cli/files.h"
@@ -36,6 +37,14 @@ Status serve_disk_role(const Config& config) {
                    secure.loop->open_disk(config.disk.path, config.disk.create_size));
   return secure.loop->run(
       serve_until_signal(*secure.loop, run_role(secure.get_runtime(), *disk, config.options)));
+}
+
+Status serve_metadata(const MetadataConfig& config) {
+  ApiThread api_thread;
+  if (config.api) {
+    RETURN_IF_ERROR(api_thread.start(config.node, *config.api));
+  }
+  return serve_disk_role<MetadataConfig, run_metadata_node>(config);
 }
 
 Status serve_gateway(const GatewayConfig& config) {
@@ -75,9 +84,8 @@ void add_run_commands(Command& program) {
   group.add_command(
       "storage", "Store fragments on one disk",
       run_node<read_storage_config, serve_disk_role<StorageConfig, run_storage_node>>);
-  group.add_command(
-      "metadata", "Replicate the volumes and their block maps",
-      run_node<read_metadata_config, serve_disk_role<MetadataConfig, run_metadata_node>>);
+  group.add_command("metadata", "Replicate the volumes and their block maps",
+                    run_node<read_metadata_config, serve_metadata>);
   group.add_command("gateway", "Serve volumes over NBD",
                     run_node<read_gateway_config, serve_gateway>);
   group.add_command("worker", "Compact and repair", run_node<read_worker_config, serve_worker>);

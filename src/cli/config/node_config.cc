@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/files.h"
 #include "management/names.h"
 
 namespace caldera::cli {
@@ -95,6 +96,22 @@ void read_optional_size(TomlReader& reader, const std::string& key, uint64_t min
   }
 }
 
+std::string read_token(TomlReader& reader, const std::string& key) {
+  const Result<std::string> text = read_file(reader.get_file_path(key));
+  const Result<std::string> token = text ? api::parse_token(*text) : text;
+  if (!token) {
+    reader.reject_value(key, fmt::format("a file with a token ({})", token.error()));
+  }
+  return token.value_or("");
+}
+
+ApiConfig read_api_config(TomlReader& reader) {
+  return {.address = reader.get_tcp_address("api_address"),
+          .tokens = {.admin = read_token(reader, "api_admin_token_file"),
+                     .read_only = read_token(reader, "api_read_only_token_file")},
+          .audit_log_path = reader.get_path("api_audit_log")};
+}
+
 }  // namespace
 
 StorageConfig read_storage_config(TomlReader& reader) {
@@ -129,6 +146,9 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
   if (reader.contains("shard_count")) {
     config.options.initial_shard_count = reader.get_count("shard_count", 1, kMaxShardCount);
   }
+  if (reader.contains("api_address")) {
+    config.api = read_api_config(reader);
+  }
   return config;
 }
 
@@ -150,6 +170,7 @@ GatewayConfig read_gateway_config(TomlReader& reader) {
 
   GatewayOptions& gateway = process.gateway;
   gateway.name = config.node.name;
+  gateway.rpc_address = format_address(config.node.address);
   gateway.metadata_addresses = config.node.access.metadata_addresses;
   if (reader.contains("group")) {
     gateway.group = read_gateway_group(reader);
@@ -163,6 +184,7 @@ GatewayConfig read_gateway_config(TomlReader& reader) {
 WorkerConfig read_worker_config(TomlReader& reader) {
   WorkerConfig config{.node = read_node_config(reader)};
   config.options.name = config.node.name;
+  config.options.rpc_address = format_address(config.node.address);
   config.options.metadata_addresses = config.node.access.metadata_addresses;
   if (reader.contains("max_job_count")) {
     config.options.max_job_count = reader.get_count("max_job_count", 1, 1024);

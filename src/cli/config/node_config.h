@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "api/tokens.h"
 #include "base/log.h"
 #include "cli/config/cluster_access.h"
 #include "gateway/gateway_process.h"
@@ -21,6 +22,12 @@ inline constexpr uint32_t kMaxGatewayThreadCount = 256;
 
 // The file that a storage or metadata node keeps in its `data_dir`.
 inline constexpr std::string_view kDiskFileName = "disk";
+
+struct ApiConfig {
+  Address address;
+  api::Tokens tokens;
+  std::filesystem::path audit_log_path;
+};
 
 // The settings that every role has.
 struct NodeConfig {
@@ -48,6 +55,7 @@ struct MetadataConfig {
   NodeConfig node;
   DiskConfig disk;
   MetadataOptions options;
+  std::optional<ApiConfig> api;
 };
 
 struct GatewayConfig {

@@ -136,6 +136,10 @@ Status LocalCluster::write_node_config(const LocalNode& node) const {
     entries.emplace_back("disk_size", static_cast<int64_t>(options_.disk_size));
   } else if (node.role == NodeRole::kMetadata) {
     entries.emplace_back("shard_count", options_.shard_count);
+    entries.emplace_back("api_address", format_address({node.host, kLocalApiPort}));
+    entries.emplace_back("api_admin_token_file", "../credentials/admin.token");
+    entries.emplace_back("api_read_only_token_file", "../credentials/read-only.token");
+    entries.emplace_back("api_audit_log", fmt::format("../logs/{}.audit", node.name));
   } else if (node.role == NodeRole::kGateway) {
     entries.emplace_back("nbd_address", format_address(node.get_service_address()));
     if (options_.gateway_thread_count != 0) {
@@ -152,8 +156,15 @@ Status LocalCluster::create_files() const {
   const std::filesystem::path credentials_directory = directory_ / "credentials";
   std::vector<std::filesystem::path> new_paths = {credentials_directory, get_client_config_path()};
   std::vector<std::string> names = {"client"};
+  std::vector<std::string> api_node_names;
+  std::vector<std::string> api_hosts;
   for (const LocalNode& node : nodes_) {
-    names.push_back(node.name);
+    if (node.role == NodeRole::kMetadata) {
+      api_node_names.push_back(node.name);
+      api_hosts.push_back(node.host);
+    } else {
+      names.push_back(node.name);
+    }
     new_paths.insert(new_paths.end(), {node.config_path, node.data_dir});
   }
   if (const auto path = std::ranges::find_if(new_paths, is_present); path != new_paths.end()) {
@@ -163,6 +174,7 @@ Status LocalCluster::create_files() const {
   }
 
   RETURN_IF_ERROR(create_credential_files(credentials_directory, names));
+  RETURN_IF_ERROR(create_credential_files(credentials_directory, api_node_names, api_hosts));
   RETURN_IF_ERROR(ensure_directory(directory_ / "config"));
   for (const LocalNode& node : nodes_) {
     RETURN_IF_ERROR(write_node_config(node));

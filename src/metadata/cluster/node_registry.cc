@@ -42,6 +42,7 @@ Status validate_registration(const Service& request) {
   RETURN_IF_ERROR(validate_field("name", request.name(), 1));
   RETURN_IF_ERROR(validate_field("host", request.host(), 0));
   RETURN_IF_ERROR(validate_field("rack", request.rack(), 0));
+  RETURN_IF_ERROR(validate_field("rpc_address", request.rpc_address(), 0));
   switch (request.role()) {
     case Service::ROLE_GATEWAY:
       if (!request.group().empty()) {

@@ -1,0 +1,73 @@
+# docs/monitoring.md has a runbook entry for each alert. `max without (instance)` merges the equal
+# series of several scrape targets. Give each cluster its own job name, which starts with "caldera".
+groups:
+  - name: caldera-records
+    rules:
+      - record: job:caldera_write_amplification:ratio_rate5m
+        expr: >
+          sum by (job) (max without (instance) (
+            rate(caldera_disk_bytes_written_total{role="storage"}[5m])))
+          / (sum by (job) (max without (instance) (
+            rate(caldera_nbd_bytes_total{operation="write"}[5m]))) > 0)
+      - record: job:caldera_read_amplification:ratio_rate5m
+        expr: >
+          sum by (job) (max without (instance) (
+            rate(caldera_disk_bytes_read_total{role="storage"}[5m])))
+          / (sum by (job) (max without (instance) (
+            rate(caldera_nbd_bytes_total{operation="read"}[5m]))) > 0)
+      - record: node_operation:caldera_nbd_request_duration_seconds:p99_rate5m
+        expr: >
+          histogram_quantile(0.99, max without (instance) (
+            rate(caldera_nbd_request_duration_seconds_bucket[5m])))
+
+  - name: caldera-alerts
+    rules:
+      - alert: CalderaMetricsMissing
+        expr: max by (job) (up{job=~"caldera.*"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: No metadata node answers the scrape.}
+      - alert: CalderaUnavailable
+        expr: min by (job) (caldera_health{state="unavailable"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: Reads or writes stall.}
+      - alert: CalderaNoFailureTolerated
+        expr: max without (instance) (caldera_tolerated_failures) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "One more failure ends {{ $labels.kind }} availability."}
+      - alert: CalderaNodeDown
+        expr: max without (instance) (caldera_node_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is down."}
+      - alert: CalderaRepairStalled
+        expr: >
+          max by (job) (caldera_degraded_chunks) > 0
+          and max by (job) (caldera_degraded_chunks)
+            >= max by (job) (caldera_degraded_chunks offset 15m)
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} chunks await repair, and the count does not fall."}
+      - alert: CalderaSpaceLow
+        expr: max by (job) (caldera_raw_used_bytes / caldera_raw_capacity_bytes) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the capacity is in use."}
+      - alert: CalderaReclamationStalled
+        expr: max by (job) (caldera_unreferenced_bytes / caldera_raw_capacity_bytes) > 0.2
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the capacity is unreferenced."}
+      - alert: CalderaRequestErrors
+        expr: max without (instance) (rate(caldera_nbd_errors_total[5m])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.operation }} requests fail on {{ $labels.node }}."}
+      - alert: CalderaLatencyHigh
+        expr: node_operation:caldera_nbd_request_duration_seconds:p99_rate5m > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "1% of {{ $labels.operation }} requests on {{ $labels.node }} take over 250 ms."

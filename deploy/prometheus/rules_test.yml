@@ -1,0 +1,39 @@
+# For `promtool test rules`.
+rule_files: [rules.yml]
+tests:
+  - name: two scrape targets count once
+    interval: 1m
+    input_series:
+      - series: caldera_disk_bytes_written_total{job="caldera",instance="a",role="storage"}
+        values: 0+300x10
+      - series: caldera_disk_bytes_written_total{job="caldera",instance="b",role="storage"}
+        values: 0+300x10
+      - series: caldera_nbd_bytes_total{job="caldera",instance="a",operation="write"}
+        values: 0+150x10
+      - series: caldera_node_up{job="caldera",instance="a",node="storage-0"}
+        values: 0+0x10
+      - series: caldera_node_up{job="caldera",instance="b",node="storage-0"}
+        values: 0+0x10
+    promql_expr_test:
+      - expr: job:caldera_write_amplification:ratio_rate5m
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'job:caldera_write_amplification:ratio_rate5m{job="caldera"}', value: 2}
+    alert_rule_test:
+      - alertname: CalderaNodeDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: caldera, node: storage-0, severity: warning}
+            exp_annotations: {summary: storage-0 is down.}
+
+  - name: only a repair without progress is stalled
+    interval: 1m
+    input_series:
+      - {series: 'caldera_degraded_chunks{job="caldera-falling"}', values: 100-1x60}
+      - {series: 'caldera_degraded_chunks{job="caldera-constant"}', values: 7+0x60}
+    alert_rule_test:
+      - alertname: CalderaRepairStalled
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: {job: caldera-constant, severity: warning}
+            exp_annotations: {summary: "7 chunks await repair, and the count does not fall."}

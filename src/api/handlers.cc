@@ -1,0 +1,180 @@
+#include "api/handlers.h"
+
+#include <map>
+
+#include "api/metrics.h"
+#include "api/openapi.h"
+#include "api/routes.h"
+
+namespace caldera::api::handlers {
+namespace {
+
+using management::Context;
+using management::SnapshotName;
+
+std::optional<std::string> find_text(const Json& arguments, std::string_view name) {
+  return arguments.contains(name) ? std::optional(arguments.at(name).get<std::string>())
+                                  : std::nullopt;
+}
+
+std::string get_text(const Json& arguments, std::string_view name) { return arguments.at(name); }
+
+SnapshotName get_snapshot_name(const Json& arguments) {
+  return {get_text(arguments, "volume"), get_text(arguments, "snapshot")};
+}
+
+management::AttachOptions get_attach_options(const Json& arguments) {
+  return {.gateway = find_text(arguments, "gateway"),
+          .is_forced = arguments.value("force", false),
+          .is_shared = arguments.value("shared", false)};
+}
+
+Task<Result<Json>> run_without_content(Task<Status> operation) {
+  CO_RETURN_IF_ERROR(co_await operation);
+  co_return Json();
+}
+
+Task<Result<Json>> run_attach(Task<Result<std::vector<management::Attachment>>> operation) {
+  CO_ASSIGN_OR_RETURN(const auto attachments, co_await operation);
+  co_return management::make_attachment_json(attachments.front());
+}
+
+std::string get_page_key(const auto& item) { return item.name; }
+
+std::string get_page_key(const management::SnapshotInfo& snapshot) {
+  return management::format_snapshot_name({snapshot.volume, snapshot.name});
+}
+
+// The cursor is a key, so concurrent changes make a client skip or repeat no other item.
+template <typename Item>
+Task<Result<Json>> load_page(Task<Result<std::vector<Item>>> listing,
+                             Json (*make_json)(const Item&), const Json& arguments) {
+  const uint64_t limit = arguments.value("limit", kDefaultPageSize);
+  if (limit == 0 || limit > kMaxPageSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "parameter \"limit\" is {}, expected 1 to {}",
+                         limit, kMaxPageSize);
+  }
+  const std::string after = arguments.value("after", "");
+  const std::string search = arguments.value("search", "");
+  CO_ASSIGN_OR_RETURN(const std::vector<Item> items, co_await listing);
+  std::multimap<std::string, const Item*> matches;
+  for (const Item& item : items) {
+    if (std::string key = get_page_key(item); key > after && key.contains(search)) {
+      matches.emplace(std::move(key), &item);
+    }
+  }
+  Json page = Json::array();
+  auto position = matches.begin();
+  for (; position != matches.end() && page.size() < limit; ++position) {
+    page.push_back(make_json(*position->second));
+  }
+  co_return Json{{"items", std::move(page)},
+                 {"next", position == matches.end() ? Json() : Json(std::prev(position)->first)}};
+}
+
+}  // namespace
+
+Task<Result<Json>> get_status(Context context, const Json& /*arguments*/) {
+  co_return management::make_status_json(co_await management::get_status(context));
+}
+
+Task<Result<Json>> get_metrics(Context context, const Json& arguments) {
+  CO_ASSIGN_OR_RETURN(std::string text,
+                      co_await collect_metrics(context, find_text(arguments, "role")));
+  co_return Json(std::move(text));
+}
+
+Task<Result<Json>> get_openapi_document(Context /*context*/, const Json& /*arguments*/) {
+  co_return make_openapi_document(get_routes());
+}
+
+Task<Result<Json>> list_nodes(Context context, const Json& arguments) {
+  return load_page(management::list_nodes(context), management::make_node_json, arguments);
+}
+
+Task<Result<Json>> drain_node(Context context, const Json& arguments) {
+  return run_without_content(management::start_drain(context, get_text(arguments, "node")));
+}
+
+Task<Result<Json>> remove_node(Context context, const Json& arguments) {
+  return run_without_content(management::remove_node(context, get_text(arguments, "node")));
+}
+
+Task<Result<Json>> list_volumes(Context context, const Json& arguments) {
+  return load_page(management::list_volumes(context), management::make_volume_json, arguments);
+}
+
+Task<Result<Json>> get_volume(Context context, const Json& arguments) {
+  CO_ASSIGN_OR_RETURN(const management::VolumeInfo volume,
+                      co_await management::get_volume_info(context, get_text(arguments, "volume")));
+  co_return management::make_volume_json(volume);
+}
+
+Task<Result<Json>> create_volume(Context context, const Json& arguments) {
+  return run_without_content(management::create_volumes(context, {get_text(arguments, "name")},
+                                                        arguments.at("size_bytes")));
+}
+
+Task<Result<Json>> delete_volume(Context context, const Json& arguments) {
+  return run_without_content(management::delete_volumes(context, {get_text(arguments, "volume")}));
+}
+
+Task<Result<Json>> resize_volume(Context context, const Json& arguments) {
+  return run_without_content(management::resize_volume(context, get_text(arguments, "volume"),
+                                                       arguments.at("size_bytes")));
+}
+
+Task<Result<Json>> rename_volume(Context context, const Json& arguments) {
+  return run_without_content(management::rename_volume(context, get_text(arguments, "volume"),
+                                                       get_text(arguments, "name")));
+}
+
+Task<Result<Json>> attach_volume(Context context, const Json& arguments) {
+  return run_attach(management::attach_volumes(context, {get_text(arguments, "volume")},
+                                               get_attach_options(arguments)));
+}
+
+Task<Result<Json>> detach_volume(Context context, const Json& arguments) {
+  return run_without_content(management::detach_volumes(context, {get_text(arguments, "volume")}));
+}
+
+Task<Result<Json>> list_snapshots(Context context, const Json& arguments) {
+  return load_page(management::list_snapshots(context, find_text(arguments, "volume")),
+                   management::make_snapshot_json, arguments);
+}
+
+Task<Result<Json>> create_snapshot(Context context, const Json& arguments) {
+  const SnapshotName name{get_text(arguments, "volume"), get_text(arguments, "name")};
+  return run_without_content(management::create_snapshots(context, {name}));
+}
+
+Task<Result<Json>> create_snapshot_of_all_volumes(Context context, const Json& arguments) {
+  const std::string name = get_text(arguments, "name");
+  CO_ASSIGN_OR_RETURN(const uint64_t volume_count,
+                      co_await management::create_snapshot_of_all_volumes(context, name));
+  co_return management::make_snapshot_set_json(name, volume_count);
+}
+
+Task<Result<Json>> delete_snapshot(Context context, const Json& arguments) {
+  return run_without_content(management::delete_snapshots(context, {get_snapshot_name(arguments)}));
+}
+
+Task<Result<Json>> clone_snapshot(Context context, const Json& arguments) {
+  return run_without_content(
+      management::clone_volume(context, get_snapshot_name(arguments), get_text(arguments, "name")));
+}
+
+Task<Result<Json>> roll_back_snapshot(Context context, const Json& arguments) {
+  return run_without_content(management::roll_back_snapshot(context, get_snapshot_name(arguments)));
+}
+
+Task<Result<Json>> attach_snapshot(Context context, const Json& arguments) {
+  return run_attach(management::attach_snapshots(context, {get_snapshot_name(arguments)},
+                                                 get_attach_options(arguments)));
+}
+
+Task<Result<Json>> detach_snapshot(Context context, const Json& arguments) {
+  return run_without_content(management::detach_snapshots(context, {get_snapshot_name(arguments)}));
+}
+
+}  // namespace caldera::api::handlers

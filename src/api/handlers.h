@@ -1,0 +1,21 @@
+// The handlers of get_routes(), which declares their arguments and results.
+#pragma once
+
+#include "api/json_text.h"
+#include "management/context.h"
+
+namespace caldera::api::handlers {
+
+inline constexpr uint64_t kDefaultPageSize = 1000;
+inline constexpr uint64_t kMaxPageSize = 10000;
+
+using Handler = Task<Result<Json>>(management::Context context, const Json& arguments);
+
+Handler get_status, get_metrics, get_openapi_document;
+Handler list_nodes, drain_node, remove_node;
+Handler list_volumes, get_volume, create_volume, delete_volume, resize_volume, rename_volume;
+Handler attach_volume, detach_volume;
+Handler list_snapshots, create_snapshot, create_snapshot_of_all_volumes, delete_snapshot;
+Handler clone_snapshot, roll_back_snapshot, attach_snapshot, detach_snapshot;
+
+}  // namespace caldera::api::handlers

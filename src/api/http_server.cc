@@ -1,0 +1,175 @@
+#include "api/http_server.h"
+
+#include <array>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "runtime/task_scope.h"
+
+namespace caldera::api {
+namespace {
+
+namespace http = boost::beast::http;
+using Parser = http::request_parser<http::string_body>;
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kCloseTimeout = 1s;
+
+const Counter kConnectionsRejected("api_connections_rejected");
+
+// Responses may hold secrets, and the dashboard needs nothing from other origins.
+constexpr std::string_view kCommonHeaders =
+    "Cache-Control: no-store\r\n"
+    "Content-Security-Policy: default-src 'self'; img-src data:; form-action 'none'; "
+    "frame-ancestors 'none'\r\n"
+    "X-Content-Type-Options: nosniff\r\n";
+
+std::string format_header(const HttpResponse& response, bool keeps_alive) {
+  const auto status = std::to_underlying(response.status);
+  std::string text =
+      fmt::format("HTTP/1.1 {} {}\r\n{}Connection: {}\r\n", status,
+                  std::string_view(http::obsolete_reason(http::int_to_status(status))),
+                  kCommonHeaders, keeps_alive ? "keep-alive" : "close");
+  if (response.status != HttpStatus::kNoContent) {
+    text += fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n", response.content_type,
+                        response.body.size());
+  }
+  for (const auto& [name, value] : response.headers) {
+    text += fmt::format("{}: {}\r\n", name, value);
+  }
+  return text + "\r\n";
+}
+
+class Connection {
+ public:
+  Connection(Stream& stream, const HttpLimits& limits) : stream_(stream), limits_(limits) {}
+
+  // Returns whether the connection can carry another request.
+  Task<bool> serve_request(const HttpHandler& handler) {
+    Parser parser;
+    parser.header_limit(limits_.max_header_size);
+    parser.body_limit(limits_.max_body_size);
+    const auto error =
+        co_await run_until_deadline(parse_request(parser), get_time() + limits_.request_timeout);
+    if (!error || *error == http::error::end_of_stream) {
+      co_return false;
+    }
+    if (*error) {
+      co_return co_await send_response(describe_parse_error(*error), false);
+    }
+    auto& message = parser.get();
+    const HttpRequest request{.method = message.method_string(),
+                              .target = message.target(),
+                              .authorization = message[http::field::authorization],
+                              .body = std::move(message.body()),
+                              .peer = stream_.get_peer_name()};
+    co_return co_await send_response(co_await handler(request), message.keep_alive(),
+                                     message.method() != http::verb::head);
+  }
+
+ private:
+  Task<Status> receive_input() {
+    std::array<std::byte, 4 * kKiB> bytes;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const size_t length, stream_.read_available(bytes));
+      if (length != 0) {
+        input_ += to_string_view(std::span(bytes).first(length));
+        co_return Status();
+      }
+      co_await stream_.wait_readable();
+    }
+  }
+
+  Task<boost::system::error_code> parse_request(Parser& parser) {
+    boost::system::error_code error;
+    while (!parser.is_done()) {
+      if (input_.empty() || error == http::error::need_more) {
+        // The parser's limits do not cover an incomplete chunk header or trailer.
+        if (input_.size() > limits_.max_header_size + limits_.max_body_size) {
+          co_return http::error::body_limit;
+        }
+        if (!co_await receive_input()) {
+          co_return http::error::end_of_stream;
+        }
+      }
+      input_.erase(0, parser.put(boost::asio::buffer(input_), error));
+      if (error && error != http::error::need_more) {
+        break;
+      }
+    }
+    co_return error;
+  }
+
+  HttpResponse describe_parse_error(boost::system::error_code error) const {
+    if (error == http::error::body_limit) {
+      return make_error_response(HttpStatus::kContentTooLarge, "too_large",
+                                 fmt::format("the body exceeds {} bytes", limits_.max_body_size));
+    }
+    if (error == http::error::header_limit) {
+      return make_error_response(
+          HttpStatus::kHeaderTooLarge, "too_large",
+          fmt::format("the header exceeds {} bytes", limits_.max_header_size));
+    }
+    return make_error_response(
+        {ErrorCode::kInvalidArgument, "invalid HTTP request: " + error.message()});
+  }
+
+  // Returns whether the connection can carry another request.
+  Task<bool> send_response(HttpResponse response, bool keeps_alive, bool includes_body = true) {
+    stream_.write(Buffer::copy_from(
+        to_bytes(format_header(response, keeps_alive) + (includes_body ? response.body : ""))));
+    const auto is_sent =
+        co_await run_until_deadline(flush_output(), get_time() + limits_.response_timeout);
+    if (is_sent && !keeps_alive) {
+      co_await run_until_deadline(discard_input(), get_time() + kCloseTimeout);
+    }
+    co_return is_sent&& keeps_alive;
+  }
+
+  Task<Status> flush_output() {
+    co_await stream_.wait_writable(0);
+    co_return Status();
+  }
+
+  // Closing a socket with unread input resets it, and the client may lose the response.
+  Task<Status> discard_input() {
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await receive_input());
+      input_.clear();
+      co_await yield_to_loop();
+    }
+  }
+
+  Stream& stream_;
+  const HttpLimits& limits_;
+  std::string input_;
+};
+
+Task<> serve_connection(std::unique_ptr<Stream> stream, const HttpHandler& handler,
+                        const HttpLimits& limits) {
+  Connection connection(*stream, limits);
+  while (co_await connection.serve_request(handler)) {
+  }
+}
+
+}  // namespace
+
+Task<> serve_http(std::unique_ptr<Listener> listener, HttpHandler handler, HttpLimits limits) {
+  TaskScope connections;
+  while (true) {
+    Result<std::unique_ptr<Stream>> stream = co_await listener->accept();
+    if (!stream) {
+      log_warning("http_accept_failed: address={} error={}", listener->get_address(),
+                  stream.error());
+      co_await sleep_for(kAcceptRetryDelay);
+    } else if (connections.size() >= limits.max_connection_count) {
+      kConnectionsRejected.add();
+    } else {
+      connections.spawn(serve_connection(*std::move(stream), handler, limits));
+    }
+  }
+}
+
+}  // namespace caldera::api

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "api/http.h"
+#include "base/units.h"
+#include "runtime/clock.h"
+#include "runtime/network.h"
+
+namespace caldera::api {
+
+struct HttpLimits {
+  size_t max_connection_count = 128;  // Further connections are closed at once.
+  uint32_t max_header_size = 8 * kKiB;
+  uint32_t max_body_size = 16 * kKiB;
+  Duration request_timeout = 10s;  // To receive a whole request. Includes idle time before it.
+  Duration response_timeout = 30s;
+};
+
+using HttpHandler = std::function<Task<HttpResponse>(const HttpRequest&)>;
+
+// Serves HTTP/1.1 until it is cancelled. A handler runs to completion even if its client leaves.
+Task<> serve_http(std::unique_ptr<Listener> listener, HttpHandler handler, HttpLimits limits = {});
+
+}  // namespace caldera::api

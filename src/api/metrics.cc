@@ -1,0 +1,157 @@
+#include "api/metrics.h"
+
+#include <algorithm>
+#include <array>
+
+#include "api/metric_writer.h"
+#include "base/request_counters.h"
+#include "management/status.h"
+#include "protocol/geometry.h"
+#include "rpc/builtin_methods.h"
+
+namespace caldera::api {
+namespace {
+
+using management::ClusterStatus;
+using management::Health;
+using management::NodeInfo;
+using management::NodeRole;
+
+constexpr Duration kCounterTimeout = 1s;
+constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kMetadata, NodeRole::kGateway,
+                            NodeRole::kWorker};
+constexpr std::array kNbdOperations{"read", "write", "zero"};
+
+void add_gauge(MetricWriter& writer, std::string_view name, std::string_view help, double value,
+               std::string_view labels = {}) {
+  writer.add_sample({name, "gauge", help}, labels, value);
+}
+
+uint64_t estimate_unreferenced_bytes(const ClusterStatus& status) {
+  const uint64_t coded_bytes = status.stored_bytes / kDataFragmentCount * kFragmentCount;
+  return status.raw_used_bytes - std::min(status.raw_used_bytes, coded_bytes);
+}
+
+void add_cluster_metrics(MetricWriter& writer, const ClusterStatus& status) {
+  for (const Health health : {Health::kOk, Health::kDegraded, Health::kUnavailable}) {
+    add_gauge(writer, "health", "1 for the current state of the cluster.", status.health == health,
+              format_label("state", management::format_health(health)));
+  }
+  // Without a leader the following values are unknown, and 0 would be a wrong answer.
+  if (!status.is_metadata_available) {
+    return;
+  }
+  for (const auto& [kind, count] :
+       {std::pair("data", status.tolerated_data_failure_count),
+        std::pair("write", status.tolerated_write_failure_count),
+        std::pair("metadata", status.tolerated_metadata_failure_count)}) {
+    add_gauge(writer, "tolerated_failures", "Further failures that the cluster survives.", count,
+              format_label("kind", kind));
+  }
+  add_gauge(writer, "raw_capacity_bytes", "Capacity of the storage nodes.",
+            status.raw_capacity_bytes);
+  add_gauge(writer, "raw_used_bytes", "Space allocated to fragments.", status.raw_used_bytes);
+  add_gauge(writer, "stored_bytes", "Data that maps reference, before coding.",
+            status.stored_bytes);
+  add_gauge(writer, "unreferenced_bytes", "Estimate of allocated space that no map references.",
+            estimate_unreferenced_bytes(status));
+  add_gauge(writer, "volumes", "Volumes.", status.volume_count);
+  add_gauge(writer, "degraded_chunks", "Chunks and segments that await repair.",
+            status.degraded_chunk_count);
+  add_gauge(writer, "journal_segments", "Journal segments that await destaging.",
+            status.segment_count);
+}
+
+void add_node_metrics(MetricWriter& writer, const NodeInfo& node, const std::string& labels) {
+  add_gauge(writer, "node_up", "Whether the cluster considers the node up.", node.is_up, labels);
+  if (node.role == NodeRole::kStorage) {
+    add_gauge(writer, "node_capacity_bytes", "Capacity of a storage node.", node.capacity_bytes,
+              labels);
+    add_gauge(writer, "node_used_bytes", "Space that a storage node has allocated to fragments.",
+              node.used_bytes, labels);
+  }
+}
+
+void add_request_metrics(MetricWriter& writer, const RequestTotals& totals,
+                         const std::string& labels) {
+  constexpr Metric kDuration{"nbd_request_duration_seconds", "histogram",
+                             "Time that a gateway took to complete an NBD request."};
+  const auto convert_to_seconds = [](Duration duration) { return duration / 1.0s; };
+  uint64_t count = 0;
+  for (size_t index = 0; index < totals.bucket_counts.size(); ++index) {
+    count += totals.bucket_counts[index];
+    const std::optional<Duration> bound = RequestCounters::get_bucket_bound(index);
+    const std::string bound_text = bound ? fmt::to_string(convert_to_seconds(*bound)) : "+Inf";
+    writer.add_sample(kDuration, labels + "," + format_label("le", bound_text), count, "_bucket");
+  }
+  writer.add_sample(kDuration, labels, convert_to_seconds(totals.duration), "_sum");
+  writer.add_sample(kDuration, labels, count, "_count");
+  writer.add_sample({"nbd_bytes_total", "counter", "Bytes of successful NBD requests."}, labels,
+                    totals.byte_count);
+  writer.add_sample({"nbd_errors_total", "counter", "NBD requests that failed."}, labels,
+                    totals.error_count);
+}
+
+Task<Result<CounterValues>> fetch_counters(management::Context context, const NodeInfo& node) {
+  if (!node.is_up) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} is down", node.name);
+  }
+  CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context.cluster.get_rpc().call(address, rpc::kGetCounters, {}, {},
+                                                              {.timeout = kCounterTimeout}));
+  CounterValues values;
+  for (const auto& counter : response.body.counters()) {
+    values[counter.name()] = counter.value();
+  }
+  co_return values;
+}
+
+Task<> collect_node_metrics(management::Context context, const NodeInfo& node,
+                            MetricWriter& writer) {
+  const std::string labels = format_label("node", node.name) + "," +
+                             format_label("role", management::format_node_role(node.role));
+  add_node_metrics(writer, node, labels + "," + format_label("rack", node.rack));
+  Result<CounterValues> counters = co_await fetch_counters(context, node);
+  add_gauge(writer, "node_scraped", "Whether the node returned its counters.", counters.has_value(),
+            labels);
+  if (!counters) {
+    co_return;
+  }
+  for (const std::string operation : kNbdOperations) {
+    const RequestTotals totals = RequestCounters::extract_totals("nbd_" + operation, *counters);
+    if (node.role == NodeRole::kGateway) {
+      add_request_metrics(writer, totals, labels + "," + format_label("operation", operation));
+    }
+  }
+  for (const auto& [name, value] : *counters) {
+    writer.add_sample({name + "_total", "counter", "Counted since the start of the process."},
+                      labels, value);
+  }
+}
+
+}  // namespace
+
+Task<Result<std::string>> collect_metrics(management::Context context,
+                                          std::optional<std::string> role) {
+  const auto is_selected = [&](NodeRole candidate) {
+    return !role || *role == management::format_node_role(candidate);
+  };
+  if (std::ranges::none_of(kRoles, is_selected)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "role is {:?}, expected storage, metadata, gateway or worker", *role);
+  }
+  const ClusterStatus status = co_await management::get_status(context);
+  MetricWriter writer;
+  add_cluster_metrics(writer, status);
+  TaskScope tasks;
+  for (const NodeInfo& node : status.nodes) {
+    if (is_selected(node.role) && node.state != management::NodeState::kRetired) {
+      tasks.spawn(collect_node_metrics(context, node, writer));
+    }
+  }
+  co_await tasks.join();
+  co_return writer.get_text();
+}
+
+}  // namespace caldera::api

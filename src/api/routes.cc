@@ -1,0 +1,82 @@
+#include "api/routes.h"
+
+#include "api/handlers.h"
+
+namespace caldera::api {
+namespace {
+
+using enum ParameterType;
+
+constexpr Parameter kLimit{"limit", kInteger, false, "The most items: 1 to 10000, default 1000"};
+constexpr Parameter kAfter{"after", kString, false, "The member `next` of the previous page"};
+constexpr Parameter kSearch{"search", kString, false, "Text that an item's name must contain"};
+constexpr Parameter kVolume{"volume", kString, false, "Lists only the snapshots of this volume"};
+constexpr Parameter kRole{"role", kString, false, "Limits the series of nodes to this role"};
+constexpr Parameter kName{"name", kString, true, "The new name"};
+constexpr Parameter kSize{"size_bytes", kInteger, true, "A positive multiple of 512"};
+constexpr Parameter kGateway{"gateway", kString, false, "The gateway, by default any"};
+constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
+constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
+
+// clang-format off
+const std::vector<Route> kRoutes = {
+    {"GET", "/v1/status", "get_status",
+     "Get the health and the space of the cluster", {}, "Status", handlers::get_status},
+    {"GET", "/v1/metrics", "get_metrics",
+     "Get the metrics of the cluster and its nodes", {kRole}, kMetricsSchema,
+     handlers::get_metrics},
+    {"GET", "/v1/openapi.json", "get_openapi_document",
+     "Get this document", {}, "OpenApiDocument", handlers::get_openapi_document},
+
+    {"GET", "/v1/nodes", "list_nodes",
+     "List nodes", {kLimit, kAfter, kSearch}, "NodePage", handlers::list_nodes},
+    {"POST", "/v1/nodes/{node}/drain", "drain_node",
+     "Start to move all fragments off a storage node", {}, "", handlers::drain_node},
+    {"DELETE", "/v1/nodes/{node}", "remove_node",
+     "Unregister a stopped gateway or worker", {}, "", handlers::remove_node},
+
+    {"GET", "/v1/volumes", "list_volumes",
+     "List volumes", {kLimit, kAfter, kSearch}, "VolumePage", handlers::list_volumes},
+    {"POST", "/v1/volumes", "create_volume",
+     "Create an empty volume", {kName, kSize}, "", handlers::create_volume},
+    {"GET", "/v1/volumes/{volume}", "get_volume",
+     "Describe a volume", {}, "Volume", handlers::get_volume},
+    {"DELETE", "/v1/volumes/{volume}", "delete_volume",
+     "Delete a detached volume with its snapshots", {}, "", handlers::delete_volume},
+    {"POST", "/v1/volumes/{volume}/resize", "resize_volume",
+     "Grow a volume", {kSize}, "", handlers::resize_volume},
+    {"POST", "/v1/volumes/{volume}/rename", "rename_volume",
+     "Rename a volume", {kName}, "", handlers::rename_volume},
+    {"POST", "/v1/volumes/{volume}/attach", "attach_volume",
+     "Attach a volume, and get its NBD URI", {kGateway, kForce, kShared}, "Attachment",
+     handlers::attach_volume},
+    {"POST", "/v1/volumes/{volume}/detach", "detach_volume",
+     "Detach a volume, and revoke its URI", {}, "", handlers::detach_volume},
+
+    {"GET", "/v1/snapshots", "list_snapshots",
+     "List snapshots", {kVolume, kLimit, kAfter, kSearch}, "SnapshotPage",
+     handlers::list_snapshots},
+    {"POST", "/v1/snapshots", "create_snapshot_of_all_volumes",
+     "Take a snapshot of every volume", {kName}, "SnapshotSet",
+     handlers::create_snapshot_of_all_volumes},
+    {"POST", "/v1/volumes/{volume}/snapshots", "create_snapshot",
+     "Take a snapshot", {kName}, "", handlers::create_snapshot},
+    {"DELETE", "/v1/volumes/{volume}/snapshots/{snapshot}", "delete_snapshot",
+     "Delete a detached snapshot; clones keep their data", {}, "", handlers::delete_snapshot},
+    {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/clone", "clone_snapshot",
+     "Create a volume from a snapshot", {kName}, "", handlers::clone_snapshot},
+    {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/rollback", "roll_back_snapshot",
+     "Return a detached volume to a snapshot", {}, "", handlers::roll_back_snapshot},
+    {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/attach", "attach_snapshot",
+     "Attach a snapshot, and get its read-only NBD URI", {kGateway}, "Attachment",
+     handlers::attach_snapshot},
+    {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/detach", "detach_snapshot",
+     "Detach a snapshot, and revoke its URI", {}, "", handlers::detach_snapshot},
+};
+// clang-format on
+
+}  // namespace
+
+std::span<const Route> get_routes() { return kRoutes; }
+
+}  // namespace caldera::api

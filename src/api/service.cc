@@ -1,0 +1,153 @@
+#include "api/service.h"
+
+#include "api/assets.h"
+#include "api/audit_log.h"
+#include "api/routes.h"
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace caldera::api {
+namespace {
+
+// An operation loads the view when it needs a shard that it does not know.
+constexpr Duration kViewRefreshInterval = 30s;
+
+const Counter kRequests("api_requests");
+const Counter kUnauthorizedRequests("api_requests_unauthorized");
+
+// The files of the dashboard hold no data of the cluster, so they need no token.
+std::optional<HttpResponse> find_dashboard_file(std::string_view target) {
+  for (const auto& [path, content_type, contents] :
+       {std::tuple("/", "text/html; charset=utf-8", kDashboardPage),
+        std::tuple("/dashboard.js", "text/javascript; charset=utf-8", kDashboardScript),
+        std::tuple("/dashboard.css", "text/css; charset=utf-8", kDashboardStyle)}) {
+    if (target == path) {
+      return HttpResponse{.content_type = content_type, .body = std::string(contents)};
+    }
+  }
+  return std::nullopt;
+}
+
+HttpResponse make_unauthorized_response() {
+  HttpResponse response =
+      make_error_response(HttpStatus::kUnauthorized, "unauthorized",
+                          "the header 'Authorization: Bearer TOKEN' is missing or invalid");
+  response.headers["WWW-Authenticate"] = "Bearer";
+  return response;
+}
+
+HttpResponse make_no_route_response(const HttpRequest& request,
+                                    std::span<const std::string_view> allowed_methods) {
+  const std::string message = fmt::format("no operation is {} {}", request.method, request.target);
+  if (allowed_methods.empty()) {
+    return make_error_response({ErrorCode::kNotFound, message});
+  }
+  HttpResponse response =
+      make_error_response(HttpStatus::kMethodNotAllowed, "method_not_allowed", message);
+  response.headers["Allow"] = fmt::to_string(fmt::join(allowed_methods, ", "));
+  return response;
+}
+
+HttpResponse make_success_response(const Route& route, const Json& result) {
+  if (route.response_schema.empty()) {
+    return {.status = HttpStatus::kNoContent};
+  }
+  if (route.response_schema == kMetricsSchema) {
+    return {.content_type = kMetricsContentType, .body = result};
+  }
+  return {.content_type = kJsonContentType, .body = format_json(result)};
+}
+
+}  // namespace
+
+Service::Service(Runtime runtime, ServiceOptions options)
+    : options_(std::move(options)),
+      cluster_(runtime, {.metadata_addresses = options_.metadata_addresses,
+                         .tracks_storage_nodes = false,
+                         .refresh_interval = kViewRefreshInterval}),
+      operation_slots_(options_.max_operation_count) {}
+
+Task<HttpResponse> Service::handle_request(const HttpRequest& request) {
+  kRequests.add();
+  const bool is_read_only = request.method == "GET";
+  if (auto file = is_read_only ? find_dashboard_file(request.target) : std::nullopt) {
+    co_return *std::move(file);
+  }
+  const std::optional<AccessLevel> level = options_.tokens.authenticate(request.authorization);
+  if (!level) {
+    kUnauthorizedRequests.add();
+    co_return make_unauthorized_response();
+  }
+  if (is_read_only) {
+    co_return co_await dispatch_request(request, *level);
+  }
+  co_return co_await dispatch_audited_request(request, *level);
+}
+
+// The first record precedes the change, so that a crash cannot leave a change unrecorded.
+Task<HttpResponse> Service::dispatch_audited_request(const HttpRequest& request,
+                                                     AccessLevel level) {
+  const std::string id = fmt::format("{:016x}", cluster_.get_runtime().random());
+  const auto append_record = [&](std::string_view event, const Json& details) {
+    Json record = {
+        {"time", management::format_time(get_wall_time())}, {"id", id}, {"event", event}};
+    record.update(details);
+    Status status = append_audit_record(options_.audit_log_path, record);
+    if (!status) {
+      log_error("audit_record_failed: id={} event={} error={}", id, event, status.error());
+    }
+    return status;
+  };
+  if (const Status status = append_record("request", {{"peer", request.peer},
+                                                      {"token", format_access_level(level)},
+                                                      {"method", request.method},
+                                                      {"target", request.target},
+                                                      {"body", request.body}});
+      !status) {
+    co_return make_error_response(status.error());
+  }
+  HttpResponse response = co_await dispatch_request(request, level);
+  std::ignore = append_record("response", {{"status", std::to_underlying(response.status)}});
+  co_return response;
+}
+
+Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, AccessLevel level) {
+  const Result<RequestTarget> target = parse_request_target(request.target);
+  if (!target) {
+    co_return make_error_response(target.error());
+  }
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : get_routes()) {
+    std::optional<Json> arguments = route.match_path(*target);
+    if (!arguments) {
+      continue;
+    }
+    if (route.method != request.method) {
+      allowed_methods.push_back(route.method);
+      continue;
+    }
+    if (!route.is_read_only() && level != AccessLevel::kAdmin) {
+      co_return make_error_response(HttpStatus::kForbidden, "forbidden",
+                                    fmt::format("{} needs the admin token", route.operation_id));
+    }
+    if (const Status status = route.read_parameters(*target, request.body, *arguments); !status) {
+      co_return make_error_response(status.error());
+    }
+    co_return co_await run_operation(route, *arguments);
+  }
+  co_return make_no_route_response(request, allowed_methods);
+}
+
+Task<HttpResponse> Service::run_operation(const Route& route, const Json& arguments) {
+  const management::Context context{cluster_, get_time() + options_.operation_timeout};
+  const auto permit = co_await run_until_deadline(operation_slots_.acquire(), context.deadline);
+  if (!permit) {
+    co_return make_error_response(
+        {ErrorCode::kOverloaded,
+         fmt::format("{} other operations are in progress", options_.max_operation_count)});
+  }
+  const Result<Json> result = co_await route.handler(context, arguments);
+  co_return result ? make_success_response(route, *result) : make_error_response(result.error());
+}
+
+}  // namespace caldera::api

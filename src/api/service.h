@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+
+#include "api/route.h"
+#include "api/tokens.h"
+#include "runtime/semaphore.h"
+
+namespace caldera::api {
+
+struct ServiceOptions {
+  std::vector<Address> metadata_addresses;
+  Tokens tokens;
+  std::filesystem::path audit_log_path;
+  Duration operation_timeout = 30s;
+  // Bounds the memory of listings. Further requests wait, within their operation_timeout.
+  uint32_t max_operation_count = 16;
+};
+
+// Answers the requests of docs/api.md, as an ordinary client of the cluster. It blocks its thread
+// to write the audit log, so it must not share an event loop with a role.
+class Service {
+ public:
+  Service(Runtime runtime, ServiceOptions options);
+
+  Task<HttpResponse> handle_request(const HttpRequest& request);
+
+ private:
+  Task<HttpResponse> dispatch_audited_request(const HttpRequest& request, AccessLevel level);
+  Task<HttpResponse> dispatch_request(const HttpRequest& request, AccessLevel level);
+  Task<HttpResponse> run_operation(const Route& route, const Json& arguments);
+
+  ServiceOptions options_;
+  ClusterClient cluster_;
+  Semaphore operation_slots_;
+};
+
+}  // namespace caldera::api

@@ -1,0 +1,151 @@
+"""The HTTPS API."""
+
+import json
+import stat
+import subprocess
+from pathlib import Path
+
+import jsonschema
+import pytest
+
+from harness.api import ApiClient
+from harness.client import Client, assert_contents, generate_data
+from harness.cluster import MIB, Cluster, run_caldera
+
+VOLUME = "/v1/volumes/vm"
+SNAPSHOT = f"{VOLUME}/snapshots/first"
+
+
+def assert_error(api: ApiClient, status: int, message: str, *request: object) -> None:
+    response = api.send_request(*request)
+    assert response.status == status, response.text
+    assert message in json.loads(response.text)["error"]["message"]
+
+
+@pytest.mark.sanitized
+@pytest.mark.threaded
+def test_volume_lifecycle(cluster: Cluster) -> None:
+    api = ApiClient(cluster)
+    api.call("POST", "/v1/volumes", name="vm", size_bytes=MIB)
+    attachment = api.call("POST", f"{VOLUME}/attach", gateway="gateway-1")
+    assert [attachment] == cluster.run_json("volume", "attach", "vm")
+    data = generate_data(MIB, "first")
+    Client(attachment["uri"]).write(0, data)
+    api.call("POST", f"{VOLUME}/snapshots", name="first")
+    Client(attachment["uri"]).write(0, generate_data(MIB, "second"))
+
+    assert_contents(api.call("POST", f"{SNAPSHOT}/attach")["uri"], data)
+    api.call("POST", f"{SNAPSHOT}/detach")
+    assert_error(api, 409, "gateway-1", "POST", f"{SNAPSHOT}/rollback")
+    api.call("POST", f"{VOLUME}/detach")
+    api.call("POST", f"{SNAPSHOT}/rollback")
+    assert_contents(cluster.attach("vm"), data)
+
+    api.call("POST", f"{SNAPSHOT}/clone", name="clone")
+    api.call("POST", "/v1/volumes/clone/rename", name="copy")
+    api.call("POST", "/v1/volumes/copy/resize", size_bytes=2 * MIB)
+    assert_contents(cluster.attach("copy"), data + bytes(MIB))
+    assert api.call("POST", "/v1/snapshots", name="all") == {"name": "all", "volume_count": 2}
+    api.call("DELETE", SNAPSHOT)
+    assert api.call("GET", "/v1/snapshots")["items"] == cluster.run_json("snapshot", "list")
+    assert len(api.call("GET", "/v1/snapshots?volume=vm")["items"]) == 1
+    api.call("POST", f"{VOLUME}/detach")
+    api.call("DELETE", VOLUME)
+    assert_error(api, 404, "vm", "GET", VOLUME)
+
+    cluster.kill_nodes("metadata-0")
+    other_api = ApiClient(cluster, node_name="metadata-1")
+    other_api.call("POST", "/v1/nodes/storage-3/drain")
+    assert other_api.call("GET", "/v1/nodes?search=storage-3")["items"][0]["state"] != "active"
+    assert_error(other_api, 409, "worker-0", "DELETE", "/v1/nodes/worker-0")
+
+
+def test_tokens_and_audit_log(cluster: Cluster) -> None:
+    admin, reader = ApiClient(cluster), ApiClient(cluster, "read-only")
+    assert json.loads(cluster.run_dev("status", "--json"))["api_url"] == admin.url
+    for authorization in (None, "Bearer ", "Bearer " + admin.token[:-1], "Basic " + admin.token):
+        for path in ("/v1/volumes", "/v1/metrics", "/v1/unknown"):
+            response = admin.send_request(
+                "GET", path, headers={"Authorization": authorization} if authorization else {})
+            assert (response.status, response.headers["WWW-Authenticate"]) == (401, "Bearer")
+    for path, operations in reader.call("GET", "/v1/openapi.json")["paths"].items():
+        for method in operations.keys() - {"get"}:
+            assert_error(reader, 403, "admin token", method.upper(), path)
+
+    audit_log = cluster.directory / "logs/metadata-0.audit"
+    audit_log.rename(audit_log.with_suffix(".rotated"))
+    admin.call("POST", "/v1/volumes", name="vm", size_bytes=MIB)
+    request, response = map(json.loads, audit_log.read_text().splitlines())
+    assert (request["token"], request["method"], json.loads(request["body"])["name"]) == (
+        "admin", "POST", "vm")
+    assert (response["id"], response["status"]) == (request["id"], 204)
+    assert admin.token not in audit_log.read_text()
+    for path in (audit_log, *cluster.directory.glob("credentials/*.token")):
+        assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+    audit_log.unlink()
+    audit_log.mkdir()
+    assert_error(admin, 500, "audit log", "DELETE", VOLUME)
+    curl_output = subprocess.check_output(
+        ["curl", "--silent", "--fail", "--noproxy", "*", "--oauth2-bearer", reader.token,
+         "--cacert", cluster.directory / "credentials/authority.crt", reader.url + VOLUME])
+    assert json.loads(curl_output) == cluster.run_json("volume", "info", "vm")
+
+
+@pytest.mark.sanitized
+def test_invalid_requests(cluster: Cluster) -> None:
+    api = ApiClient(cluster)
+    for message, body in [
+            ("not a JSON object", "{"), ("not a JSON object", "[]"),
+            ("not a JSON object", b'{"name": "\xff"}'),
+            ("not a JSON object", '{"name": ' + "[" * 8000 + "]" * 8000 + ', "size_bytes": 512}'),
+            ('"size_bytes" is missing', '{"name": "vm"}'),
+            ('unknown parameter "size"', '{"name": "vm", "size": 512}'),
+            ("is -512", '{"name": "vm", "size_bytes": -512}'),
+            ("expected a non-negative integer", '{"name": "vm", "size_bytes": 1e30}'),
+            ("expected a string", '{"name": null, "size_bytes": 512}'),
+            ("a/b", '{"name": "a/b", "size_bytes": 512}')]:
+        assert_error(api, 400, message, "POST", "/v1/volumes", body)
+    for query in ("limit=0", "limit=10001", "limit=x", "limit=%ff", "limit", "limit=1&limit=2"):
+        assert_error(api, 400, "limit", "GET", f"/v1/volumes?{query}")
+    assert_error(api, 400, "percent-encoding", "GET", "/v1/volumes/%f")
+    assert_error(api, 400, "name", "GET", "/v1/volumes/%ff%00")
+    assert_error(api, 400, "force", "POST", f"{VOLUME}/attach?force=true")
+    assert_error(api, 400, "role", "GET", "/v1/metrics?role=disk")
+    assert_error(api, 404, "/v2/volumes", "GET", "/v2/volumes")
+    assert_error(api, 413, "body", "POST", "/v1/volumes", bytes(MIB))
+    assert_error(api, 431, "header", "GET", "/v1/volumes/" + "a" * 10000)
+    assert api.send_request("PUT", "/v1/volumes").headers["Allow"] == "GET, POST"
+    assert api.call("GET", "/v1/volumes") == {"items": [], "next": None}
+
+
+def test_paging_and_schemas(cluster: Cluster) -> None:
+    api = ApiClient(cluster)
+    names = [f"vm-{index:04}" for index in range(2500)]
+    cluster.run("volume", "create", *names, "--size", "1G")
+    listed_names, after = [], ""
+    while after is not None:
+        page = api.call("GET", f"/v1/volumes?after={after}")
+        listed_names += [volume["name"] for volume in page["items"]]
+        after = page["next"]
+        cluster.run("volume", "delete", page["items"][-1]["name"], "--yes")
+    assert listed_names == names
+    assert api.call("GET", "/v1/volumes?search=m-001&limit=3")["next"] == "vm-0012"
+
+    document = api.call("GET", "/v1/openapi.json")
+    schemas = document["components"]["schemas"]
+    examples = {"SnapshotSet": api.call("POST", "/v1/snapshots", name="all"),
+                "Attachment": api.call("POST", "/v1/volumes/vm-0000/attach"),
+                "Status": api.call("GET", "/v1/status")}
+    for name in ("Node", "Snapshot", "Volume"):
+        examples[f"{name}Page"] = api.call("GET", f"/v1/{name.lower()}s?limit=20")
+        examples[name] = examples[f"{name}Page"]["items"][0]
+    for name, example in examples.items():
+        jsonschema.validate(example, schemas[name] | {"components": document["components"]})
+        assert example.keys() == schemas[name]["properties"].keys(), "update assets/schemas.json"
+
+
+def test_invalid_host_creates_no_credentials(scratch_directory: Path) -> None:
+    result = run_caldera("credentials", "create", "node", "--dir", scratch_directory,
+                         "--hosts", "example.test,a b", expected_status=2)
+    assert '"a b"' in result.stderr and not any(scratch_directory.iterdir())

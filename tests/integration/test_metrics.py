@@ -1,0 +1,64 @@
+"""The Prometheus metrics and their rules."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness.api import ApiClient
+from harness.client import Client, expect_nbd_error
+from harness.cluster import KIB, MIB, REPOSITORY_DIRECTORY, Cluster
+from harness.waiting import wait_until
+
+PROMETHEUS_DIRECTORY = REPOSITORY_DIRECTORY / "deploy/prometheus"
+RULES = (PROMETHEUS_DIRECTORY / "rules.yml").read_text()
+
+
+def test_metrics_follow_requests_and_failures(cluster: Cluster) -> None:
+    api = ApiClient(cluster, "read-only")
+    uri = cluster.create_attached_volume("vm", MIB, "--gateway", "gateway-0")
+    old_client, client = Client(uri), Client(uri)
+    for index in range(10):
+        client.write(index * 8 * KIB, b"x" * 8 * KIB)
+    client.read(0, 4 * KIB)
+    client.discard(0, 16 * KIB)
+    with expect_nbd_error("EPERM"):
+        old_client.write(0, bytes(4 * KIB))
+
+    metrics = api.get_metrics()
+    for operation, request_count, byte_count, error_count in [
+            ("write", 11, 80 * KIB, 1), ("read", 1, 4 * KIB, 0), ("zero", 1, 16 * KIB, 0)]:
+        labels = f'node="gateway-0",role="gateway",operation="{operation}"'
+        assert metrics[f"caldera_nbd_bytes_total{{{labels}}}"] == byte_count
+        assert metrics[f"caldera_nbd_errors_total{{{labels}}}"] == error_count
+        histogram = "caldera_nbd_request_duration_seconds"
+        assert metrics[f'{histogram}_bucket{{{labels},le="+Inf"}}'] == request_count
+        assert metrics[f"{histogram}_sum{{{labels}}}"] > 0
+    for name, node in cluster.get_nodes().items():
+        series = f'caldera_rpc_messages_sent_total{{node="{name}",role="{node["role"]}"}}'
+        wait_until(lambda: api.get_metrics().get(series), series)
+
+    text = api.send_request("GET", "/v1/metrics").text
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    for name in re.findall(r"(?<![:\w])caldera_\w+", RULES):
+        assert re.search(rf"(?m)^{name}[ {{]", text), f"a rule uses the unknown metric {name}"
+
+    cluster.kill_nodes("storage-0")
+    wait_until(lambda: api.get_metrics()['caldera_health{state="degraded"}'], "degraded")
+    assert api.get_metrics()['caldera_node_up{node="storage-0",role="storage",rack="rack-0"}'] == 0
+    cluster.kill_nodes(*cluster.get_node_names("metadata")[1:])
+    wait_until(lambda: api.get_metrics()['caldera_health{state="unavailable"}'], "unavailable")
+    assert "caldera_raw_used_bytes" not in api.get_metrics()
+
+
+def test_promtool_accepts_configuration_and_rules(scratch_directory: Path) -> None:
+    shutil.copytree(PROMETHEUS_DIRECTORY, scratch_directory, dirs_exist_ok=True)
+    for name in ("read-only.token", "authority.crt"):
+        (scratch_directory / name).touch()
+    for arguments in (["check", "config", "prometheus.yml"], ["test", "rules", "rules_test.yml"]):
+        subprocess.run(["promtool", *arguments], cwd=scratch_directory, check=True)
+
+
+def test_each_alert_has_a_runbook_entry() -> None:
+    manual = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
+    assert re.findall(r"(?m)^### (Caldera\w+)$", manual) == re.findall(r"alert: (\w+)", RULES)

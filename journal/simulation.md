@@ -1,0 +1,74 @@
+# Simulating the whole cluster
+
+## Checking histories without a search
+
+Several connections keep up to 8 requests each in flight on one block, some of them partial, and a
+lost connection leaves writes whose outcome is never known. A search over linearizations is
+exponential in those. Instead, each block is split into 8 cells, some at odd offsets, and each write
+stores a unique value in whole cells. A cell's history is then linearizable unless two writes must
+both precede each other, which is a pairwise test. A second rule rejects a block that shows parts of
+two writes that cover the same cells.
+
+The price: zeros are not unique, so a read of zeros that two concurrent discards can explain does not
+constrain later reads. The order of concurrent partial writes is not compared across cells.
+
+A snapshot is read as soon as it exists, and checked as a read of one instant. From then on its
+content is known exactly, so a clone or a rollback starts a fresh model.
+
+I1 is checked on the RPC frames, not in the nodes, so it trusts none of their bookkeeping. Whether a
+node's "durable" is true is left to the power losses.
+
+## Timing of faults
+
+A request takes about a millisecond and a run lasts 6 to 20 virtual seconds, so a uniformly timed
+fault would rarely interrupt one. 70% of the faults wait for a write to a random disk, and follow it
+within 5 ms.
+
+## Defects found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A write that got EPERM was partly applied (4 of the first 40 seeds). | The volume was fenced between the parts of an unaligned or multi-range write. | The connection ends, as for any unknown outcome. |
+| A read in flight across a rollback returned the snapshot's data (2 of 600). | Compaction dropped the old head, and the reader loaded the new range without noticing. | Each load checks that the map still retains the version. |
+| Compaction never ended (2 of 600). | Its output size was below the threshold for coalescing small chunks. The defaults do not have this relation. | The output size is at least twice the threshold. |
+| A segment stayed degraded (1 of 2,500). | The shard listed a hold that the gateway had closed, which a delayed duplicate of an open can cause. Neither the gateway nor a worker destaged it. | The gateway releases a listed hold that it does not serve. |
+| Four fragments of a stripe were lost to three faults (1 of 2,500). | Earlier bit rot in a log record was invisible to the scrub and the deep check, and at the next start cost every later record. | Each scrub pass ends with a checkpoint. |
+
+Until that checkpoint, such damage stays latent even after a clean deep check. The simulation
+therefore waits for a scrub pass before it allows three more nodes to lose data.
+
+The first guess about the endless compaction was a stalled orphan sweep, because the symptom was a
+constant orphan count. The RPC counters showed 8,373 compactions of an idle cluster.
+
+## Seeded bugs
+
+Failing seeds, from `check_seeded_bugs.py`, which stops after the first batch of 50 with a failure.
+The two rarest were measured after more fault types were added, and the others before.
+
+| Bug | Failing seeds |
+|---|---|
+| No orphan sweep | 50 of 50 |
+| Acknowledge on 10 fragments | 48 of 50 |
+| Compact across a snapshot | 41 of 50 |
+| Destage across a snapshot | 37 of 50 |
+| Delete above the watermark | 28 of 50 |
+| Read-modify-write without a lock | 27 of 50 |
+| No fencing of older connections | 26 of 50 |
+| No sync of the log | 19 of 50 |
+| Drop the zero entries of a clone | 14 of 50 |
+| No sync of a chunk | 10 of 50 |
+| No sync of a checkpoint | 9 of 50 |
+| No row checksum | 4 of 50 |
+| No epoch check | 2 of 50 |
+| No lease check | 1 of 50 |
+| Assume that an unanswered commit was applied | 1 of 100 |
+| Elect a leader with an old disk's vote, without waiting for the others | 1 of 350 |
+| Load a range of a version that is no longer retained | 1 of 1,350 |
+
+The last one is beyond the 500 seeds of CI. An old disk's vote matters only if most replicas restart
+together, which is why a power loss with old disks is a fault type of its own.
+
+## Cost
+
+2,500 seeds took 930 s of CPU in the release build, 0.37 s each. The profile is flat: the largest
+entry is `memmove`, at 6%.

@@ -65,8 +65,10 @@ The two rarest were measured after more fault types were added, and the others b
 | Elect a leader with an old disk's vote, without waiting for the others | 1 of 350 |
 | Load a range of a version that is no longer retained | 1 of 1,350 |
 
-The last one is beyond the 500 seeds of CI. An old disk's vote matters only if most replicas restart
-together, which is why a power loss with old disks is a fault type of its own.
+The last one is beyond the 500 seeds of CI, and a variant that removes only the check for a rolled-back
+map survived 1,500 seeds: reads that stall across a rollback are rare in this workload. An old disk's
+vote matters only if most replicas restart together, which is why a power loss with old disks is a
+fault type of its own.
 
 ## Cost
 

@@ -21,7 +21,7 @@ class Rule(enum.Enum):
     ATOMIC_BLOCK = "P2: a block is never torn"
     LINEARIZABLE_BLOCK = "P1, P2: no write is lost, no read is stale, no failed write returns"
     FENCED_REQUEST = "P3: a request that is sent after fencing does not succeed"
-    FENCED_WRITE = "P3: a write that is sent after fencing is never applied"
+    FENCED_WRITE = "P3: a write that gets EPERM, or is sent after fencing, is never applied"
     SNAPSHOT_CONTENTS = "P4: a snapshot has the writes before its creation and none after it"
     FULL_REDUNDANCY = "P5: no write is acknowledged with fewer than 11 storage hosts"
     PERMITTED_ERROR = "a request within the volume and the capacity fails only when it is fenced"
@@ -105,7 +105,7 @@ def split_by_block(request: Request) -> Iterator[tuple[int, dict[int, int]]]:
 
 @dataclass
 class BlockHistory:
-    """`fenced_writes` were sent after their connection was fenced, and are not in `writes`."""
+    """`fenced_writes` must have no effect, and are not in `writes`."""
 
     writes: list[Access]
     fenced_writes: list[Access]
@@ -116,7 +116,7 @@ class BlockHistory:
         start_time, end_time = request.start_time, request.end_time
         if request.command == Command.READ:
             self.reads.append(Access(False, values, start_time, end_time))
-        elif start_time > fence.end_time:
+        elif start_time > fence.end_time or request.outcome == errno.EPERM:
             self.fenced_writes.append(Access(True, values, start_time, end_time))
         elif request.outcome == SUCCEEDED:
             self.writes.append(Access(True, values, start_time, min(end_time, fence.end_time)))

@@ -90,7 +90,8 @@ def test_single_connection(case):
     (make_write(2, 8, 9, errno.EPERM), (1, 1), {Rule.PERMITTED_ERROR}),
     (make_write(2, 12, 13), (1, 1), {Rule.FENCED_REQUEST}),
     (make_read(1, 12, 13), (1, 1), {Rule.FENCED_REQUEST}),
-    (make_write(2, 12, 13, errno.EPERM), (2, 2), {Rule.FENCED_WRITE}),
+    (make_write(2, 9, 13, errno.EPERM), (2, 2), {Rule.FENCED_WRITE}),
+    (make_write(2, 12, 13, UNKNOWN), (2, 2), {Rule.FENCED_WRITE}),
     (make_write(2, 9, 30, UNKNOWN), (1, 2), {Rule.LINEARIZABLE_BLOCK}),
     (make_write(2, 9, 30), (1, 2), {Rule.LINEARIZABLE_BLOCK}),
 ])

@@ -1,0 +1,88 @@
+# Fault testing on real processes
+
+## Problem
+
+The simulation shares the system's code and its authors' assumptions, and never runs io_uring, TCP,
+TLS or a real disk. `tests/integration/promises` checks the same promises from outside. Its checker
+was written from the promises and the user documentation, before its author read `src/`.
+
+## Checker design
+
+| Option | Decision |
+|---|---|
+| Compare each read with the last acknowledged write | Misses a read that returns a new value and then an old one. Not built. |
+| Interval analysis for unique values (Gibbons and Korach) | Needs whole-block writes and unique values. Discards all write zero, and unaligned writes are where read-modify-write breaks. Not built. |
+| Exact search for each block (Wing and Gong, with memoization) | Chosen. It agrees with exhaustive enumeration on 3,000 random histories. |
+
+- A block has four fields at unaligned offsets. One model then covers torn blocks, lost partial
+  writes and discards.
+- The search takes a matching read at once, and never overwrites a value that a later read returns.
+- Snapshots are ordered with writes, but not with reads. A snapshot may contain a committed write
+  whose reply has not reached the gateway, while the gateway still serves the old value.
+- Each thread pipelines on one blocking socket, so recorded end times are somewhat late. That can
+  hide a violation, but cannot invent one.
+
+Two mistakes, both found by reading and not by a failure: the first checker let a write that got
+`EPERM` take effect if it was sent before the fencing completed, and the bit rot test reused one seed
+for its three passes, so a pass could undo flips of the previous one.
+
+## The checks can fail
+
+Seven bugs of `tests/simulation/check_seeded_bugs.py`, each built into the real executable:
+
+| Bug | Tests that failed | First violation |
+|---|---|---|
+| acknowledge-on-10-fragments | 2 of 2 with ten hosts | P5 |
+| no-epoch-check | 3 of 3 with a fenced gateway | Not linearizable |
+| no-lease-check | 3 of 3 with a fenced gateway | A fenced request succeeded |
+| no-row-checksum | 1 of 1 with bit rot | Bytes that were never written |
+| unlocked-read-modify-write | 1 of 1 with crashes | Not linearizable |
+| destage-across-snapshot | 0 of 1 with crashes, 6 of 6 with three failed nodes or damaged disks | P4 |
+| no-connection-fencing | 0 of 1 with crashes, 6 of 6 with three failed nodes or damaged disks | A fenced request succeeded |
+
+I expected every test to detect the last two. The crash test completes only about 4,000 requests,
+probably too few for a destage behind a snapshot, or for a displaced connection.
+
+## One machine
+
+No run found a violation, and none was repeated after a failure.
+
+- The 22 fault tests passed twice, in 254 s and 227 s with 3 workers on a busy 32-core machine. They
+  include a rack of 3 storage nodes and 1 metadata node that flaps 50 times, by SIGKILL and by
+  partition. Space use stayed below the limit of half the capacity, with no orphan or missing fragment.
+- Three soaks of 15 minutes at 0d35257: 63 rounds, 583 faults and 1.15 million successful requests.
+  One of 5 minutes at c74fc6b, with the stricter `EPERM` rule: 6 rounds.
+
+## 25 machines
+
+One-core VMs (AMD EPYC, ext4 on a loop device, round trips from 2 ms): 14 storage in 5 racks, 7
+metadata, 2 gateways, 1 worker and 1 client, configured by `deploy/generate-configs`. The commit was
+0d35257, before the stricter `EPERM` rule. Three runs of `promises.check_cluster` without a rate limit
+checked 206,287, 298,401 and 180,006 successful requests, 331 snapshots and 88 forced attaches. Each
+had no violation, and ended with `health` ok and a clean deep check.
+
+The stall is the longest interval without an acknowledged write on a volume. These are single
+observations on shared hosts, and a run without faults also had one of 0.5 s.
+
+| Run | Fault | Duration | Longest stall |
+|---|---|---|---|
+| 1 | A gateway and 3 storage machines are partitioned, then lose power | 10 s for the gateway | 13.6 s |
+| 1 | Both gateways and 3 storage machines lose power | 6 s for the gateways | 6.5 s |
+| 1 | 3 metadata machines lose power, twice | 10 s | 1.4 s |
+| 1 | All 24 servers lose power within 1.3 s, twice | 7 s | 10.9 s |
+| 2 | A rack of 3 storage and 2 metadata machines is partitioned | 12 s | 1.0 s |
+| 2 | 4 storage machines are partitioned, which leaves 10 | 12 s | 13.2 s, as P5 requires |
+| 2 | 3 metadata machines receive but cannot send | 12 s | 3.0 s |
+| 2 | A gateway reaches only the client | 15 s | 16.0 s |
+| 2 | Metadata splits 3 to 4, with a gateway on each side | 12 s | 5.0 s |
+| 2 | One storage disk is limited to 10 IOPS and 1 MiB/s | 20 s | 0.7 s |
+| 2 | All metadata disks are limited to 100 IOPS | 15 s | 0.5 s |
+| 3 | 26 random power losses with storage disks at 400 IOPS: 7 of all storage machines, 4 of all metadata machines | 1 to 2 s each | 3.9 s |
+
+## Not covered
+
+- The VMs' power loss drops the page cache, but keeps direct writes and tears no 4 KiB block. Caldera
+  uses direct I/O, so these runs cannot detect a missing sync. Only the simulated disk does.
+- The load has no shared attachments, clones, rollbacks or full disks, and its volumes are 8 MiB.
+- On separate machines the checker does not know when hosts are unreachable. P5 was checked there by
+  comparing the stall with the time of the partition.

@@ -11,16 +11,16 @@
 // boot that sent them. A restart may roll the disk back to any lower term and any log prefix.
 // A voter that misses the grace period counts as failed, so the model has no grace period.
 
-#define NODE_COUNT 3
+#define REPLICA_COUNT 3
 #define MAX_TERM 3
 #define MAX_INDEX 3
 #define MAX_RESTARTS 2
-#define NOBODY NODE_COUNT
+#define NOBODY REPLICA_COUNT
 
 #define ENTRY(node, index) entries[(node) * (MAX_INDEX + 1) + (index)]
 #define LAST_TERM(node) ENTRY(node, last_index[node])
-#define PAIR(leader, follower) ((leader) * NODE_COUNT + (follower))
-#define NEXT(node) (((node) + 1) % NODE_COUNT)
+#define PAIR(leader, follower) ((leader) * REPLICA_COUNT + (follower))
+#define NEXT(node) (((node) + 1) % REPLICA_COUNT)
 
 #define GRANTS(voter, candidate) (term[voter] <= term[candidate] && \
     (LAST_TERM(candidate) > LAST_TERM(voter) || \
@@ -47,18 +47,18 @@
 #define HOLDS(leader, node, index) (ACK_COUNTS(leader, node) && \
     ((node) == (leader) || match_index[PAIR(leader, node)] >= (index)))
 
-byte term[NODE_COUNT];
-byte last_index[NODE_COUNT];
-byte entries[NODE_COUNT * (MAX_INDEX + 1)];
-bool is_recovering[NODE_COUNT] = true;
-bool is_leader[NODE_COUNT];
-byte commit_index[NODE_COUNT];
+byte term[REPLICA_COUNT];
+byte last_index[REPLICA_COUNT];
+byte entries[REPLICA_COUNT * (MAX_INDEX + 1)];
+bool is_recovering[REPLICA_COUNT] = true;
+bool is_leader[REPLICA_COUNT];
+byte commit_index[REPLICA_COUNT];
 
 // What each leader knows about each replica.
-byte match_index[NODE_COUNT * NODE_COUNT];
-byte admission_index[NODE_COUNT * NODE_COUNT];
-bool is_trusted[NODE_COUNT * NODE_COUNT];
-bool knows_boot[NODE_COUNT * NODE_COUNT];
+byte match_index[REPLICA_COUNT * REPLICA_COUNT];
+byte admission_index[REPLICA_COUNT * REPLICA_COUNT];
+bool is_trusted[REPLICA_COUNT * REPLICA_COUNT];
+bool knows_boot[REPLICA_COUNT * REPLICA_COUNT];
 
 // History, and bounds on the faults.
 bool has_leader[MAX_TERM + 1];
@@ -72,7 +72,7 @@ hidden byte i;
 inline step_down(node) {
   is_leader[node] = false;
   commit_index[node] = 0;
-  for (i : 0 .. NODE_COUNT - 1) {
+  for (i : 0 .. REPLICA_COUNT - 1) {
     match_index[PAIR(node, i)] = 0;
     admission_index[PAIR(node, i)] = 0;
     is_trusted[PAIR(node, i)] = false;
@@ -158,7 +158,7 @@ inline restart_node(node) {
   restart_count++;
   is_recovering[node] = true;
   step_down(node);
-  for (i : 0 .. NODE_COUNT - 1) {
+  for (i : 0 .. REPLICA_COUNT - 1) {
     knows_boot[PAIR(i, node)] = false
   }
 }
@@ -224,7 +224,7 @@ proctype run_replica(byte self; byte peer; byte third) {
 
 init {
   atomic {
-    for (i : 0 .. NODE_COUNT - 1) {
+    for (i : 0 .. REPLICA_COUNT - 1) {
       run run_replica(i, NEXT(i), NEXT(NEXT(i)));
       run run_replica(i, NEXT(NEXT(i)), NEXT(i))
     }

@@ -19,6 +19,17 @@ std::optional<std::string> find_text(const Json& arguments, std::string_view nam
 
 std::string get_text(const Json& arguments, std::string_view name) { return arguments.at(name); }
 
+template <typename Integer>
+Status read_optional_integer(const Json& arguments, std::string_view name, Integer& value) {
+  const uint64_t argument = arguments.value(name, uint64_t{value});
+  if (!std::in_range<Integer>(argument)) {
+    return make_error(ErrorCode::kInvalidArgument, "parameter {:?} is {}, expected at most {}",
+                      name, argument, std::numeric_limits<Integer>::max());
+  }
+  value = argument;
+  return {};
+}
+
 SnapshotName get_snapshot_name(const Json& arguments) {
   return {get_text(arguments, "volume"), get_text(arguments, "snapshot")};
 }
@@ -127,6 +138,15 @@ Task<Result<Json>> resize_volume(Context context, const Json& arguments) {
 Task<Result<Json>> rename_volume(Context context, const Json& arguments) {
   return run_without_content(management::rename_volume(context, get_text(arguments, "volume"),
                                                        get_text(arguments, "name")));
+}
+
+Task<Result<Json>> set_volume_limits(Context context, const Json& arguments) {
+  management::VolumeLimits limits;
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "iops", limits.iops));
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "bytes_per_second", limits.bytes_per_second));
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "burst_seconds", limits.burst_seconds));
+  co_return co_await run_without_content(
+      management::set_volume_limits(context, get_text(arguments, "volume"), limits));
 }
 
 Task<Result<Json>> attach_volume(Context context, const Json& arguments) {

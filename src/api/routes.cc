@@ -14,9 +14,12 @@ constexpr Parameter kVolume{"volume", kString, false, "Lists only the snapshots 
 constexpr Parameter kRole{"role", kString, false, "Limits the series of nodes to this role"};
 constexpr Parameter kName{"name", kString, true, "The new name"};
 constexpr Parameter kSize{"size_bytes", kInteger, true, "A positive multiple of 512"};
-constexpr Parameter kGateway{"gateway", kString, false, "The gateway, by default any"};
+constexpr Parameter kGateway{"gateway", kString, false, "A gateway or a group, by default any"};
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
 constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
+constexpr Parameter kIops{"iops", kInteger, false, "0, the default, is unlimited"};
+constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0, the default, is unlimited"};
+constexpr Parameter kBurst{"burst_seconds", kInteger, false, "How long idle credit accumulates"};
 
 // clang-format off
 const std::vector<Route> kRoutes = {
@@ -47,6 +50,9 @@ const std::vector<Route> kRoutes = {
      "Grow a volume", {kSize}, "", handlers::resize_volume},
     {"POST", "/v1/volumes/{volume}/rename", "rename_volume",
      "Rename a volume", {kName}, "", handlers::rename_volume},
+    {"PUT", "/v1/volumes/{volume}/limits", "set_volume_limits",
+     "Replace all rate limits of a volume", {kIops, kBandwidth, kBurst}, "",
+     handlers::set_volume_limits},
     {"POST", "/v1/volumes/{volume}/attach", "attach_volume",
      "Attach a volume, and get its NBD URI", {kGateway, kForce, kShared}, "Attachment",
      handlers::attach_volume},

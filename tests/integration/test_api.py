@@ -45,6 +45,9 @@ def test_volume_lifecycle(cluster: Cluster) -> None:
     api.call("POST", "/v1/volumes/clone/rename", name="copy")
     api.call("POST", "/v1/volumes/copy/resize", size_bytes=2 * MIB)
     assert_contents(cluster.attach("copy"), data + bytes(MIB))
+    api.call("PUT", "/v1/volumes/copy/limits", iops=500)
+    assert api.call("GET", "/v1/volumes/copy")["limits"] == {
+        "iops": 500, "bytes_per_second": 0, "burst_seconds": 1}
     assert api.call("POST", "/v1/snapshots", name="all") == {"name": "all", "volume_count": 2}
     api.call("DELETE", SNAPSHOT)
     assert api.call("GET", "/v1/snapshots")["items"] == cluster.run_json("snapshot", "list")
@@ -111,6 +114,7 @@ def test_invalid_requests(cluster: Cluster) -> None:
     assert_error(api, 400, "percent-encoding", "GET", "/v1/volumes/%f")
     assert_error(api, 400, "name", "GET", "/v1/volumes/%ff%00")
     assert_error(api, 400, "force", "POST", f"{VOLUME}/attach?force=true")
+    assert_error(api, 400, "at most", "PUT", f"{VOLUME}/limits", '{"iops": 4294967296}')
     assert_error(api, 400, "role", "GET", "/v1/metrics?role=disk")
     assert_error(api, 404, "/v2/volumes", "GET", "/v2/volumes")
     assert_error(api, 413, "body", "POST", "/v1/volumes", bytes(MIB))

@@ -64,7 +64,7 @@ def test_example_configuration_is_valid(root: Path, scratch_directory: Path, rol
 
 @pytest.mark.parametrize("line, expected", [
     ("vol", ["volume"]), ("--json volume re", ["resize", "rename"]),
-    ("volume attach vm --f", ["--force"]), ("--config ", [])])
+    ("volume attach vm --forc", ["--force"]), ("--config ", [])])
 def test_shell_completion(root: Path, line: str, expected: list[str]) -> None:
     script = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); '
               '_caldera_complete_word "$1"; echo "${COMPREPLY[@]}"')

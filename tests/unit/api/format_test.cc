@@ -26,9 +26,9 @@ TEST(TokenTest, FileHoldsOneLongWord) {
   const std::string token = generate_token().value();
   EXPECT_NE(token, generate_token().value());
   EXPECT_EQ(parse_token(token + "\r\n").value(), token);
-  for (const std::string& text : {std::string("\n"), token.substr(0, 31), token + " " + token}) {
-    EXPECT_FALSE(parse_token(text));
-  }
+  EXPECT_FALSE(parse_token("\n"));
+  EXPECT_FALSE(parse_token(token.substr(0, 31)));
+  EXPECT_FALSE(parse_token(token + " " + token));
 }
 
 TEST(TokenTest, EmptyTokenGrantsNothing) { EXPECT_FALSE(Tokens().authenticate("Bearer ")); }

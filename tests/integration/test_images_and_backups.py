@@ -97,8 +97,8 @@ def test_block_status_answers_both_contexts(cluster: Cluster) -> None:
     uri = cluster.attach("vm@new")
     replies = {}
     handle = connect(uri, "old")
-    handle.block_status(16 * KIB, 100,
-                        lambda context, _offset, extents, _error: replies.update({context: extents}))
+    handle.block_status(
+        16 * KIB, 100, lambda context, _offset, extents, _error: replies.update({context: extents}))
     assert replies == {"base:allocation": [12 * KIB - 100, 0, 4 * KIB + 100, 3],
                        "qemu:dirty-bitmap:old": [4 * KIB - 100, 0, 8 * KIB, 1, 4 * KIB + 100, 0]}
     for refused_uri, base in ((uri, "absent"), (volume_uri, "old")):

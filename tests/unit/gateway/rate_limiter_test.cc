@@ -40,6 +40,7 @@ class VolumeLimitTest : public GatewayFixture {
   Duration measure_writes(nbd::Client& first, nbd::Client& second) {
     const Instant start_time = cluster->get_simulator().get_time();
     std::vector<const Reply*> replies;
+    replies.reserve(100);
     for (uint64_t block = 0; block < 100; ++block) {
       replies.push_back(&start_request(block % 2 == 0 ? first : second, nbd::Command::kWrite,
                                        block * kBlockSize, kBlockSize, 'a'));

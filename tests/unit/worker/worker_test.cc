@@ -20,7 +20,9 @@ class WorkerTest : public testing::Test {
       return handle_repair(std::move(request));
     });
     process.spawn(store_result(
-        run_worker(process.get_runtime(), {"worker", {cluster.metadata.process.get_address()}}),
+        run_worker(
+            process.get_runtime(),
+            {.name = "worker", .metadata_addresses = {cluster.metadata.process.get_address()}}),
         result));
   }
 

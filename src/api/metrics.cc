@@ -72,20 +72,26 @@ void add_node_metrics(MetricWriter& writer, const NodeInfo& node, const std::str
   }
 }
 
-void add_request_metrics(MetricWriter& writer, const RequestTotals& totals,
-                         const std::string& labels) {
-  constexpr Metric kDuration{"nbd_request_duration_seconds", "histogram",
-                             "Time that a gateway took to complete an NBD request."};
+void add_histogram(MetricWriter& writer, const Metric& metric, const DurationTotals& totals,
+                   const std::string& labels) {
   const auto convert_to_seconds = [](Duration duration) { return duration / 1.0s; };
   uint64_t count = 0;
   for (size_t index = 0; index < totals.bucket_counts.size(); ++index) {
     count += totals.bucket_counts[index];
-    const std::optional<Duration> bound = RequestCounters::get_bucket_bound(index);
+    const std::optional<Duration> bound = DurationHistogram::get_bucket_bound(index);
     const std::string bound_text = bound ? fmt::to_string(convert_to_seconds(*bound)) : "+Inf";
-    writer.add_sample(kDuration, labels + "," + format_label("le", bound_text), count, "_bucket");
+    writer.add_sample(metric, labels + "," + format_label("le", bound_text), count, "_bucket");
   }
-  writer.add_sample(kDuration, labels, convert_to_seconds(totals.duration), "_sum");
-  writer.add_sample(kDuration, labels, count, "_count");
+  writer.add_sample(metric, labels, convert_to_seconds(totals.sum), "_sum");
+  writer.add_sample(metric, labels, count, "_count");
+}
+
+void add_request_metrics(MetricWriter& writer, const RequestTotals& totals,
+                         const std::string& labels) {
+  add_histogram(writer,
+                {"nbd_request_duration_seconds", "histogram",
+                 "Time that a gateway took to complete an NBD request."},
+                totals.durations, labels);
   writer.add_sample({"nbd_bytes_total", "counter", "Bytes of successful NBD requests."}, labels,
                     totals.byte_count);
   writer.add_sample({"nbd_errors_total", "counter", "NBD requests that failed."}, labels,
@@ -123,6 +129,10 @@ Task<> collect_node_metrics(management::Context context, const NodeInfo& node,
     if (node.role == NodeRole::kGateway) {
       add_request_metrics(writer, totals, labels + "," + format_label("operation", operation));
     }
+  }
+  for (const auto& [stage, totals] : StageHistogram::extract_stages(*counters)) {
+    add_histogram(writer, {"stage_duration_seconds", "histogram", "Duration of a stage."}, totals,
+                  labels + "," + format_label("stage", stage));
   }
   for (const auto& [name, value] : *counters) {
     writer.add_sample({name + "_total", "counter", "Counted since the start of the process."},

@@ -10,7 +10,7 @@
 namespace caldera {
 namespace {
 
-constexpr size_t kMaxCounterCount = 256;
+constexpr size_t kMaxCounterCount = 768;
 
 // Written by one thread at a time.
 struct alignas(64) Slots {
@@ -85,6 +85,11 @@ CounterValues read_counters() {
     }
   }
   return totals;
+}
+
+uint64_t extract_counter(const std::string& name, CounterValues& values) {
+  const auto node = values.extract(name);
+  return node ? node.mapped() : 0;
 }
 
 }  // namespace caldera

@@ -27,4 +27,7 @@ using CounterValues = std::map<std::string, uint64_t>;
 // Returns each counter's sum over all threads, including those that have exited.
 CounterValues read_counters();
 
+// Removes the counter `name` from `values`, and returns its value, or 0 if it is absent.
+uint64_t extract_counter(const std::string& name, CounterValues& values);
+
 }  // namespace caldera

@@ -3,10 +3,13 @@
 #include <optional>
 
 #include "base/checksum.h"
+#include "base/duration_histogram.h"
 #include "base/log.h"
 
 namespace caldera {
 namespace {
+
+const StageHistogram kChunkReadStage("chunk_read");
 
 constexpr size_t kMaxCellsPerRead = 128;
 
@@ -149,7 +152,11 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_segment(ShardId shard, const
 Task<Status> BlockReader::read_rows(const StripeRequest& request, uint32_t fragment_index,
                                     std::span<Buffer> output) {
   const FragmentMask required = to_fragment_mask(fragment_index);
+  const Instant start_time = get_time();
   Result<StripeData> data = co_await stripes_.read_sufficient(request, required);
+  if (request.priority == ReadPriority::kForeground) {
+    kChunkReadStage.add(get_time() - start_time);
+  }
   if (!data) {
     co_return std::unexpected(std::move(data.error()));
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/duration_histogram.h"
 #include "base/log.h"
 #include "protocol/shard_methods.h"
 
@@ -9,6 +10,8 @@ namespace caldera {
 namespace {
 
 using Outcome = PendingWrite::Outcome;
+
+const StageHistogram kCommitStage("commit");
 
 // Further writes wait, and share the next commit.
 constexpr uint64_t kMaxCommitsInFlight = 2;
@@ -159,6 +162,7 @@ void Committer::send_waiting_commits() {
 }
 
 Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
+  const Instant start_time = get_time();
   const uint64_t turn = queue.sent_count++;
   Session& session = queue.session->get_session();
   const proto::CommitRequest request = build_request(items);
@@ -172,6 +176,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
     may_be_applied |= has_outcome(*response, proto::CommitResponse::APPLIED);
     response = co_await send_commit(session, request, may_be_applied);
   }
+  kCommitStage.add(get_time() - start_time);
 
   for (int index = 0; const StoredWrites& stored : items) {
     Hold& hold = *stored.hold;

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/duration_histogram.h"
 #include "base/log.h"
 #include "blockmap/destage.h"
 #include "gateway/shard_session.h"
 
 namespace caldera {
 namespace {
+
+const StageHistogram kDestageStage("destage");
 
 // Destaging starts at this share of a budget, and writes wait at the whole budget.
 constexpr double kStartPressure = 0.85;
@@ -123,12 +126,14 @@ void Destager::start_destages() {
 
 Task<> Destager::run_destage(Entry& entry) {
   entry.is_running = true;
+  const Instant start_time = get_time();
   Hold& hold = *entry.hold;
   const Version last_version =
       choose_destage_prefix(get_tail(hold), kMaxPrefixEntryCount, options_.max_block_count);
   co_await hold.segments.seal_segments();
   const Status status =
       co_await destage_prefix(*hold.view, hold.session->get_session(), last_version);
+  kDestageStage.add(get_time() - start_time);
   is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
   if (!status) {
     entry.retry_time = get_time() + kRetryDelay;

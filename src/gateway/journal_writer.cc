@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/counters.h"
+#include "base/duration_histogram.h"
 #include "base/log.h"
 #include "gateway/shard_session.h"
 #include "protocol/storage_methods.h"
@@ -12,6 +12,8 @@ namespace caldera {
 namespace {
 
 const Counter kJournalHedges("journal_hedges");
+const StageHistogram kQueueStage("write_queue");
+const StageHistogram kAppendStage("journal_append");
 
 constexpr FragmentMask kAllFragments = (1U << kFragmentCount) - 1;
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
@@ -48,6 +50,7 @@ JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions 
     : io_(io), committer_(committer), options_(options), hedge_credit_(kMaxHedgeCredit) {}
 
 void JournalWriter::submit(PendingWrite& write) {
+  write.submit_time = get_time();
   waiting_.push_back(&write);
   start_callback_.schedule_last();
 }
@@ -65,8 +68,11 @@ void JournalWriter::start_batches() {
 }
 
 Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
+  const Instant start_time = get_time();
+  kQueueStage.add(start_time - writes.front()->submit_time);
   JournalBatch batch(writes);
   if (auto groups = co_await store_batch(batch)) {
+    kAppendStage.add(get_time() - start_time);
     for (size_t index = 0; index < groups->size(); ++index) {
       (*groups)[index].writes = std::move(batch.get_groups()[index].writes);
       committer_.submit(std::move((*groups)[index]));

@@ -29,6 +29,7 @@ struct PendingWrite {
   uint32_t block_count = 0;
   Buffer data;  // Empty for zeros.
 
+  Instant submit_time;  // When it joined the queue of the journal.
   boost::container::small_vector<uint32_t, 4> checksums;  // Of each block, once it is journaled.
   Version last_version;                                   // Once it is sent in a commit.
   std::optional<Outcome> outcome;

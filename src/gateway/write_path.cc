@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "base/duration_histogram.h"
+
 namespace caldera {
 namespace {
 
 using Outcome = PendingWrite::Outcome;
+
+const StageHistogram kBackpressureStage("write_backpressure");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
 
@@ -42,7 +46,9 @@ Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
       }
     } else if (!destager_.is_out_of_space()) {
       destager_.check_budgets(hold);
+      const Instant start_time = get_time();
       co_await destager_.wait_for_room();
+      kBackpressureStage.add(get_time() - start_time);
       continue;
     }
 

@@ -1,7 +1,13 @@
 // The methods of Group.
+#include "base/duration_histogram.h"
 #include "raft/hosted_group.h"
 
 namespace caldera::raft {
+namespace {
+
+const StageHistogram kCommitStage("raft_commit");
+
+}  // namespace
 
 bool HostedGroup::is_leader() const {
   const Leadership* leadership = replica_.get_leadership();
@@ -37,7 +43,9 @@ Task<Result<std::string>> HostedGroup::propose(std::string command) {
                       replica_.get_leadership()->propose(std::exchange(command, {})));
   proposals_.push_back(proposal);
   process_output_.schedule_last();
+  const Instant start_time = get_time();
   co_await proposal.finished.wait();
+  kCommitStage.add(get_time() - start_time);
   co_return *std::move(proposal.result);
 }
 

@@ -1,7 +1,13 @@
 #include "storage/storage_server.h"
 
+#include "base/duration_histogram.h"
+
 namespace caldera::storage {
 namespace {
+
+const StageHistogram kAppendStage("storage_append");
+const StageHistogram kPutStage("storage_put");
+const StageHistogram kReadStage("storage_read");
 
 constexpr size_t kListPageSize = 16384;
 
@@ -40,7 +46,9 @@ StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_append(
   CO_RETURN_IF_ERROR(check_node(request.body.node()));
   CO_ASSIGN_OR_RETURN(const auto extents,
                       parse_request_records<AppendExtent>(request.body.extents()));
+  const Instant start_time = get_time();
   CO_RETURN_IF_ERROR(co_await store_.append_extents(extents, std::move(request.payload)));
+  kAppendStage.add(get_time() - start_time);
   co_return make_write_reply();
 }
 
@@ -48,8 +56,10 @@ StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_put(
     rpc::Received<proto::PutRequest> request) {
   CO_RETURN_IF_ERROR(check_node(request.body.node()));
   CO_ASSIGN_OR_RETURN(const FragmentId id, parse_fragment_id(request.body.fragment()));
+  const Instant start_time = get_time();
   CO_RETURN_IF_ERROR(co_await store_.put_chunk(
       id, request.body.fragment_seed(), request.body.space_class(), std::move(request.payload)));
+  kPutStage.add(get_time() - start_time);
   co_return make_write_reply();
 }
 
@@ -61,7 +71,11 @@ StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
   const IoPriority priority =
       request.body.is_background() ? IoPriority::kBackground : IoPriority::kForeground;
   rpc::Reply<proto::Empty> reply;
+  const Instant start_time = get_time();
   CO_ASSIGN_OR_RETURN(reply.payload, co_await store_.read_fragment(id, ranges, priority));
+  if (priority == IoPriority::kForeground) {
+    kReadStage.add(get_time() - start_time);
+  }
   co_return reply;
 }
 

@@ -1,12 +1,15 @@
 // The write path of Log. Recovery and checkpoints are in log_recovery.cc and log_checkpoint.cc.
 #include "wal/log.h"
 
+#include "base/duration_histogram.h"
 #include "wal/extent_io.h"
 #include "wal/log_reader.h"
 #include "wal/manifest.h"
 
 namespace caldera::wal {
 namespace {
+
+const StageHistogram kWriteStage("log_write");
 
 constexpr uint64_t kMaxRecordSize = kGiB;
 
@@ -96,8 +99,10 @@ Task<Status> Log::write_batch(SealedBatch batch) {
   CO_RETURN_IF_ERROR(co_await space_.apply_growth());
   const uint64_t size = get_total_size(batch.pages);
   const ZoneTable::Mapping mapping = zones_.map_range(batch.position, size);
+  const Instant start_time = get_time();
   CO_RETURN_IF_ERROR(co_await write_extents(space_.get_disk(), mapping.extents, mapping.offset,
                                             std::move(batch.pages), Disk::Durability::kDurable));
+  kWriteStage.add(get_time() - start_time);
   durable_end_ = batch.position + size;
   progress_.notify_all();
   co_return Status();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/duration_histogram.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "blockmap/destage.h"
@@ -16,6 +17,10 @@
 
 namespace caldera {
 namespace {
+
+const StageHistogram kCompactionStage("compaction");
+const StageHistogram kDestageStage("destage");
+const StageHistogram kRepairStage("repair");
 
 class Worker final : public JobExecutor {
  public:
@@ -45,6 +50,16 @@ class Worker final : public JobExecutor {
     ++job_count;
     const ScopeExit decrement([&] { --job_count; });
     const auto slot = co_await (job.has_repair() ? repair_slots_ : map_job_slots_).acquire();
+    const Instant start_time = get_time();
+    const Status status = co_await run_job(session, job);
+    const StageHistogram& stage =
+        job.has_repair() ? kRepairStage : (job.has_destage() ? kDestageStage : kCompactionStage);
+    stage.add(get_time() - start_time);
+    co_return status;
+  }
+
+ private:
+  Task<Status> run_job(Session& session, const proto::Job& job) {
     switch (job.kind_case()) {
       case proto::Job::kCompaction:
         co_return co_await run_compaction_job(io_, session, job.compaction(), options_.compaction);
@@ -58,7 +73,6 @@ class Worker final : public JobExecutor {
     co_return make_error(ErrorCode::kUnsupported, "job {} has an unknown kind", job.id());
   }
 
- private:
   Task<> send_heartbeats() {
     proto::ServiceHeartbeatRequest request;
     request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);

@@ -25,7 +25,7 @@ struct Job {
   alarm(kSeedTimeoutSeconds);
   RunResult result = run_seed(seed);
   for (const auto& [name, value] : read_counters()) {
-    if (value != 0) {
+    if (value != 0 && !name.starts_with("stage_")) {
       result.counters["process." + name] = value;
     }
   }

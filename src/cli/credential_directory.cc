@@ -10,11 +10,9 @@
 namespace caldera::cli {
 namespace {
 
-constexpr mode_t kPrivateFileMode = 0600;
-
 Status create_missing_api_files(const std::filesystem::path& directory,
                                 const rpc::Credentials& authority) {
-  for (const char* file_name : {"admin.token", "read-only.token"}) {
+  for (const char* file_name : kTokenFileNames) {
     if (!is_present(directory / file_name)) {
       ASSIGN_OR_RETURN(const std::string token, api::generate_token());
       RETURN_IF_ERROR(write_file(directory / file_name, token + "\n", kPrivateFileMode));
@@ -29,7 +27,7 @@ Status create_missing_api_files(const std::filesystem::path& directory,
 Status create_credential_files(const std::filesystem::path& directory,
                                const std::vector<std::string>& names,
                                const std::vector<std::string>& hosts) {
-  const std::filesystem::path authority_path = directory / "authority.pem";
+  const std::filesystem::path authority_path = directory / kAuthorityFileName;
   const bool has_authority = is_present(authority_path);
   ASSIGN_OR_RETURN(const rpc::Credentials authority, has_authority
                                                          ? rpc::load_credentials(authority_path)

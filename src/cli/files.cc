@@ -10,7 +10,7 @@
 namespace caldera::cli {
 namespace {
 
-constexpr size_t kMaxFileSize = kMiB;
+constexpr size_t kMaxFileSize = 16 * kMiB;
 constexpr off_t kMaxTailSize = 8 * kKiB;
 
 Result<std::string> read_to_end(const FileDescriptor& file, const std::filesystem::path& path) {
@@ -58,7 +58,8 @@ Result<std::string> read_last_lines(const std::filesystem::path& path, size_t li
   return text;
 }
 
-Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
+Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode,
+                  FileSync sync) {
   const std::string temporary_path = path.string() + ".tmp";
   unlink(temporary_path.c_str());  // An existing file would keep its mode.
   ASSIGN_OR_RETURN(const FileDescriptor file,
@@ -70,8 +71,17 @@ Status write_file(const std::filesystem::path& path, std::string_view contents, 
     }
     contents.remove_prefix(length);
   }
-  if (fsync(file.get_value()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
+  if ((sync == FileSync::kImmediate && fsync(file.get_value()) != 0) ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "cannot write " + path.string());
+  }
+  return {};
+}
+
+Status sync_file_system(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (syncfs(file.get_value()) != 0) {
+    return make_system_error(errno, "cannot sync " + directory.string());
   }
   return {};
 }

@@ -15,14 +15,20 @@ bool is_present(const std::filesystem::path& path);
 // Adds O_CLOEXEC to `flags`.
 Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
 
-// Fails if the file has more than 1 MiB.
+// Fails if the file has more than 16 MiB.
 Result<std::string> read_file(const std::filesystem::path& path);
 
 // Returns at most the last `line_count` lines.
 Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count);
 
+enum class FileSync { kImmediate, kDeferred };  // The latter until sync_file_system().
+
 // Replaces the file atomically.
-Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644);
+Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644,
+                  FileSync sync = FileSync::kImmediate);
+
+// Makes all files in the file system of `directory` durable.
+Status sync_file_system(const std::filesystem::path& directory);
 
 // Creates `path` and its missing parents.
 Status ensure_directory(const std::filesystem::path& path);

@@ -125,9 +125,12 @@ Result<Credentials> issue_credentials(const Credentials& authority, std::string_
   return generate_credentials(name, &issuer, hosts);
 }
 
+std::string format_credentials(const Credentials& credentials) {
+  return credentials.private_key + credentials.certificate + credentials.authority_certificate;
+}
+
 Status save_credentials(const Credentials& credentials, const std::filesystem::path& path) {
-  const std::string text =
-      credentials.private_key + credentials.certificate + credentials.authority_certificate;
+  const std::string text = format_credentials(credentials);
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));  // Has mode 0600.
   if (!file.is_open()) {

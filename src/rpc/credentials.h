@@ -26,6 +26,9 @@ Result<Credentials> generate_authority();
 Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name,
                                       std::span<const std::string> hosts = {});
 
+// Returns the contents of a credentials file.
+std::string format_credentials(const Credentials& credentials);
+
 // Atomically and durably writes one PEM file with mode 0600.
 Status save_credentials(const Credentials& credentials, const std::filesystem::path& path);
 

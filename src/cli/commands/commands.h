@@ -10,6 +10,7 @@ void add_volume_content_commands(Command& group);
 void add_snapshot_content_commands(Command& group);
 void add_health_commands(Command& program);
 void add_node_commands(Command& program);
+void add_cluster_commands(Command& program);
 void add_bench_command(Command& program);
 void add_dev_commands(Command& program);
 void add_run_commands(Command& program);
@@ -21,6 +22,7 @@ inline void add_all_commands(Command& program) {
   add_snapshot_commands(program);
   add_health_commands(program);
   add_node_commands(program);
+  add_cluster_commands(program);
   add_bench_command(program);
   add_dev_commands(program);
   add_run_commands(program);

@@ -97,7 +97,11 @@ void read_optional_size(TomlReader& reader, const std::string& key, uint64_t min
 }
 
 std::string read_token(TomlReader& reader, const std::string& key) {
-  const Result<std::string> text = read_file(reader.get_file_path(key));
+  const std::filesystem::path path = reader.get_file_path(key);
+  if (reader.is_detached()) {
+    return "";
+  }
+  const Result<std::string> text = read_file(path);
   const Result<std::string> token = text ? api::parse_token(*text) : text;
   if (!token) {
     reader.reject_value(key, fmt::format("a file with a token ({})", token.error()));

@@ -36,37 +36,47 @@ std::string format_node(const toml::node& node) {
   return text.str();
 }
 
-std::string format_value(const TextList& texts) {
-  toml::array array;
-  array.insert(array.end(), texts.begin(), texts.end());
-  return format_node(array);
-}
-
 template <typename T>
 std::string format_value(const T& value) {
   return format_node(toml::value<T>(value));
 }
 
+std::string format_value(const TextList& texts) {
+  TextList elements;
+  std::ranges::transform(texts, std::back_inserter(elements), format_value<std::string>);
+  return fmt::format("[{}]", fmt::join(elements, ", "));
+}
+
 }  // namespace
 
-Status write_toml_file(const std::filesystem::path& path, const TomlEntries& entries) {
+std::string format_toml(const TomlEntries& entries) {
   std::string text;
   for (const auto& [key, value] : entries) {
     text += fmt::format("{} = {}\n", key,
                         std::visit([](const auto& typed) { return format_value(typed); }, value));
   }
-  return write_file(path, text);
+  return text;
+}
+
+Status write_toml_file(const std::filesystem::path& path, const TomlEntries& entries) {
+  return write_file(path, format_toml(entries));
 }
 
 Result<TomlReader> TomlReader::open(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_file(path));
-  TomlReader reader(path);
+  ASSIGN_OR_RETURN(TomlReader reader, parse_detached(path.string(), text));
+  reader.directory_ = path.parent_path();
+  return reader;
+}
+
+Result<TomlReader> TomlReader::parse_detached(const std::string& source, std::string_view text) {
+  TomlReader reader(source);
   try {
     for (const auto& [key, node] : toml::parse(text)) {
       reader.entries_[std::string(key.str())] = {convert_value(node), format_node(node)};
     }
   } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}:{}: {}", path.string(),
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}:{}: {}", source,
                       error.source().begin.line, error.source().begin.column, error.description());
   }
   return reader;
@@ -90,12 +100,15 @@ void TomlReader::reject_value(const std::string& key, std::string_view expectati
     problem = fmt::format("{} = {}", key, position->second.source_text);
   }
   if (first_error_) {
-    first_error_ = make_error(ErrorCode::kInvalidArgument, "{}: {}: expected {}", path_.string(),
-                              problem, expectation);
+    first_error_ = make_error(ErrorCode::kInvalidArgument, "{}: {}: expected {}", source_, problem,
+                              expectation);
   }
 }
 
 std::string TomlReader::get_text(const std::string& key) {
+  if (const auto* integer = find_value<int64_t>(key)) {
+    return std::to_string(*integer);
+  }
   const auto* text = find_value<std::string>(key);
   if (text == nullptr || text->empty() || text->contains('\0')) {
     reject_value(key, "a non-empty string");
@@ -127,11 +140,14 @@ uint64_t TomlReader::get_size(const std::string& key, uint64_t minimum) {
 }
 
 std::filesystem::path TomlReader::get_path(const std::string& key) {
-  return path_.parent_path() / get_text(key);
+  return directory_.value_or("") / get_text(key);
 }
 
 std::filesystem::path TomlReader::get_file_path(const std::string& key) {
   std::filesystem::path path = get_path(key);
+  if (is_detached()) {
+    return path;
+  }
   if (const Result<std::string> contents = read_file(path); !contents) {
     reject_value(key, fmt::format("a readable file ({})", contents.error()));
   }
@@ -176,8 +192,8 @@ Status TomlReader::finish() const {
   // A misspelled key also causes a missing key, and is the more useful of the two to report.
   for (const auto& [key, entry] : entries_) {
     if (!entry.is_known) {
-      return make_error(ErrorCode::kInvalidArgument, "{}: unknown key {:?} with value {}",
-                        path_.string(), key, entry.source_text);
+      return make_error(ErrorCode::kInvalidArgument, "{}: unknown key {:?} with value {}", source_,
+                        key, entry.source_text);
     }
   }
   return first_error_;

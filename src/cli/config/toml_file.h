@@ -18,6 +18,7 @@ namespace caldera::cli {
 using TomlValue = std::variant<std::string, int64_t, std::vector<std::string>>;
 using TomlEntries = std::vector<std::pair<std::string, TomlValue>>;
 
+std::string format_toml(const TomlEntries& entries);
 Status write_toml_file(const std::filesystem::path& path, const TomlEntries& entries);
 
 // Each getter marks its key as known. If the key is missing or invalid, it records the error for
@@ -26,9 +27,14 @@ class TomlReader {
  public:
   static Result<TomlReader> open(const std::filesystem::path& path);
 
+  // Reads the configuration of another machine, whose files are not accessible. Errors name
+  // `source`, and relative paths stay relative.
+  static Result<TomlReader> parse_detached(const std::string& source, std::string_view text);
+  bool is_detached() const { return !directory_.has_value(); }
+
   bool contains(const std::string& key) const { return entries_.contains(key); }
 
-  std::string get_text(const std::string& key);  // Not empty.
+  std::string get_text(const std::string& key);  // Not empty. An integer is text too.
   uint32_t get_count(const std::string& key, uint32_t minimum, uint32_t maximum);
 
   // Accepts an integer, or a string for parse_size().
@@ -36,7 +42,7 @@ class TomlReader {
 
   // A relative path starts at the directory of the file.
   std::filesystem::path get_path(const std::string& key);
-  std::filesystem::path get_file_path(const std::string& key);  // The file must be readable.
+  std::filesystem::path get_file_path(const std::string& key);  // Readable, unless is_detached().
 
   Address get_tcp_address(const std::string& key);
 
@@ -57,13 +63,14 @@ class TomlReader {
     bool is_known = false;
   };
 
-  explicit TomlReader(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit TomlReader(std::string source) : source_(std::move(source)) {}
 
   // Returns nullptr if `key` is missing or has another type.
   template <typename T>
   const T* find_value(const std::string& key);
 
-  std::filesystem::path path_;
+  std::string source_;
+  std::optional<std::filesystem::path> directory_;
   std::map<std::string, Entry> entries_;
   Status first_error_;
 };

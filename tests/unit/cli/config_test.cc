@@ -68,7 +68,7 @@ TEST_F(ConfigTest, GatewayListensOnTcpAndUnixSockets) {
 TEST_F(ConfigTest, ErrorsNameFileKeyAndValue) {
   const std::pair<std::string, std::string> cases[] = {
       {"name", "\"a b\""},
-      {"name", "7"},
+      {"name", "true"},
       {"address", "\"10.0.0.1:99999\""},
       {"address", "\"0.0.0.0:7400\""},
       {"metadata_addresses", "[ \"a:1\", \"a:1\" ]"},

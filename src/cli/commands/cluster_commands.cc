@@ -1,0 +1,80 @@
+#include "cli/cluster_operation.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/reports.h"
+#include "cli/deployment/deployment_directory.h"
+#include "cli/deployment/layout.h"
+#include "management/status.h"
+
+namespace caldera::cli {
+namespace {
+
+constexpr Duration kStartupTimeout = 10min;
+
+struct Arguments {
+  std::string inventory_path;
+  std::string directory;
+};
+
+TableRow make_files_row(const NodeFiles& files) {
+  return {files.node->name, std::string(management::format_node_role(files.node->role)),
+          files.is_new ? "new" : "changed", files.config_path.string()};
+}
+
+Json make_files_json(const NodeFiles& files) {
+  return {{"name", files.node->name},
+          {"role", management::format_node_role(files.node->role)},
+          {"host", files.node->address.host},
+          {"new", files.is_new},
+          {"config", files.config_path.string()}};
+}
+
+template <auto write_deployment>
+Status run_deployment(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(arguments.inventory_path));
+  ASSIGN_OR_RETURN(const std::vector<std::string> warnings, check_layout(inventory.nodes));
+  ASSIGN_OR_RETURN(const auto changes, write_deployment(arguments.directory, inventory));
+  print_list(options, changes, {"NAME", "ROLE", "FILES", "CONFIG"}, make_files_row,
+             make_files_json);
+  for (const std::string& warning : warnings) {
+    print_notice("Warning: " + warning);
+  }
+  if (!changes.empty()) {
+    print_notice(
+        "Copy the directory of each listed file to /etc/caldera on its host, and start or restart "
+        "caldera-ROLE@NAME there.");
+  }
+  return {};
+}
+
+Status run_wait(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(arguments.inventory_path));
+  std::vector<std::string> names;
+  std::ranges::transform(inventory.nodes, std::back_inserter(names), &InventoryNode::name);
+  RETURN_IF_ERROR(run_operation_for(options.get_timeout(kStartupTimeout), options,
+                                    management::wait_until_ready, names));
+  print_change(options, "Up:", "node", names);
+  return {};
+}
+
+}  // namespace
+
+void add_cluster_commands(Command& program) {
+  Command group = program.add_group("cluster", "Create and extend a cluster on several hosts");
+  Arguments& arguments = group.make_arguments<Arguments>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               Status (*action)(const GlobalOptions&, const Arguments&)) {
+    return group.add_command(name, description, action, arguments)
+        .add_text("INVENTORY", arguments.inventory_path,
+                  "A file with the line NAME ROLE HOST:PORT [KEY=VALUE]... for every node");
+  };
+
+  add_command("init", "Write the credentials and configuration files of a new cluster",
+              run_deployment<create_deployment>)
+      .add_text("--dir", arguments.directory, "The output directory");
+  add_command("join", "Write the files of the nodes that were added to the inventory, or changed",
+              run_deployment<update_deployment>)
+      .add_text("--dir", arguments.directory, "The output directory of 'cluster init'");
+  add_command("wait", "Return when every node of the inventory is up", run_wait);
+}
+
+}  // namespace caldera::cli

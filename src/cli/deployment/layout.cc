@@ -1,0 +1,152 @@
+#include "cli/deployment/layout.h"
+
+#include <algorithm>
+#include <map>
+
+#include "protocol/rack_spread.h"
+
+namespace caldera::cli {
+namespace {
+
+using management::NodeRole;
+
+// The fewest voters that survive the failure of any three machines.
+constexpr size_t kFullVoterCount = 2 * kParityFragmentCount + 1;
+
+class LayoutChecker {
+ public:
+  explicit LayoutChecker(std::span<const InventoryNode> nodes) : nodes_(nodes) {
+    for (const InventoryNode& node : nodes) {
+      if (node.role == NodeRole::kStorage) {
+        storage_.add_host(node.rack, node.host);
+        storage_nodes_by_host_.emplace(node.host, &node);
+      } else if (node.role == NodeRole::kMetadata) {
+        voters_.push_back(&node);
+      }
+    }
+  }
+
+  Result<std::vector<std::string>> check_all_rules() {
+    check_hosts();
+    check_storage();
+    check_voter_hosts();
+    check_voter_racks();
+    check_services();
+    if (!violations_.empty()) {
+      return make_error(ErrorCode::kConflict, "the layout cannot keep the guarantees:\n- {}",
+                        fmt::join(violations_, "\n- "));
+    }
+    return warnings_;
+  }
+
+ private:
+  // The nodes of one machine must agree on its failure domains.
+  void check_hosts() {
+    std::map<std::string_view, const InventoryNode*> nodes_by_host;
+    std::map<std::string_view, const InventoryNode*> nodes_by_address;
+    for (const InventoryNode& node : nodes_) {
+      if (node.host.empty()) {
+        continue;
+      }
+      if (const InventoryNode& first = *nodes_by_host.emplace(node.host, &node).first->second;
+          first.rack != node.rack) {
+        violations_.push_back(fmt::format("{}: rack = {:?}, but {} puts host {} in rack {:?}",
+                                          node.location, node.rack, first.name, node.host,
+                                          first.rack));
+      }
+      if (const InventoryNode& first =
+              *nodes_by_address.emplace(node.address.host, &node).first->second;
+          first.host != node.host) {
+        violations_.push_back(fmt::format("{}: host = {:?}, but {} on the same machine {} has {:?}",
+                                          node.location, node.host, first.name, node.address.host,
+                                          first.host));
+      }
+    }
+  }
+
+  void check_storage() {
+    if (const Status status = storage_.check_placement(storage_.is_rack_limited()); !status) {
+      violations_.push_back(status.error().message);
+      return;
+    }
+    if (storage_.get_host_count() < kFragmentCount + kParityFragmentCount) {
+      warnings_.push_back(fmt::format(
+          "with {} storage hosts, writes stall while more than {} of them are down or restarting",
+          storage_.get_host_count(), storage_.get_host_count() - kFragmentCount));
+    }
+    if (!storage_.is_rack_limited()) {
+      warnings_.push_back(
+          fmt::format("with storage in fewer than {} racks, data does not survive a rack failure",
+                      RackSpread::kMinRackCount));
+    }
+  }
+
+  void check_voter_hosts() {
+    if (voters_.size() != 3 && voters_.size() != 5 && voters_.size() != kFullVoterCount) {
+      violations_.push_back(
+          fmt::format("the metadata node count is {}, expected 7, 5 or 3", voters_.size()));
+      return;
+    }
+    std::map<std::string_view, const InventoryNode*> voters_by_host;
+    for (const InventoryNode* const voter : voters_) {
+      if (const auto [first, is_new] = voters_by_host.emplace(voter->host, voter); !is_new) {
+        violations_.push_back(
+            fmt::format("{}: {} shares host {} with {}: metadata nodes need distinct hosts",
+                        voter->location, voter->name, voter->host, first->second->name));
+      }
+      const auto storage_node = storage_nodes_by_host_.find(voter->host);
+      if (voters_.size() < kFullVoterCount && storage_node != storage_nodes_by_host_.end()) {
+        violations_.push_back(fmt::format(
+            "{}: {} shares host {} with {}: that needs {} metadata nodes, not {}, to survive the "
+            "failure of any {} storage hosts",
+            voter->location, voter->name, voter->host, storage_node->second->name, kFullVoterCount,
+            voters_.size(), kParityFragmentCount));
+      }
+    }
+    if (voters_.size() < kFullVoterCount) {
+      warnings_.push_back(fmt::format("{} metadata nodes survive the failure of only {} of them",
+                                      voters_.size(), voters_.size() / 2));
+    }
+  }
+
+  // If the data survives a rack failure, the maps must too.
+  void check_voter_racks() {
+    std::map<std::string_view, size_t> voter_counts;
+    for (const InventoryNode* const voter : voters_) {
+      ++voter_counts[voter->rack];
+    }
+    const size_t limit = std::max<size_t>(voters_.size() / 2, 1);
+    for (const auto& [rack, voter_count] : voter_counts) {
+      if (storage_.is_rack_limited() && voter_count > limit) {
+        violations_.push_back(fmt::format(
+            "rack {:?} has {} of {} metadata nodes, expected at most {}: its failure would leave "
+            "no quorum",
+            rack, voter_count, voters_.size(), limit));
+      }
+    }
+  }
+
+  void check_services() {
+    if (std::ranges::count(nodes_, NodeRole::kWorker, &InventoryNode::role) == 0) {
+      violations_.emplace_back("no node has the role worker, so nothing would repair or reclaim");
+    }
+    if (std::ranges::count(nodes_, NodeRole::kGateway, &InventoryNode::role) == 0) {
+      warnings_.emplace_back("no node has the role gateway, so no volume can be attached");
+    }
+  }
+
+  std::span<const InventoryNode> nodes_;
+  RackSpread storage_;
+  std::map<std::string_view, const InventoryNode*> storage_nodes_by_host_;
+  std::vector<const InventoryNode*> voters_;
+  std::vector<std::string> violations_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace
+
+Result<std::vector<std::string>> check_layout(std::span<const InventoryNode> nodes) {
+  return LayoutChecker(nodes).check_all_rules();
+}
+
+}  // namespace caldera::cli

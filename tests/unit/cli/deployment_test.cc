@@ -1,0 +1,132 @@
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "cli/config/node_config.h"
+#include "cli/deployment/deployment_directory.h"
+#include "cli/deployment/layout.h"
+#include "cli/files.h"
+#include "unit/cli/directory_fixture.h"
+
+namespace caldera::cli {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Metadata node I shares its host and its rack with storage node I. The last line is 23 by default.
+std::string make_inventory(int storage_count = 14, int rack_count = 5, int metadata_count = 7) {
+  std::string text = "w worker 10.0.2.1:7401\ng gateway 10.0.2.1:7400\n";
+  for (int index = 0; index < metadata_count; ++index) {
+    text += fmt::format("m{0} metadata h{0}:7401 rack=r{1}\n", index, index % rack_count);
+  }
+  for (int index = 0; index < storage_count; ++index) {
+    text += fmt::format("s{0} storage h{0}:7400 rack=r{1} device=d\n", index, index % rack_count);
+  }
+  return text;
+}
+
+class DeploymentTest : public DirectoryFixture {
+ protected:
+  Result<Inventory> parse_inventory(std::string_view text) {
+    EXPECT_TRUE(write_file(directory / "inventory", text));
+    return load_inventory(directory / "inventory");
+  }
+
+  // Returns the warnings, or else the error message.
+  std::vector<std::string> describe_layout(std::string_view text) {
+    const auto warnings = check_layout(parse_inventory(text).value().nodes);
+    return warnings ? *warnings : std::vector{"refused: " + warnings.error().message};
+  }
+};
+
+TEST_F(DeploymentTest, AcceptsByteOrderMarkCrlfQuotesAndComments) {
+  const std::string text =
+      "\xEF\xBB\xBFx\tstorage  [::1]:7 rack=12 disk_size=\"1.5 GiB\" # It's new.\n\n# a\n" +
+      make_inventory();
+  const Inventory inventory = parse_inventory(boost::replace_all_copy(text, "\n", "\r\n")).value();
+  ASSERT_TRUE(create_deployment(directory, inventory));
+  const StorageConfig config =
+      load_toml_file(directory / "hosts/::1/x.toml", read_storage_config).value();
+  EXPECT_EQ(config.options.rack, "12");
+  EXPECT_EQ(config.disk.path, "/var/lib/caldera/x/disk");
+  EXPECT_EQ(config.disk.create_size, 1536 * kMiB);
+  EXPECT_EQ(config.options.metadata_addresses.size(), 7);
+}
+
+TEST_F(DeploymentTest, ErrorsNameLineKeyAndValue) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"x storage", "\"x storage\": expected NAME ROLE HOST:PORT"},
+      {"x disk a:1", "role = \"disk\""},
+      {"x worker a", "address = \"a\""},
+      {"x worker ../a:1", "address = \"../a:1\""},
+      {"../x worker a:1", "name = \"../x\""},
+      {"admin worker a:1", "name = \"admin\""},
+      {"x worker a:1 rack", "setting \"rack\""},
+      {"x worker a:1 name=y", "setting \"name=y\": key name is already set"},
+      {"x worker a:1 log_level='info", "the quote ' is not closed"},
+      {"x worker a:1 max_jobs=1", "unknown key \"max_jobs\" with value 1"},
+      {"x storage a:1 disk_size=1X", "disk_size = \"1X\": expected a size"},
+      {"x storage a:1", "key disk_size is missing"},
+      {"s0 worker a:1", "name s0 is already used at"},
+      {"x worker h0:7400", "address h0:7400 of host h0 is already used at"},
+      {"x gateway 10.0.2.1:1", "address 10.0.2.1:10809 of host 10.0.2.1 is already used at"},
+      {"x storage h0:1 device=./d", "disk d of host h0 is already used at"}};
+  for (const auto& [line, message] : cases) {
+    const Result<Inventory> inventory = parse_inventory(make_inventory() + line);
+    ASSERT_TRUE(has_error(inventory, ErrorCode::kInvalidArgument)) << line;
+    EXPECT_THAT(inventory.error().message, HasSubstr("inventory:24: " + message));
+  }
+}
+
+TEST_F(DeploymentTest, RefusesLayoutsThatBreakAGuarantee) {
+  using boost::replace_all_copy;
+  const std::pair<std::string, std::string> cases[] = {
+      {make_inventory(10) + "x storage h0:1 rack=r0 device=e", "10 storage hosts are too few"},
+      {make_inventory(14, 3) + "x storage a:1 rack=r3 device=d", "only 10 of a stripe's 11"},
+      {make_inventory(14, 5, 1), "node count is 1"},
+      {make_inventory(14, 5, 5), "m0 shares host h0 with s0: that needs 7 metadata nodes"},
+      {replace_all_copy(make_inventory(), "h5:7401", "h0:7402"), "m5 shares host h0 with m0"},
+      {replace_all_copy(make_inventory(), "h1:7401 rack=r1", "h1:7401 rack=r2"), "host h1 in rack"},
+      {make_inventory() + "x storage h0:1 host=a rack=r0 device=e", "on the same machine h0"},
+      {make_inventory(14, 5, 0) + "a metadata a:1 rack=r\nb metadata b:1 rack=r\nc metadata c:1",
+       "rack \"r\" has 2 of 3 metadata nodes"},
+      {replace_all_copy(make_inventory(), "w worker", "#"), "no node has the role worker"}};
+  for (const auto& [text, reason] : cases) {
+    EXPECT_THAT(describe_layout(text),
+                ElementsAre(testing::AllOf(HasSubstr("refused: "), HasSubstr(reason))));
+  }
+}
+
+TEST_F(DeploymentTest, WarnsOfLayoutsWithoutSlack) {
+  EXPECT_THAT(describe_layout(make_inventory()), IsEmpty());
+  EXPECT_THAT(describe_layout(make_inventory(12, 1)),
+              ElementsAre(HasSubstr("more than 1 of them"), HasSubstr("fewer than 4 racks")));
+}
+
+TEST_F(DeploymentTest, JoinWritesOnlyNewAndChangedNodes) {
+  const Inventory first = parse_inventory(make_inventory()).value();
+  EXPECT_TRUE(has_error(update_deployment(directory, first), ErrorCode::kNotFound));
+  EXPECT_EQ(create_deployment(directory, first).value().size(), first.nodes.size());
+  EXPECT_TRUE(has_error(create_deployment(directory, first), ErrorCode::kAlreadyExists));
+  const rpc::Credentials expected = rpc::load_credentials(directory / "hosts/h0/m0.pem").value();
+
+  const Inventory second = parse_inventory(boost::replace_first_copy(make_inventory(15), "h0:7401",
+                                                                     "h0:7401 api_address=h0:7480"))
+                               .value();
+  const std::vector<NodeFiles> changes = update_deployment(directory, second).value();
+  ASSERT_EQ(changes.size(), 2);
+  EXPECT_FALSE(changes[0].is_new);
+  EXPECT_TRUE(load_toml_file(changes[0].config_path, read_metadata_config).value().api);
+  EXPECT_EQ(rpc::load_credentials(directory / "hosts/h0/m0.pem")->private_key,
+            expected.private_key);
+
+  const std::filesystem::path new_path = directory / "hosts/h14/s14.pem";
+  EXPECT_TRUE(changes[1].is_new);
+  EXPECT_EQ(rpc::load_credentials(new_path)->authority_certificate, expected.authority_certificate);
+  EXPECT_EQ(std::filesystem::status(new_path).permissions(), std::filesystem::perms(0600));
+}
+
+}  // namespace
+}  // namespace caldera::cli

@@ -56,7 +56,8 @@ bool is_scan_worthwhile(const MapState& map, const RangeState& range,
   if (map.has_released_versions(range)) {
     return true;
   }
-  const VictimSelection selection = select_victims({range.chunks.begin(), range.chunks.end()}, job);
+  const std::vector<Chunk> chunks(range.chunks.begin(), range.chunks.end());
+  const VictimSelection selection = select_victims(chunks, job);
   const OverwriteCounts overwrites = range.get_overwrite_counts();
   uint64_t expected_block_count =
       selection.reclaimable_block_count +

@@ -32,8 +32,8 @@ std::optional<proto::RepairJob> RepairPlanner::claim_job() {
   }
   while (!queue_.empty()) {
     const ObjectId id = queue_.extract(queue_.begin()).value().second;
-    const Chunk* const chunk = state_.find_chunk(id);
-    const FragmentMask targets = chunk == nullptr ? 0 : diagnose_chunk(*chunk).targets;
+    const std::optional<Chunk> chunk = state_.find_chunk(id);
+    const FragmentMask targets = !chunk ? 0 : diagnose_chunk(*chunk).targets;
     if (targets != 0 && !retry_times_.contains(id) && claimed_chunks_.insert(id).second) {
       proto::RepairJob job;
       job.set_map(state_.references.find_owner(id)->map.value);
@@ -49,7 +49,7 @@ void RepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
   const ObjectId id = from_proto(job.chunk().id());
   claimed_chunks_.erase(id);
   // Compaction removes chunks during their repair, which is no reason to slow down.
-  if (has_failed && state_.find_chunk(id) != nullptr) {
+  if (has_failed && state_.find_chunk(id)) {
     retry_times_[id] = get_time() + options_.retry_delay * kRetryDelayFactor;
     resume_time_ = get_time() + options_.refresh_interval;
   }

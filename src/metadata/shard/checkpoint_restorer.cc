@@ -40,8 +40,8 @@ void restore_session(ShardState& state, const records::SessionRecord& record) {
 Status restore_chunks(ShardState& state, MapState& map, uint64_t table,
                       const google::protobuf::RepeatedPtrField<proto::Chunk>& chunks) {
   for (const proto::Chunk& message : chunks) {
-    ASSIGN_OR_RETURN(Chunk chunk, from_proto(message));
-    add_chunk(state, map, table, std::move(chunk));
+    ASSIGN_OR_RETURN(const Chunk chunk, from_proto(message));
+    add_chunk(state, map, table, chunk);
   }
   return {};
 }
@@ -72,6 +72,9 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
     map.retained_versions[Version(header.snapshot_versions(index))] =
         record.retention_counts(index);
   }
+  if (map.is_unused()) {
+    state.unused_maps.insert(id);
+  }
   ASSIGN_OR_RETURN(map.tail, parse_records<MapEntry>(root.tail()));
   state.tail_entry_count += map.tail.size();
   for (int index = 0; index < root.segments_size(); ++index) {
@@ -92,7 +95,8 @@ Status restore_range(ShardState& state, const records::RangeRecord& record) {
                       message.index(), record.map());
   }
   RangeState& range = map->ranges.insert(
-      message.index(), {.compacted_release_count = record.compacted_release_count()});
+      message.index(), {.edit_count = message.edit_count(),
+                        .compacted_release_count = record.compacted_release_count()});
   for (int index = 0; index < message.runs_size(); ++index) {
     range.runs.push_back({from_proto(message.runs(index)),
                           {record.written_block_counts(index), record.zeroed_block_counts(index)}});

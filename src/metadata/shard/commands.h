@@ -56,6 +56,8 @@ Result<proto::BatchResponse> create_volumes(ShardState& state,
                                             const proto::CreateVolumesRequest& request);
 Result<proto::BatchResponse> delete_volumes(ShardState& state,
                                             const proto::DeleteVolumesRequest& request);
+// One step of the removal of the large maps that nothing shows any more.
+Result<proto::Empty> drop_unused_ranges(ShardState& state, const proto::Empty& request);
 Result<proto::BatchResponse> resize_volumes(ShardState& state,
                                             const proto::ResizeVolumesRequest& request);
 Result<proto::BatchResponse> rename_volumes(ShardState& state,
@@ -106,12 +108,14 @@ inline constexpr Command kPinSnapshots{22, pin_snapshots};
 inline constexpr Command kUnpinSnapshots{23, unpin_snapshots};
 inline constexpr Command kConfirmUnpins{24, confirm_unpins};
 inline constexpr Command kSetVolumeLimits{25, set_volume_limits};
+inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
 
 inline constexpr std::tuple kAllCommands{
     kOpenSession,     kAdvanceWatermark, kCloseSession,   kAttach,          kDetach,
     kOpenAttachment,  kReleaseHold,      kExpireHolds,    kCommit,          kDestage,
     kCompact,         kRepair,           kMarkMissing,    kRetireNodes,     kCreateVolumes,
     kDeleteVolumes,   kResizeVolumes,    kRenameVolumes,  kRollbackVolumes, kCreateSnapshots,
-    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots, kConfirmUnpins,   kSetVolumeLimits};
+    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots, kConfirmUnpins,   kSetVolumeLimits,
+    kDropUnusedRanges};
 
 }  // namespace caldera::commands

@@ -61,8 +61,8 @@ class TailAppender {
       segment_->segment.block_count = std::max(segment_->segment.block_count, segment_block_count_);
       segment_->last_version = segment_last_version_;
     }
-    for (NewChunk& added : chunks_) {
-      add_chunk(state_, map_, ObjectOwner::kTailChunks, std::move(added.chunk));
+    for (const NewChunk& added : chunks_) {
+      add_chunk(state_, map_, ObjectOwner::kTailChunks, added.chunk);
     }
   }
 

@@ -39,8 +39,8 @@ Status plan_inputs(const RangeState& range, const proto::CompactRequest& request
 }
 
 Status check_input_chunk(const RangeState& range, const CompactionPlan& plan, ObjectId id) {
-  const Chunk* const chunk = range.chunks.find(id);
-  if (chunk == nullptr || !plan.interval.contains(chunk->version)) {
+  const std::optional<Chunk> chunk = range.chunks.find(id);
+  if (!chunk || !plan.interval.contains(chunk->version)) {
     return make_error(ErrorCode::kConflict, "chunk {} is not a data chunk of the input runs", id);
   }
   return {};
@@ -94,9 +94,9 @@ bool has_stale_assumptions(const MapState& map, const proto::EditAssumptions& as
 
 void update_live_counts(RangeState& range, const proto::CompactRequest& request) {
   for (const proto::CompactRequest::LiveCount& count : request.live_counts()) {
-    Chunk chunk = *range.chunks.find(from_proto(count.chunk()));
+    Chunk chunk = range.chunks.find(from_proto(count.chunk())).value();
     chunk.live_block_count = std::min(count.live_block_count(), chunk.block_count);
-    range.chunks.replace(std::move(chunk));
+    range.chunks.replace(chunk);
   }
 }
 
@@ -115,13 +115,11 @@ void replace_runs(RangeState& range, const CompactionPlan& plan) {
 }
 
 void apply_plan(ShardState& state, MapState& map, const proto::CompactRequest& request,
-                CompactionPlan plan) {
+                const CompactionPlan& plan) {
   RangeState& range = map.ranges.get_mutable(request.range_index());
   update_live_counts(range, request);
-  for (const ObjectId id : plan.removed_chunks) {
-    remove_chunk(state, map, id);
-  }
-  ++map.edit_count;
+  remove_chunks(state, range.chunks, plan.removed_chunks);
+  range.edit_count = ++map.edit_count;
   if (request.keeps_runs()) {
     return;
   }
@@ -130,8 +128,8 @@ void apply_plan(ShardState& state, MapState& map, const proto::CompactRequest& r
   }
   replace_runs(range, plan);
   if (plan.output) {
-    for (Chunk& chunk : plan.output->chunks) {
-      add_chunk(state, map, request.range_index(), std::move(chunk));
+    for (const Chunk& chunk : plan.output->chunks) {
+      add_chunk(state, map, request.range_index(), chunk);
     }
   }
   if (range.runs.empty()) {
@@ -157,7 +155,7 @@ Result<proto::Empty> compact_runs(ShardState& state, const proto::CompactRequest
   if (!request.keeps_runs()) {
     RETURN_IF_ERROR(plan_output(state, *range, request, plan));
   }
-  apply_plan(state, modify_map(state, map->id), request, std::move(plan));
+  apply_plan(state, modify_map(state, map->id), request, plan);
   return proto::Empty();
 }
 

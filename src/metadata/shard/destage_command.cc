@@ -68,7 +68,7 @@ Status plan_tail_chunks(const MapState& map, const proto::DestageRequest& reques
     if (entry.kind != EntryKind::kChunk) {
       continue;
     }
-    if (map.tail_chunks.find(entry.object)->version > last_version) {
+    if (map.tail_chunks.find(entry.object).value().version > last_version) {
       return make_error(ErrorCode::kInvalidArgument,
                         "last_version={} splits the entries of chunk {}", last_version,
                         entry.object);
@@ -86,7 +86,7 @@ Status plan_tail_chunks(const MapState& map, const proto::DestageRequest& reques
   for (const auto& [id, range_index] : plan.moved_chunks) {
     const auto added = plan.runs.find(range_index);
     if (added == plan.runs.end() ||
-        !added->second.run.contains(map.tail_chunks.find(id)->version)) {
+        !added->second.run.contains(map.tail_chunks.find(id).value().version)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "tail chunk {} is not removed, and no new run of range {} covers it", id,
                         range_index);
@@ -125,21 +125,25 @@ void add_run(ShardState& state, MapState& map, uint64_t range_index, NewRun adde
   } else {
     map.ranges.insert(range_index, {.compacted_release_count = map.release_count});
   }
-  map.ranges.get_mutable(range_index).runs.push_back({std::move(added.run), overwrites});
-  for (Chunk& chunk : added.chunks) {
-    add_chunk(state, map, range_index, std::move(chunk));
+  RangeState& range = map.ranges.get_mutable(range_index);
+  range.runs.push_back({std::move(added.run), overwrites});
+  range.edit_count = map.edit_count;
+  for (const Chunk& chunk : added.chunks) {
+    add_chunk(state, map, range_index, chunk);
   }
 }
 
 void apply_plan(ShardState& state, MapState& map, Version last_version, DestagePlan plan) {
-  for (const ObjectId id : plan.removed_chunks) {
-    remove_chunk(state, map, id);
-  }
+  ++map.edit_count;
+  remove_chunks(state, map.tail_chunks, plan.removed_chunks);
+  std::set<ObjectId> moved_ids;
   for (const auto& [id, range_index] : plan.moved_chunks) {
-    Chunk chunk = map.tail_chunks.extract(id);
+    Chunk chunk = map.tail_chunks.find(id).value();
     state.references.remove_chunk(chunk);
     plan.runs[range_index].chunks.push_back(std::move(chunk));
+    moved_ids.insert(id);
   }
+  map.tail_chunks.erase(moved_ids);
   const std::span<const MapEntry> prefix = get_tail_prefix(map, last_version);
   std::map<uint64_t, uint64_t> zeroed_block_counts = count_zeroed_blocks(map, prefix, plan);
   for (auto& [range_index, added] : plan.runs) {
@@ -150,7 +154,6 @@ void apply_plan(ShardState& state, MapState& map, Version last_version, DestageP
   // A new vector, so that an idle map does not keep the capacity of its longest tail.
   map.tail = std::vector(map.tail.begin() + prefix.size(), map.tail.end());
   map.destaged_version = last_version;
-  ++map.edit_count;
 }
 
 }  // namespace

@@ -1,83 +1,31 @@
 #include <algorithm>
 
 #include "metadata/shard/queries.h"
+#include "metadata/shard/table_scan.h"
 #include "protocol/storage_methods.h"
 
 namespace caldera::queries {
 namespace {
 
-// The next table that list_references() examines. A chunk only ever moves from a tail to a range,
-// which comes later, so a listing misses no object that is referenced throughout.
-struct ReferenceCursor {
-  MapId map;
-  uint64_t table = 0;  // 0 for the tail, or a range index plus 1.
-};
+uint32_t find_fragment_index(const Placement& placement, NodeId node) {
+  return std::ranges::find(placement, node) - placement.begin();
+}
 
-// Appends the fragments of one node to a page.
-class ReferencePage {
- public:
-  ReferencePage(ShardId shard, NodeId node, std::string& output)
-      : shard_(shard), node_(node), output_(output) {}
-
-  void add_tail(const MapState& map) {
-    for (const auto& [segment, last_version] : map.segments) {
-      if (const std::optional<uint32_t> index = find_index(segment.placement)) {
-        append_record(output_, FragmentLength{{segment.id, shard_, *index},
-                                              uint64_t{segment.block_count} * kCellSize});
-      }
-    }
-    examined_count_ += 1 + map.segments.size();
-    add_chunks(map.tail_chunks);
-  }
-
-  void add_chunks(const ChunkTable& chunks) {
-    for (const Chunk& chunk : chunks) {
-      if (const std::optional<uint32_t> index = find_index(chunk.placement)) {
-        append_record(output_,
-                      FragmentLength{chunk.get_fragment_id(shard_, *index),
-                                     uint64_t{get_row_count(chunk.block_count)} * kRowSize});
-      }
-    }
-    examined_count_ += chunks.size();
-  }
-
-  size_t get_examined_count() const { return examined_count_; }
-
- private:
-  std::optional<uint32_t> find_index(const Placement& placement) const {
-    const auto* const position = std::ranges::find(placement, node_);
-    return position == placement.end() ? std::nullopt
-                                       : std::optional<uint32_t>(position - placement.begin());
-  }
-
-  ShardId shard_;
-  NodeId node_;
-  std::string& output_;
-  size_t examined_count_ = 0;
-};
-
-// Fills `page` from `start` on, and returns the cursor of the next page.
-std::optional<ReferenceCursor> fill_page(const ShardState& state, ReferenceCursor start,
-                                         size_t page_size, ReferencePage& page) {
-  for (auto position = state.maps.lower_bound(start.map); position != state.maps.end();
-       ++position) {
-    const MapState& map = *position->second;
-    const uint64_t first_table = map.id == start.map ? start.table : 0;
-    if (first_table == 0) {
-      if (page.get_examined_count() >= page_size) {
-        return ReferenceCursor{map.id, 0};
-      }
-      page.add_tail(map);
-    }
-    for (auto range = map.ranges.lower_bound(std::max<uint64_t>(first_table, 1) - 1);
-         range != map.ranges.end(); ++range) {
-      if (page.get_examined_count() >= page_size) {
-        return ReferenceCursor{map.id, range->first + 1};
-      }
-      page.add_chunks(range->second->chunks);
+// Appends a FragmentLength record to `output` for each fragment on `node`.
+void append_references(ShardId shard, NodeId node, std::string& output,
+                       std::span<const TailSegment> segments, const ChunkTable& chunks) {
+  for (const auto& [segment, last_version] : segments) {
+    if (const uint32_t index = find_fragment_index(segment.placement, node);
+        index < kFragmentCount) {
+      append_record(output, FragmentLength{{segment.id, shard, index},
+                                           uint64_t{segment.block_count} * kCellSize});
     }
   }
-  return std::nullopt;
+  for (const Chunk& chunk : chunks.find_on_node(node)) {
+    append_record(output, FragmentLength{chunk.get_fragment_id(
+                                             shard, find_fragment_index(chunk.placement, node)),
+                                         uint64_t{get_row_count(chunk.block_count)} * kRowSize});
+  }
 }
 
 }  // namespace
@@ -98,7 +46,10 @@ Result<proto::LoadRangeResponse> load_range(const ShardState& state,
   ASSIGN_OR_RETURN(const MapState* const map, state.get_map(MapId(request.map())));
   proto::LoadRangeResponse response;
   *response.mutable_header() = make_map_header(*map);
-  *response.mutable_range() = make_range_message(*map, request.range_index());
+  const RangeState* const range = map->ranges.find(request.range_index());
+  if (range == nullptr || range->edit_count != request.known_edit_count()) {
+    *response.mutable_range() = make_range_message(*map, request.range_index());
+  }
   return response;
 }
 
@@ -117,13 +68,15 @@ Result<proto::FindGarbageResponse> find_garbage(const ShardState& state,
 Result<proto::ListReferencesResponse> list_references(const ShardState& state,
                                                       const proto::ListReferencesRequest& request,
                                                       size_t page_size) {
-  ASSIGN_OR_RETURN(const auto cursors, parse_records<ReferenceCursor>(request.cursor()));
+  ASSIGN_OR_RETURN(const auto cursors, parse_records<TableCursor>(request.cursor()));
   const NodeId node(request.node());
   proto::ListReferencesResponse response;
   if (state.references.get_fragment_counts().contains(node)) {
-    ReferencePage page(state.shard, node, *response.mutable_fragments());
-    const ReferenceCursor start = cursors.empty() ? ReferenceCursor() : cursors.front();
-    if (const std::optional<ReferenceCursor> next = fill_page(state, start, page_size, page)) {
+    const TableCursor start = cursors.empty() ? TableCursor() : cursors.front();
+    if (const std::optional<TableCursor> next =
+            scan_tables(state, start, page_size,
+                        std::bind_front(append_references, state.shard, node,
+                                        std::ref(*response.mutable_fragments())))) {
       append_record(*response.mutable_next_cursor(), *next);
     }
   }

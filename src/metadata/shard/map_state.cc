@@ -1,46 +1,6 @@
 #include "metadata/shard/map_state.h"
 
-#include <algorithm>
-
 namespace caldera {
-
-const Chunk* ChunkTable::find(ObjectId id) const {
-  const auto position = std::ranges::lower_bound(chunks_, id, {}, &Chunk::id);
-  return position != chunks_.end() && position->id == id ? &*position : nullptr;
-}
-
-void ChunkTable::insert(Chunk chunk) {
-  stored_block_count_ += chunk.block_count;
-  live_block_count_ += chunk.live_block_count;
-  if (chunks_.size() == chunks_.capacity()) {
-    // Chunk tables are most of a shard's memory, so they grow by an eighth instead of doubling.
-    chunks_.reserve(chunks_.size() + chunks_.size() / 8 + 1);
-  }
-  const auto position = std::ranges::lower_bound(chunks_, chunk.id, {}, &Chunk::id);
-  chunks_.insert(position, std::move(chunk));
-}
-
-void ChunkTable::replace(Chunk chunk) {
-  Chunk& current = *get_position(chunk.id);
-  CALDERA_ASSERT(current.block_count == chunk.block_count);
-  live_block_count_ = live_block_count_ - current.live_block_count + chunk.live_block_count;
-  current = std::move(chunk);
-}
-
-Chunk ChunkTable::extract(ObjectId id) {
-  const auto position = get_position(id);
-  Chunk chunk = std::move(*position);
-  chunks_.erase(position);
-  stored_block_count_ -= chunk.block_count;
-  live_block_count_ -= chunk.live_block_count;
-  return chunk;
-}
-
-std::vector<Chunk>::iterator ChunkTable::get_position(ObjectId id) {
-  const auto position = std::ranges::lower_bound(chunks_, id, {}, &Chunk::id);
-  CALDERA_ASSERT(position != chunks_.end() && position->id == id);
-  return position;
-}
 
 OverwriteCounts& OverwriteCounts::operator+=(const OverwriteCounts& other) {
   written_block_count += other.written_block_count;
@@ -105,6 +65,7 @@ proto::Range make_range_message(const MapState& map, uint64_t range_index) {
   proto::Range message;
   message.set_index(range_index);
   if (const RangeState* const range = map.ranges.find(range_index)) {
+    message.set_edit_count(range->edit_count);
     for (const StoredRun& stored : range->runs) {
       *message.add_runs() = to_proto(stored.run);
     }

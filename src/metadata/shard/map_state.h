@@ -5,39 +5,11 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/shard/chunk_table.h"
 #include "metadata/shard/copy_on_write_table.h"
 #include "protocol/map_types.h"
 
 namespace caldera {
-
-// Chunks, sorted by identifier.
-class ChunkTable {
- public:
-  auto begin() const { return chunks_.begin(); }
-  auto end() const { return chunks_.end(); }
-  size_t size() const { return chunks_.size(); }
-  bool empty() const { return chunks_.empty(); }
-
-  const Chunk* find(ObjectId id) const;
-
-  // Requires that `chunk.id` is absent.
-  void insert(Chunk chunk);
-
-  // Both require that the identifier is present.
-  void replace(Chunk chunk);
-  Chunk extract(ObjectId id);
-
-  // Totals over all chunks, page chunks included.
-  uint64_t get_stored_block_count() const { return stored_block_count_; }
-  uint64_t get_live_block_count() const { return live_block_count_; }
-
- private:
-  std::vector<Chunk>::iterator get_position(ObjectId id);
-
-  std::vector<Chunk> chunks_;
-  uint64_t stored_block_count_ = 0;
-  uint64_t live_block_count_ = 0;
-};
 
 // Blocks that may hide blocks of older runs, which live counts do not yet reflect.
 struct OverwriteCounts {
@@ -55,6 +27,7 @@ struct StoredRun {
 struct RangeState {
   std::vector<StoredRun> runs;  // Oldest first, and never empty.
   ChunkTable chunks;
+  uint64_t edit_count = 0;  // MapState::edit_count as of the last edit of this range.
   // MapState::release_count as of the last compaction that included the oldest run.
   uint64_t compacted_release_count = 0;
 
@@ -95,6 +68,9 @@ struct MapState {
   bool has_released_versions(const RangeState& range) const {
     return range.compacted_release_count != release_count;
   }
+
+  // Whether no volume, snapshot or clone shows the map, so that it only awaits its removal.
+  bool is_unused() const { return !is_writable && retained_versions.empty(); }
 
   // Counts the blocks of all segments and chunks.
   uint64_t get_stored_block_count() const;

@@ -1,7 +1,14 @@
 #include "metadata/shard/mutations.h"
 
+#include <algorithm>
+
 namespace caldera {
 namespace {
+
+// A map with more chunks in its ranges is dropped in steps, so that the deletion of large volumes
+// does not stall the shard. Both limits are part of the log format.
+constexpr size_t kMaxDroppedChunkCount = 64;
+constexpr size_t kStepChunkCount = 1024;
 
 ChunkTable& get_chunk_table(MapState& map, uint64_t table) {
   return table == ObjectOwner::kTailChunks ? map.tail_chunks : map.ranges.get_mutable(table).chunks;
@@ -20,16 +27,35 @@ void unreference_chunk(ShardState& state, const Chunk& chunk) {
   }
 }
 
+// Removes ranges from the start of `map` until they amount to `chunk_count` chunks, and returns
+// their amount.
+size_t remove_ranges(ShardState& state, MapState& map, size_t chunk_count) {
+  size_t removed_count = 0;
+  while (removed_count < chunk_count && !map.ranges.empty()) {
+    const auto [index, range] = *map.ranges.begin();
+    for (const Chunk& chunk : range->chunks) {
+      unreference_chunk(state, chunk);
+    }
+    removed_count += 1 + range->chunks.size();
+    map.ranges.erase(index);
+  }
+  return removed_count;
+}
+
+bool has_more_range_chunks(const MapState& map, size_t chunk_count) {
+  size_t total = 0;
+  return std::ranges::any_of(map.ranges, [&](const auto& element) {
+    total += element.second->chunks.size();
+    return total > chunk_count;
+  });
+}
+
 void unreference_objects(ShardState& state, MapState& map) {
   remove_segments(state, map, map.version);
   for (const Chunk& chunk : map.tail_chunks) {
     unreference_chunk(state, chunk);
   }
-  for (const auto& [index, range] : map.ranges) {
-    for (const Chunk& chunk : range->chunks) {
-      unreference_chunk(state, chunk);
-    }
-  }
+  remove_ranges(state, map, SIZE_MAX);
   state.tail_entry_count -= map.tail.size();
 }
 
@@ -54,9 +80,14 @@ bool erase_pin(ShardState& state, VolumeId clone) {
 void drop_unused_maps(ShardState& state, MapId id) {
   while (true) {
     MapState& map = modify_map(state, id);
-    if (map.is_writable || !map.retained_versions.empty()) {
+    if (!map.is_unused()) {
       return;
     }
+    if (has_more_range_chunks(map, kMaxDroppedChunkCount)) {
+      state.unused_maps.insert(id);
+      return;
+    }
+    state.unused_maps.erase(id);
     unreference_objects(state, map);
     const std::optional<MapReference> parent = map.parent;
     const VolumeId pin_owner = map.pin_owner;
@@ -85,20 +116,22 @@ MapState& modify_map(ShardState& state, MapId id) {
   return state.maps.get_mutable(id);
 }
 
-void add_chunk(ShardState& state, MapState& map, uint64_t table, Chunk chunk) {
+void add_chunk(ShardState& state, MapState& map, uint64_t table, const Chunk& chunk) {
   state.references.add_chunk(chunk, {map.id, table});
-  get_chunk_table(map, table).insert(std::move(chunk));
+  get_chunk_table(map, table).insert(chunk);
 }
 
-void remove_chunk(ShardState& state, MapState& map, ObjectId id) {
-  const uint64_t table = state.references.find_owner(id)->table;
-  unreference_chunk(state, get_chunk_table(map, table).extract(id));
+void remove_chunks(ShardState& state, ChunkTable& table, const std::set<ObjectId>& ids) {
+  for (const ObjectId id : ids) {
+    unreference_chunk(state, table.find(id).value());
+  }
+  table.erase(ids);
 }
 
 void replace_chunk(ShardState& state, const Chunk& chunk) {
   const ObjectOwner owner = *state.references.find_owner(chunk.id);
   ChunkTable& table = get_chunk_table(modify_map(state, owner.map), owner.table);
-  const Chunk& previous = *table.find(chunk.id);
+  const Chunk previous = table.find(chunk.id).value();
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
     const FragmentId fragment = previous.get_fragment_id(state.shard, index);
     if (fragment != chunk.get_fragment_id(state.shard, index)) {
@@ -139,6 +172,15 @@ void make_map_unwritable(ShardState& state, MapId map) {
   modified.is_writable = false;
   ++modified.release_count;
   drop_unused_maps(state, map);
+}
+
+void shrink_unused_maps(ShardState& state) {
+  for (size_t removed_count = 0; removed_count < kStepChunkCount && !state.unused_maps.empty();) {
+    MapState& map = modify_map(state, *state.unused_maps.begin());
+    removed_count += remove_ranges(state, map, kStepChunkCount - removed_count);
+    ++map.edit_count;
+    drop_unused_maps(state, map.id);
+  }
 }
 
 void release_pin(ShardState& state, VolumeId clone) {

@@ -11,10 +11,10 @@ namespace caldera {
 MapState& modify_map(ShardState& state, MapId id);
 
 // Adds `chunk` to the table `table` of `map` (see ObjectOwner), which must exist.
-void add_chunk(ShardState& state, MapState& map, uint64_t table, Chunk chunk);
+void add_chunk(ShardState& state, MapState& map, uint64_t table, const Chunk& chunk);
 
-// Unreferences the chunk `id` of `map`.
-void remove_chunk(ShardState& state, MapState& map, ObjectId id);
+// Unreferences the chunks `ids` of `table`.
+void remove_chunks(ShardState& state, ChunkTable& table, const std::set<ObjectId>& ids);
 
 // Replaces the referenced chunk that has the identifier of `chunk`.
 void replace_chunk(ShardState& state, const Chunk& chunk);
@@ -24,10 +24,14 @@ void remove_segments(ShardState& state, MapState& map, Version version);
 
 void retain_version(ShardState& state, MapId map, Version version);
 
-// These drop each map that is left with no volume and no retained version, with its objects.
+// These drop each map that is left with no volume and no retained version, with its objects. A
+// large one is left in ShardState::unused_maps.
 void release_version(ShardState& state, MapId map, Version version);
 void make_map_unwritable(ShardState& state, MapId map);
 void release_pin(ShardState& state, VolumeId clone);
+
+// Removes a bounded number of chunks from ShardState::unused_maps, and drops the emptied maps.
+void shrink_unused_maps(ShardState& state);
 
 void raise_watermark(ShardState& state, SessionId session, uint64_t watermark);
 

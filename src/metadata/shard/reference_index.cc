@@ -29,17 +29,12 @@ void ReferenceIndex::remove_chunk(const Chunk& chunk) {
   replaced_fragments_.erase(chunk.id);
 }
 
-const ObjectOwner* ReferenceIndex::find_owner(ObjectId object) const {
-  const auto position = owners_.find(object);
-  return position == owners_.end() ? nullptr : &position->second;
-}
-
 std::optional<ObjectId> ReferenceIndex::find_object(const FragmentId& fragment) const {
   if (const auto chunk = replacement_chunks_.find(fragment); chunk != replacement_chunks_.end()) {
     return chunk->second;
   }
   if (fragment.shard != shard_ || fragment.index >= kFragmentCount ||
-      !owners_.contains(fragment.object)) {
+      owners_.find(fragment.object) == nullptr) {
     return std::nullopt;
   }
   const auto replaced = replaced_fragments_.find(fragment.object);
@@ -51,7 +46,7 @@ std::optional<ObjectId> ReferenceIndex::find_object(const FragmentId& fragment) 
 
 void ReferenceIndex::add_object(ObjectId id, const Placement& placement, FragmentMask missing,
                                 ObjectOwner owner) {
-  owners_.emplace(id, owner);
+  owners_.insert(id, owner);
   incomplete_object_count_ += missing != 0 ? 1 : 0;
   for (const NodeId node : placement) {
     ++fragment_counts_[node];

@@ -1,20 +1,10 @@
 #pragma once
 
-#include <limits>
-
 #include "base/hash_map.h"
+#include "metadata/shard/owner_index.h"
 #include "protocol/map_types.h"
 
 namespace caldera {
-
-// The table that holds a segment or a chunk.
-struct ObjectOwner {
-  static constexpr uint64_t kTailSegments = std::numeric_limits<uint64_t>::max();
-  static constexpr uint64_t kTailChunks = kTailSegments - 1;
-
-  MapId map;
-  uint64_t table = 0;  // A range index, kTailSegments or kTailChunks.
-};
 
 // Finds the referenced object that a fragment belongs to. It is derived from the maps.
 class ReferenceIndex {
@@ -26,7 +16,7 @@ class ReferenceIndex {
   void add_chunk(const Chunk& chunk, ObjectOwner owner);
   void remove_chunk(const Chunk& chunk);
 
-  const ObjectOwner* find_owner(ObjectId object) const;
+  const ObjectOwner* find_owner(ObjectId object) const { return owners_.find(object); }
 
   // Returns the segment or chunk that references `fragment`.
   std::optional<ObjectId> find_object(const FragmentId& fragment) const;
@@ -43,7 +33,7 @@ class ReferenceIndex {
   void remove_object(ObjectId id, const Placement& placement, FragmentMask missing);
 
   ShardId shard_;
-  HashMap<ObjectId, ObjectOwner> owners_;
+  OwnerIndex owners_;
   HashMap<FragmentId, ObjectId> replacement_chunks_;
   // The fragment indexes that a chunk no longer references under its own name.
   HashMap<ObjectId, FragmentMask> replaced_fragments_;

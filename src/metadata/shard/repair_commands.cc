@@ -15,8 +15,8 @@ bool has_same_fragment(ShardId shard, const Chunk& left, const Chunk& right, uin
 // Returns the current state of the chunk that `request` expects.
 Result<Chunk> find_expected_chunk(const ShardState& state, const proto::RepairRequest& request) {
   ASSIGN_OR_RETURN(const Chunk expected, from_proto(request.expected()));
-  const Chunk* const chunk = state.find_chunk(expected.id);
-  if (chunk == nullptr || state.references.find_owner(expected.id)->map.value != request.map()) {
+  const std::optional<Chunk> chunk = state.find_chunk(expected.id);
+  if (!chunk || state.references.find_owner(expected.id)->map.value != request.map()) {
     return make_error(ErrorCode::kConflict, "map {} has no chunk {}", request.map(), expected.id);
   }
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
@@ -29,10 +29,9 @@ Result<Chunk> find_expected_chunk(const ShardState& state, const proto::RepairRe
 }
 
 void mark_fragment_missing(ShardState& state, ObjectId object, uint32_t index) {
-  if (const Chunk* const current = state.find_chunk(object)) {
-    Chunk chunk = *current;
-    chunk.missing_fragments |= 1U << index;
-    replace_chunk(state, chunk);
+  if (std::optional<Chunk> chunk = state.find_chunk(object)) {
+    chunk->missing_fragments |= 1U << index;
+    replace_chunk(state, *chunk);
     return;
   }
   MapState& map = modify_map(state, state.references.find_owner(object)->map);
@@ -80,7 +79,12 @@ Result<proto::Empty> repair_chunk(ShardState& state, const proto::RepairRequest&
   }
   RETURN_IF_ERROR(check_distinct_hosts(chunk.placement));
   replace_chunk(state, chunk);
-  ++modify_map(state, MapId(request.map())).edit_count;
+  MapState& map = modify_map(state, MapId(request.map()));
+  ++map.edit_count;
+  if (RangeState* const range =
+          map.ranges.find_mutable(state.references.find_owner(chunk.id)->table)) {
+    range->edit_count = map.edit_count;
+  }
   return proto::Empty();
 }
 

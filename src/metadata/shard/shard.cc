@@ -8,6 +8,9 @@
 namespace caldera {
 namespace {
 
+// A larger range is left out of the response to a destage, and is loaded only if it is read.
+constexpr size_t kMaxReturnedChunkCount = 1024;
+
 bool has_draining_hold(const SessionState& session) {
   return std::ranges::any_of(session.revoked_holds,
                              [](const auto& entry) { return !entry.second.is_expired; });
@@ -111,7 +114,12 @@ Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest r
   proto::DestageResponse response;
   *response.mutable_header() = make_map_header(*map);
   for (const proto::Range& range : request.additions()) {
-    *response.add_ranges() = make_range_message(*map, range.index());
+    const RangeState* const current = map->ranges.find(range.index());
+    if (current != nullptr && current->chunks.size() <= kMaxReturnedChunkCount) {
+      *response.add_ranges() = make_range_message(*map, range.index());
+    } else {
+      response.add_ranges()->set_index(range.index());
+    }
   }
   co_return response;
 }
@@ -121,6 +129,16 @@ Task<Result<proto::FindGarbageResponse>> Shard::find_garbage(proto::FindGarbageR
     co_return std::unexpected(replica_.get_group().make_not_leader_error());
   }
   co_return queries::find_garbage(get_state(), request);
+}
+
+// Each storage node scans the whole chunk table, and all of them do so after a power loss. One page
+// for each loop iteration keeps their requests from queueing ahead of commits.
+Task<Result<proto::ListReferencesResponse>> Shard::list_references(
+    proto::ListReferencesRequest request) {
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  const Semaphore::Permit permit = co_await reference_scans_.acquire();
+  co_await yield_to_loop();
+  co_return queries::list_references(get_state(), request, options_.page_size);
 }
 
 Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesRequest request) {

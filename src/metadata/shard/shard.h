@@ -4,6 +4,7 @@
 
 #include "metadata/shard/shard_leader.h"
 #include "metadata/shard/shard_view.h"
+#include "runtime/semaphore.h"
 
 namespace caldera {
 
@@ -26,6 +27,7 @@ class Shard final : public ShardView {
   Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
   Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
+  Task<Result<proto::ListReferencesResponse>> list_references(proto::ListReferencesRequest request);
   Task<Result<proto::BatchResponse>> create_volumes(proto::CreateVolumesRequest request);
   Task<Result<proto::AttachResponse>> attach_targets(proto::AttachRequest request);
   Task<Result<proto::BatchResponse>> detach_targets(proto::TargetsRequest request);
@@ -49,6 +51,7 @@ class Shard final : public ShardView {
   const ShardOptions& options_;
   ShardReplica replica_;
   WaitQueue holds_changed_;  // Also notified when leadership changes.
+  Semaphore reference_scans_{1};
   std::optional<ShardLeader> leader_;
   TaskScope tasks_;
 };

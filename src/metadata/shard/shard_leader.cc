@@ -23,6 +23,7 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
       destage_advisor_(replica.get_state(), cluster, options) {
   replica_.set_observer(this);
   tasks_.spawn(run_advisor_loop());
+  tasks_.spawn(run_drop_loop());
   tasks_.spawn(run_unpin_loop());
 }
 
@@ -52,6 +53,17 @@ Task<> ShardLeader::run_advisor_loop() {
   while (true) {
     destage_advisor_.refresh_conditions();
     co_await sleep_for(options_.maintenance_interval);
+  }
+}
+
+// The pause between steps leaves the loop to commits, and lets the deletions keep up.
+Task<> ShardLeader::run_drop_loop() {
+  while (true) {
+    co_await sleep_for(options_.maintenance_interval);
+    while (!replica_.get_state().unused_maps.empty()) {
+      (void)co_await replica_.propose(commands::kDropUnusedRanges, proto::Empty());
+      co_await sleep_for(options_.deletion_interval / 2);
+    }
   }
 }
 

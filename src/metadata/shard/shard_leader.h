@@ -28,6 +28,7 @@ class ShardLeader final : private ShardObserver {
   void record_hold_end() override;
 
   Task<> run_advisor_loop();
+  Task<> run_drop_loop();
   Task<> run_unpin_loop();
   Task<> release_pins(ShardId parent_shard, proto::UnpinSnapshotsRequest request);
 

@@ -104,7 +104,7 @@ void ShardServer::register_data_methods() {
   route_command(methods::kCompact, commands::kCompact);
   route_command(methods::kRepair, commands::kRepair);
   route_method(methods::kFindGarbage, std::bind_front(&ShardServer::find_garbage, this));
-  route_query(methods::kListReferences, queries::list_references);
+  route_method(methods::kListReferences, &Shard::list_references);
   route_command(methods::kReportMissing, commands::kMarkMissing);
   route_method(methods::kPollJob, [this](Shard&, proto::PollJobRequest request) {
     JobService& service = job_services_.at(ShardId(request.shard()));

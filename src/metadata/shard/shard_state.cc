@@ -20,10 +20,10 @@ bool ShardState::is_settled(ObjectId object) const {
                             : object.session.value <= applied_index;
 }
 
-const Chunk* ShardState::find_chunk(ObjectId id) const {
+std::optional<Chunk> ShardState::find_chunk(ObjectId id) const {
   const ObjectOwner* const owner = references.find_owner(id);
   if (owner == nullptr || owner->table == ObjectOwner::kTailSegments) {
-    return nullptr;
+    return std::nullopt;
   }
   const MapState& map = maps.get(owner->map);
   return owner->table == ObjectOwner::kTailChunks ? map.tail_chunks.find(id)
@@ -60,7 +60,7 @@ Result<const SessionState*> ShardState::get_session(SessionId id) const {
 }
 
 Result<const MapState*> ShardState::get_map(MapId id) const {
-  if (const MapState* const map = maps.find(id)) {
+  if (const MapState* const map = maps.find(id); map != nullptr && !map->is_unused()) {
     return map;
   }
   return make_error(ErrorCode::kNotFound, "map {} does not exist in shard {}", id, shard);

@@ -128,6 +128,7 @@ struct ShardState : ShardTables {
   // Derived from the tables.
   ReferenceIndex references;
   uint64_t tail_entry_count = 0;
+  std::set<MapId> unused_maps;  // Too large to drop in one command.
   std::set<std::pair<SessionId, AttachmentId>> current_holds;
   std::multiset<AttachmentTarget> draining_targets;  // One for each unexpired revoked hold.
 
@@ -137,8 +138,8 @@ struct ShardState : ShardTables {
   // Whether the session of `object` can no longer add a reference to it.
   bool is_settled(ObjectId object) const;
 
-  // Returns the referenced chunk `id`, or nullptr.
-  const Chunk* find_chunk(ObjectId id) const;
+  // Returns the referenced chunk `id`.
+  std::optional<Chunk> find_chunk(ObjectId id) const;
 
   std::vector<AttachmentId> list_held_attachments(SessionId session) const;
 
@@ -151,7 +152,7 @@ struct ShardState : ShardTables {
   // Fails with kSessionClosed.
   Result<const SessionState*> get_session(SessionId id) const;
 
-  // These fail with kNotFound.
+  // These fail with kNotFound. An unused map counts as absent.
   Result<const MapState*> get_map(MapId id) const;
   Result<const VolumeState*> get_volume(VolumeId id) const;
   Result<const SnapshotState*> get_snapshot(const proto::Target& target) const;

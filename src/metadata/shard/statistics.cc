@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/shard/queries.h"
+#include "metadata/shard/table_scan.h"
 
 namespace caldera {
 namespace {
@@ -23,12 +23,10 @@ HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterCli
   return nodes;
 }
 
-// Returns the number of objects that it examined.
-size_t count_degraded_objects(const MapState& map, const HashSet<NodeId>& unavailable_nodes,
-                              proto::ShardStatistics& statistics) {
-  size_t examined_count = 0;
+void count_degraded_objects(std::span<const TailSegment> segments, const ChunkTable& chunks,
+                            const HashSet<NodeId>& unavailable_nodes,
+                            proto::ShardStatistics& statistics) {
   const auto is_degraded = [&](const auto& object) {
-    ++examined_count;
     uint32_t lost_count = 0;
     for (uint32_t index = 0; index < kFragmentCount; ++index) {
       lost_count += (object.missing_fragments >> index & 1U) != 0 ||
@@ -38,15 +36,11 @@ size_t count_degraded_objects(const MapState& map, const HashSet<NodeId>& unavai
         std::max(statistics.max_lost_fragment_count(), lost_count));
     return lost_count != 0;
   };
-  uint64_t chunk_count = std::ranges::count_if(map.tail_chunks, is_degraded);
-  for (const auto& [index, range] : map.ranges) {
-    chunk_count += std::ranges::count_if(range->chunks, is_degraded);
-  }
+  const uint64_t chunk_count = std::ranges::count_if(chunks, is_degraded);
   const uint64_t segment_count =
-      std::ranges::count_if(map.segments, is_degraded, &TailSegment::segment);
+      std::ranges::count_if(segments, is_degraded, &TailSegment::segment);
   statistics.set_degraded_chunk_count(statistics.degraded_chunk_count() + chunk_count);
   statistics.set_degraded_segment_count(statistics.degraded_segment_count() + segment_count);
-  return examined_count;
 }
 
 proto::ShardStatistics get_counts(const ShardState& state) {
@@ -78,14 +72,18 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
   const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster, request);
   const bool has_degraded_objects =
       !unavailable_nodes.empty() || state.references.get_incomplete_object_count() != 0;
-  const auto add_map = [&](MapId /*id*/, const MapState& map) {
-    statistics.set_stored_bytes(statistics.stored_bytes() +
-                                map.get_stored_block_count() * kBlockSize);
-    return 1 +
-           (has_degraded_objects ? count_degraded_objects(map, unavailable_nodes, statistics) : 0);
+  const auto add_table = [&](std::span<const TailSegment> segments, const ChunkTable& chunks) {
+    uint64_t block_count = chunks.get_stored_block_count();
+    for (const TailSegment& entry : segments) {
+      block_count += entry.segment.block_count;
+    }
+    statistics.set_stored_bytes(statistics.stored_bytes() + block_count * kBlockSize);
+    if (has_degraded_objects) {
+      count_degraded_objects(segments, chunks, unavailable_nodes, statistics);
+    }
   };
-  uint64_t cursor = 0;
-  while ((cursor = queries::visit_page(state.maps, MapId(cursor), page_size, add_map)) != 0) {
+  std::optional cursor = TableCursor();
+  while ((cursor = scan_tables(state, *cursor, page_size, add_table))) {
     co_await yield_to_loop();
   }
   co_return statistics;

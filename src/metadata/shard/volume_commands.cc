@@ -134,6 +134,11 @@ Result<proto::BatchResponse> delete_volumes(ShardState& state,
   return response;
 }
 
+Result<proto::Empty> drop_unused_ranges(ShardState& state, const proto::Empty& /*request*/) {
+  shrink_unused_maps(state);
+  return proto::Empty();
+}
+
 Result<proto::BatchResponse> resize_volumes(ShardState& state,
                                             const proto::ResizeVolumesRequest& request) {
   return apply_batch(state, request.items(), resize_volume);

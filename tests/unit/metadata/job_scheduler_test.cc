@@ -134,8 +134,8 @@ TEST_F(JobSchedulerTest, ReclaimsWhenIdleButLeavesNearlyFullChunks) {
   EXPECT_FALSE(poll_job());
   const proto::CompactionJob job = poll_job(options.idle_delay).value().compaction();
   const ChunkTable& chunks = get_map().ranges.get(0).chunks;
-  EXPECT_THAT(select_victims({chunks.begin(), chunks.end()}, job).victims,
-              testing::ElementsAre(chunks.find({SessionId(1), 2})));
+  EXPECT_THAT(select_victims(std::vector(chunks.begin(), chunks.end()), job).victims,
+              testing::ElementsAre(testing::Pointee(chunks.find({SessionId(1), 2}))));
 }
 
 TEST_F(JobSchedulerTest, DestagesOnlyMapsWithoutAHolder) {

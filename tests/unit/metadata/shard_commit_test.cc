@@ -20,7 +20,7 @@ TEST_F(ShardCommitTest, AppendsEntriesAndReferencesTheirObjects) {
             (MapEntry{5, Version(1), {writer.session, 1}, 3, 1, 7, EntryKind::kJournal}));
   EXPECT_EQ(map.tail[1].object, chunk.id);
   EXPECT_EQ(map.segments.at(0).segment.block_count, 4);
-  EXPECT_EQ(map.tail_chunks.find(chunk.id)->version, Version(2));
+  EXPECT_EQ(map.tail_chunks.find(chunk.id).value().version, Version(2));
   close_session(writer.session);
   EXPECT_FALSE(is_garbage({writer.session, 1}));
   EXPECT_FALSE(is_garbage(chunk.id, 10));

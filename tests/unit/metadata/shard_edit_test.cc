@@ -109,7 +109,7 @@ TEST_F(ShardEditTest, DestageMovesOrRemovesWholeTailChunks) {
   close_session(writer.session);
   EXPECT_TRUE(is_garbage(removed.id));
   EXPECT_FALSE(is_garbage(kept.id));
-  EXPECT_NE(get_range().chunks.find(kept.id), nullptr);
+  EXPECT_TRUE(get_range().chunks.find(kept.id));
 }
 
 TEST_F(ShardEditTest, CompactionReplacesRunsAndUpdatesEstimates) {
@@ -182,7 +182,7 @@ TEST_F(ShardEditTest, RepairSwapsFragmentNames) {
   ASSERT_TRUE(apply_command(commands::kRepair, request));
   expect_rejection(commands::kRepair, request, ErrorCode::kConflict);
   mark_missing({chunk.id, kShard, 0});
-  EXPECT_EQ(get_state().find_chunk(chunk.id)->missing_fragments, 1U << 4);
+  EXPECT_EQ(get_state().find_chunk(chunk.id).value().missing_fragments, 1U << 4);
   close_session(writer.session);
   close_session(replacement.session);
   EXPECT_TRUE(is_garbage(chunk.id, 0));

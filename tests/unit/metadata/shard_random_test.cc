@@ -163,7 +163,7 @@ class ShardRandomTest : public ShardMachineTest, public testing::WithParamInterf
   void repair_chunk(const MapState& map, ObjectId replacement) {
     const ChunkTable& chunks = map.ranges.contains(0) ? map.ranges.get(0).chunks : map.tail_chunks;
     if (!chunks.empty()) {
-      const Chunk& chunk = chunks.begin()[draw_below(chunks.size())];
+      const Chunk chunk = *(chunks.begin() + draw_below(chunks.size()));
       (void)apply_command(commands::kRepair,
                           make_repair_request(map.id, chunk, 11 + draw_below(4), replacement));
     }

@@ -15,20 +15,27 @@ class MapView;
 
 // What the MapViews of one thread share. It must outlive them.
 struct MapContext {
-  // A view's cache generation, and a range index.
+  // A view's identifier, and a range index.
   using RangeKey = std::pair<uint64_t, uint64_t>;
 
+  struct CachedRange {
+    std::shared_ptr<const Range> range;
+    uint64_t generation = 0;  // The view's generation in which `range` was last current.
+  };
+
+  // Chunk tables get most of the cache: a miss costs a shard up to a millisecond, while a missing
+  // page costs one small read.
   MapContext(ObjectIo& object_io, size_t map_cache_size, size_t block_cache_size)
       : io(object_io),
-        runs(io.reader, map_cache_size / 2),
+        runs(io.reader, map_cache_size / 8),
         blocks(io.reader, block_cache_size),
-        ranges(map_cache_size / 2) {}
+        ranges(map_cache_size - map_cache_size / 8) {}
 
   ObjectIo& io;
   RunReader runs;
   BlockFetcher blocks;
-  LruCache<RangeKey, std::shared_ptr<const Range>> ranges;
-  uint64_t last_cache_generation = 0;
+  LruCache<RangeKey, CachedRange> ranges;
+  uint64_t last_view_id = 0;
 
   std::map<MapReference, std::weak_ptr<MapView>> snapshot_views;
   TailUsage head_usage;

@@ -90,11 +90,14 @@ Task<Result<std::shared_ptr<MapView>>> MapView::load_snapshot(MapContext& contex
 
 MapView::MapView(MapContext& context, MapReference reference)
     : context_(context),
+      id_(++context.last_view_id),
       reference_(reference),
       tail_(reference.shard, is_head() ? context.head_usage : context.snapshot_usage) {}
 
 MapView::~MapView() {
-  drop_cached_ranges();
+  for (const uint64_t index : range_indexes_) {
+    context_.ranges.erase({id_, index});
+  }
   context_.snapshot_views.erase(reference_);
 }
 
@@ -128,7 +131,7 @@ Task<Result<LocationList>> MapView::find_locations(uint64_t first_block, uint64_
 void MapView::observe_edit_count(uint64_t edit_count) {
   if (edit_count > edit_count_) {
     edit_count_ = edit_count;
-    drop_cached_ranges();
+    invalidate_cached_ranges();
   }
 }
 
@@ -138,9 +141,10 @@ Status MapView::apply_destage(Version last_version, const proto::DestageResponse
   edit_count_ = std::max(edit_count_, response.header().edit_count());
   for (const proto::Range& range : response.ranges()) {
     range_indexes_.insert(range.index());
-    context_.ranges.erase({cache_generation_, range.index()});
+    context_.ranges.erase({id_, range.index()});
     if (!range.runs().empty()) {
-      RETURN_IF_ERROR(cache_range(range));
+      ASSIGN_OR_RETURN(auto parsed, parse_shared_range(range));
+      cache_range(range.index(), std::move(parsed));
     }
   }
   tail_.remove_prefix(last_version);
@@ -194,7 +198,7 @@ Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
   // A writer's own tail is newer than any that the shard can send.
   CO_RETURN_IF_ERROR(is_head() && !is_first_load ? tail_.update_chunks(root)
                                                  : tail_.load(root, reference_.version));
-  drop_cached_ranges();
+  invalidate_cached_ranges();
   range_indexes_.insert(root.range_indexes().begin(), root.range_indexes().end());
   range_block_count_ = header.range_block_count();
   if (header.has_parent()) {
@@ -259,9 +263,11 @@ Task<Status> MapView::resolve_in_runs(uint64_t first_block, uint64_t end_block,
 // Returns a state of the range that includes every entry that has left the tail.
 Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_index) {
   while (true) {
-    if (const auto* range = context_.ranges.find({cache_generation_, range_index})) {
-      co_return *range;
+    const MapContext::CachedRange* const cached = context_.ranges.find({id_, range_index});
+    if (cached != nullptr && cached->generation == cache_generation_) {
+      co_return cached->range;
     }
+    std::shared_ptr<const Range> range = cached == nullptr ? nullptr : cached->range;
     if (!loading_range_indexes_.insert(range_index).second) {
       co_await range_loaded_.wait();
       continue;
@@ -273,31 +279,31 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
     proto::LoadRangeRequest request;
     request.set_map(reference_.map.value);
     request.set_range_index(range_index);
-    CO_ASSIGN_OR_RETURN(auto response, co_await context_.io.cluster.call_shard(
-                                           reference_.shard, methods::kLoadRange, request,
-                                           {.attempt_timeout = kDataPathAttemptTimeout}));
+    request.set_known_edit_count(range ? range->edit_count : 0);
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context_.io.cluster.call_shard(
+                                                 reference_.shard, methods::kLoadRange, request,
+                                                 {.attempt_timeout = kDataPathAttemptTimeout}));
     CO_RETURN_IF_ERROR(check_version_retained(response.header()));
     if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
       observe_edit_count(response.header().edit_count());
-      response.mutable_range()->set_index(range_index);
-      co_return cache_range(response.range());
+      if (response.has_range() || !range) {
+        CO_ASSIGN_OR_RETURN(range, parse_shared_range(response.range()));
+      }
+      cache_range(range_index, range);
+      co_return range;
     }
   }
 }
 
-Result<std::shared_ptr<const Range>> MapView::cache_range(const proto::Range& message) {
-  ASSIGN_OR_RETURN(Range parsed, parse_range(reference_.shard, message));
-  const size_t size_bytes = 2 * (message.ByteSizeLong() + parsed.chunks.size() * sizeof(Chunk));
-  auto range = std::make_shared<const Range>(std::move(parsed));
-  context_.ranges.insert({cache_generation_, message.index()}, range, sizeof(Range) + size_bytes);
-  return range;
+Result<std::shared_ptr<const Range>> MapView::parse_shared_range(
+    const proto::Range& message) const {
+  ASSIGN_OR_RETURN(Range range, parse_range(reference_.shard, message));
+  return std::make_shared<const Range>(std::move(range));
 }
 
-void MapView::drop_cached_ranges() {
-  for (const uint64_t index : range_indexes_) {
-    context_.ranges.erase({cache_generation_, index});
-  }
-  cache_generation_ = ++context_.last_cache_generation;
+void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> range) {
+  const size_t size_bytes = range->estimate_memory_bytes();
+  context_.ranges.insert({id_, range_index}, {std::move(range), cache_generation_}, size_bytes);
 }
 
 // A location that an edit has replaced looks like lost data. Data is only reported as lost if an
@@ -306,7 +312,7 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   const size_t failure_count = attempts.failure_count++;
   if (failure_count == 0) {
     for (MapView* view = this; view != nullptr; view = view->parent_.get()) {
-      view->drop_cached_ranges();
+      view->invalidate_cached_ranges();
     }
     co_return Status();
   }

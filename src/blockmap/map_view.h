@@ -32,7 +32,7 @@ class MapView {
   // blocks. Waits and fails as read_blocks() does.
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
 
-  // Drops cached ranges if `edit_count` shows that the shard has newer ones.
+  // If `edit_count` shows an unknown edit, each cached range is revalidated on its next use.
   void observe_edit_count(uint64_t edit_count);
 
   // Applies the response to a destage of the entries up to `last_version`. A range without runs in
@@ -63,11 +63,13 @@ class MapView {
   Task<Status> resolve(uint64_t first_block, uint64_t end_block, LocationList& locations);
   Task<Status> resolve_in_runs(uint64_t first_block, uint64_t end_block, LocationList& locations);
   Task<Result<std::shared_ptr<const Range>>> load_range(uint64_t range_index);
-  Result<std::shared_ptr<const Range>> cache_range(const proto::Range& message);
-  void drop_cached_ranges();
+  Result<std::shared_ptr<const Range>> parse_shared_range(const proto::Range& message) const;
+  void cache_range(uint64_t range_index, std::shared_ptr<const Range> range);
+  void invalidate_cached_ranges() { ++cache_generation_; }
   Task<Status> prepare_retry(Attempts& attempts, Error error);
 
   MapContext& context_;
+  uint64_t id_;  // Unique within `context_`.
   MapReference reference_;
   Tail tail_;
   Epoch epoch_;

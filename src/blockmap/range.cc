@@ -11,8 +11,19 @@ Result<const Chunk*> Range::get_chunk(ObjectId id) const {
   return &position->second;
 }
 
+size_t Range::estimate_memory_bytes() const {
+  size_t size_bytes = sizeof(Range) + chunks.size() * sizeof(*chunks.begin());
+  for (const Run& run : runs) {
+    size_bytes += sizeof(run) + run.root.size() + run.page_chunks.size() * sizeof(ObjectId);
+  }
+  for (const auto& [id, chunk] : chunks) {
+    size_bytes += chunk.replacements.size() * sizeof(Chunk::Replacement);
+  }
+  return size_bytes;
+}
+
 Result<Range> parse_range(ShardId shard, const proto::Range& message) {
-  Range range{.shard = shard};
+  Range range{.shard = shard, .edit_count = message.edit_count()};
   for (const proto::Run& run : message.runs()) {
     range.runs.push_back(from_proto(run));
   }

@@ -9,6 +9,9 @@ namespace {
 // all of their pages are soon needed.
 constexpr uint32_t kReadPageCount = 16;
 
+// In a run with more entries a miss reads one page, because its neighbours would be evicted unused.
+constexpr uint64_t kMaxReadAheadEntryCount = 200'000;
+
 }  // namespace
 
 RunPageCache::RunPageCache(BlockReader& reader, size_t size_bytes)
@@ -22,13 +25,14 @@ const RunPage* RunPageCache::find_page(const Range& range, const Run& run, uint6
 Task<Result<RunPageCache::LoadedPage>> RunPageCache::load_page(const Range& range, const Run& run,
                                                                uint64_t page_index) {
   CO_ASSIGN_OR_RETURN(const PageLocation location, locate_page(range, run, page_index));
-  const uint32_t offset = location.block_index % kReadPageCount;
+  const uint32_t group_size = run.entry_count <= kMaxReadAheadEntryCount ? kReadPageCount : 1;
+  const uint32_t offset = location.block_index % group_size;
   const Key first_key{range.shard, run.page_chunks.front(), page_index - offset};
   const auto [position, is_new] = reads_.try_emplace(first_key);
   const Future<Result<Pages>> read = position->second;
   if (is_new) {
     const uint32_t first_block = location.block_index - offset;
-    const uint32_t count = std::min(kReadPageCount, location.chunk->block_count - first_block);
+    const uint32_t count = std::min(group_size, location.chunk->block_count - first_block);
     tasks_.spawn(run_read(first_key, *location.chunk, {first_block, count}, read));
   }
   CO_ASSIGN_OR_RETURN(const Pages pages, co_await read.wait());

@@ -24,7 +24,7 @@ class RunPageCache {
   // Returns nullptr on a miss. The pointer is valid until the next suspension.
   const RunPage* find_page(const Range& range, const Run& run, uint64_t page_index);
 
-  // Reads a page and its neighbours into the cache. Concurrent calls share one read, which
+  // Reads a page, in a small run with its neighbours. Concurrent calls share one read, which
   // continues if they are cancelled. Fails as BlockReader and RunPage::parse() do.
   Task<Result<LoadedPage>> load_page(const Range& range, const Run& run, uint64_t page_index);
 

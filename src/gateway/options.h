@@ -50,7 +50,7 @@ struct GatewayOptions {
 
   uint64_t write_buffer_size = 256 * kMiB;
   uint64_t read_cache_size = 32 * kMiB;
-  uint64_t map_cache_size = 64 * kMiB;
+  uint64_t map_cache_size = 256 * kMiB;
 
   // A write of at least this many blocks skips the journal.
   uint32_t direct_write_block_count = 64;

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/hash_map.h"
 #include "blockmap/range.h"
 
 namespace caldera {

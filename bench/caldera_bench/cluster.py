@@ -3,8 +3,11 @@
 import argparse
 import contextlib
 import json
+import os
+import signal
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -41,6 +44,30 @@ class Cluster:
     def get_nodes(self) -> list[dict[str, Any]]:
         nodes: list[dict[str, Any]] = json.loads(self.run_dev("status", "--json"))["nodes"]
         return nodes
+
+    def kill_nodes(self, *names: str) -> None:
+        """Sends SIGKILL, and returns when the processes have exited."""
+        while pids := [node["pid"] for node in self.get_nodes()
+                       if node["name"] in names and node["pid"]]:
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+
+    def restart_nodes(self, *names: str) -> None:
+        self.kill_nodes(*names)
+        self.run_dev("up")
+
+    def find_leader(self) -> str:
+        """Returns the metadata node that sends the most in one second."""
+        def read_sent_bytes() -> dict[str, int]:
+            nodes = json.loads(self.run_dev("counters", "--json"))["nodes"]
+            return {node["name"]: node["counters"]["network_bytes_sent"]
+                    for node in nodes if node["role"] == "metadata"}
+
+        start = read_sent_bytes()
+        time.sleep(1)
+        end = read_sent_bytes()
+        return max(end, key=lambda name: end[name] - start[name])
 
     def create_volumes(self, count: int, size: str) -> list[str]:
         """Creates and attaches `count` volumes, and returns their URIs."""

@@ -5,6 +5,7 @@
 #include "api/metrics.h"
 #include "api/openapi.h"
 #include "api/routes.h"
+#include "management/flatten.h"
 
 namespace caldera::api::handlers {
 namespace {
@@ -138,6 +139,16 @@ Task<Result<Json>> resize_volume(Context context, const Json& arguments) {
 Task<Result<Json>> rename_volume(Context context, const Json& arguments) {
   return run_without_content(management::rename_volume(context, get_text(arguments, "volume"),
                                                        get_text(arguments, "name")));
+}
+
+Task<Result<Json>> flatten_volume(Context context, const Json& arguments) {
+  return run_without_content(
+      management::start_flattening(context, {get_text(arguments, "volume")}));
+}
+
+Task<Result<Json>> move_volume(Context context, const Json& arguments) {
+  return run_without_content(management::move_volumes(context, {get_text(arguments, "volume")},
+                                                      get_text(arguments, "gateway")));
 }
 
 Task<Result<Json>> set_volume_limits(Context context, const Json& arguments) {

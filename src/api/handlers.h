@@ -14,7 +14,7 @@ using Handler = Task<Result<Json>>(management::Context context, const Json& argu
 Handler get_status, get_metrics, get_openapi_document;
 Handler list_nodes, drain_node, remove_node;
 Handler list_volumes, get_volume, create_volume, delete_volume, resize_volume, rename_volume;
-Handler set_volume_limits, attach_volume, detach_volume;
+Handler set_volume_limits, flatten_volume, attach_volume, move_volume, detach_volume;
 Handler list_snapshots, create_snapshot, create_snapshot_of_all_volumes, delete_snapshot;
 Handler clone_snapshot, roll_back_snapshot, attach_snapshot, detach_snapshot;
 

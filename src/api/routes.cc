@@ -15,6 +15,7 @@ constexpr Parameter kRole{"role", kString, false, "Limits the series of nodes to
 constexpr Parameter kName{"name", kString, true, "The new name"};
 constexpr Parameter kSize{"size_bytes", kInteger, true, "A positive multiple of 512"};
 constexpr Parameter kGateway{"gateway", kString, false, "A gateway or a group, by default any"};
+constexpr Parameter kMember{"gateway", kString, true, "The member that is to serve the volume"};
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
 constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
 constexpr Parameter kIops{"iops", kInteger, false, "0, the default, is unlimited"};
@@ -53,6 +54,10 @@ const std::vector<Route> kRoutes = {
     {"PUT", "/v1/volumes/{volume}/limits", "set_volume_limits",
      "Replace all rate limits of a volume", {kIops, kBandwidth, kBurst}, "",
      handlers::set_volume_limits},
+    {"POST", "/v1/volumes/{volume}/flatten", "flatten_volume",
+     "Start to copy the data that a volume inherits", {}, "", handlers::flatten_volume},
+    {"POST", "/v1/volumes/{volume}/move", "move_volume",
+     "Move a volume within its gateway group", {kMember}, "", handlers::move_volume},
     {"POST", "/v1/volumes/{volume}/attach", "attach_volume",
      "Attach a volume, and get its NBD URI", {kGateway, kForce, kShared}, "Attachment",
      handlers::attach_volume},

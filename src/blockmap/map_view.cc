@@ -142,7 +142,7 @@ Status MapView::apply_destage(Version last_version, const proto::DestageResponse
   for (const proto::Range& range : response.ranges()) {
     range_indexes_.insert(range.index());
     context_.ranges.erase({id_, range.index()});
-    if (!range.runs().empty()) {
+    if (!range.runs().empty() && response.header().has_parent() == parent_reference_.has_value()) {
       ASSIGN_OR_RETURN(auto parsed, parse_shared_range(range));
       cache_range(range.index(), std::move(parsed));
     }
@@ -200,10 +200,13 @@ Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
                                                  : tail_.load(root, reference_.version));
   invalidate_cached_ranges();
   range_indexes_.insert(root.range_indexes().begin(), root.range_indexes().end());
-  range_block_count_ = header.range_block_count();
-  if (header.has_parent()) {
+  // A delayed response must not restore the parent of a flattened map.
+  if (!header.has_parent()) {
+    parent_reference_.reset();
+  } else if (range_block_count_ == 0) {
     parent_reference_ = from_proto(header.parent());
   }
+  range_block_count_ = header.range_block_count();
   co_return header;
 }
 
@@ -213,7 +216,12 @@ Task<Status> MapView::resolve(uint64_t first_block, uint64_t end_block, Location
   BlockInterval gap = find_uncovered_interval({first_block, end_block}, locations);
   if (gap.first_block < gap.end_block) {
     LocationList lower;
+    const bool had_parent = parent_reference_.has_value();
     CO_RETURN_IF_ERROR(co_await resolve_in_runs(gap.first_block, gap.end_block, lower));
+    if (had_parent && !parent_reference_) {
+      co_return make_error(ErrorCode::kUnavailable, "map {}.{} was flattened during a lookup",
+                           reference_.shard, reference_.map);
+    }
     fill_gaps(locations, std::move(lower));
     gap = find_uncovered_interval({first_block, end_block}, locations);
   }
@@ -284,7 +292,9 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
                                                  reference_.shard, methods::kLoadRange, request,
                                                  {.attempt_timeout = kDataPathAttemptTimeout}));
     CO_RETURN_IF_ERROR(check_version_retained(response.header()));
-    if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
+    if (response.header().has_parent() != parent_reference_.has_value()) {
+      CO_RETURN_IF_ERROR(co_await load_root(false));
+    } else if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
       observe_edit_count(response.header().edit_count());
       if (response.has_range() || !range) {
         CO_ASSIGN_OR_RETURN(range, parse_shared_range(response.range()));
@@ -311,23 +321,27 @@ void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> ran
 Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   const size_t failure_count = attempts.failure_count++;
   if (failure_count == 0) {
-    for (MapView* view = this; view != nullptr; view = view->parent_.get()) {
+    for (MapView* view = this; view != nullptr; view = view->get_loaded_parent()) {
       view->invalidate_cached_ranges();
     }
     co_return Status();
   }
   co_await sleep_for(std::min<Duration>(kRetryStep * (failure_count - 1), kMaxRetryDelay));
-  uint64_t edit_count = 0;
+  std::vector<uint64_t> edit_counts;
   bool is_settled = true;
-  for (MapView* view = this; view != nullptr; view = view->parent_.get()) {
-    CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view->load_root(false));
-    edit_count += header.edit_count();
-    is_settled &= Version(header.destaged_version()) == view->tail_.get_base_version();
+  for (MapView* view = this; view != nullptr; view = view->get_loaded_parent()) {
+    const Result<proto::MapHeader> header = co_await view->load_root(false);
+    if (view != this && has_error(header, ErrorCode::kNotFound)) {
+      break;  // A flattening has just released this ancestor, as the next attempt will see.
+    }
+    CO_RETURN_IF_ERROR(header);
+    edit_counts.push_back(header->edit_count());
+    is_settled &= Version(header->destaged_version()) == view->tail_.get_base_version();
   }
-  if (error.code != ErrorCode::kUnavailable && attempts.settled_edit_count == edit_count) {
+  if (error.code != ErrorCode::kUnavailable && attempts.settled_edit_counts == edit_counts) {
     co_return std::unexpected(std::move(error));
   }
-  attempts.settled_edit_count = is_settled ? std::optional(edit_count) : std::nullopt;
+  attempts.settled_edit_counts = is_settled ? std::move(edit_counts) : std::vector<uint64_t>();
   co_return Status();
 }
 

@@ -54,10 +54,11 @@ class MapView {
   // Retry state of one read.
   struct Attempts {
     size_t failure_count = 0;
-    std::optional<uint64_t> settled_edit_count;
+    std::vector<uint64_t> settled_edit_counts;  // Of the map and its ancestors.
   };
 
   bool is_head() const;
+  MapView* get_loaded_parent() const { return parent_reference_ ? parent_.get() : nullptr; }
   Status check_version_retained(const proto::MapHeader& header) const;
   Task<Result<proto::MapHeader>> load_root(bool is_first_load);
   Task<Status> resolve(uint64_t first_block, uint64_t end_block, LocationList& locations);
@@ -80,8 +81,10 @@ class MapView {
   HashSet<uint64_t> range_indexes_;  // The ranges that may have runs.
   HashSet<uint64_t> loading_range_indexes_;
   WaitQueue range_loaded_;
+  // Absent once the map has been flattened. Each cached range is from the same side of that edit:
+  // before it, a range lacks the inherited blocks, and after it, it may lack zero entries.
   std::optional<MapReference> parent_reference_;
-  std::shared_ptr<MapView> parent_;
+  std::shared_ptr<MapView> parent_;  // Outlives `parent_reference_`, for lookups in progress.
 };
 
 }  // namespace caldera

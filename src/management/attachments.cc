@@ -37,6 +37,31 @@ Task<Result<Gateways>> load_gateways(Context context) {
   co_return gateways;
 }
 
+Status check_gateway_exists(const Gateways& gateways, const std::string& name) {
+  if (!gateways.addresses.contains(name)) {
+    return make_error(ErrorCode::kNotFound, "gateway '{}' does not exist", name);
+  }
+  return {};
+}
+
+Result<proto::MoveAttachmentsRequest> make_move_request(const proto::Membership& membership,
+                                                        const std::string& gateway) {
+  for (const proto::Membership::Service& service : membership.services()) {
+    const proto::ServiceHeartbeatRequest& member = service.registration();
+    if (member.name() != gateway || member.group().empty()) {
+      continue;
+    }
+    if (!service.is_up()) {
+      return make_error(ErrorCode::kConflict, "gateway '{}' is down", gateway);
+    }
+    proto::MoveAttachmentsRequest request;
+    request.set_group(member.group());
+    request.set_nbd_address(member.nbd_address());
+    return request;
+  }
+  return make_error(ErrorCode::kNotFound, "no gateway group has the member '{}'", gateway);
+}
+
 Status check_compatible(const Target& target, const ExistingAttachment& existing,
                         const AttachOptions& options) {
   if (options.gateway && *options.gateway != existing.gateway) {
@@ -71,6 +96,9 @@ Result<std::string> select_running_gateway(const Gateways& gateways, const Targe
 Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const Targets& targets,
                                                 std::span<const ExistingAttachment> existing,
                                                 const AttachOptions& options) {
+  if (options.gateway) {
+    RETURN_IF_ERROR(check_gateway_exists(gateways, *options.gateway));
+  }
   std::vector<Attachment> attachments(targets.size());
   for (size_t index = 0; index < targets.size(); ++index) {
     std::string& gateway = attachments[index].gateway;
@@ -84,9 +112,7 @@ Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const 
       ASSIGN_OR_RETURN(gateway,
                        select_running_gateway(gateways, targets, index, existing[index].gateway));
     }
-    if (!gateways.addresses.contains(gateway)) {
-      return make_error(ErrorCode::kNotFound, "gateway '{}' does not exist", gateway);
-    }
+    RETURN_IF_ERROR(check_gateway_exists(gateways, gateway));
   }
   return attachments;
 }
@@ -153,6 +179,20 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
   }
   options.is_shared = false;
   co_return co_await attach_targets(context, targets, std::move(existing), std::move(options));
+}
+
+Task<Status> move_volumes(Context context, std::vector<std::string> names, std::string gateway) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  CO_ASSIGN_OR_RETURN(const auto request, make_move_request(membership, gateway));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+  for (const proto::VolumeInfo& volume : volumes) {
+    if (volume.gateway() != request.group()) {
+      co_return make_error(ErrorCode::kConflict, "'{}' is not attached at gateway group '{}'",
+                           volume.name(), request.group());
+    }
+  }
+  co_return co_await apply_to_targets(context, targets, methods::kMoveAttachments, request);
 }
 
 Task<Status> detach_volumes(Context context, std::vector<std::string> names) {

@@ -32,6 +32,10 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
                                                        std::vector<SnapshotName> names,
                                                        AttachOptions options);
 
+// Makes `gateway` the member of its group that serves the volumes, from their clients' next
+// connections on. The URIs stay valid. kConflict: a volume is not attached at that group.
+Task<Status> move_volumes(Context context, std::vector<std::string> names, std::string gateway);
+
 // Returns once no gateway can serve the old URIs. Succeeds for those that are already detached.
 Task<Status> detach_volumes(Context context, std::vector<std::string> names);
 Task<Status> detach_snapshots(Context context, std::vector<SnapshotName> names);

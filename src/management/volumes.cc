@@ -17,11 +17,14 @@ VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
   return {.name = message.name(),
           .size_bytes = message.size_bytes(),
           .gateway = message.gateway().empty() ? std::nullopt : std::optional(message.gateway()),
+          .holder = message.holder().empty() ? std::nullopt : std::optional(message.holder()),
           .is_shared = message.is_shared(),
           .shard = shard,
           .snapshot_count = message.snapshot_count(),
           .stored_bytes = message.stored_bytes(),
-          .limits = make_volume_limits(message.limits())};
+          .limits = make_volume_limits(message.limits()),
+          .chain_depth = message.chain_depth(),
+          .is_flattening = message.is_flattening()};
 }
 
 // Applies the change in `prototype` to `names`, as one cluster operation for each batch.
@@ -100,7 +103,7 @@ Task<Status> create_volumes(Context context, std::vector<std::string> names, uin
 }
 
 Task<Status> clone_volume(Context context, SnapshotName source, std::string name) {
-  return clone_volume_with_neighbor(context, std::move(source), std::move(name), std::nullopt);
+  return clone_volumes_with_neighbor(context, std::move(source), {std::move(name)}, std::nullopt);
 }
 
 Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::string> names,
@@ -114,15 +117,17 @@ Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::stri
   co_return co_await change_volumes(context, names, std::move(request));
 }
 
-Task<Status> clone_volume_with_neighbor(Context context, SnapshotName source, std::string name,
-                                        std::optional<std::string> neighbor) {
-  CO_RETURN_IF_ERROR(validate_name("volume", name));
+Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,
+                                         std::vector<std::string> names,
+                                         std::optional<std::string> neighbor) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
   CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
+  CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
   CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(neighbor)));
   request.mutable_clone()->set_volume(source.volume);
   request.mutable_clone()->set_snapshot(source.snapshot);
-  co_return co_await change_volumes(context, {&name, 1}, std::move(request));
+  co_return co_await change_volumes(context, names, std::move(request));
 }
 
 Task<Status> delete_volumes(Context context, std::vector<std::string> names) {

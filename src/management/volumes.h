@@ -24,11 +24,14 @@ struct VolumeInfo {
   std::string name;
   uint64_t size_bytes = 0;
   std::optional<std::string> gateway;  // Absent if the volume is detached.
+  std::optional<std::string> holder;   // The gateway that has opened it, also within a group.
   bool is_shared = false;
   ShardId shard;
   uint64_t snapshot_count = 0;
   uint64_t stored_bytes = 0;  // Before coding, with its snapshots and unreclaimed overwrites.
   VolumeLimits limits;
+  uint32_t chain_depth = 0;  // An upper bound for the ancestors that remain after flattening.
+  bool is_flattening = false;
 };
 
 Task<Status> create_volumes(Context context, std::vector<std::string> names, uint64_t size_bytes);
@@ -40,8 +43,9 @@ Task<Status> clone_volume(Context context, SnapshotName source, std::string name
 // the volumes together.
 Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::string> names,
                                           uint64_t size_bytes, std::optional<std::string> neighbor);
-Task<Status> clone_volume_with_neighbor(Context context, SnapshotName source, std::string name,
-                                        std::optional<std::string> neighbor);
+Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,
+                                         std::vector<std::string> names,
+                                         std::optional<std::string> neighbor);
 
 // Deletes volumes with their snapshots. Clones keep their data. kConflict: a volume or one of its
 // snapshots is attached.

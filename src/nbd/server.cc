@@ -39,8 +39,10 @@ Task<Result<std::unique_ptr<BlockDevice>>> finish_handshake(Stream& stream, Hand
         co_return device;
       }
       device->reset();
-    } else if (handshake.pending_option == Option::kExportName) {
-      co_return device;  // This option has no error reply.
+    } else if (handshake.pending_option == Option::kExportName ||
+               has_error(device, ErrorCode::kConflict)) {
+      // The first has no error reply. After the second, the client must connect again.
+      co_return device;
     } else {
       reject_export(stream, handshake, device.error());
     }

@@ -99,6 +99,10 @@ struct Run {
   friend bool operator==(const Run&, const Run&) = default;
 };
 
+// The first version of a map with a parent. It has no entries until flattening adds the parent's
+// blocks, which therefore are older than every write and part of every snapshot.
+inline constexpr Version kInheritedVersion(1);
+
 // A retained version of a map.
 struct MapReference {
   ShardId shard;

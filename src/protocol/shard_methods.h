@@ -32,5 +32,6 @@ inline constexpr rpc::Method<proto::ListReferencesRequest, proto::ListReferences
     kListReferences{213, "list_references"};
 inline constexpr rpc::Method<proto::ReportMissingRequest, proto::Empty> kReportMissing{
     214, "report_missing"};
+inline constexpr rpc::Method<proto::FlattenRequest, proto::Empty> kFlatten{230, "flatten"};
 
 }  // namespace caldera::methods

@@ -60,6 +60,10 @@ inline constexpr rpc::Method<proto::RetireNodesRequest, proto::BatchResponse> kR
     517, "retire_nodes"};
 inline constexpr rpc::Method<proto::SetVolumeLimitsRequest, proto::Empty> kSetVolumeLimits{
     518, "set_volume_limits"};
+inline constexpr rpc::Method<proto::TargetsRequest, proto::BatchResponse> kFlattenVolumes{
+    530, "flatten_volumes"};
+inline constexpr rpc::Method<proto::MoveAttachmentsRequest, proto::BatchResponse> kMoveAttachments{
+    531, "move_attachments"};
 
 }  // namespace methods
 }  // namespace caldera

@@ -13,6 +13,7 @@
 #include "protocol/shard_methods.h"
 #include "runtime/semaphore.h"
 #include "worker/compaction.h"
+#include "worker/flatten.h"
 #include "worker/job_poller.h"
 
 namespace caldera {
@@ -21,6 +22,14 @@ namespace {
 const StageHistogram kCompactionStage("compaction");
 const StageHistogram kDestageStage("destage");
 const StageHistogram kRepairStage("repair");
+const StageHistogram kFlattenStage("flatten");
+
+const StageHistogram& get_stage(const proto::Job& job) {
+  if (job.has_flatten()) {
+    return kFlattenStage;
+  }
+  return job.has_repair() ? kRepairStage : (job.has_destage() ? kDestageStage : kCompactionStage);
+}
 
 class Worker final : public JobExecutor {
  public:
@@ -52,9 +61,7 @@ class Worker final : public JobExecutor {
     const auto slot = co_await (job.has_repair() ? repair_slots_ : map_job_slots_).acquire();
     const Instant start_time = get_time();
     const Status status = co_await run_job(session, job);
-    const StageHistogram& stage =
-        job.has_repair() ? kRepairStage : (job.has_destage() ? kDestageStage : kCompactionStage);
-    stage.add(get_time() - start_time);
+    get_stage(job).add(get_time() - start_time);
     co_return status;
   }
 
@@ -65,6 +72,8 @@ class Worker final : public JobExecutor {
         co_return co_await run_compaction_job(io_, session, job.compaction(), options_.compaction);
       case proto::Job::kDestage:
         co_return co_await destage_detached_map(io_, session, MapId(job.destage().map()));
+      case proto::Job::kFlatten:
+        co_return co_await run_flatten_job(io_, session, job.flatten(), options_.compaction);
       case proto::Job::kRepair:
         co_return co_await repair_chunk(session, job.repair());
       case proto::Job::KIND_NOT_SET:

@@ -16,7 +16,7 @@ struct WorkerOptions {
   std::vector<Address> metadata_addresses;  // The replicas of the cluster group.
 
   // The jobs that run at once, over all shards. Each holds a few chunks in memory.
-  uint32_t max_job_count = 8;  // Compactions and destages.
+  uint32_t max_job_count = 8;  // Compactions, destages and flattenings.
   uint32_t max_repair_count = 4;
   // Limits the fragment bytes that this worker rebuilds. It reads 8 times as many.
   uint64_t repair_bytes_per_second = 128 * kMiB;

@@ -10,6 +10,8 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       client.write_without_space commit.FENCED commit.OUT_OF_ORDER commit.REJECTED
       log.closing_silent_session log.dropping_damaged_fragment log.raft_checkpoint_installed
       node.exit_after_failed_write node.metadata_disk_damaged node.storage_disk_damaged
+      log.NBD_connection_forwarded operation.atomic_snapshot operation.diff
+      operation.limit operation.move operation.rename rpc.flatten.conflict rpc.flatten.ok
       operation.drain process.journal_hedges rpc.commit.session_closed rpc.compact.conflict
       rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok)
   add_test(NAME cluster_simulation

@@ -60,6 +60,10 @@ BUGS = [
         "write.last_version <= write.hold->final_version.value()", "true"),
     Bug("read-released-version", "blockmap/map_view.cc",
         "CO_RETURN_IF_ERROR(check_version_retained(response.header()));", ""),
+    Bug("keep-parent-after-flattening", "blockmap/map_view.cc",
+        "if (response.header().has_parent() != parent_reference_.has_value()) {", "if (false) {"),
+    Bug("flatten-newest-version", "metadata/shard/mutations.cc",
+        "retained.empty() ? modified.version : retained.begin()->first", "modified.version"),
     Bug("no-orphan-sweep", "storage/sweeper.cc",
         "return id.shard != shard;", "return id.shard == shard;"),
 ]

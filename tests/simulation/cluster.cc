@@ -4,6 +4,7 @@
 #include "gateway/nbd_acceptor.h"
 #include "management/status.h"
 #include "nbd/wire.h"
+#include "simulation/load_balancer.h"
 #include "storage/storage_node.h"
 
 namespace caldera::simulation {
@@ -54,6 +55,14 @@ Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOpt
   client_.start([this](Runtime runtime) {
     return std::make_unique<ClusterClient>(runtime, ClusterClientOptions{metadata_addresses_});
   });
+  if (const GatewayGroupOptions& group = configuration_.gateway.group; !group.name.empty()) {
+    std::vector<Address> members;
+    for (const Node* node : get_nodes(NodeRole::kGateway)) {
+      members.push_back(node->process.get_address(nbd::kDefaultPort));
+    }
+    client_.spawn(
+        run_load_balancer(client_.get_runtime(), parse_address(group.address).value(), members));
+  }
 }
 
 Cluster::~Cluster() {

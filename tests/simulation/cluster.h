@@ -26,7 +26,8 @@ struct ClusterConfiguration {
   uint32_t worker_count = 1;
   SimulatedDiskOptions disk;
 
-  // The Cluster sets the names and the addresses.
+  // The Cluster sets the names and the addresses. The address of a gateway group must be on the
+  // client's host, where a load balancer then listens.
   StorageOptions storage;
   MetadataOptions metadata{.initial_shard_count = 1};
   GatewayOptions gateway;

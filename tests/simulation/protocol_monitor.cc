@@ -20,7 +20,7 @@ std::string_view find_method_name(uint16_t id, Methods... candidates) {
 std::string_view get_method_name(uint16_t id) {
   using namespace methods;
   return find_method_name(id, kAppend, kPut, kRead, kDelete, kOpenSession, kOpenAttachment, kCommit,
-                          kLoadRange, kDestage, kCompact, kRepair, kReportMissing);
+                          kLoadRange, kDestage, kCompact, kFlatten, kRepair, kReportMissing);
 }
 
 std::string_view format_result(const Result<std::string_view>& result) {
@@ -94,6 +94,11 @@ std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const R
     const auto compaction = parse_message<proto::CompactRequest>(request.body);
     for (const proto::Chunk& chunk : compaction.added_chunks()) {
       check_chunk(ShardId(compaction.shard()), chunk);
+    }
+  } else if (request.method_id == methods::kFlatten.id) {
+    const auto flatten = parse_message<proto::FlattenRequest>(request.body);
+    for (const proto::Chunk& chunk : flatten.addition().chunks()) {
+      check_chunk(ShardId(flatten.shard()), chunk);
     }
   } else if (request.method_id == methods::kRepair.id) {
     const auto repair = parse_message<proto::RepairRequest>(request.body);

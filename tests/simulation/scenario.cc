@@ -132,6 +132,10 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.faults = draw_fault_options(random);
   scenario.round_count = draw_one_of(random, {1, 1, 1, 2});
   scenario.round_duration = random.draw_duration(6s, 20s) / scenario.round_count;
+  scenario.workload.has_disk_pair = random.draw_bool(0.2);
+  if (random.draw_bool(0.3)) {
+    scenario.cluster.gateway.group = {"group", fmt::format("{}:10809", Cluster::kClientHost)};
+  }
   if (scenario.workload.fills_cluster) {
     scenario.cluster.disk.size = 2 * kMiB;
   }

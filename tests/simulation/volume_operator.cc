@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "management/attachments.h"
+#include "management/changes.h"
+#include "management/flatten.h"
 #include "management/snapshots.h"
 #include "management/volumes.h"
 #include "simulation/nbd_requests.h"
@@ -12,6 +14,7 @@ namespace caldera::simulation {
 namespace {
 
 constexpr Duration kWriteRetryDelay = 500ms;
+constexpr Duration kMinLimitedDuration = 800ms;  // Below 1 s, because clock rates differ.
 
 Status add_context(Status status, std::string_view subject) {
   return status ? status : make_error(status.error().code, "{}: {}", subject, status.error());
@@ -40,9 +43,9 @@ void VolumeOperator::stop_load() {
 
 Task<Status> VolumeOperator::run_random_operation() {
   SeededRandom& random = context_.random;
-  const uint64_t choice = random.draw_below(10);
-  if (choice == 0) {
-    co_return co_await resize_volume();
+  const uint64_t choice = random.draw_below(14);
+  if (choice == 0 || choice >= 10) {
+    co_return co_await reconfigure_volume();
   }
   if (choice == 1 && load_) {
     co_return co_await detach_volume();
@@ -59,6 +62,7 @@ Task<Status> VolumeOperator::run_random_operation() {
     co_return co_await roll_back_volume(snapshot);
   }
   CO_RETURN_IF_ERROR(co_await verify_snapshot(snapshot));
+  CO_RETURN_IF_ERROR(co_await verify_differences());
   co_return choice == 8 ? Status() : co_await delete_snapshot(snapshot);
 }
 
@@ -81,6 +85,13 @@ Task<Status> VolumeOperator::verify_progress() {
   while (!co_await load_->write_once({0, kCellsPerBlock})) {
     co_await sleep_for(kWriteRetryDelay);
   }
+  const management::Context context = context_.cluster.make_context();
+  CO_RETURN_IF_ERROR(co_await management::wait_until_flattened(context, {name_}));
+  CO_ASSIGN_OR_RETURN(const auto volume, co_await management::get_volume_info(context, name_));
+  if (is_flattening_requested_ && volume.chain_depth != 0) {
+    co_return make_error(ErrorCode::kCorrupt, "chain_depth={} after flattening",
+                         volume.chain_depth);
+  }
   co_return Status();
 }
 
@@ -93,7 +104,7 @@ Task<Status> VolumeOperator::verify_content() {
   for (const std::string& snapshot : std::views::keys(snapshots_)) {
     CO_RETURN_IF_ERROR(co_await verify_snapshot(snapshot));
   }
-  co_return Status();
+  co_return snapshots_.empty() ? Status() : co_await verify_differences();
 }
 
 Task<Status> VolumeOperator::delete_volume() {
@@ -113,6 +124,7 @@ Task<Status> VolumeOperator::attach_volume(bool is_forced) {
       const auto attachments,
       co_await management::attach_volumes(context_.cluster.make_context(), {name_}, options));
   retire_load();
+  gateway_ = *options.gateway;
   CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
   load_ = std::make_unique<AttachmentLoad>(
       context_, model_,
@@ -175,6 +187,28 @@ Task<Status> VolumeOperator::verify_snapshot(std::string snapshot) {
   co_return Status();
 }
 
+// Checks that the changed ranges turn one random snapshot into another.
+Task<Status> VolumeOperator::verify_differences() {
+  auto [base, restored] = draw_element(context_.random, snapshots_);
+  const auto& [target, expected] = draw_element(context_.random, snapshots_);
+  record_operation("diff", fmt::format("{} {}", base, target));
+  CO_ASSIGN_OR_RETURN(const auto ranges,
+                      co_await management::list_changed_ranges(context_.cluster.make_context(),
+                                                               {name_, base}, {name_, target}));
+  restored.resize(expected.size(), kZeros);
+  for (const management::ChangedRange& range : ranges) {
+    for (uint32_t cell = range.offset / kBlockSize * kCellsPerBlock;
+         get_cell_offset(cell) < range.offset + range.length; ++cell) {
+      restored.at(cell) = range.is_zero ? kZeros : expected.at(cell);
+    }
+  }
+  if (restored != expected) {
+    co_return make_error(ErrorCode::kCorrupt, "the difference from {} does not restore {}", base,
+                         target);
+  }
+  co_return Status();
+}
+
 Task<Status> VolumeOperator::delete_snapshot(std::string snapshot) {
   record_operation("delete_snapshot", snapshot);
   snapshots_.erase(snapshot);
@@ -187,7 +221,21 @@ Task<Status> VolumeOperator::roll_back_volume(std::string snapshot) {
   CO_RETURN_IF_ERROR(
       co_await management::roll_back_snapshot(context_.cluster.make_context(), {name_, snapshot}));
   model_ = std::make_shared<VolumeModel>(snapshots_.at(snapshot));
+  is_flattening_requested_ = false;
   co_return co_await attach_volume(false);
+}
+
+Task<Status> VolumeOperator::reconfigure_volume() {
+  const bool is_in_group =
+      load_ && gateway_ == context_.cluster.get_configuration().gateway.group.name;
+  if (is_in_group && context_.random.draw_bool(0.4)) {
+    return move_volume();
+  }
+  const auto operation =
+      draw_one_of(context_.random, {&VolumeOperator::resize_volume, &VolumeOperator::limit_volume,
+                                    &VolumeOperator::rename_volume, &VolumeOperator::flatten_volume,
+                                    &VolumeOperator::flatten_volume});
+  return (this->*operation)();
 }
 
 Task<Status> VolumeOperator::resize_volume() {
@@ -202,7 +250,68 @@ Task<Status> VolumeOperator::resize_volume() {
   co_return Status();
 }
 
+Task<Status> VolumeOperator::limit_volume() {
+  const management::VolumeLimits limits{
+      .iops = draw_one_of<uint32_t>(context_.random, {0, 50}),
+      .bytes_per_second = draw_one_of<uint64_t>(context_.random, {0, kMiB})};
+  record_operation("limit", fmt::format("{} {}", limits.iops, limits.bytes_per_second));
+  CO_RETURN_IF_ERROR(
+      co_await management::set_volume_limits(context_.cluster.make_context(), name_, limits));
+  co_return load_&& limits.iops != 0 ? co_await verify_iops_limit(limits.iops) : Status();
+}
+
+// The credit covers one second, so the requests of two seconds need another one.
+Task<Status> VolumeOperator::verify_iops_limit(uint32_t iops) {
+  CO_ASSIGN_OR_RETURN(const auto client,
+                      co_await connect_with_retries(context_.network, load_->get_target().uri));
+  std::vector<Task<Result<Buffer>>> reads;
+  std::generate_n(std::back_inserter(reads), 2 * iops,
+                  [&] { return client->call(nbd::Command::kRead, 0, 1); });
+  const Instant deadline = get_time() + kMinLimitedDuration;
+  const auto replies = co_await run_until_deadline(wait_for_all(std::move(reads)), deadline);
+  if (replies && get_time() < deadline &&
+      std::ranges::all_of(*replies, &Result<Buffer>::has_value)) {
+    co_return make_error(ErrorCode::kCorrupt, "{} reads exceeded iops={}", replies->size(), iops);
+  }
+  co_return Status();
+}
+
+Task<Status> VolumeOperator::rename_volume() {
+  const std::string new_name =
+      name_.ends_with("-b") ? name_.substr(0, name_.size() - 2) : name_ + "-b";
+  record_operation("rename", new_name);
+  const management::Context context = context_.cluster.make_context();
+  const std::string old_name = std::exchange(name_, new_name);
+  CO_RETURN_IF_ERROR(co_await management::rename_volume(context, old_name, new_name));
+  CO_ASSIGN_OR_RETURN(const auto volume, co_await management::get_volume_info(context, new_name));
+  if (volume.name != new_name ||
+      !has_error(co_await management::get_volume_info(context, old_name), ErrorCode::kNotFound)) {
+    co_return make_error(ErrorCode::kCorrupt, "the name {} is still in use", old_name);
+  }
+  co_return Status();
+}
+
+// Does not wait, so that the copy overlaps with all other operations.
+Task<Status> VolumeOperator::flatten_volume() {
+  record_operation("flatten");
+  is_flattening_requested_ = true;
+  return management::start_flattening(context_.cluster.make_context(), {name_});
+}
+
+Task<Status> VolumeOperator::move_volume() {
+  const std::vector<Node*> gateways = context_.cluster.get_nodes(NodeRole::kGateway);
+  const std::string member = draw_element(context_.random, gateways)->get_name();
+  record_operation("move", member);
+  const Status status =
+      co_await management::move_volumes(context_.cluster.make_context(), {name_}, member);
+  co_return !status && status.error().message.ends_with("is down") ? Status() : status;
+}
+
 std::string VolumeOperator::draw_gateway() {
+  const std::string& group = context_.cluster.get_configuration().gateway.group.name;
+  if (!group.empty() && context_.random.draw_bool(0.8)) {
+    return group;
+  }
   const std::vector<Node*> gateways = context_.cluster.get_nodes(NodeRole::kGateway);
   return draw_element(context_.random, gateways)->get_name();
 }

@@ -23,13 +23,14 @@ class VolumeOperator {
   Task<Status> start_load();
   void stop_load();
 
-  // Creates, verifies or deletes a snapshot, rolls back, resizes, reattaches or takes over.
+  // Creates, verifies, compares or deletes snapshots, rolls back, reconfigures the volume,
+  // reattaches or takes over.
   Task<Status> run_random_operation();
 
   // Creates the volume `name` from a random snapshot, and returns its content.
   Task<Result<CellValues>> create_clone(std::string name);
 
-  // Returns once a write has been acknowledged.
+  // Returns once a write has been acknowledged, and a requested flattening is complete.
   Task<Status> verify_progress();
 
   // Reads the whole volume and all its snapshots.
@@ -44,9 +45,16 @@ class VolumeOperator {
   Task<Status> create_snapshot();
   Task<Result<CellValues>> read_snapshot(std::string snapshot, uint32_t cell_count);
   Task<Status> verify_snapshot(std::string snapshot);
+  Task<Status> verify_differences();
   Task<Status> delete_snapshot(std::string snapshot);
   Task<Status> roll_back_volume(std::string snapshot);
+  Task<Status> reconfigure_volume();
   Task<Status> resize_volume();
+  Task<Status> limit_volume();
+  Task<Status> verify_iops_limit(uint32_t iops);
+  Task<Status> rename_volume();
+  Task<Status> flatten_volume();
+  Task<Status> move_volume();
   std::string draw_gateway();
   void record_operation(std::string_view operation, std::string_view argument = {});
 
@@ -56,6 +64,8 @@ class VolumeOperator {
   std::map<std::string, CellValues> snapshots_;
   uint32_t created_snapshot_count_ = 0;
   uint32_t attachment_count_ = 0;
+  std::string gateway_;                           // Of the last attachment.
+  bool is_flattening_requested_ = false;          // Since the last rollback.
   std::unique_ptr<AttachmentLoad> load_;          // Null while the volume is detached.
   std::unique_ptr<AttachmentLoad> revoked_load_;  // Keeps using the previous URI.
 };

@@ -2,6 +2,7 @@
 
 #include "management/attachments.h"
 #include "management/volumes.h"
+#include "simulation/disk_pair.h"
 #include "simulation/nbd_requests.h"
 #include "simulation/random_choice.h"
 
@@ -50,6 +51,9 @@ void Workload::start() {
   is_stopping_ = false;
   for (auto volume = volumes_.begin(); volume != volumes_.end(); ++volume) {
     spawn_checked(volume->get_name(), operate_volume(volume));
+  }
+  if (context_.options.has_disk_pair) {
+    spawn_checked("disk pair", operate_disk_pair());
   }
   if (context_.options.fills_cluster) {
     spawn_checked("fill", fill_cluster());
@@ -100,6 +104,18 @@ Task<Status> Workload::add_clone(VolumeOperator& source) {
   CO_ASSIGN_OR_RETURN(const CellValues content, co_await source.create_clone(name));
   spawn_checked(name, operate_volume(volumes_.emplace(volumes_.end(), context_, name, content)));
   co_return Status();
+}
+
+Task<Status> Workload::operate_disk_pair() {
+  DiskPair disks(context_, {make_volume_name(), make_volume_name()});
+  CO_RETURN_IF_ERROR(co_await disks.create_volumes());
+  TaskScope writer;
+  writer.spawn(expect_success(context_.report, "disk pair", disks.write_sequence()));
+  while (co_await wait_for_next_operation(context_.options.max_operation_interval)) {
+    CO_RETURN_IF_ERROR(co_await disks.verify_snapshot());
+  }
+  writer.cancel_all();
+  co_return co_await disks.delete_volumes();
 }
 
 // Takes all free space with an extra volume, and deletes it when the workload stops.

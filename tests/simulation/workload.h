@@ -36,6 +36,7 @@ class Workload {
   void spawn_checked(std::string subject, Task<Status> task);
   Task<Status> operate_volume(VolumePosition volume);
   Task<Status> add_clone(VolumeOperator& source);
+  Task<Status> operate_disk_pair();
   Task<Status> fill_cluster();
   Task<Status> drain_node();
   Task<Status> visit_volumes(Task<Status> (VolumeOperator::*method)());

@@ -4,6 +4,7 @@
 #include "cli/hypervisor_settings.h"
 #include "cli/size.h"
 #include "management/attachments.h"
+#include "management/flatten.h"
 #include "management/volumes.h"
 
 namespace caldera::cli {
@@ -12,16 +13,21 @@ namespace {
 using management::make_volume_json;
 using management::VolumeInfo;
 
+// The duration of a flattening grows with the inherited data.
+constexpr Duration kFlattenTimeout = std::chrono::days(30);
+
 struct Arguments {
   std::vector<std::string> names;
   std::string name;
   std::string source;
+  std::string gateway;
   uint64_t size_bytes = 0;
   management::AttachOptions attach;
   std::optional<std::string> format;
   std::optional<std::string> neighbor;
   management::VolumeLimits limits;
   bool is_confirmed = false;
+  bool waits_until_flattened = false;
 };
 
 std::string format_limits(const management::VolumeLimits& limits) {
@@ -76,6 +82,13 @@ Status run_detach(const GlobalOptions& options, const Arguments& arguments) {
   return {};
 }
 
+Status run_move(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      run_operation(options, management::move_volumes, arguments.names, arguments.gateway));
+  print_change(options, "Moved", "volume", arguments.names);
+  return {};
+}
+
 Status run_list(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const auto volumes, run_operation(options, management::list_volumes));
   print_list(options, volumes, {"NAME", "SIZE", "GATEWAY", "SNAPSHOTS", "STORED"}, make_volume_row,
@@ -94,6 +107,8 @@ Status run_info(const GlobalOptions& options, const Arguments& arguments) {
       {{"Name:", volume.name},
        {"Size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)},
        {"Gateway:", format_gateway(volume)},
+       {"Holder:", volume.holder.value_or("-")},
+       {"Chain depth:", volume.is_flattening ? "flattening" : std::to_string(volume.chain_depth)},
        {"Snapshots:", std::to_string(volume.snapshot_count)},
        {"Shard:", std::to_string(volume.shard.value)},
        {"Stored:", format_size(volume.stored_bytes)},
@@ -117,9 +132,20 @@ Status run_limit(const GlobalOptions& options, const Arguments& arguments) {
 
 Status run_clone(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto source, management::parse_snapshot_name(arguments.source));
-  RETURN_IF_ERROR(run_operation(options, management::clone_volume_with_neighbor, source,
-                                arguments.name, arguments.neighbor));
-  print_change(options, "Created", "volume", {arguments.name});
+  RETURN_IF_ERROR(run_operation(options, management::clone_volumes_with_neighbor, source,
+                                arguments.names, arguments.neighbor));
+  print_change(options, "Created", "volume", arguments.names);
+  return {};
+}
+
+Status run_flatten(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(run_operation(options, management::start_flattening, arguments.names));
+  if (arguments.waits_until_flattened) {
+    RETURN_IF_ERROR(run_operation_for(options.get_timeout(kFlattenTimeout), options,
+                                      management::wait_until_flattened, arguments.names));
+  }
+  print_change(options, arguments.waits_until_flattened ? "Flattened" : "Started to flatten",
+               "volume", arguments.names);
   return {};
 }
 
@@ -161,6 +187,9 @@ void add_volume_commands(Command& program) {
       .add_flag("--shared", arguments.attach.is_shared, "Let all connections write");
   group.add_command("detach", "Detach volumes, and revoke their URIs", run_detach, arguments)
       .add_text_list("NAME", arguments.names, "The volumes");
+  group.add_command("move", "Move volumes within their gateway group", run_move, arguments)
+      .add_text_list("NAME", arguments.names, "The volumes")
+      .add_text("--gateway", arguments.gateway, "The member that is to serve them");
   group.add_command("list", "List all volumes", run_list);
   group.add_command("info", "Describe a volume", run_info, arguments)
       .add_text("NAME", arguments.name, "The volume");
@@ -175,10 +204,13 @@ void add_volume_commands(Command& program) {
                 "Bytes per second (default: unlimited)")
       .add_count("--burst-seconds", arguments.limits.burst_seconds,
                  "For how long an idle volume accumulates credit", 1, management::kMaxBurstSeconds);
-  group.add_command("clone", "Create a volume from a snapshot", run_clone, arguments)
+  group.add_command("clone", "Create volumes from a snapshot", run_clone, arguments)
       .add_text("SOURCE", arguments.source, "The snapshot, as VOLUME@SNAPSHOT")
-      .add_text("NAME", arguments.name, "The new volume")
+      .add_text_list("NAME", arguments.names, "The new volumes")
       .add_optional_text("--shard-of", arguments.neighbor, neighbor_description);
+  group.add_command("flatten", "Copy the data that volumes inherit", run_flatten, arguments)
+      .add_text_list("NAME", arguments.names, "The volumes, which may be attached")
+      .add_flag("--wait", arguments.waits_until_flattened, "Return when the copy is complete");
   group.add_command("rename", "Rename a volume", run_rename, arguments)
       .add_text("NAME", arguments.source, "The volume")
       .add_text("NEW_NAME", arguments.name, "Its new name");

@@ -118,6 +118,7 @@ class OperationStep {
                          if (request_.has_clone()) {
                            item.set_size_bytes(pins.pins(index).size_bytes());
                            *item.mutable_parent() = pins.pins(index).reference();
+                           item.set_parent_chain_depth(pins.pins(index).chain_depth());
                          } else {
                            item.set_size_bytes(request_.create().size_bytes());
                          }

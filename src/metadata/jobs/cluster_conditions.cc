@@ -45,7 +45,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
 void ClusterConditions::record_space(std::vector<const proto::NodeSpace*> spaces,
                                      size_t shard_count) {
   if (healthy_hosts_.size() < kFragmentCount) {
-    relocation_capacity_ = 0;
+    available_block_count_ = relocation_capacity_ = 0;
     return;
   }
   // A chunk needs 11 nodes, so no node's space counts beyond that of the one in 11th position.
@@ -60,6 +60,7 @@ void ClusterConditions::record_space(std::vector<const proto::NodeSpace*> spaces
     used_bytes += space->used_bytes();
   }
   free_fraction_ = compute_free_fraction(available_bytes, used_bytes);
+  available_block_count_ = available_bytes / kFragmentCount * kDataFragmentCount / kBlockSize;
   const uint64_t free_block_count = free_bytes / kFragmentCount * kDataFragmentCount / kBlockSize;
   relocation_capacity_ =
       static_cast<uint64_t>(static_cast<double>(free_block_count) * kRelocationShareOfFreeSpace) /

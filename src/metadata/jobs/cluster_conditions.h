@@ -27,6 +27,9 @@ class ClusterConditions {
   // The free share of the space that user writes may fill, in [0, 1].
   double get_free_fraction() const { return free_fraction_; }
 
+  // The blocks that user writes may still fill.
+  uint64_t get_available_block_count() const { return available_block_count_; }
+
   // The blocks that one shard's compactions may write at once, reserves included.
   uint64_t get_relocation_capacity() const { return relocation_capacity_; }
 
@@ -36,6 +39,7 @@ class ClusterConditions {
   HashMap<NodeId, Node> nodes_;
   HashSet<HostId> healthy_hosts_;
   double free_fraction_ = 1;
+  uint64_t available_block_count_ = 0;
   uint64_t relocation_capacity_ = 0;
 };
 

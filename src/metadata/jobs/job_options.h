@@ -29,7 +29,8 @@ struct JobOptions {
   uint64_t max_relocated_block_count = 256 * kMiB / kBlockSize;
   uint32_t small_chunk_block_count = 512 * kKiB / kBlockSize;
 
-  Duration destage_delay = 2s;  // Since a map with a tail lost its holder.
+  Duration destage_delay = 2s;       // Since a map with a tail lost its holder.
+  size_t max_flatten_job_count = 2;  // Leaves the workers' other slots to compaction.
 
   // How long a node must be down before the only unavailable fragment of a chunk is rebuilt. It is
   // divided by the square of the number of unavailable fragments.

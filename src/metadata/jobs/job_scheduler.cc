@@ -8,10 +8,29 @@ namespace {
 // A job's identifier is its term followed by this many bits of a counter.
 constexpr uint32_t kJobCounterBits = 40;
 
+// Whether `map` has a tail and no gateway to destage it.
+bool needs_destage(const MapState& map) { return map.holder == SessionId() && !map.tail.empty(); }
+
+bool needs_flattening(const MapState& map) { return map.flattening.has_value(); }
+
+proto::FlattenJob make_flatten_job(const MapState& map, const ClusterConditions& cluster) {
+  proto::FlattenJob job;
+  job.set_map(map.id.value);
+  job.set_version(map.flattening.value().version.value);
+  job.set_first_range_index(map.flattening.value().next_range_index);
+  job.set_map_block_count(map.block_count);
+  job.set_available_block_count(cluster.get_available_block_count());
+  return job;
+}
+
 }  // namespace
 
 JobScheduler::JobScheduler(const ShardState& state, uint64_t term, const JobOptions& options)
-    : state_(state), term_(term), options_(options) {
+    : state_(state),
+      term_(term),
+      options_(options),
+      destages_(state, {needs_destage, options.destage_delay, options.retry_delay}),
+      flattenings_(state, {needs_flattening, Duration::zero(), options.retry_delay}) {
   for (const auto& [id, map] : state.maps) {
     record_map_changes({&id, 1});
   }
@@ -21,6 +40,7 @@ void JobScheduler::record_map_changes(std::span<const MapId> maps) {
   for (const MapId map : maps) {
     compactions_.record_map_change(map);
     destages_.record_map_change(map);
+    flattenings_.record_map_change(map);
   }
 }
 
@@ -66,13 +86,22 @@ std::optional<proto::Job> JobScheduler::claim_job(const proto::PollJobRequest& r
 }
 
 std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& request) {
-  proto::Job job;
   if (auto repair = request.accepts_repair() ? repairs_.claim_job() : std::nullopt) {
+    proto::Job job;
     *job.mutable_repair() = *std::move(repair);
-  } else if (auto destage = request.accepts_map_job() ? destages_.claim_job() : std::nullopt) {
-    *job.mutable_destage() = *std::move(destage);
-  } else if (auto compaction =
-                 request.accepts_map_job() ? compactions_.claim_job() : std::nullopt) {
+    return job;
+  }
+  return request.accepts_map_job() ? find_map_job() : std::nullopt;
+}
+
+std::optional<proto::Job> JobScheduler::find_map_job() {
+  const bool may_flatten = flattenings_.get_claim_count() < options_.max_flatten_job_count;
+  proto::Job job;
+  if (const MapState* const detached = destages_.claim_map()) {
+    job.mutable_destage()->set_map(detached->id.value);
+  } else if (const MapState* const child = may_flatten ? flattenings_.claim_map() : nullptr) {
+    *job.mutable_flatten() = make_flatten_job(*child, cluster_);
+  } else if (auto compaction = compactions_.claim_job()) {
     *job.mutable_compaction() = *std::move(compaction);
   } else {
     return std::nullopt;
@@ -84,7 +113,9 @@ void JobScheduler::release_job(const proto::Job& job, bool has_failed) {
   if (job.has_repair()) {
     repairs_.release_job(job.repair(), has_failed);
   } else if (job.has_destage()) {
-    destages_.release_job(job.destage(), has_failed);
+    destages_.release_map(MapId(job.destage().map()), has_failed);
+  } else if (job.has_flatten()) {
+    flattenings_.release_map(MapId(job.flatten().map()), has_failed);
   } else {
     compactions_.release_job(job.compaction(), has_failed);
   }

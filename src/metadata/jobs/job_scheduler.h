@@ -5,7 +5,7 @@
 #include <span>
 
 #include "metadata/jobs/compaction_planner.h"
-#include "metadata/jobs/destage_planner.h"
+#include "metadata/jobs/map_job_planner.h"
 #include "metadata/jobs/repair_planner.h"
 
 namespace caldera {
@@ -44,6 +44,7 @@ class JobScheduler {
   };
 
   std::optional<proto::Job> find_job(const proto::PollJobRequest& request);
+  std::optional<proto::Job> find_map_job();
   void release_job(const proto::Job& job, bool has_failed);
   void remove_silent_workers();
 
@@ -52,7 +53,8 @@ class JobScheduler {
   const JobOptions& options_;
   ClusterConditions cluster_;
   CompactionPlanner compactions_{state_, cluster_, options_};
-  DestagePlanner destages_{state_, options_};
+  MapJobPlanner destages_;
+  MapJobPlanner flattenings_;
   RepairPlanner repairs_{state_, cluster_, options_};
   std::map<SessionId, Worker> workers_;
   uint64_t job_count_ = 0;

@@ -50,6 +50,7 @@ void begin_hold(ShardState& state, AttachmentId id, const proto::OpenAttachmentR
   attachment.session = session;
   attachment.holder_token = request.holder_token();
   attachment.holder_address = request.nbd_address();
+  attachment.destination_address.clear();
   state.current_holds.emplace(session, id);
   if (!attachment.target.snapshot.empty()) {
     attachment.epoch = attachment.epoch + 1;
@@ -102,6 +103,24 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
 Status detach_target(ShardState& state, const proto::Target& target) {
   ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, target));
   remove_attachment(state, *field);
+  return {};
+}
+
+Status move_attachment(ShardState& state, const proto::MoveAttachmentsRequest& request,
+                       const proto::Target& target) {
+  ASSIGN_OR_RETURN(const AttachmentId* const field, get_attachment_field(state, target));
+  AttachmentState* const attachment = state.attachments.find_mutable(*field);
+  if (attachment == nullptr || attachment->gateway != request.group()) {
+    return make_error(ErrorCode::kConflict, "{} is not attached at gateway group {}",
+                      state.format_target(from_proto(target)), request.group());
+  }
+  if (attachment->is_held && attachment->holder_address == request.nbd_address()) {
+    return {};
+  }
+  attachment->destination_address = request.nbd_address();
+  if (attachment->is_held) {
+    revoke_hold(state, *field);
+  }
   return {};
 }
 
@@ -170,6 +189,12 @@ bool is_held_by_other_member(const AttachmentState& attachment,
          attachment.holder_address != request.nbd_address();
 }
 
+bool is_reserved_for_other_member(const AttachmentState& attachment,
+                                  const proto::OpenAttachmentRequest& request) {
+  return !attachment.destination_address.empty() &&
+         attachment.destination_address != request.nbd_address();
+}
+
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request) {
   const SessionId session(request.session());
@@ -181,6 +206,11 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
       attachment->session != SessionId(request.expired_session())) {
     return make_error(ErrorCode::kConflict, "another member of group {} holds attachment {}",
                       request.group(), id);
+  }
+  if (is_reserved_for_other_member(*attachment, request) &&
+      attachment->destination_address != request.expired_destination()) {
+    return make_error(ErrorCode::kConflict, "attachment {} is moving to the gateway at {}", id,
+                      attachment->destination_address);
   }
   const bool is_last_holder = attachment->holder_token == request.holder_token();
   if (request.is_resume() && !is_last_holder) {
@@ -200,6 +230,13 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
     begin_hold(state, id, request);
   }
   return describe_hold(state, state.attachments.get(id));
+}
+
+Result<proto::BatchResponse> move_attachments(ShardState& state,
+                                              const proto::MoveAttachmentsRequest& request) {
+  return apply_batch(state, request.targets(), [&](ShardState& modified, const auto& target) {
+    return move_attachment(modified, request, target);
+  });
 }
 
 Result<proto::Empty> set_volume_limits(ShardState& state,

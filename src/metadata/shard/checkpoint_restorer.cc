@@ -58,6 +58,7 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
                                          .block_count = record.block_count(),
                                          .range_block_count = header.range_block_count(),
                                          .pin_owner = VolumeId(record.pin_owner()),
+                                         .chain_depth = record.chain_depth(),
                                          .is_writable = header.is_writable(),
                                          .epoch = Epoch(header.epoch()),
                                          .holder = SessionId(record.holder()),
@@ -67,6 +68,10 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
                                          .release_count = record.release_count()});
   if (header.has_parent()) {
     map.parent = from_proto(header.parent());
+  }
+  if (record.has_flattening()) {
+    map.flattening = {Version(record.flattening().version()),
+                      record.flattening().next_range_index()};
   }
   for (int index = 0; index < header.snapshot_versions_size(); ++index) {
     map.retained_versions[Version(header.snapshot_versions(index))] =
@@ -133,7 +138,8 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
                                 .epoch = Epoch(record.epoch()),
                                 .session = SessionId(record.session()),
                                 .holder_token = record.holder_token(),
-                                .holder_address = record.holder_address()});
+                                .holder_address = record.holder_address(),
+                                .destination_address = record.destination_address()});
   if (record.is_held()) {
     state.current_holds.emplace(record.session(), id);
   }

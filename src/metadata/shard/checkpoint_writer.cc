@@ -57,6 +57,11 @@ CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
   output.set_pin_owner(map.pin_owner.value);
   output.set_holder(map.holder.value);
   output.set_release_count(map.release_count);
+  output.set_chain_depth(map.chain_depth);
+  if (map.flattening) {
+    output.mutable_flattening()->set_version(map.flattening->version.value);
+    output.mutable_flattening()->set_next_range_index(map.flattening->next_range_index);
+  }
   for (const auto& [version, reference_count] : map.retained_versions) {
     output.add_retention_counts(reference_count);
   }
@@ -116,6 +121,7 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_session(attachment.session.value);
   output.set_holder_token(attachment.holder_token);
   output.set_holder_address(attachment.holder_address);
+  output.set_destination_address(attachment.destination_address);
   return record;
 }
 

@@ -27,11 +27,15 @@ Result<proto::BatchResponse> detach_targets(ShardState& state,
 // Not a command. Fails with kFenced unless the secret and the gateway of `request` are current.
 Result<const AttachmentState*> authenticate_attachment(const ShardState& state,
                                                        const proto::OpenAttachmentRequest& request);
-// Not a command. The members are those of the gateway group in `request`.
+// Not commands. The members are those of the gateway group in `request`.
 bool is_held_by_other_member(const AttachmentState& attachment,
                              const proto::OpenAttachmentRequest& request);
+bool is_reserved_for_other_member(const AttachmentState& attachment,
+                                  const proto::OpenAttachmentRequest& request);
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request);
+Result<proto::BatchResponse> move_attachments(ShardState& state,
+                                              const proto::MoveAttachmentsRequest& request);
 Result<proto::Empty> set_volume_limits(ShardState& state,
                                        const proto::SetVolumeLimitsRequest& request);
 Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldRequest& request);
@@ -44,6 +48,11 @@ Result<proto::CommitResponse> commit_entries(ShardState& state,
 // destage_command.cc and compact_command.cc
 Result<proto::Empty> destage_tail(ShardState& state, const proto::DestageRequest& request);
 Result<proto::Empty> compact_runs(ShardState& state, const proto::CompactRequest& request);
+
+// flatten_commands.cc
+Result<proto::BatchResponse> flatten_volumes(ShardState& state,
+                                             const proto::TargetsRequest& request);
+Result<proto::Empty> advance_flattening(ShardState& state, const proto::FlattenRequest& request);
 
 // repair_commands.cc
 Result<proto::Empty> repair_chunk(ShardState& state, const proto::RepairRequest& request);
@@ -108,14 +117,17 @@ inline constexpr Command kPinSnapshots{22, pin_snapshots};
 inline constexpr Command kUnpinSnapshots{23, unpin_snapshots};
 inline constexpr Command kConfirmUnpins{24, confirm_unpins};
 inline constexpr Command kSetVolumeLimits{25, set_volume_limits};
+inline constexpr Command kFlattenVolumes{26, flatten_volumes};
+inline constexpr Command kFlatten{27, advance_flattening};
+inline constexpr Command kMoveAttachments{28, move_attachments};
 inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
 
 inline constexpr std::tuple kAllCommands{
-    kOpenSession,     kAdvanceWatermark, kCloseSession,   kAttach,          kDetach,
-    kOpenAttachment,  kReleaseHold,      kExpireHolds,    kCommit,          kDestage,
-    kCompact,         kRepair,           kMarkMissing,    kRetireNodes,     kCreateVolumes,
-    kDeleteVolumes,   kResizeVolumes,    kRenameVolumes,  kRollbackVolumes, kCreateSnapshots,
-    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots, kConfirmUnpins,   kSetVolumeLimits,
-    kDropUnusedRanges};
+    kOpenSession,     kAdvanceWatermark, kCloseSession,    kAttach,          kDetach,
+    kOpenAttachment,  kReleaseHold,      kExpireHolds,     kCommit,          kDestage,
+    kCompact,         kRepair,           kMarkMissing,     kRetireNodes,     kCreateVolumes,
+    kDeleteVolumes,   kResizeVolumes,    kRenameVolumes,   kRollbackVolumes, kCreateSnapshots,
+    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots,  kConfirmUnpins,   kSetVolumeLimits,
+    kFlattenVolumes,  kFlatten,          kMoveAttachments, kDropUnusedRanges};
 
 }  // namespace caldera::commands

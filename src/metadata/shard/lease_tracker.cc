@@ -40,6 +40,11 @@ void LeaseTracker::record_revocation(SessionId session, HoldId hold) {
   hold_revoked_.notify_all();
 }
 
+bool LeaseTracker::try_redirect(HoldId hold) {
+  const Instant now = get_time();
+  return now < redirect_deadlines_.try_emplace(hold, now + options_.lease_duration).first->second;
+}
+
 Task<> LeaseTracker::run_expiry_loop() {
   while (is_term_current()) {
     for (auto& [session, request] : take_expired_holds()) {
@@ -79,6 +84,10 @@ Task<> LeaseTracker::run_timeout_loop() {
     const ShardState& state = replica_.get_state();
     std::erase_if(sessions_,
                   [&](const auto& entry) { return !state.sessions.contains(entry.first); });
+    std::erase_if(redirect_deadlines_, [&](const auto& entry) {
+      const AttachmentState* const attachment = state.attachments.find(entry.first.attachment);
+      return attachment == nullptr || attachment->epoch != entry.first.epoch;
+    });
     std::vector<SessionId> silent_sessions;
     for (const auto& [id, session] : state.sessions) {
       SessionTimers& timers = sessions_[id];

@@ -30,6 +30,10 @@ class LeaseTracker {
 
   void record_revocation(SessionId session, HoldId hold);
 
+  // Returns whether a client is still sent to the destination of the move that followed `hold`. The
+  // destination has one lease duration from the first call to open the attachment.
+  bool try_redirect(HoldId hold);
+
  private:
   struct SessionTimers {
     Instant lease_start_time = Instant::min();
@@ -55,6 +59,7 @@ class LeaseTracker {
   Instant term_start_time_ = get_time();
   std::map<SessionId, SessionTimers> sessions_;
   std::multimap<Instant, SessionHold> expiry_times_;
+  std::map<HoldId, Instant> redirect_deadlines_;
   WaitQueue hold_revoked_;
   TaskScope tasks_;
 };

@@ -40,12 +40,22 @@ struct TailSegment {
   Version last_version;  // Of the newest tail entry in it.
 };
 
+// The progress of copying what a map inherits from its parent.
+struct Flattening {
+  // The oldest version that is needed, and so the one that inherits the most. It is retained.
+  Version version;
+  uint64_t next_range_index = 0;
+};
+
 struct MapState {
   MapId id;
   uint64_t block_count = 0;  // Entries lie below this block.
   uint64_t range_block_count = 0;
   std::optional<MapReference> parent;
   VolumeId pin_owner;  // For a clone: the name of its pin on `parent`. Otherwise 0.
+  // An upper bound for the number of ancestors, once the flattenings in progress have ended.
+  uint32_t chain_depth = 0;
+  std::optional<Flattening> flattening;
 
   bool is_writable = true;  // Whether a volume shows the newest version.
   Epoch epoch;

@@ -76,10 +76,39 @@ bool erase_pin(ShardState& state, VolumeId clone) {
   return has_pin;
 }
 
-// Drops the map `id` if it is unused, and then each ancestor in this shard that only it retained.
-void drop_unused_maps(ShardState& state, MapId id) {
-  while (true) {
+// Releases the version that `map` inherits from. Returns its map if that is in this shard.
+std::optional<MapId> release_parent(ShardState& state, MapState& map) {
+  const std::optional<MapReference> parent = std::exchange(map.parent, std::nullopt);
+  const VolumeId pin_owner = std::exchange(map.pin_owner, VolumeId());
+  if (!parent) {
+    return std::nullopt;
+  }
+  if (parent->shard != state.shard) {
+    state.pending_unpins.emplace(pin_owner, parent->shard);
+    return std::nullopt;
+  }
+  if (pin_owner != VolumeId() && !erase_pin(state, pin_owner)) {
+    return std::nullopt;
+  }
+  decrement_retention(modify_map(state, parent->map), parent->version);
+  return parent->map;
+}
+
+// A flattening alone does not keep its map.
+void cancel_unneeded_flattening(MapState& map) {
+  if (map.flattening && !map.is_writable && map.retained_versions.size() == 1 &&
+      map.retained_versions.begin()->second == 1) {
+    map.flattening.reset();
+    map.retained_versions.clear();
+  }
+}
+
+// Drops the map `next` if it is unused, and then each ancestor in this shard that only it retained.
+void drop_unused_maps(ShardState& state, std::optional<MapId> next) {
+  while (next) {
+    const MapId id = *next;
     MapState& map = modify_map(state, id);
+    cancel_unneeded_flattening(map);
     if (!map.is_unused()) {
       return;
     }
@@ -89,21 +118,8 @@ void drop_unused_maps(ShardState& state, MapId id) {
     }
     state.unused_maps.erase(id);
     unreference_objects(state, map);
-    const std::optional<MapReference> parent = map.parent;
-    const VolumeId pin_owner = map.pin_owner;
+    next = release_parent(state, map);
     state.maps.erase(id);
-    if (!parent) {
-      return;
-    }
-    if (parent->shard != state.shard) {
-      state.pending_unpins.emplace(pin_owner, parent->shard);
-      return;
-    }
-    if (pin_owner != VolumeId() && !erase_pin(state, pin_owner)) {
-      return;
-    }
-    id = parent->map;
-    decrement_retention(modify_map(state, id), parent->version);
   }
 }
 
@@ -160,6 +176,33 @@ void remove_segments(ShardState& state, MapState& map, Version version) {
 
 void retain_version(ShardState& state, MapId map, Version version) {
   ++modify_map(state, map).retained_versions[version];
+}
+
+void retain_parent_version(ShardState& state, MapId map, Version version) {
+  retain_version(state, map, version);
+  if (state.maps.get(map).chain_depth >= kMaxChainDepth) {
+    start_flattening(state, map);
+  }
+}
+
+void start_flattening(ShardState& state, MapId map) {
+  MapState& modified = modify_map(state, map);
+  if (!modified.parent || modified.flattening) {
+    return;
+  }
+  const auto& retained = modified.retained_versions;
+  const Version version = retained.empty() ? modified.version : retained.begin()->first;
+  modified.flattening = Flattening{version};
+  modified.chain_depth = 0;
+  retain_version(state, map, version);
+}
+
+void finish_flattening(ShardState& state, MapId map) {
+  MapState& modified = modify_map(state, map);
+  decrement_retention(modified, std::exchange(modified.flattening, std::nullopt).value().version);
+  ++modified.release_count;  // Compaction can now drop zero entries.
+  ++modified.edit_count;
+  drop_unused_maps(state, release_parent(state, modified));
 }
 
 void release_version(ShardState& state, MapId map, Version version) {

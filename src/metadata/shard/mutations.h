@@ -7,6 +7,9 @@
 
 namespace caldera {
 
+// Bounds the maps that a read visits. It is part of the log format.
+inline constexpr uint32_t kMaxChainDepth = 16;
+
 // Returns an existing map for modification.
 MapState& modify_map(ShardState& state, MapId id);
 
@@ -24,11 +27,19 @@ void remove_segments(ShardState& state, MapState& map, Version version);
 
 void retain_version(ShardState& state, MapId map, Version version);
 
+// Retains `version` for a new child map. Starts to flatten `map` if its chain has kMaxChainDepth,
+// so that all of its children share one copy.
+void retain_parent_version(ShardState& state, MapId map, Version version);
+
+// Has no effect if `map` has no parent, or is already being flattened.
+void start_flattening(ShardState& state, MapId map);
+
 // These drop each map that is left with no volume and no retained version, with its objects. A
 // large one is left in ShardState::unused_maps.
 void release_version(ShardState& state, MapId map, Version version);
 void make_map_unwritable(ShardState& state, MapId map);
 void release_pin(ShardState& state, VolumeId clone);
+void finish_flattening(ShardState& state, MapId map);
 
 // Removes a bounded number of chunks from ShardState::unused_maps, and drops the emptied maps.
 void shrink_unused_maps(ShardState& state);

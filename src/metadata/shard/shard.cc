@@ -16,6 +16,14 @@ bool has_draining_hold(const SessionState& session) {
                              [](const auto& entry) { return !entry.second.is_expired; });
 }
 
+std::unexpected<Error> make_redirect(const proto::OpenAttachmentRequest& request,
+                                     const std::string& member_address) {
+  return std::unexpected(Error{ErrorCode::kConflict,
+                               fmt::format("the gateway at {} serves attachment {} of shard {}",
+                                           member_address, request.attachment(), request.shard()),
+                               member_address});
+}
+
 }  // namespace
 
 Shard::Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options)
@@ -88,13 +96,17 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     const AttachmentState& current = **attachment;
     if (commands::is_held_by_other_member(current, request)) {
       if (get_time() < leader->get_leases().get_lease_expiry(current.session)) {
-        co_return std::unexpected(
-            Error{ErrorCode::kConflict,
-                  fmt::format("the gateway at {} holds attachment {} of shard {}",
-                              current.holder_address, request.attachment(), request.shard()),
-                  current.holder_address});
+        co_return make_redirect(request, current.holder_address);
       }
       request.set_expired_session(current.session.value);
+    }
+    if (commands::is_reserved_for_other_member(current, request)) {
+      // A resume comes from the previous holder, and not from a client that waits.
+      if (request.is_resume() ||
+          leader->get_leases().try_redirect({AttachmentId(request.attachment()), current.epoch})) {
+        co_return make_redirect(request, current.destination_address);
+      }
+      request.set_expired_destination(current.destination_address);
     }
     // A new session may open before its first renewal, and must not count as expired.
     leader->get_leases().record_lease(SessionId(request.session()), get_time());

@@ -102,6 +102,7 @@ void ShardServer::register_data_methods() {
   route_query(methods::kLoadRange, queries::load_range);
   route_method(methods::kDestage, &Shard::destage_tail);
   route_command(methods::kCompact, commands::kCompact);
+  route_command(methods::kFlatten, commands::kFlatten);
   route_command(methods::kRepair, commands::kRepair);
   route_method(methods::kFindGarbage, std::bind_front(&ShardServer::find_garbage, this));
   route_method(methods::kListReferences, &Shard::list_references);
@@ -129,6 +130,7 @@ void ShardServer::register_management_methods() {
   route_command(methods::kRenameVolumes, commands::kRenameVolumes);
   route_command(methods::kSetVolumeLimits, commands::kSetVolumeLimits);
   route_command(methods::kRollbackVolumes, commands::kRollbackVolumes);
+  route_command(methods::kFlattenVolumes, commands::kFlattenVolumes);
   route_command(methods::kCreateSnapshots, commands::kCreateSnapshots);
   route_command(methods::kDeleteSnapshots, commands::kDeleteSnapshots);
   route_query(methods::kGetSnapshots, queries::get_snapshots);
@@ -137,6 +139,7 @@ void ShardServer::register_management_methods() {
   route_command(methods::kUnpinSnapshots, commands::kUnpinSnapshots);
   route_method(methods::kAttach, &Shard::attach_targets);
   route_method(methods::kDetach, &Shard::detach_targets);
+  route_command(methods::kMoveAttachments, commands::kMoveAttachments);
   route_method(methods::kGetShardStatistics, &Shard::get_statistics);
   route_query(methods::kListMaps, queries::list_maps);
   route_command(methods::kRetireNodes, commands::kRetireNodes);

@@ -30,6 +30,24 @@ std::optional<Chunk> ShardState::find_chunk(ObjectId id) const {
                                                   : map.ranges.get(owner->table).chunks.find(id);
 }
 
+std::set<MapId> ShardState::list_inheriting_maps(const VolumeState& volume) const {
+  std::set<MapId> result;
+  if (maps.get(volume.map).parent) {
+    result.insert(volume.map);
+  }
+  for (const SnapshotState& snapshot : volume.snapshots) {
+    const MapState* map = &maps.get(snapshot.map);
+    // A parent without a pin is that of a rollback, and so in this shard.
+    while (map->parent && map->pin_owner == VolumeId()) {
+      map = &maps.get(map->parent->map);
+    }
+    if (map->parent) {
+      result.insert(map->id);
+    }
+  }
+  return result;
+}
+
 std::vector<AttachmentId> ShardState::list_held_attachments(SessionId session) const {
   std::vector<AttachmentId> held;
   for (auto hold = current_holds.lower_bound({session, AttachmentId()});

@@ -54,7 +54,8 @@ struct AttachmentState {
   Epoch epoch;
   SessionId session;
   std::string holder_token;
-  std::string holder_address;  // Where the other members of a gateway group reach the holder.
+  std::string holder_address;       // Where the other members of a gateway group reach the holder.
+  std::string destination_address;  // The member that a move has reserved the next hold for.
 };
 
 struct HoldId {
@@ -140,6 +141,10 @@ struct ShardState : ShardTables {
 
   // Returns the referenced chunk `id`.
   std::optional<Chunk> find_chunk(ObjectId id) const;
+
+  // Returns the maps through which `volume` and its snapshots inherit data: the current one, and
+  // the one that was cloned, if a snapshot from before a rollback still needs it.
+  std::set<MapId> list_inheriting_maps(const VolumeState& volume) const;
 
   std::vector<AttachmentId> list_held_attachments(SessionId session) const;
 

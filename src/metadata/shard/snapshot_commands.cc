@@ -51,7 +51,7 @@ Result<const PinState*> pin_snapshot(ShardState& state,
     return make_error(ErrorCode::kConflict, "the pin for clone {} was released or aborted", clone);
   }
   ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(item.snapshot()));
-  retain_version(state, snapshot->map, snapshot->version);
+  retain_parent_version(state, snapshot->map, snapshot->version);
   return &state.pins.insert(clone, {snapshot->map, snapshot->version, snapshot->size_bytes});
 }
 
@@ -100,6 +100,7 @@ Result<proto::PinSnapshotsResponse> pin_snapshots(ShardState& state,
       *result.mutable_reference() =
           to_proto(MapReference{state.shard, (*pin)->map, (*pin)->version});
       result.set_size_bytes((*pin)->size_bytes);
+      result.set_chain_depth(state.maps.get((*pin)->map).chain_depth);
     } else {
       *result.mutable_status() = to_item_status(std::unexpected(pin.error()));
     }

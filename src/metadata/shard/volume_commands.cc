@@ -23,6 +23,12 @@ MapState& create_map(ShardState& state, uint64_t size_bytes, uint64_t range_bloc
   return modify_map(state, id);
 }
 
+void set_parent(MapState& map, const MapReference& parent, uint32_t parent_chain_depth) {
+  map.parent = parent;
+  map.chain_depth = parent_chain_depth + 1;
+  map.version = map.destaged_version = kInheritedVersion;
+}
+
 // The pin of a parent in another shard cannot be checked here.
 Status check_parent(const ShardState& state, VolumeId clone, const MapReference& parent) {
   const PinState* const pin = state.pins.find(clone);
@@ -52,7 +58,7 @@ Status create_volume(ShardState& state, const proto::CreateVolumesRequest::Item&
   }
   MapState& map = create_map(state, item.size_bytes(), range_block_count);
   if (item.has_parent()) {
-    map.parent = from_proto(item.parent());
+    set_parent(map, from_proto(item.parent()), item.parent_chain_depth());
     map.pin_owner = id;
   }
   state.volumes.insert(id, {.name = item.name(), .size_bytes = item.size_bytes(), .map = map.id});
@@ -81,8 +87,8 @@ Status resize_volume(ShardState& state, const proto::ResizeVolumesRequest::Item&
   ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
   RETURN_IF_ERROR(check_size(item.size_bytes()));
   if (item.size_bytes() < volume->size_bytes) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot shrink a volume from {} to {} bytes",
-                      volume->size_bytes, item.size_bytes());
+    return make_error(ErrorCode::kInvalidArgument, "cannot shrink volume '{}' from {} to {} bytes",
+                      volume->name, volume->size_bytes, item.size_bytes());
   }
   modify_map(state, volume->map).block_count = divide_round_up(item.size_bytes(), kBlockSize);
   state.volumes.get_mutable(id).size_bytes = item.size_bytes();
@@ -102,8 +108,9 @@ Status rollback_volume(ShardState& state, const proto::Target& target) {
   RETURN_IF_ERROR(state.check_detached(state.volumes.get(id).attachment));
   MapState& map =
       create_map(state, snapshot->size_bytes, state.maps.get(snapshot->map).range_block_count);
-  map.parent = MapReference{state.shard, snapshot->map, snapshot->version};
-  retain_version(state, snapshot->map, snapshot->version);
+  retain_parent_version(state, snapshot->map, snapshot->version);
+  set_parent(map, {state.shard, snapshot->map, snapshot->version},
+             state.maps.get(snapshot->map).chain_depth);
   const uint64_t size_bytes = snapshot->size_bytes;
   VolumeState& volume = state.volumes.get_mutable(id);
   volume.size_bytes = size_bytes;

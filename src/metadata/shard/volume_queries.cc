@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "metadata/shard/queries.h"
 #include "protocol/volume_methods.h"
 
@@ -24,10 +26,17 @@ proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const Vo
   if (const AttachmentState* const attachment = state.attachments.find(volume.attachment)) {
     info.set_gateway(attachment->gateway);
     info.set_is_shared(attachment->is_shared);
+    if (attachment->is_held) {
+      info.set_holder(state.sessions.get(attachment->session).owner);
+    }
   }
   info.set_snapshot_count(volume.snapshots.size());
   info.set_stored_bytes(compute_stored_bytes(state, volume));
   info.set_map(volume.map.value);
+  info.set_chain_depth(state.maps.get(volume.map).chain_depth);
+  info.set_is_flattening(std::ranges::any_of(state.list_inheriting_maps(volume), [&](MapId map) {
+    return state.maps.get(map).flattening.has_value();
+  }));
   if (volume.limits) {
     *info.mutable_limits() = *volume.limits;
   }

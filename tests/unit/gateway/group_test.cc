@@ -1,4 +1,5 @@
 #include "management/attachments.h"
+#include "management/volumes.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace caldera {
@@ -8,7 +9,7 @@ class GatewayGroupTest : public GatewayFixture {
  protected:
   // Attaches kVolume to a group of three gateways.
   void SetUp() override {
-    start_cluster({.gateway_count = 3, .gateway = {.group = {"group", "group.example:10809"}}});
+    start_cluster({.gateway_count = 3, .gateway = {.group = {"group", "client:10809"}}});
     const auto attachments = run(management::attach_volumes(
         cluster->make_context(), {kVolume}, {.gateway = "group", .is_forced = true}));
     volume_uri = nbd::parse_uri(attachments.value().front().uri).value();
@@ -19,11 +20,20 @@ class GatewayGroupTest : public GatewayFixture {
     return connect({get_member(index).get_address(nbd::kDefaultPort), volume_uri.export_name});
   }
 
+  Status move_volume(size_t index) {
+    return run(
+        management::move_volumes(cluster->make_context(), {kVolume}, get_member(index).get_name()));
+  }
+
+  std::optional<std::string> get_holder() {
+    return run(management::get_volume_info(cluster->make_context(), kVolume)).value().holder;
+  }
+
   Process& get_member(size_t index) { return get_process(NodeRole::kGateway, index); }
 };
 
 TEST_F(GatewayGroupTest, ForwardsConnectionsToTheHolder) {
-  EXPECT_EQ(volume_uri.address, (Address{"group.example", 10809}));
+  EXPECT_EQ(volume_uri.address, (Address{"client", 10809}));
   nbd::Client& direct = connect_to_member(0);
   ASSERT_TRUE(write_block(direct, 0, 'a'));
   nbd::Client& forwarded = connect_to_member(1);
@@ -78,6 +88,39 @@ TEST_F(GatewayGroupTest, SimultaneousConnectionsSettleOnOneHolder) {
   for (size_t index = 0; index < results.size(); ++index) {
     EXPECT_TRUE(write_block(connect_to_member(index), 0, 'a'));
   }
+}
+
+TEST_F(GatewayGroupTest, AMoveHandsTheVolumeToTheChosenMember) {
+  nbd::Client& source = connect_to_member(0);
+  ASSERT_TRUE(write_block(source, 0, 'a'));
+  ASSERT_TRUE(move_volume(2));
+  EXPECT_TRUE(has_error(write_block(source, 0, 'b'), ErrorCode::kUnavailable));
+  run_for(60s);  // The reservation outlasts an idle guest.
+  const Instant start_time = cluster->get_simulator().get_time();
+  nbd::Client& forwarded = connect_to_member(0);
+  EXPECT_EQ(read_block(forwarded, 0), make_block('a'));
+  EXPECT_LT(cluster->get_simulator().get_time() - start_time, 1s);
+  EXPECT_EQ(get_holder(), get_member(2).get_name());
+
+  ASSERT_TRUE(move_volume(2));
+  EXPECT_TRUE(write_block(forwarded, 0, 'c'));
+}
+
+TEST_F(GatewayGroupTest, AnotherMemberTakesOverIfTheDestinationOfAMoveFails) {
+  ASSERT_TRUE(write_block(connect_to_member(0), 0, 'a'));
+  ASSERT_TRUE(move_volume(2));
+  get_member(2).lose_power();
+  EXPECT_EQ(read_block(connect_to_member(1), 0), make_block('a'));
+  EXPECT_EQ(get_holder(), get_member(1).get_name());
+  run_for(30s);
+  EXPECT_TRUE(has_error(move_volume(2), ErrorCode::kConflict));
+}
+
+TEST_F(GatewayGroupTest, AMoveRefusesAVolumeOutsideTheGroup) {
+  ASSERT_TRUE(run(management::detach_volumes(cluster->make_context(), {kVolume})));
+  nbd::Client& client = connect(attach_volume(kVolume));
+  EXPECT_TRUE(has_error(move_volume(1), ErrorCode::kConflict));
+  EXPECT_TRUE(write_block(client, 0, 'a'));
 }
 
 TEST_F(GatewayGroupTest, ADetachFailsTheRequestsOfAForwardedConnection) {

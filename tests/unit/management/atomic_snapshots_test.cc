@@ -12,7 +12,7 @@ TEST_F(AtomicSnapshotsTest, TakesAllSnapshotsOrNone) {
   ASSERT_THAT(run(create_volumes, {"root", "other"}, kMiB), is_success());
   ASSERT_THAT(run(create_volumes_with_neighbor, {"data", "log"}, kMiB, "root"), is_success());
   ASSERT_THAT(run(create_snapshots, {{"other", "old"}, {"log", "old"}}), is_success());
-  ASSERT_THAT(run(clone_volume_with_neighbor, {"other", "old"}, "clone", "root"), is_success());
+  ASSERT_THAT(run(clone_volumes_with_neighbor, {"other", "old"}, {"clone"}, "root"), is_success());
 
   EXPECT_THAT(run(create_atomic_snapshots, {{"root", "new"}, {"other", "new"}}),
               is_error(ErrorCode::kConflict, "one shard"));

@@ -102,6 +102,51 @@ TEST_F(ShardVolumeTest, RepeatedSnapshotRequestReturnsItsFirstResponse) {
   EXPECT_EQ(page->next_start_after(), 1);
 }
 
+TEST_F(ShardVolumeTest, FlatteningAppliesEachEditOnceAcrossACheckpointAndUnpinsTheParent) {
+  ASSERT_EQ(create_clone(2, to_proto(MapReference{ShardId(7), MapId(1), Version(5)})),
+            std::nullopt);
+  Writer writer = open_volume(2);
+  writer.version = kInheritedVersion;
+  write_run(writer, 1);
+  ASSERT_EQ(get_error_code(apply_command(commands::kFlattenVolumes, make_targets_request(2))),
+            std::nullopt);
+  proto::FlattenRequest edit;
+  edit.set_session(writer.session.value);
+  edit.set_map(writer.map.value);
+  *edit.mutable_addition()->add_chunks() = to_proto(make_chunk({writer.session, 3}));
+  *edit.mutable_addition()->add_runs() = to_proto(make_run(0, 2));
+  EXPECT_TRUE(has_error(apply_command(commands::kFlatten, edit), ErrorCode::kInvalidArgument));
+  *edit.mutable_addition()->mutable_runs(0) = to_proto(make_run(0, 1));
+  ASSERT_TRUE(apply_command(commands::kFlatten, edit));
+  EXPECT_EQ(get_map(writer).ranges.get(0).runs.front().run, make_run(0, 1));
+
+  ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
+  edit.clear_addition();
+  EXPECT_TRUE(has_error(apply_command(commands::kFlatten, edit), ErrorCode::kConflict));
+  edit.set_first_range_index(1);
+  ASSERT_TRUE(apply_command(commands::kFlatten, edit));
+  EXPECT_TRUE(has_error(apply_command(commands::kFlatten, edit), ErrorCode::kConflict));
+  EXPECT_EQ(get_map(writer).parent, std::nullopt);
+  EXPECT_TRUE(get_map(writer).retained_versions.empty());
+  EXPECT_EQ(get_state().pending_unpins.at(VolumeId(2)), ShardId(7));
+}
+
+TEST_F(ShardVolumeTest, CheckpointKeepsTheChainDepthAndTheDestinationOfAMove) {
+  ASSERT_EQ(create_clone(2, to_proto(MapReference{ShardId(7), MapId(1), Version(5)})),
+            std::nullopt);
+  const Writer writer = open_volume(2);
+  proto::MoveAttachmentsRequest request;
+  request.add_targets()->set_volume(2);
+  request.set_group("gateway-0");
+  request.set_nbd_address("member:10809");
+  ASSERT_EQ(get_error_code(apply_command(commands::kMoveAttachments, request)), std::nullopt);
+  ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
+  EXPECT_EQ(get_map(writer).chain_depth, 1);
+  EXPECT_EQ(get_map(writer).holder, SessionId());
+  EXPECT_EQ(get_state().attachments.get(writer.hold.attachment).destination_address,
+            "member:10809");
+}
+
 TEST_F(ShardVolumeTest, RollbackStartsAnEmptyMapAndKeepsSnapshots) {
   Writer writer = open_volume(1);
   write_run(writer, 1);

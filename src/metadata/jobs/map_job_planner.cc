@@ -1,0 +1,36 @@
+#include "metadata/jobs/map_job_planner.h"
+
+#include "runtime/scheduler.h"
+
+namespace caldera {
+
+void MapJobPlanner::record_map_change(MapId map) { enqueue_map(map, policy_.start_delay); }
+
+const MapState* MapJobPlanner::claim_map() {
+  while (!queue_.empty() && queue_.begin()->first <= get_time()) {
+    const MapId map = queue_.extract(queue_.begin()).value().second;
+    if (needs_job(map)) {
+      return &state_.maps.get(map);
+    }
+    known_maps_.erase(map);
+  }
+  return nullptr;
+}
+
+void MapJobPlanner::release_map(MapId map, bool has_failed) {
+  known_maps_.erase(map);
+  enqueue_map(map, has_failed ? policy_.retry_delay : Duration::zero());
+}
+
+bool MapJobPlanner::needs_job(MapId id) const {
+  const MapState* const map = state_.maps.find(id);
+  return map != nullptr && policy_.needs_job(*map);
+}
+
+void MapJobPlanner::enqueue_map(MapId map, Duration delay) {
+  if (needs_job(map) && known_maps_.insert(map).second) {
+    queue_.emplace(get_time() + delay, map);
+  }
+}
+
+}  // namespace caldera

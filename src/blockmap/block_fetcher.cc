@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/scope_exit.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
@@ -12,6 +13,8 @@ constexpr size_t kMaxConcurrentObjectReads = 64;
 
 // Larger reads are scans, which would only displace the cache's contents.
 constexpr size_t kMaxCachedReadBlockCount = 32;
+// Other clones are likely to read the same inherited blocks, as when guests boot with readahead.
+constexpr size_t kMaxSharedReadBlockCount = 256;
 
 }  // namespace
 
@@ -39,6 +42,26 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
     co_return blocks;
   }
 
+  const CacheKey first_key = misses.front().get_key();
+  const bool is_shared = priority == ReadPriority::kForeground &&
+                         misses.front().location->ancestor_depth > 0 &&
+                         block_count <= kMaxSharedReadBlockCount;
+  const bool is_first_reader = is_shared && shared_reads_.insert(first_key).second;
+  const ScopeExit end_shared_read([&] {
+    if (is_first_reader) {
+      shared_reads_.erase(first_key);
+      shared_read_ended_.notify_all();
+    }
+  });
+  if (is_shared && !is_first_reader) {
+    while (shared_reads_.contains(first_key)) {
+      co_await shared_read_ended_.wait();
+    }
+    const auto cached = std::ranges::remove_if(
+        misses, [&](const Miss& miss) { return !(*miss.output = find_block(miss)).empty(); });
+    misses.erase(cached.begin(), cached.end());
+  }
+
   const auto get_object = [](const Miss& miss) {
     return std::pair(miss.location->shard, miss.location->entry.object);
   };
@@ -59,7 +82,8 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
   co_await reads.join();
   CO_RETURN_IF_ERROR(status);
 
-  if (priority == ReadPriority::kForeground && block_count <= kMaxCachedReadBlockCount) {
+  if (is_shared ||
+      (priority == ReadPriority::kForeground && block_count <= kMaxCachedReadBlockCount)) {
     for (const Miss& miss : misses) {
       // The copy releases the response that the block is a slice of.
       cache_.insert(miss.get_key(), Buffer::copy_from(miss.output->get_bytes()));

@@ -49,6 +49,10 @@ class BlockFetcher {
 
   BlockReader& reader_;
   LruCache<CacheKey, Buffer> cache_;
+  // The first missing block of each read of inherited data in progress. A read that misses the same
+  // block waits for that read, and then tries the cache again.
+  HashSet<CacheKey> shared_reads_;
+  WaitQueue shared_read_ended_;
   Buffer zero_block_ = Buffer::allocate_zeroed(kBlockSize);
 };
 

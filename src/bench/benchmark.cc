@@ -14,9 +14,10 @@ namespace {
 
 class Benchmark {
  public:
-  Benchmark(const std::vector<nbd::Uri>& uris, const Workload& workload,
-            const ProgressHandler& report_progress)
+  Benchmark(const std::vector<nbd::Uri>& uris, std::span<Verifier> verifiers,
+            const Workload& workload, const ProgressHandler& report_progress)
       : uris_(uris),
+        verifiers_(verifiers),
         workload_(workload),
         report_progress_(report_progress),
         thread_count_(std::min(workload.thread_count, uris.size())),
@@ -68,12 +69,13 @@ class Benchmark {
     ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
     LoadGenerator generator({loop->get_network(), loop->get_random()}, workload_);
     for (size_t index = thread_index; index < uris_.size(); index += thread_count_) {
-      RETURN_IF_ERROR(loop->run(generator.add_volume(
-          uris_[index], get_weight(index) / total_weight_, fmt::format("URI {}", index + 1))));
+      RETURN_IF_ERROR(loop->run(generator.add_volume(uris_[index], verifiers_[index],
+                                                     get_weight(index) / total_weight_,
+                                                     fmt::format("URI {}", index + 1))));
     }
     if (workload_.prefills) {
       RETURN_IF_ERROR(begin_step(thread_index, "prefill"));
-      RETURN_IF_ERROR(loop->run(generator.prefill()));
+      RETURN_IF_ERROR(loop->run(generator.transfer_all_blocks(nbd::Command::kWrite)));
     }
     for (size_t phase = 0; phase < phases_.size(); ++phase) {
       RETURN_IF_ERROR(begin_step(thread_index, "warmup"));
@@ -88,10 +90,15 @@ class Benchmark {
       const std::scoped_lock lock(mutex_);
       phases_[phase].merge(statistics);
     }
+    if (workload_.reads_back) {
+      RETURN_IF_ERROR(begin_step(thread_index, "read-back"));
+      RETURN_IF_ERROR(loop->run(generator.transfer_all_blocks(nbd::Command::kRead)));
+    }
     return {};
   }
 
   const std::vector<nbd::Uri>& uris_;
+  std::span<Verifier> verifiers_;
   const Workload& workload_;
   const ProgressHandler& report_progress_;
   size_t thread_count_;
@@ -106,9 +113,10 @@ class Benchmark {
 }  // namespace
 
 Result<std::vector<PhaseStatistics>> run_benchmark(const std::vector<nbd::Uri>& uris,
+                                                   std::span<Verifier> verifiers,
                                                    const Workload& workload,
                                                    const ProgressHandler& report_progress) {
-  return Benchmark(uris, workload, report_progress).run();
+  return Benchmark(uris, verifiers, workload, report_progress).run();
 }
 
 }  // namespace caldera::bench

@@ -1,26 +1,17 @@
 #include "bench/load_generator.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace caldera::bench {
 namespace {
 
-constexpr uint32_t kPrefillRequestSize = kMiB;
-constexpr size_t kPrefillQueueDepth = 8;
-constexpr size_t kPrefillVolumeConcurrency = 2;
+constexpr uint32_t kTransferRequestSize = kMiB;
+constexpr size_t kTransferQueueDepth = 8;
+constexpr size_t kTransferVolumeConcurrency = 2;
 constexpr Duration kConnectTimeout = 60s;
 
 // An open loop that is this far behind stops sending. Latency still counts from the intended time.
 constexpr size_t kMaxOperationsInFlight = 16384;
-
-uint32_t get_unit_size(const Workload& workload) {
-  uint32_t unit_size = nbd::kPreferredBlockSize;
-  for (const RequestSize& size : workload.sizes) {
-    unit_size = std::gcd(unit_size, size.bytes);
-  }
-  return unit_size;
-}
 
 template <typename Elements, typename Weight>
 std::discrete_distribution<size_t> create_distribution(const Elements& elements, Weight weight) {
@@ -34,37 +25,39 @@ std::discrete_distribution<size_t> create_distribution(const Elements& elements,
 LoadGenerator::LoadGenerator(Runtime runtime, Workload workload)
     : runtime_(runtime),
       workload_(std::move(workload)),
-      unit_size_(get_unit_size(workload_)),
+      unit_size_(workload_.get_unit_size()),
       size_indexes_(create_distribution(workload_.sizes, &RequestSize::weight)) {}
 
-Task<Status> LoadGenerator::add_volume(nbd::Uri uri, double rate_share, std::string label) {
-  auto client = co_await run_until_deadline(nbd::Client::connect(runtime_.network, uri),
-                                            get_time() + kConnectTimeout);
-  if (!client || !*client) {
-    co_return make_error(ErrorCode::kUnavailable, "{}: cannot connect to {}: {}", label,
-                         uri.address, client ? client->error().message : "timeout");
+Task<Status> LoadGenerator::add_volume(nbd::Uri uri, Verifier& verifier, double rate_share,
+                                       std::string label) {
+  auto connection =
+      std::make_unique<Connection>(runtime_.network, std::move(uri), workload_.reconnect_timeout);
+  if (const Status status = co_await connection->connect(get_time() + kConnectTimeout); !status) {
+    co_return make_error(status.error().code, "{}: {}", label, status.error().message);
   }
-  const uint64_t size = (**client)->get_size();
+  const uint64_t size = connection->get_client().get_size();
   const uint32_t max_length = std::ranges::max(workload_.sizes, {}, &RequestSize::bytes).bytes;
   if (size < max_length) {
     co_return make_error(ErrorCode::kInvalidArgument, "{}: size {} is below the request size {}",
                          label, size, max_length);
   }
-  volumes_.push_back({.client = **std::move(client),
+  volumes_.push_back({.connection = std::move(connection),
+                      .size = round_down(size, unit_size_),
                       .label = std::move(label),
                       .rate_share = rate_share,
                       .units = {size / unit_size_, workload_.block_skew},
-                      .verifier = {runtime_.random(), unit_size_}});
+                      .verifier = verifier});
   co_return Status();
 }
 
-Task<Status> LoadGenerator::prefill() {
+Task<Status> LoadGenerator::transfer_all_blocks(nbd::Command command) {
   for (Volume& volume : volumes_) {
-    for (size_t index = 0; index < kPrefillQueueDepth; ++index) {
-      while (operations_.size() >= kPrefillQueueDepth * kPrefillVolumeConcurrency) {
+    volume.next_offset = 0;
+    for (size_t index = 0; index < kTransferQueueDepth; ++index) {
+      while (operations_.size() >= kTransferQueueDepth * kTransferVolumeConcurrency) {
         co_await operations_.wait_for_next();
       }
-      operations_.spawn(prefill_volume(volume));
+      operations_.spawn(transfer_remaining_blocks(volume, command));
     }
   }
   co_await operations_.join();
@@ -85,17 +78,19 @@ Task<Result<PhaseStatistics>> LoadGenerator::run_phase(std::optional<double> rat
     }
   }
   co_await operations_.join();
+  measurement_start_ = Instant::max();
   CO_RETURN_IF_ERROR(Status(status_));
   co_return std::move(statistics_);
 }
 
-Task<> LoadGenerator::prefill_volume(Volume& volume) {
-  const uint64_t size = round_down(volume.client->get_size(), unit_size_);
-  while (status_ && volume.next_offset < size) {
+Task<> LoadGenerator::transfer_remaining_blocks(Volume& volume, nbd::Command command) {
+  while (status_ && volume.next_offset < volume.size) {
     const uint64_t offset = volume.next_offset;
-    const uint32_t length = std::min<uint64_t>(kPrefillRequestSize, size - offset);
+    const uint32_t length = std::min<uint64_t>(kTransferRequestSize, volume.size - offset);
     volume.next_offset += length;
-    record_status(volume, co_await write(volume, nbd::Command::kWrite, offset, length));
+    record_status(
+        volume, co_await (command == nbd::Command::kRead ? read(volume, offset, length, get_time())
+                                                         : write(volume, command, offset, length)));
   }
 }
 
@@ -132,7 +127,7 @@ Task<> LoadGenerator::run_closed_loop(Volume& volume) {
 
 Task<> LoadGenerator::run_operation(Volume& volume, Instant send_time) {
   const uint32_t length = workload_.sizes[size_indexes_(runtime_.random)].bytes;
-  const uint64_t last_offset = round_down(volume.client->get_size() - length, unit_size_);
+  const uint64_t last_offset = volume.size - length;
   uint64_t offset = volume.next_offset > last_offset ? 0 : volume.next_offset;
   if (!workload_.is_sequential) {
     offset = std::min(volume.units.draw_index(runtime_.random) * unit_size_, last_offset);
@@ -158,7 +153,7 @@ Task<Status> LoadGenerator::read(Volume& volume, uint64_t offset, uint32_t lengt
                                  Instant send_time) {
   const Verifier::Bounds bounds = volume.verifier.begin_read(offset, length);
   CO_ASSIGN_OR_RETURN(const Buffer data,
-                      co_await volume.client->call(nbd::Command::kRead, offset, length));
+                      co_await volume.connection->call(nbd::Command::kRead, offset, length));
   record(&Latencies::reads, statistics_.read_bytes, length, send_time);
   CO_ASSIGN_OR_RETURN(const bool is_checked,
                       volume.verifier.end_read(offset, data.get_bytes(), bounds));
@@ -170,14 +165,14 @@ Task<Status> LoadGenerator::write(Volume& volume, nbd::Command command, uint64_t
                                   uint32_t length) {
   Buffer data = Buffer::allocate(command == nbd::Command::kWrite ? length : 0);
   const Verifier::Write write = volume.verifier.begin_write(offset, length, data.get_bytes());
-  CO_RETURN_IF_ERROR(co_await volume.client->call(command, offset, length, std::move(data)));
+  CO_RETURN_IF_ERROR(co_await volume.connection->call(command, offset, length, std::move(data)));
   volume.verifier.end_write(write);
   co_return Status();
 }
 
 Task<Status> LoadGenerator::flush(Volume& volume) {
-  if (volume.client->has_flag(nbd::kExportSendFlush)) {
-    CO_RETURN_IF_ERROR(co_await volume.client->call(nbd::Command::kFlush, 0, 0));
+  if (volume.connection->get_client().has_flag(nbd::kExportSendFlush)) {
+    CO_RETURN_IF_ERROR(co_await volume.connection->call(nbd::Command::kFlush, 0, 0));
   }
   co_return Status();
 }

@@ -3,11 +3,11 @@
 #include <deque>
 #include <random>
 
+#include "bench/connection.h"
 #include "bench/statistics.h"
 #include "bench/verifier.h"
 #include "bench/workload.h"
 #include "bench/zipf.h"
-#include "nbd/client.h"
 #include "runtime/runtime.h"
 
 namespace caldera::bench {
@@ -18,25 +18,27 @@ class LoadGenerator {
   LoadGenerator(Runtime runtime, Workload workload);
 
   // `rate_share` is the volume's part of an open loop's total rate. `label` names it in errors.
-  Task<Status> add_volume(nbd::Uri uri, double rate_share, std::string label);
+  Task<Status> add_volume(nbd::Uri uri, Verifier& verifier, double rate_share, std::string label);
 
-  Task<Status> prefill();
+  // Writes, or reads and verifies, every block of every volume.
+  Task<Status> transfer_all_blocks(nbd::Command command);
 
   // Runs the warmup and the measurement: open loop at a total `rate`, otherwise closed loop.
   Task<Result<PhaseStatistics>> run_phase(std::optional<double> rate);
 
  private:
   struct Volume {
-    std::unique_ptr<nbd::Client> client;
+    std::unique_ptr<Connection> connection;
+    uint64_t size;  // A multiple of the unit size.
     std::string label;
     double rate_share;
     ScatteredZipf units;
-    Verifier verifier;
+    Verifier& verifier;
     uint64_t next_offset = 0;
     uint64_t write_count = 0;
   };
 
-  Task<> prefill_volume(Volume& volume);
+  Task<> transfer_remaining_blocks(Volume& volume, nbd::Command command);
   Task<> run_open_loop(double rate);
   Task<> run_closed_loop(Volume& volume);
   Task<> run_operation(Volume& volume, Instant send_time);
@@ -53,7 +55,7 @@ class LoadGenerator {
   std::discrete_distribution<size_t> size_indexes_;
   std::deque<Volume> volumes_;
 
-  Instant measurement_start_;
+  Instant measurement_start_ = Instant::max();
   Instant phase_end_;
   PhaseStatistics statistics_;
   Status status_;

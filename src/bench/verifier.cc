@@ -9,6 +9,20 @@ namespace {
 constexpr uint32_t kMaxUnitSize = 4096;
 constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
 
+struct StateHeader {
+  uint64_t magic = 0x3154'5356'4643'4443;
+  uint64_t key = 0;
+  uint64_t unit_count = 0;
+  uint32_t unit_size = 0;
+  Verifier::Sequence next_sequence = 0;
+};
+
+struct UnitState {
+  uint64_t unit;
+  Verifier::Sequence min_sequence;
+  Verifier::Sequence last_zero_sequence;
+};
+
 uint64_t mix_bits(uint64_t value) {
   const __uint128_t product = __uint128_t{value} * (value ^ kMultiplier);
   return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
@@ -88,6 +102,42 @@ Result<bool> Verifier::end_read(uint64_t offset, ByteSpan data, const Bounds& bo
     }
   }
   return is_checked;
+}
+
+void Verifier::save_state(std::string& output) const {
+  CALDERA_ASSERT(is_finished_.empty());
+  append_record(output, StateHeader{.key = key_,
+                                    .unit_count = units_.size(),
+                                    .unit_size = unit_size_,
+                                    .next_sequence = oldest_in_flight_sequence_});
+  for (const auto& [index, unit] : units_) {
+    append_record(output, UnitState{index, unit.bound.min_sequence, unit.last_zero_sequence});
+  }
+}
+
+Status Verifier::restore_state(std::string_view& input) {
+  if (input.size() < sizeof(StateHeader)) {
+    return make_error(ErrorCode::kInvalidArgument, "it has no state for this export");
+  }
+  const auto header = load_record<StateHeader>(to_bytes(input));
+  input.remove_prefix(sizeof(header));
+  if (header.magic != StateHeader().magic || header.unit_count > input.size() / sizeof(UnitState)) {
+    return make_error(ErrorCode::kInvalidArgument, "it is not a complete state file");
+  }
+  if (header.unit_size != unit_size_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it has units of {} bytes, but the request sizes need units of {}",
+                      header.unit_size, unit_size_);
+  }
+  key_ = header.key;
+  oldest_in_flight_sequence_ = header.next_sequence;
+  units_.reserve(header.unit_count);
+  for (uint64_t index = 0; index < header.unit_count; ++index) {
+    const auto state = load_record<UnitState>(to_bytes(input));
+    input.remove_prefix(sizeof(state));
+    units_[state.unit] = {{state.min_sequence}, state.last_zero_sequence};
+  }
+  return {};
 }
 
 void Verifier::generate_unit(uint64_t unit, Sequence sequence, MutableByteSpan output) const {

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <deque>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/hash_map.h"
@@ -41,6 +42,13 @@ class Verifier {
   // Fails with kCorrupt. Returns whether every unit could be checked, which is not so for a unit
   // that this run has not written yet.
   Result<bool> end_read(uint64_t offset, ByteSpan data, const Bounds& bounds) const;
+
+  // Appends the state with which a later run continues. No write may be in flight.
+  void save_state(std::string& output) const;
+
+  // Removes one state from the start of `input`. Fails with kInvalidArgument if it is malformed, or
+  // has another unit size.
+  Status restore_state(std::string_view& input);
 
  private:
   struct Unit {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <numeric>
 #include <vector>
 
+#include "nbd/wire.h"
 #include "runtime/clock.h"
 
 namespace caldera::bench {
@@ -14,6 +16,15 @@ struct RequestSize {
 
 // What a load consists of. The defaults are uniform 4 KiB reads at queue depth 1.
 struct Workload {
+  // The granularity of offsets, and of verification.
+  uint32_t get_unit_size() const {
+    uint32_t unit_size = nbd::kPreferredBlockSize;
+    for (const RequestSize& size : sizes) {
+      unit_size = std::gcd(unit_size, size.bytes);
+    }
+    return unit_size;
+  }
+
   double write_fraction = 0;
   double discard_fraction = 0;  // Sent as WRITE_ZEROES, whose result is defined.
   std::vector<RequestSize> sizes = {{4096}};
@@ -34,6 +45,8 @@ struct Workload {
   bool prefills = false;  // Write every block first.
   Duration warmup = 0s;   // Before each phase's measurement.
   Duration duration = 10s;
+  bool reads_back = false;          // Read every block last.
+  Duration reconnect_timeout = 0s;  // 0: a lost connection is an error.
   size_t thread_count = 4;
 };
 

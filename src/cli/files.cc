@@ -5,19 +5,17 @@
 
 #include <array>
 
-#include "base/units.h"
-
 namespace caldera::cli {
 namespace {
 
-constexpr size_t kMaxFileSize = 16 * kMiB;
 constexpr off_t kMaxTailSize = 8 * kKiB;
 
-Result<std::string> read_to_end(const FileDescriptor& file, const std::filesystem::path& path) {
+Result<std::string> read_to_end(const FileDescriptor& file, const std::filesystem::path& path,
+                                size_t max_size) {
   std::string contents;
   std::array<char, 16 * kKiB> buffer;
   while (const ssize_t length = read(file.get_value(), buffer.data(), buffer.size())) {
-    if (length < 0 || contents.size() + length > kMaxFileSize) {
+    if (length < 0 || contents.size() + length > max_size) {
       return make_system_error(length < 0 ? errno : EFBIG, "cannot read " + path.string());
     }
     contents.append(buffer.data(), length);
@@ -37,16 +35,16 @@ Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, m
   return FileDescriptor(descriptor);
 }
 
-Result<std::string> read_file(const std::filesystem::path& path) {
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_size) {
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
-  return read_to_end(file, path);
+  return read_to_end(file, path, max_size);
 }
 
 Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count) {
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
   lseek(file.get_value(), -kMaxTailSize,
         SEEK_END);  // Fails, and stays at the start, in a shorter file.
-  ASSIGN_OR_RETURN(std::string text, read_to_end(file, path));
+  ASSIGN_OR_RETURN(std::string text, read_to_end(file, path, kMiB));
   if (text.ends_with('\n')) {
     text.pop_back();
   }

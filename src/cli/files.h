@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "runtime/uring/file_descriptor.h"
 
 namespace caldera::cli {
@@ -15,8 +16,8 @@ bool is_present(const std::filesystem::path& path);
 // Adds O_CLOEXEC to `flags`.
 Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
 
-// Fails if the file has more than 16 MiB.
-Result<std::string> read_file(const std::filesystem::path& path);
+// Fails if the file has more than `max_size` bytes.
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_size = 16 * kMiB);
 
 // Returns at most the last `line_count` lines.
 Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count);

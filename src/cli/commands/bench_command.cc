@@ -1,8 +1,10 @@
 #include <boost/algorithm/string/split.hpp>
 #include <charconv>
+#include <random>
 
 #include "bench/benchmark.h"
 #include "cli/commands/commands.h"
+#include "cli/files.h"
 #include "cli/size.h"
 #include "cli/terminal.h"
 #include "nbd/wire.h"
@@ -30,9 +32,12 @@ struct Arguments {
   OptionalText burst_size;
   OptionalText warmup_seconds;
   OptionalText duration_seconds;
+  OptionalText reconnect_seconds;
+  OptionalText state_path;
   uint32_t thread_count = bench::Workload().thread_count;
   bool is_sequential = false;
   bool prefills = false;
+  bool reads_back = false;
   bool is_confirmed = false;
 };
 
@@ -104,6 +109,8 @@ Result<bench::Workload> parse_workload(const Arguments& arguments) {
   RETURN_IF_ERROR(parse_number("--burst", arguments.burst_size, 1, 4096, load.burst_size));
   RETURN_IF_ERROR(parse_seconds("--warmup", arguments.warmup_seconds, 0, load.warmup));
   RETURN_IF_ERROR(parse_seconds("--duration", arguments.duration_seconds, 0.1, load.duration));
+  RETURN_IF_ERROR(
+      parse_seconds("--reconnect", arguments.reconnect_seconds, 0, load.reconnect_timeout));
   if (arguments.sizes) {
     ASSIGN_OR_RETURN(load.sizes, parse_request_sizes(*arguments.sizes));
   }
@@ -117,8 +124,46 @@ Result<bench::Workload> parse_workload(const Arguments& arguments) {
   }
   load.thread_count = arguments.thread_count;
   load.is_sequential = arguments.is_sequential;
+  // A state file shows that the exports already hold the data of an earlier run.
+  load.prefills &= !(arguments.state_path && is_present(*arguments.state_path));
   load.prefills |= arguments.prefills;
+  load.reads_back = arguments.reads_back;
   return load;
+}
+
+// Continues from the state file, if it exists.
+Result<std::vector<bench::Verifier>> create_verifiers(const Arguments& arguments,
+                                                      uint32_t unit_size) {
+  std::random_device random;
+  std::vector<bench::Verifier> verifiers;
+  verifiers.reserve(arguments.uris.size());
+  while (verifiers.size() < arguments.uris.size()) {
+    verifiers.emplace_back(std::uniform_int_distribution<uint64_t>()(random), unit_size);
+  }
+  if (!arguments.state_path || !is_present(*arguments.state_path)) {
+    return verifiers;
+  }
+  ASSIGN_OR_RETURN(const std::string state, read_file(*arguments.state_path, SIZE_MAX));
+  std::string_view remainder = state;
+  for (size_t index = 0; index < verifiers.size(); ++index) {
+    if (const Status status = verifiers[index].restore_state(remainder); !status) {
+      return make_error(ErrorCode::kInvalidArgument, "--state {:?} does not fit URI {}: {}",
+                        *arguments.state_path, index + 1, status.error().message);
+    }
+  }
+  if (!remainder.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--state {:?} is for more than {} exports",
+                      *arguments.state_path, verifiers.size());
+  }
+  return verifiers;
+}
+
+Status save_verifiers(const std::string& path, std::span<const bench::Verifier> verifiers) {
+  std::string state;
+  for (const bench::Verifier& verifier : verifiers) {
+    verifier.save_state(state);
+  }
+  return write_file(path, state);
 }
 
 Json describe_latencies(const Histogram& latencies) {
@@ -183,14 +228,22 @@ Status run_bench(const GlobalOptions& options, const Arguments& arguments) {
     }
     uris.push_back(*uri);
   }
+  ASSIGN_OR_RETURN(auto verifiers, create_verifiers(arguments, workload.get_unit_size()));
   if (workload.prefills || workload.write_fraction + workload.discard_fraction > 0) {
     RETURN_IF_ERROR(confirm_action(fmt::format("overwrite the data of {} exports", uris.size()),
                                    arguments.is_confirmed));
+    // If this run is interrupted, the old state no longer describes the exports.
+    if (std::error_code error; arguments.state_path) {
+      std::filesystem::remove(*arguments.state_path, error);
+    }
   }
   ASSIGN_OR_RETURN(const auto statistics,
-                   bench::run_benchmark(uris, workload, [](std::string_view step) {
+                   bench::run_benchmark(uris, verifiers, workload, [](std::string_view step) {
                      print_notice(fmt::format("step: {}", step));
                    }));
+  if (arguments.state_path) {
+    RETURN_IF_ERROR(save_verifiers(*arguments.state_path, verifiers));
+  }
   Json phases = Json::array();
   std::ranges::transform(statistics, std::back_inserter(phases), describe_phase);
   options.prints_json ? print_json(phases) : print_phases(phases);
@@ -220,6 +273,12 @@ void add_bench_command(Command& program) {
       .add_flag("--prefill", arguments.prefills, "Write every block first")
       .add_optional_text("--warmup", arguments.warmup_seconds, "Seconds before each measurement")
       .add_optional_text("--duration", arguments.duration_seconds, "Seconds of each measurement")
+      .add_flag("--read-back", arguments.reads_back, "Read and verify every block last")
+      .add_optional_text("--reconnect", arguments.reconnect_seconds,
+                         "Seconds for which to reconnect and resend after a lost connection")
+      .add_optional_text(
+          "--state", arguments.state_path,
+          "A file through which the next run on the same exports verifies their data")
       .add_count("--threads", arguments.thread_count, "Load generator threads", 1, 256)
       .add_flag("--yes", arguments.is_confirmed, "Overwrite the exports without confirmation");
 }

@@ -69,5 +69,32 @@ TEST_F(VerifierTest, ZerosAreRightOnlyAfterAZeroing) {
   EXPECT_FALSE(read(data));
 }
 
+TEST_F(VerifierTest, RestoredStateChecksTheWritesOfAnEarlierRun) {
+  const Buffer first = complete_write();
+  const Buffer second = complete_write();
+  std::string state;
+  verifier.save_state(state);
+  std::string_view input = state;
+  verifier = Verifier(2, 4096);
+  ASSERT_TRUE(verifier.restore_state(input));
+  EXPECT_TRUE(input.empty());
+  EXPECT_EQ(read(second), true);
+  EXPECT_FALSE(read(first));
+  EXPECT_EQ(read(complete_write()), true);
+  EXPECT_FALSE(read(second));
+}
+
+TEST_F(VerifierTest, TruncatedStateAndOtherUnitSizeAreRejected) {
+  complete_write();
+  std::string state;
+  verifier.save_state(state);
+  for (size_t length = 0; length < state.size(); ++length) {
+    std::string_view input(state.data(), length);
+    EXPECT_FALSE(Verifier(2, 4096).restore_state(input));
+  }
+  std::string_view input = state;
+  EXPECT_FALSE(Verifier(2, 512).restore_state(input));
+}
+
 }  // namespace
 }  // namespace caldera::bench

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 #include <tuple>
 
+#include "base/hash_map.h"
 #include "base/units.h"
 
 namespace caldera {
@@ -29,15 +31,25 @@ uint64_t compute_stride(uint64_t capacity_bytes) {
   return kStrideScale / round_down(capacity_mib, std::bit_floor(capacity_mib) / 8);
 }
 
-Copyset take_copyset(std::vector<QueueEntry>& queue) {
+Copyset take_copyset(std::set<QueueEntry>& queue, size_t rack_count) {
   SpreadSelection selection(kCopysetSize);
-  selection.fill(queue, 1, kCopysetSize);
+  std::vector<QueueEntry> entries;
+  for (size_t rack_limit = 1; rack_limit <= kCopysetSize; ++rack_limit) {
+    // A pass ends once every rack is at the limit, so it rarely reads far into the queue.
+    const size_t max_size = std::min(kCopysetSize, rack_limit * rack_count);
+    for (auto entry = queue.begin(); entry != queue.end() && entries.size() < max_size; ++entry) {
+      selection.try_add(entry->location, rack_limit);
+      if (selection.get_nodes().size() > entries.size()) {
+        entries.push_back(*entry);
+      }
+    }
+  }
   Copyset copyset;
-  for (const NodeLocation& location : selection.get_nodes()) {
-    copyset.push_back(location.node);
-    const auto position = std::ranges::find(queue, location, &QueueEntry::location);
-    ++position->membership_count;
-    std::rotate(position, position + 1, std::upper_bound(position + 1, queue.end(), *position));
+  for (QueueEntry& entry : entries) {
+    copyset.push_back(entry.location.node);
+    queue.erase(entry);
+    ++entry.membership_count;
+    queue.insert(entry);
   }
   return copyset;
 }
@@ -52,14 +64,14 @@ uint64_t compute_shuffle_key(NodeId node, uint32_t round) {
 }
 
 std::vector<Copyset> derive_copysets(std::span<const CopysetMember> members) {
-  std::vector<QueueEntry> queue;
-  queue.reserve(members.size());
+  std::set<QueueEntry> queue;
+  HashSet<uint32_t> racks;
   for (const CopysetMember& member : members) {
-    queue.push_back({member.location, compute_stride(member.capacity_bytes)});
+    queue.insert({member.location, compute_stride(member.capacity_bytes)});
+    racks.insert(member.location.rack_index);
   }
-  std::sort(queue.begin(), queue.end());
   std::vector<Copyset> copysets(divide_round_up(members.size() * kCopysetsPerNode, kCopysetSize));
-  std::ranges::generate(copysets, [&] { return take_copyset(queue); });
+  std::ranges::generate(copysets, [&] { return take_copyset(queue, racks.size()); });
   return copysets;
 }
 

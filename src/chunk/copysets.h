@@ -20,8 +20,6 @@ using Copyset = std::vector<NodeId>;
 struct CopysetMember {
   NodeLocation location;
   uint64_t capacity_bytes = 0;
-
-  friend bool operator==(const CopysetMember&, const CopysetMember&) = default;
 };
 
 // The SplitMix64 output function of `round` << 32 | `node`, which shuffles nodes identically in

@@ -15,6 +15,10 @@ constexpr double kCoverageWeightRatio = 0.8;
 // The number of consecutive copysets that supply substitutes before the whole cluster does.
 constexpr size_t kSubstituteCopysetCount = 4;
 
+// An active copyset is replaced after this time, or when only this part of its free space is left.
+constexpr Duration kActiveCopysetLifetime = 5min;
+constexpr double kActiveCopysetSpaceRatio = 0.875;
+
 constexpr uint32_t kUnknownRackIndex = UINT32_MAX;
 
 }  // namespace
@@ -25,7 +29,7 @@ Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
   const Constraints constraints{space_class, excluded};
   SpreadSelection selection(kFragmentCount);
   if (!table_.get_copysets().empty()) {
-    fill_from_copysets(selection, choose_copyset(), constraints);
+    fill_from_copysets(selection, choose_copyset(constraints), constraints);
   }
   RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
 
@@ -88,6 +92,15 @@ void NodeSelector::record_write(NodeId node,
   }
 }
 
+bool NodeSelector::is_eligible(const NodeTable::Node& node, const Constraints& constraints,
+                               Instant now) const {
+  const NodeId id = node.location.node;
+  return (constraints.allows_suspect || !is_suspect(id)) &&
+         (constraints.allows_down || node.is_up) &&
+         (constraints.allows_full || node.has_space(constraints.space_class, now)) &&
+         std::ranges::find(constraints.excluded, id) == constraints.excluded.end();
+}
+
 // Preferring the most free bytes maximizes the capacity at which 11 hosts still have space.
 std::vector<NodeSelector::Candidate> NodeSelector::rank_candidates(std::span<const NodeId> nodes,
                                                                    const Constraints& constraints) {
@@ -97,10 +110,7 @@ std::vector<NodeSelector::Candidate> NodeSelector::rank_candidates(std::span<con
   candidates.reserve(nodes.size());
   for (const NodeId id : nodes) {
     const NodeTable::Node& node = table_.get_nodes().at(id);
-    if ((constraints.allows_suspect || !is_suspect(id)) &&
-        (constraints.allows_down || node.is_up) &&
-        (constraints.allows_full || node.has_space(constraints.space_class, now)) &&
-        std::ranges::find(constraints.excluded, id) == constraints.excluded.end()) {
+    if (is_eligible(node, constraints, now)) {
       const double jitter = 1 + kWeightJitter * random.draw_fraction();
       candidates.push_back(
           {node.location, static_cast<double>(node.get_free_bytes() + 1) * jitter});
@@ -170,20 +180,40 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
                     kFragmentCount);
 }
 
-// The emptier of two random copysets.
-size_t NodeSelector::choose_copyset() {
-  const std::vector<Copyset>& copysets = table_.get_copysets();
-  const auto sum_free_fractions = [&](size_t index) {
-    double sum = 0;
-    for (const NodeId node : copysets[index]) {
-      sum += table_.get_nodes().at(node).get_free_fraction();
-    }
-    return sum;
-  };
+// A random active copyset. Its replacement is the emptier of two random copysets.
+size_t NodeSelector::choose_copyset(const Constraints& constraints) {
+  const size_t copyset_count = table_.get_copysets().size();
   Random& random = cluster_.get_runtime().random;
-  const size_t first = random.draw_below(copysets.size());
-  const size_t second = random.draw_below(copysets.size());
-  return sum_free_fractions(first) >= sum_free_fractions(second) ? first : second;
+  ActiveCopyset& active = active_copysets_[random.draw_below(active_copysets_.size())];
+  const Instant now = get_time();
+  if (now < active.expiry && active.index < copyset_count &&
+      measure_free_fraction(active.index, constraints) > active.min_free_fraction) {
+    return active.index;
+  }
+  const auto draw_copyset = [&] {
+    const size_t index = random.draw_below(copyset_count);
+    return std::pair(measure_free_fraction(index, constraints), index);
+  };
+  const auto first = draw_copyset();
+  const auto second = draw_copyset();
+  const auto [free_fraction, index] = first.first >= second.first ? first : second;
+  active = {index, now + kActiveCopysetLifetime, free_fraction * kActiveCopysetSpaceRatio};
+  return index;
+}
+
+// Returns the mean over the copyset's nodes, or 0 if too few of them are eligible for a stripe.
+double NodeSelector::measure_free_fraction(size_t copyset_index,
+                                           const Constraints& constraints) const {
+  const Copyset& copyset = table_.get_copysets()[copyset_index];
+  const Instant now = get_time();
+  double sum = 0;
+  size_t eligible_count = 0;
+  for (const NodeId id : copyset) {
+    const NodeTable::Node& node = table_.get_nodes().at(id);
+    sum += node.get_free_fraction();
+    eligible_count += is_eligible(node, constraints, now) ? 1 : 0;
+  }
+  return eligible_count < kFragmentCount ? 0 : sum / static_cast<double>(copyset.size());
 }
 
 size_t NodeSelector::find_closest_copyset(const Placement& placement) const {

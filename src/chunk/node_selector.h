@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -11,6 +12,7 @@
 namespace caldera {
 
 // Chooses nodes for new fragments, from the cluster view and from what this thread has observed.
+// It writes to a few copysets at a time, so its connections do not grow with the cluster.
 class NodeSelector {
  public:
   explicit NodeSelector(ClusterClient& cluster) : cluster_(cluster), failures_(cluster) {}
@@ -57,6 +59,13 @@ class NodeSelector {
     bool allows_full = false;
   };
 
+  struct ActiveCopyset {
+    size_t index = 0;
+    // It is replaced at `expiry`, or when its free fraction falls below `min_free_fraction`.
+    Instant expiry = Instant::min();
+    double min_free_fraction = 0;
+  };
+
   // Returns the eligible nodes among `nodes`, best first.
   std::vector<Candidate> rank_candidates(std::span<const NodeId> nodes,
                                          const Constraints& constraints);
@@ -68,13 +77,16 @@ class NodeSelector {
                           const Constraints& constraints);
   Status fill_from_cluster(SpreadSelection& selection, Constraints constraints);
 
-  size_t choose_copyset();
+  size_t choose_copyset(const Constraints& constraints);
+  bool is_eligible(const NodeTable::Node& node, const Constraints& constraints, Instant now) const;
+  double measure_free_fraction(size_t copyset_index, const Constraints& constraints) const;
   size_t find_closest_copyset(const Placement& placement) const;
   size_t get_rack_limit() const;
 
   ClusterClient& cluster_;
   mutable NodeTable table_;  // Follows the view lazily.
   FailureDetector failures_;
+  std::array<ActiveCopyset, 4> active_copysets_;
 };
 
 }  // namespace caldera

@@ -1,24 +1,14 @@
 #include "chunk/node_table.h"
 
 #include <algorithm>
-#include <map>
 
 namespace caldera {
 namespace {
 
-// The view lags a node by up to a heartbeat interval plus a refresh interval.
-constexpr Duration kReportLifetime = 2s;
+// The view lags a node by a heartbeat interval plus a refresh interval, and in a large cluster by
+// the time until it is that node's turn.
+constexpr Duration kMinReportLifetime = 2s;
 constexpr Duration kRejectionLifetime = 250ms;
-
-std::map<NodeId, const proto::StorageNodeInfo*> list_active_nodes(const ClusterClient& cluster) {
-  std::map<NodeId, const proto::StorageNodeInfo*> nodes;
-  for (const auto& [id, node] : cluster.get_storage_nodes()) {
-    if (node.info.state() == proto::NODE_STATE_ACTIVE) {
-      nodes.emplace(id, &node.info);
-    }
-  }
-  return nodes;
-}
 
 }  // namespace
 
@@ -44,25 +34,45 @@ void NodeTable::update(const ClusterClient& cluster) {
     return;
   }
   const Instant now = get_time();
-  HashMap<NodeId, Node> previous_nodes = std::exchange(nodes_, {});
-  std::map<std::string_view, uint32_t> rack_indexes;
-  std::vector<CopysetMember> members;
+  bool has_new_members = false;
+  size_t active_count = 0;
   available_bytes_ = used_bytes_ = 0;
-  for (const auto& [id, info] : list_active_nodes(cluster)) {
-    Node& node = nodes_[id] = std::move(previous_nodes[id]);
-    node.location = {id, rack_indexes.emplace(info->rack(), rack_indexes.size()).first->second};
-    node.is_up = info->is_up();
-    if (now >= node.report_expiry && info->space().capacity_bytes() > 0) {
-      node.space = info->space();
+  for (const auto& [id, storage_node] : cluster.get_storage_nodes()) {
+    const proto::StorageNodeInfo& info = storage_node.info;
+    if (info.state() != proto::NODE_STATE_ACTIVE) {
+      continue;
+    }
+    ++active_count;
+    const auto [position, is_new] = nodes_.try_emplace(id);
+    Node& node = position->second;
+    node.is_up = info.is_up();
+    if (now >= node.report_expiry && info.space().capacity_bytes() > 0) {
+      node.space = info.space();
     }
     adjust_totals(node, 1);
-    members.push_back({node.location, node.space.capacity_bytes()});
+    has_new_members |= is_new || node.rack != info.rack() ||
+                       node.copyset_capacity_bytes != node.space.capacity_bytes();
+  }
+  if (has_new_members || active_count != nodes_.size()) {
+    update_members(cluster);
+  }
+}
+
+void NodeTable::update_members(const ClusterClient& cluster) {
+  boost::unordered::erase_if(nodes_, [&](const auto& entry) {
+    const StorageNode* const node = cluster.find_storage_node(entry.first);
+    return node == nullptr || node->info.state() != proto::NODE_STATE_ACTIVE;
+  });
+  HashMap<std::string, uint32_t> rack_indexes;
+  std::vector<CopysetMember> members;
+  for (auto& [id, node] : nodes_) {
+    node.rack = cluster.find_storage_node(id)->info.rack();
+    node.location = {id, rack_indexes.emplace(node.rack, rack_indexes.size()).first->second};
+    node.copyset_capacity_bytes = node.space.capacity_bytes();
+    members.push_back({node.location, node.copyset_capacity_bytes});
   }
   rack_count_ = rack_indexes.size();
-  if (members != members_) {
-    members_ = std::move(members);
-    copysets_ = derive_copysets(members_);
-  }
+  copysets_ = derive_copysets(members);
 }
 
 void NodeTable::record_space(NodeId node, const proto::NodeSpace& space) {
@@ -71,7 +81,8 @@ void NodeTable::record_space(NodeId node, const proto::NodeSpace& space) {
     adjust_totals(position->second, -1);
     position->second.space = space;
     adjust_totals(position->second, 1);
-    position->second.report_expiry = get_time() + kReportLifetime;
+    position->second.report_expiry =
+        get_time() + kMinReportLifetime + 1s * (nodes_.size() / kSpaceUpdatesPerSecond);
   }
 }
 

@@ -12,6 +12,8 @@ class NodeTable {
  public:
   struct Node {
     NodeLocation location;
+    std::string rack;
+    uint64_t copyset_capacity_bytes = 0;  // When the copysets were derived.
     bool is_up = false;
     proto::NodeSpace space;                     // A capacity of 0 means that it is not known yet.
     Instant report_expiry = Instant::min();     // Until then, `space` is newer than the view.
@@ -39,6 +41,9 @@ class NodeTable {
   double get_free_space_fraction() const;
 
  private:
+  // Removes the nodes that are no longer active, and derives the copysets.
+  void update_members(const ClusterClient& cluster);
+
   // Adds the space of `node` to the totals if `sign` is 1, or removes it if `sign` is -1.
   void adjust_totals(const Node& node, int sign);
 
@@ -47,7 +52,6 @@ class NodeTable {
   size_t rack_count_ = 0;
   uint64_t available_bytes_ = 0;  // Totals of the nodes that are up.
   uint64_t used_bytes_ = 0;
-  std::vector<CopysetMember> members_;  // The input of `copysets_`, in NodeId order.
   std::vector<Copyset> copysets_;
 };
 

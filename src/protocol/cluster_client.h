@@ -12,6 +12,9 @@
 
 namespace caldera {
 
+// The view changes the space of at most this many storage nodes in a second, oldest first.
+inline constexpr uint32_t kSpaceUpdatesPerSecond = 64;
+
 struct StorageNode {
   Address address;
   proto::StorageNodeInfo info;

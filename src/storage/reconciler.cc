@@ -11,6 +11,10 @@ namespace {
 // Further damaged fragments are left to the next pass.
 constexpr size_t kMaxDamagedFragmentCount = 4096;
 
+// A listing scans the whole shard, so the interval between routine passes grows with its pages.
+// The load on the shards then grows with the nodes, and not with nodes times chunks.
+constexpr Duration kIdleTimePerPage = 1min;
+
 }  // namespace
 
 Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
@@ -35,13 +39,15 @@ void Reconciler::request_pass(Instant time) {
 }
 
 Task<> Reconciler::run_passes() {
-  for (Duration interval = options_.second_pass_delay;; interval = options_.pass_interval) {
+  for (bool is_first_pass = true;; is_first_pass = false) {
     next_pass_time_ = Instant::max();
-    for (Status status; !(status = co_await compare_references());) {
-      log_debug("reconciliation failed: shard={} error={}", shard_, status.error());
+    Result<size_t> page_count;
+    while (!(page_count = co_await compare_references())) {
+      log_debug("reconciliation failed: shard={} error={}", shard_, page_count.error());
       co_await sleep_for(options_.retry_interval);
     }
-    request_pass(get_time() + interval);
+    const Duration interval = options_.pass_interval + kIdleTimePerPage * (*page_count - 1);
+    request_pass(get_time() + (is_first_pass ? options_.second_pass_delay : interval));
     while (get_time() < next_pass_time_) {
       co_await pass_requested_.wait_until(next_pass_time_);
     }
@@ -61,7 +67,8 @@ Task<> Reconciler::run_reports() {
 // A listed length was durable on this node before the shard replied, and the index is read after
 // the reply. So a concurrent write is never reported. A concurrent deletion may be, but then the
 // fragment is no longer referenced, and the shard ignores it.
-Task<Status> Reconciler::compare_references() {
+Task<Result<size_t>> Reconciler::compare_references() {
+  size_t page_count = 0;
   proto::ListReferencesRequest request;
   request.set_node(store_.get_identity().node.value);
   do {
@@ -78,8 +85,9 @@ Task<Status> Reconciler::compare_references() {
       CO_RETURN_IF_ERROR(co_await report_missing(missing));
     }
     request.set_cursor(page.next_cursor());
+    ++page_count;
   } while (!request.cursor().empty());
-  co_return Status();
+  co_return page_count;
 }
 
 Task<Status> Reconciler::report_missing(const std::vector<FragmentId>& fragments) {

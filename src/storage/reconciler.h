@@ -20,7 +20,7 @@ class Reconciler {
  private:
   Task<> run_passes();
   Task<> run_reports();
-  Task<Status> compare_references();
+  Task<Result<size_t>> compare_references();  // Returns the number of pages.
   Task<Status> report_missing(const std::vector<FragmentId>& fragments);
   void request_pass(Instant time);
 

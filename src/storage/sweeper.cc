@@ -4,11 +4,18 @@
 #include <map>
 #include <numeric>
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera::storage {
 namespace {
+
+const Counter kOrphansDeleted("orphan_fragments_deleted");
+
+// A pass that finds no garbage is followed by a pause of at least this for each of its requests.
+// The load on the shards therefore grows with the nodes, and not with nodes times shards.
+constexpr Duration kIdleTimePerRequest = 1s;
 
 // Further new fragments are left to the next pass over the inventory.
 constexpr size_t kMaxNewFragmentCount = 65536;
@@ -53,21 +60,26 @@ Task<> Sweeper::sweep_new_fragments() {
 
 Task<> Sweeper::sweep_inventory() {
   for (bool is_rate_limited = false;; is_rate_limited = true) {
-    co_await sweep_once(is_rate_limited);
-    co_await sleep_for(options_.pass_interval);
+    const Totals pass = co_await sweep_once(is_rate_limited);
+    const size_t idle_request_count = pass.deleted_count == 0 ? pass.request_count : 0;
+    co_await sleep_for(
+        std::max<Duration>(options_.pass_interval, kIdleTimePerRequest * idle_request_count));
   }
 }
 
-Task<> Sweeper::sweep_once(bool is_rate_limited) {
+Task<Sweeper::Totals> Sweeper::sweep_once(bool is_rate_limited) {
+  Totals pass;
   for (std::optional<FragmentId> cursor;;) {
     std::vector<FragmentId> page;
     for (const FragmentLength& entry :
          store_.get_index().list_fragments(cursor, options_.page_size)) {
       page.push_back(entry.fragment);
     }
-    const size_t deleted_count = co_await sweep_fragments(page);
+    const auto [request_count, deleted_count] = co_await sweep_fragments(page);
+    pass.request_count += request_count;
+    pass.deleted_count += deleted_count;
     if (page.size() < options_.page_size) {
-      co_return;
+      co_return pass;
     }
     cursor = page.back();
     if (is_rate_limited && deleted_count * kUnlimitedGarbageRatio < page.size()) {
@@ -78,7 +90,7 @@ Task<> Sweeper::sweep_once(bool is_rate_limited) {
   }
 }
 
-Task<size_t> Sweeper::sweep_fragments(std::vector<FragmentId> fragments) {
+Task<Sweeper::Totals> Sweeper::sweep_fragments(std::vector<FragmentId> fragments) {
   boost::unordered::erase_if(backoff_,
                              [now = get_time()](const auto& entry) { return entry.second <= now; });
   std::map<ShardId, std::vector<FragmentId>> fragments_by_shard;
@@ -93,7 +105,9 @@ Task<size_t> Sweeper::sweep_fragments(std::vector<FragmentId> fragments) {
     sweeps.push_back(sweep_shard(shard, std::move(shard_fragments)));
   }
   const std::vector<size_t> counts = co_await wait_for_all(std::move(sweeps));
-  co_return std::reduce(counts.begin(), counts.end());
+  const size_t deleted_count = std::reduce(counts.begin(), counts.end());
+  kOrphansDeleted.add(deleted_count);
+  co_return Totals{counts.size(), deleted_count};
 }
 
 Task<size_t> Sweeper::sweep_shard(ShardId shard, std::vector<FragmentId> fragments) {
@@ -113,7 +127,10 @@ Task<size_t> Sweeper::sweep_shard(ShardId shard, std::vector<FragmentId> fragmen
   if (response->cluster_uuid() != store_.get_identity().cluster_uuid) {
     co_return 0;
   }
-  std::erase_if(*garbage, [shard](const FragmentId& id) { return id.shard != shard; });
+  // A pushed deletion may have arrived since the request.
+  std::erase_if(*garbage, [&](const FragmentId& id) {
+    return id.shard != shard || store_.get_index().get_length(id) == 0;
+  });
   const size_t count = garbage->size();
   co_return count > 0 && co_await store_.delete_fragments(*std::move(garbage)) ? count : 0;
 }

@@ -23,15 +23,20 @@ class Sweeper {
     Instant due_time;
   };
 
+  struct Totals {
+    size_t request_count = 0;
+    size_t deleted_count = 0;
+  };
+
   // Shards that failed, and until when they are skipped.
   using ShardBackoff = HashMap<ShardId, Instant>;
 
   Task<> sweep_new_fragments();
   Task<> sweep_inventory();
-  Task<> sweep_once(bool is_rate_limited);
+  Task<Totals> sweep_once(bool is_rate_limited);
+  Task<Totals> sweep_fragments(std::vector<FragmentId> fragments);
 
-  // These return the count of deleted fragments.
-  Task<size_t> sweep_fragments(std::vector<FragmentId> fragments);
+  // Returns the count of deleted fragments.
   Task<size_t> sweep_shard(ShardId shard, std::vector<FragmentId> fragments);
 
   FragmentStore& store_;

@@ -15,7 +15,7 @@
 
 namespace caldera::cli {
 
-inline constexpr uint64_t kMinDiskSize = 64 * kMiB;
+inline constexpr uint64_t kMinDiskSize = 16 * kMiB;
 inline constexpr uint64_t kMinWriteBufferSize = kMiB;
 inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxGatewayThreadCount = 256;

@@ -120,11 +120,12 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
     proto::GetClusterViewRequest request) {
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
   proto::ClusterView view;
-  const auto& shards = context_.get_state().shards;
-  view.mutable_shards()->Add(shards.begin(), shards.end());
-  if (request.include_storage_nodes()) {
-    monitor->fill_view(request.known_version(), view);
+  // The shards change only with the replicated state.
+  if (!monitor->is_synchronized_in(request.known_version())) {
+    const auto& shards = context_.get_state().shards;
+    view.mutable_shards()->Add(shards.begin(), shards.end());
   }
+  monitor->fill_view(request, view);
   co_return view;
 }
 

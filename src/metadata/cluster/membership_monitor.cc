@@ -33,6 +33,7 @@ void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info)
 }
 
 void MembershipMonitor::synchronize(const NodeRegistry& registry) {
+  synchronized_change_count_ = ++change_count_;
   for (const auto& [id, record] : registry.get_storage_nodes()) {
     const auto [position, is_new] = nodes_.try_emplace(id);
     MonitoredNode& node = position->second;
@@ -82,9 +83,20 @@ void MembershipMonitor::advance() {
     node.liveness.advance(options_);
   }
   is_damping_enabled_ = has_enough_stable_hosts();
-  for (auto& [id, node] : nodes_) {
-    publish_node(node);
+  const std::chrono::duration<double> interval = options_.liveness_interval;
+  space_update_credit_ = std::min<double>(
+      space_update_credit_ + kSpaceUpdatesPerSecond * interval.count(), kSpaceUpdatesPerSecond);
+  // The oldest publication gets the credit first. publish_node() moves an entry to the end.
+  auto position = nodes_by_change_count_.begin();
+  for (size_t count = nodes_by_change_count_.size(); count > 0; --count) {
+    publish_node(nodes_.at((position++)->second));
   }
+}
+
+bool MembershipMonitor::try_take_space_update() {
+  const bool has_credit = space_update_credit_ >= 1;
+  space_update_credit_ -= has_credit ? 1 : 0;
+  return has_credit;
 }
 
 bool MembershipMonitor::has_enough_stable_hosts() const {
@@ -107,7 +119,7 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
   proto::StorageNodeInfo& info = node.published;
   if (info.id() != 0 && info.is_up() == is_up && info.state() == node.record.state() &&
       info.address() == registration.address() && info.rack() == registration.rack() &&
-      !is_significant_change(info.space(), node.space)) {
+      !(is_significant_change(info.space(), node.space) && try_take_space_update())) {
     return;
   }
   if (info.id() != 0 && info.is_up() != is_up) {
@@ -120,7 +132,8 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
   info.set_state(node.record.state());
   info.set_is_up(is_up);
   *info.mutable_space() = node.space;
-  node.change_count = ++change_count_;
+  nodes_by_change_count_.erase(std::exchange(node.change_count, ++change_count_));
+  nodes_by_change_count_.emplace(node.change_count, NodeId(info.id()));
 }
 
 bool MembershipMonitor::is_service_up(const ServiceKey& key) const {
@@ -128,17 +141,24 @@ bool MembershipMonitor::is_service_up(const ServiceKey& key) const {
   return position != services_.end() && position->second.liveness.is_up();
 }
 
-void MembershipMonitor::fill_view(const proto::ViewVersion& known_version,
+void MembershipMonitor::fill_view(const proto::GetClusterViewRequest& request,
                                   proto::ClusterView& view) const {
   view.mutable_version()->set_term(term_);
   view.mutable_version()->set_change_count(change_count_);
-  view.set_is_delta(known_version.term() == term_);
-  const uint64_t known_change_count = view.is_delta() ? known_version.change_count() : 0;
-  for (const auto& [id, node] : nodes_) {
-    if (node.change_count > known_change_count) {
-      *view.add_storage_nodes() = node.published;
-    }
+  view.set_is_delta(request.known_version().term() == term_);
+  if (!request.include_storage_nodes()) {
+    return;
   }
+  const uint64_t known_change_count = view.is_delta() ? request.known_version().change_count() : 0;
+  for (auto position = nodes_by_change_count_.upper_bound(known_change_count);
+       position != nodes_by_change_count_.end(); ++position) {
+    *view.add_storage_nodes() = nodes_.at(position->second).published;
+  }
+}
+
+bool MembershipMonitor::is_synchronized_in(const proto::ViewVersion& known_version) const {
+  return known_version.term() == term_ &&
+         known_version.change_count() >= synchronized_change_count_;
 }
 
 proto::Membership MembershipMonitor::make_membership() const {

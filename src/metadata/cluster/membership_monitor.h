@@ -5,13 +5,15 @@
 #include "metadata/cluster/cluster_options.h"
 #include "metadata/cluster/liveness.h"
 #include "metadata/cluster/node_registry.h"
+#include "protocol/cluster_client.h"
 
 namespace caldera {
 
 // What the leader of one term knows beyond the replicated membership: liveness and space.
 //
 // It publishes each storage node with a change count, so that a poll of the cluster view returns
-// only the nodes that changed since the caller's previous poll.
+// only the nodes that changed since the caller's previous poll. Changes of space alone are limited
+// to kSpaceUpdatesPerSecond, so a poll's size does not grow with the cluster.
 class MembershipMonitor {
  public:
   MembershipMonitor(ClusterOptions options, uint64_t term) : options_(options), term_(term) {}
@@ -31,8 +33,11 @@ class MembershipMonitor {
 
   bool is_service_up(const ServiceKey& key) const;
 
-  // Sets the storage nodes, the version and `is_delta` of `view`.
-  void fill_view(const proto::ViewVersion& known_version, proto::ClusterView& view) const;
+  // Sets the version and `is_delta` of `view`, and its storage nodes if `request` includes them.
+  void fill_view(const proto::GetClusterViewRequest& request, proto::ClusterView& view) const;
+
+  // Whether a view of `known_version` was made after the last synchronize().
+  bool is_synchronized_in(const proto::ViewVersion& known_version) const;
 
   proto::Membership make_membership() const;
 
@@ -53,12 +58,16 @@ class MembershipMonitor {
   // Whether writes remain possible while the flapping nodes are reported down.
   bool has_enough_stable_hosts() const;
   void publish_node(MonitoredNode& node);
+  bool try_take_space_update();
 
   ClusterOptions options_;
   uint64_t term_;
   uint64_t change_count_ = 0;
+  uint64_t synchronized_change_count_ = 0;
+  double space_update_credit_ = kSpaceUpdatesPerSecond;
   bool is_damping_enabled_ = false;
   std::map<NodeId, MonitoredNode> nodes_;
+  std::map<uint64_t, NodeId> nodes_by_change_count_;
   std::map<ServiceKey, MonitoredService> services_;
 };
 

@@ -129,6 +129,22 @@ TEST(NodeSelectorTest, PlacementsAndReplacementsStayInOneCopyset) {
   }
 }
 
+TEST(NodeSelectorTest, WritesToFewNodesAtATime) {
+  FakeCluster cluster({.node_count = 200, .rack_count = 20});
+  std::set<NodeId> nodes;
+  const auto add_placements = [&] {
+    for (int iteration = 0; iteration < 200; ++iteration) {
+      const Placement placement = choose_placement(cluster).value();
+      nodes.insert(placement.begin(), placement.end());
+    }
+  };
+  add_placements();
+  EXPECT_LE(nodes.size(), 4 * kCopysetSize);
+  cluster.simulator.run_for(6min);
+  add_placements();
+  EXPECT_GT(nodes.size(), 4 * kCopysetSize);
+}
+
 struct FillCase {
   uint32_t node_count;
   uint32_t rack_count;

@@ -22,8 +22,10 @@ class ClusterMembershipTest : public testing::Test {
  protected:
   static constexpr uint32_t kNodeCount = 12;
 
-  void SetUp() override {
-    for (uint32_t index = 0; index < kNodeCount; ++index) {
+  void SetUp() override { register_nodes(kNodeCount); }
+
+  void register_nodes(uint32_t node_count) {
+    for (uint32_t index = 0; index < node_count; ++index) {
       proto::RegisterStorageNodeRequest request;
       request.set_name(fmt::format("storage-{}", index));
       request.set_host(request.name());
@@ -48,8 +50,13 @@ class ClusterMembershipTest : public testing::Test {
   }
 
   proto::ClusterView get_view(const proto::ViewVersion& known_version = {}) const {
+    proto::GetClusterViewRequest request;
+    request.set_include_storage_nodes(true);
+    *request.mutable_known_version() = known_version;
     proto::ClusterView view;
-    monitor.fill_view(known_version, view);
+    monitor.fill_view(request, view);
+    std::sort(view.mutable_storage_nodes()->begin(), view.mutable_storage_nodes()->end(),
+              [](const auto& left, const auto& right) { return left.id() < right.id(); });
     return view;
   }
 
@@ -103,6 +110,36 @@ TEST_F(ClusterMembershipTest, PublishesSmallChangesOfNearlyFullNode) {
   monitor.record_storage_heartbeat(get_node_id(0), make_space(1'000'000));
   monitor.record_storage_heartbeat(get_node_id(0), make_space(999'990));
   EXPECT_EQ(get_view().storage_nodes(0).space().user_available_bytes(), 10);
+}
+
+TEST_F(ClusterMembershipTest, SpaceUpdatesAreLimitedAndReachEveryNode) {
+  constexpr uint32_t kLargeNodeCount = 8 * kSpaceUpdatesPerSecond;
+  register_nodes(kLargeNodeCount);
+  std::set<uint32_t> updated_nodes;
+  for (uint64_t second = 1; second <= 9; ++second) {
+    const proto::ViewVersion version = get_view().version();
+    for (uint32_t index = 0; index < kLargeNodeCount; ++index) {
+      monitor.record_storage_heartbeat(get_node_id(index), make_space(second * 50'000));
+    }
+    for (Duration elapsed{}; elapsed < 1s; elapsed += options.liveness_interval) {
+      monitor.advance();
+    }
+    const proto::ClusterView delta = get_view(version);
+    EXPECT_LE(delta.storage_nodes_size(), 2 * kSpaceUpdatesPerSecond);
+    for (const proto::StorageNodeInfo& info : delta.storage_nodes()) {
+      updated_nodes.insert(info.id());
+    }
+  }
+  EXPECT_EQ(updated_nodes.size(), kLargeNodeCount);
+}
+
+TEST_F(ClusterMembershipTest, VersionShowsAChangeOfTheReplicatedState) {
+  const proto::ViewVersion version = get_view().version();
+  advance_time(4s, {0});
+  EXPECT_TRUE(monitor.is_synchronized_in(version));
+  monitor.synchronize(registry);
+  EXPECT_FALSE(monitor.is_synchronized_in(version));
+  EXPECT_FALSE(monitor.is_synchronized_in({}));
 }
 
 TEST_F(ClusterMembershipTest, DampsThirdOutage) {

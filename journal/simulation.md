@@ -40,6 +40,19 @@ therefore waits for a scrub pass before it allows three more nodes to lose data.
 The first guess about the endless compaction was a stalled orphan sweep, because the symptom was a
 constant orphan count. The RPC counters showed 8,373 compactions of an idle cluster.
 
+## 100,000 seeds
+
+Seeds 1 to 100,000 ran once at b57e248, on 16 machines of 8 cores, in 9.0 hours of CPU time. Two
+failed. Neither lost data or gave a wrong answer.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 41764 | A fragment stayed missing. | A node acknowledged it and returned with an old disk. A slow disk delayed the commit past both passes with which a node reconciles after a start, and the next was 30 minutes away. | The interval between passes doubles, up to those 30 minutes. |
+| 90647 | A storage node refused its own disk as foreign. | Bit rot hit the magic of both superblocks. | 6 of the 8 bytes identify a damaged superblock. |
+
+Both seeds pass at that commit with the fixes. The first fix also changes the seed's schedule, so a
+unit test covers its case.
+
 ## Seeded bugs
 
 Failing seeds, from `check_seeded_bugs.py`, which stops after the first batch of 50 with a failure.

@@ -33,7 +33,7 @@ struct SweepOptions {
 };
 
 struct ReconcileOptions {
-  Duration second_pass_delay = 30s;  // Covers commits that were in flight across a restart.
+  Duration second_pass_delay = 30s;  // Later intervals double, up to `pass_interval`.
   Duration pass_interval = 30min;
   Duration retry_interval = 1s;
 };

@@ -30,7 +30,8 @@ void Reconciler::report_damage(const FragmentId& id) {
     damage_found_.notify_all();
   }
   // The shard ignores the report if the commit that references the fragment is still in flight.
-  request_pass(get_time() + options_.second_pass_delay);
+  interval_ = options_.second_pass_delay;
+  request_pass(get_time() + interval_);
 }
 
 void Reconciler::request_pass(Instant time) {
@@ -46,8 +47,8 @@ Task<> Reconciler::run_passes() {
       log_debug("reconciliation failed: shard={} error={}", shard_, page_count.error());
       co_await sleep_for(options_.retry_interval);
     }
-    const Duration interval = options_.pass_interval + kIdleTimePerPage * (*page_count - 1);
-    request_pass(get_time() + (is_first_pass ? options_.second_pass_delay : interval));
+    request_pass(get_time() + interval_ + kIdleTimePerPage * (is_first_pass ? 0 : *page_count - 1));
+    interval_ = std::min(2 * interval_, options_.pass_interval);
     while (get_time() < next_pass_time_) {
       co_await pass_requested_.wait_until(next_pass_time_);
     }

@@ -28,6 +28,9 @@ class Reconciler {
   ClusterClient& cluster_;
   ShardId shard_;
   ReconcileOptions options_;
+  // Doubles after each pass. A commit that was in flight when a fragment was lost can arrive after
+  // any delay, and is then found within about twice that delay.
+  Duration interval_ = options_.second_pass_delay;
   Instant next_pass_time_;
   WaitQueue pass_requested_;
   std::vector<FragmentId> damaged_fragments_;

@@ -1,6 +1,7 @@
 #include "wal/superblock.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/checksum.h"
 #include "base/units.h"
@@ -33,6 +34,13 @@ uint32_t compute_page_checksum(ByteSpan page) {
 }
 
 bool has_magic(ByteSpan page) { return load_record<SuperblockHeader>(page).magic == kMagic; }
+
+// Whether the page was a superblock, even if the damage includes its magic.
+bool resembles_superblock(ByteSpan page) {
+  constexpr int kMinEqualByteCount = 6;
+  return std::inner_product(kMagic.begin(), kMagic.end(), to_string_view(page).begin(), 0,
+                            std::plus(), std::equal_to()) >= kMinEqualByteCount;
+}
 
 bool is_intact(ByteSpan page) {
   return has_magic(page) &&
@@ -107,7 +115,7 @@ Task<Result<std::optional<Superblock>>> load_superblock(Disk& disk, Owner owner)
   if (is_zero(first) && is_zero(prefix.get_bytes().subspan(kSuperblockAreaSize))) {
     co_return std::nullopt;
   }
-  if (has_magic(first) || has_magic(second)) {
+  if (resembles_superblock(first) || resembles_superblock(second)) {
     co_return make_error(ErrorCode::kCorrupt, "both copies of the superblock are damaged");
   }
   co_return make_error(ErrorCode::kInvalidArgument,

@@ -257,6 +257,13 @@ TEST_F(StorageNodeTest, ReportsAbsentAndShortFragmentsAfterARestart) {
   EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(2), make_fragment_id(3)));
 }
 
+TEST_F(StorageNodeTest, ReportsALostFragmentWhoseCommitArrivesAfterTheSecondPass) {
+  simulator.run_for(options.reconcile.second_pass_delay + 5s);
+  state.references = {{make_fragment_id(1), kCellSize}};
+  simulator.run_for(2 * options.reconcile.second_pass_delay);
+  EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(1)));
+}
+
 TEST_F(StorageNodeTest, ScrubKeepsADamagedLogRecordFromCostingLaterOnes) {
   const FragmentId first_id = make_fragment_id(1);
   ASSERT_TRUE(append_cell(first_id));

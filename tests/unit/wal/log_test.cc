@@ -153,6 +153,13 @@ TEST_F(LogTest, RepairsOneDamagedSuperblockAndRefusesTwo) {
   expect_refusal(ErrorCode::kCorrupt);
 }
 
+TEST_F(LogTest, DamageToBothMagicsIsCorruptionAndNotForeignData) {
+  append_durably("record");
+  disk.corrupt_byte(3);
+  disk.corrupt_byte(kPageSize + 5);
+  expect_refusal(ErrorCode::kCorrupt);
+}
+
 TEST_F(LogTest, RefusesAnotherVersion) {
   const Buffer page = disk.read_directly(kPageSize, kPageSize);
   page.get_bytes()[12] = std::byte{2};

@@ -18,6 +18,7 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 # Options of `caldera dev up`. None leaves its default.
 CLUSTER_OPTIONS = {
     "storage-nodes": "12",
+    "racks": None,
     "disk-size": "2G",
     "gateways": "1",
     "write-buffer": "960M",

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any
 
 from .cluster import Cluster
@@ -17,15 +18,14 @@ StepHandler = Callable[[str], None]
 STEP_PREFIX = "step: "
 
 
-def run_load(
-    cluster: Cluster,
+def run_bench(
+    binary: Path,
     uris: Sequence[str],
     options: Sequence[str],
     handle_step: StepHandler = lambda step: None,
 ) -> list[Figures]:
-    """Returns the figures of each phase. Raises on an error reply or a wrong read."""
-    command = [str(cluster.binary), "bench", *uris, *options, "--yes", "--json"]
-    usages = []
+    """Returns the phases that `caldera bench` prints. Raises on an error reply or a wrong read."""
+    command = [str(binary), "bench", *uris, *options, "--yes", "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                           text=True) as process:
         assert process.stdout is not None
@@ -35,15 +35,31 @@ def run_load(
                 output += line
                 continue
             print(line, end="", file=sys.stderr)
-            step = line.removeprefix(STEP_PREFIX).strip()
-            if step in ("measurement", "end"):
-                usages.append(measure_usage(cluster))
-            handle_step(step)
+            handle_step(line.removeprefix(STEP_PREFIX).strip())
     if process.returncode != 0:
         raise RuntimeError(f"caldera bench exited with status {process.returncode}: {output}")
+    phases: list[Figures] = json.loads(output)
+    return phases
+
+
+def run_load(
+    cluster: Cluster,
+    uris: Sequence[str],
+    options: Sequence[str],
+    handle_step: StepHandler = lambda step: None,
+) -> list[Figures]:
+    """Like run_bench(), but adds the cluster's resource usage to the figures of each phase."""
+    usages = []
+
+    def record_usage(step: str) -> None:
+        if step in ("measurement", "end"):
+            usages.append(measure_usage(cluster))
+        handle_step(step)
+
+    phases = run_bench(cluster.binary, uris, options, record_usage)
     return [
         derive_figures(phase, end.subtract(start))
-        for phase, start, end in zip(json.loads(output), usages[::2], usages[1::2])
+        for phase, start, end in zip(phases, usages[::2], usages[1::2])
     ]
 
 

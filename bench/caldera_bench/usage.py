@@ -31,9 +31,10 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_peak_memory_bytes(pid: int) -> int:
+def read_memory_bytes(pid: int, field: str) -> int:
+    """`field` is a key of /proc/PID/status, such as VmRSS."""
     status = Path(f"/proc/{pid}/status").read_text()
-    return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+    return int(status.partition(f"{field}:")[2].split()[0]) * 1024
 
 
 def measure_usage(cluster: Cluster) -> Usage:
@@ -43,7 +44,7 @@ def measure_usage(cluster: Cluster) -> Usage:
         if node["pid"] is not None:
             role = node["role"]
             usage.cpu_seconds.update({role: read_cpu_seconds(node["pid"])})
-            usage.peak_memory_bytes[role] += read_peak_memory_bytes(node["pid"])
+            usage.peak_memory_bytes[role] += read_memory_bytes(node["pid"], "VmHWM")
             usage.counters.update(
                 {f"{role}.{name}": value for name, value in (node["counters"] or {}).items()}
             )

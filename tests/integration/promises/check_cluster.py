@@ -5,6 +5,7 @@ The faults must end by themselves. It then verifies the promises, and deletes it
 
 import argparse
 import itertools
+import secrets
 import time
 from pathlib import Path
 
@@ -15,6 +16,10 @@ from promises.volume_load import LoadOptions
 from promises.workload import run_workload
 
 MIN_REPORTED_STALL_SECONDS = 0.5
+
+
+def sleep_until(monotonic_time: float) -> None:
+    time.sleep(max(monotonic_time - time.monotonic(), 0))
 
 
 def print_write_stalls(name: str, volume: VolumeHistory) -> None:
@@ -30,15 +35,30 @@ def print_write_stalls(name: str, volume: VolumeHistory) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="contains the client.toml of an empty cluster")
+    parser.add_argument("directory", type=Path, help="contains the cluster's client.toml")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--requests-per-second", type=float, help="for each volume",
                         default=LoadOptions.requests_per_second)
+    parser.add_argument("--volumes", type=int, default=LoadOptions.volume_count)
+    parser.add_argument("--gateways", nargs="+", default=[], help="default: all")
+    parser.add_argument("--other-load", action="store_true",
+                        help="the cluster has other volumes, so skip its deep check")
+    parser.add_argument("--snapshot-all-after", type=float, metavar="SECONDS",
+                        help="also snapshot every volume of the cluster once")
     arguments = parser.parse_args()
-    options = LoadOptions(requests_per_second=arguments.requests_per_second)
-    name_prefix = f"check{time.time():.0f}-"
+    options = LoadOptions(volume_count=arguments.volumes, gateways=tuple(arguments.gateways),
+                          requests_per_second=arguments.requests_per_second,
+                          has_other_load=arguments.other_load)
+    name_prefix = f"check-{secrets.token_hex(4)}-"
+    start_time = time.monotonic()
     with run_workload(Cluster(arguments.directory), options, name_prefix) as workload:
-        time.sleep(arguments.seconds)
+        if arguments.snapshot_all_after is not None:
+            sleep_until(start_time + arguments.snapshot_all_after)
+            unix_time = time.time()
+            creation = workload.snapshot_all_volumes(f"{name_prefix}all")
+            print(f"snapshot of all volumes: {unix_time:.1f}"
+                  f"+{creation.end_time - creation.start_time:.3f}s", flush=True)
+        sleep_until(start_time + arguments.seconds)
     for name, volume in workload.history.volumes.items():
         print_write_stalls(name, volume)
     workload.delete_volumes()

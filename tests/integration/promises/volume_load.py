@@ -39,6 +39,8 @@ class LoadOptions:
     requests_per_second: float = 400
     snapshot_interval_seconds: float = 3
     forced_attach_probability: float = 0.25
+    gateways: tuple[str, ...] = ()  # Empty: all gateways of the cluster.
+    has_other_load: bool = False  # If so, the cluster need not become idle or empty.
 
 
 def choose_request(generator: random.Random) -> tuple[Command, range]:
@@ -88,6 +90,7 @@ class VolumeLoad:
         self._stop_event = stop_event
         self._start_thread = start_thread
         self._retained_snapshots: list[Snapshot] = []
+        self._external_snapshots: list[Snapshot] = []
         self._connect_locks = [threading.Lock()]
         self._uris = [
             cluster.create_attached_volume(name, BLOCK_COUNT * BLOCK_SIZE, "--gateway", gateway)]
@@ -123,6 +126,12 @@ class VolumeLoad:
         index = len(self._uris) - 1
         self._start_thread(lambda: self._send_requests(index))
 
+    def record_snapshot(self, name: str, creation: Interval) -> None:
+        """Adds a snapshot that the caller has taken, which read_back() then reads."""
+        snapshot = Snapshot(f"{self.name}@{name}", creation)
+        self.history.snapshots.append(snapshot)
+        self._external_snapshots.append(snapshot)
+
     def count_successes(self, command: Command, start_time: float) -> int:
         """Counts the successful requests that were sent after `start_time`."""
         return sum(request.command == command and request.outcome == SUCCEEDED
@@ -133,7 +142,8 @@ class VolumeLoad:
         for index in range(len(self._uris) - 1):
             read_all_blocks(self.connect(index))
         wait_until(lambda: read_all_blocks(self.connect()), f"{self.name} is read")
-        for snapshot, gateway in zip(self._retained_snapshots, itertools.cycle(gateways)):
+        snapshots = self._retained_snapshots + self._external_snapshots
+        for snapshot, gateway in zip(snapshots, itertools.cycle(gateways)):
             self._read_snapshot(snapshot, gateway)
 
     def _send_requests(self, attachment_index: int) -> None:

@@ -25,8 +25,9 @@ class Workload:
 
     def __init__(self, cluster: Cluster, name_prefix: str, options: LoadOptions) -> None:
         self.cluster = cluster
-        self.gateways = sorted(node["name"] for node in cluster.run_json("node", "list")
-                               if node["role"] == "gateway")
+        self.gateways = list(options.gateways) or sorted(
+            node["name"] for node in cluster.run_json("node", "list") if node["role"] == "gateway")
+        self._has_other_load = options.has_other_load
         self._stop_event = threading.Event()
         self._threads: list[threading.Thread] = []
         self._errors: list[Exception] = []
@@ -59,6 +60,15 @@ class Workload:
         yield
         self.history.storage_outages.append(Interval(start_time, time.monotonic()))
 
+    def snapshot_all_volumes(self, name: str) -> Interval:
+        """Snapshots every volume of the cluster with one command, and returns its duration."""
+        start_time = time.monotonic()
+        self.cluster.run("snapshot", "create", "--all", name)
+        creation = Interval(start_time, time.monotonic())
+        for volume in self.volumes:
+            volume.record_snapshot(name, creation)
+        return creation
+
     def verify(self) -> None:
         """Ends the load, and checks the history and the cluster. All faults must have ended."""
         self.wait_for_progress()
@@ -77,14 +87,16 @@ class Workload:
         violations = list(itertools.islice(check_history(self.history),
                                            MAX_REPORTED_VIOLATION_COUNT))
         assert not violations, "\n".join(map(str, violations))
-        self.cluster.wait_until_consistent()
-        self.cluster.wait_until_healthy()
+        if not self._has_other_load:
+            self.cluster.wait_until_consistent()
+            self.cluster.wait_until_healthy()
 
     def delete_volumes(self) -> None:
-        """Also waits until their space is reclaimed. The cluster must have no other volume."""
+        """Without other load, it also waits until the cluster is empty."""
         self.cluster.run("volume", "detach", *self.history.volumes)
         self.cluster.run("volume", "delete", *self.history.volumes, "--yes")
-        wait_until(lambda: self.get_used_fraction() < MAX_EMPTY_USED_FRACTION, "space is reclaimed")
+        wait_until(lambda: self._has_other_load
+                   or self.get_used_fraction() < MAX_EMPTY_USED_FRACTION, "space is reclaimed")
 
     def get_used_fraction(self) -> float:
         status = self.cluster.get_status()

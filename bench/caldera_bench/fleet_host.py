@@ -1,0 +1,115 @@
+"""The parts of bench/fleet that run on each machine."""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+from .cluster import Cluster
+from .load import Figures, run_bench
+from .usage import read_cpu_seconds, read_memory_bytes
+
+USAGE_FILE_NAME = "usage.jsonl"
+SAMPLE_INTERVAL_SECONDS = 5
+COMMAND_TIMEOUT = "--timeout=300"
+INTERVALS_PER_SECOND = 4  # In the timeline of `caldera bench`.
+
+
+def read_host_roles(inventory: Path, host: str) -> dict[str, str]:
+    """Returns the role of each node of `host`, by name."""
+    lines = (line.partition("#")[0].split() for line in inventory.read_text().splitlines())
+    roles = {words[0]: words[1] for words in lines
+             if len(words) >= 3 and words[2].rpartition(":")[0] == host}
+    if not roles:
+        raise ValueError(f"{inventory} has no node on host {host!r}")
+    return roles
+
+
+def sample_usage(pids_by_role: Sequence[tuple[str, int]]) -> Figures:
+    """All values but the time, the core count and the memory are cumulative."""
+    cpu_seconds: Counter[str] = Counter()
+    memory_mib: Counter[str] = Counter()
+    for role, pid in pids_by_role:
+        cpu_seconds.update({role: read_cpu_seconds(pid)})
+        memory_mib[role] = max(memory_mib[role], read_memory_bytes(pid, "VmRSS") // 2**20)
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return {"time": round(time.time(), 2), "core_count": os.cpu_count(), "memory_mib": memory_mib,
+            "busy_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
+            "cpu_seconds": {role: round(value, 2) for role, value in cpu_seconds.items()}}
+
+
+def serve_host(cluster: Cluster, inventory: Path, host: str, output_directory: Path) -> None:
+    """Runs the nodes of `host` until SIGTERM, or until all of them have exited."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    processes = []
+    try:
+        for name, role in read_host_roles(inventory, host).items():
+            config = cluster.directory / "hosts" / host / f"{name}.toml"
+            with open(output_directory / f"{name}.log", "a") as log:
+                processes.append((role, subprocess.Popen(
+                    [cluster.binary, "run", role, "--config", config], stdout=log, stderr=log)))
+        with open(output_directory / USAGE_FILE_NAME, "a") as samples:
+            while pids := [(role, process.pid) for role, process in processes
+                           if process.poll() is None]:
+                print(json.dumps(sample_usage(pids), separators=(",", ":")), file=samples,
+                      flush=True)
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+        raise RuntimeError(f"all nodes of {host} have exited: see {output_directory}/*.log")
+    finally:
+        for _, process in processes:
+            process.terminate()
+        for _, process in processes:
+            process.wait()
+
+
+def prepare_volumes(cluster: Cluster, arguments: argparse.Namespace) -> list[str]:
+    """Returns the URIs of the gateway's volumes, which the first call creates."""
+    path = arguments.state_directory / f"{arguments.gateway}.uris"
+    if not path.exists():
+        names = [f"{arguments.gateway}-volume{index}" for index in range(arguments.volumes)]
+        cluster.run("volume", "create", *names, "--size", arguments.volume_size, COMMAND_TIMEOUT)
+        uris = cluster.run("volume", "attach", *names, "--gateway", arguments.gateway,
+                           COMMAND_TIMEOUT)
+        path.touch(mode=0o600)
+        path.write_text(uris)
+    return list(path.read_text().split())
+
+
+def condense_timeline(timeline: list[Figures]) -> list[list[float]]:
+    """Returns the operation count, the write p99 and the longest write of each second, in ms."""
+    seconds = [timeline[start:start + INTERVALS_PER_SECOND]
+               for start in range(0, len(timeline), INTERVALS_PER_SECOND)]
+    return [[sum(interval["reads"]["count"] + interval["writes"]["count"] for interval in second),
+             *(round(max(interval["writes"][key] for interval in second), 1)
+               for key in ("p99_ms", "max_ms"))] for second in seconds]
+
+
+def load_gateway(cluster: Cluster, arguments: argparse.Namespace, options: Sequence[str]) -> None:
+    """Writes RUN.GATEWAY.json. It holds an error until the load has succeeded."""
+    path = arguments.output / f"{arguments.run}.{arguments.gateway}.json"
+    path.write_text(json.dumps({"error": "the load has not finished"}))
+    start_times = []
+
+    def record_start_time(step: str) -> None:
+        if step == "measurement":
+            start_times.append(time.time())
+
+    try:
+        arguments.state_directory.mkdir(parents=True, exist_ok=True)
+        uris = prepare_volumes(cluster, arguments)
+        time.sleep(max(arguments.start_time - time.time(), 0))
+        state_path = arguments.state_directory / f"{arguments.gateway}.state"
+        phases = run_bench(cluster.binary, uris, [*options, f"--state={state_path}"],
+                           record_start_time)
+    except (RuntimeError, subprocess.CalledProcessError) as error:
+        path.write_text(json.dumps({"error": str(error)[-500:]}))
+        raise
+    path.write_text(json.dumps({"volume_count": len(uris), "phases": [
+        phase | {"start_time": start_time, "timeline": condense_timeline(phase["timeline"])}
+        for phase, start_time in zip(phases, start_times)]}, separators=(",", ":")))

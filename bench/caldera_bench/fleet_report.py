@@ -1,0 +1,96 @@
+"""Combines the output directories of bench/fleet."""
+
+import json
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+
+from .fleet_host import USAGE_FILE_NAME
+from .load import Figures
+
+
+def summarize_latencies(phases: Sequence[Figures], kind: str) -> Figures:
+    """The p99 of all requests is at most `worst_p99_ms`."""
+    values = [phase[kind] for phase in phases]
+    return {"median_p50_ms": statistics.median(value["p50_ms"] for value in values),
+            "median_p99_ms": statistics.median(value["p99_ms"] for value in values),
+            "worst_p99_ms": max(value["p99_ms"] for value in values),
+            "max_ms": max(value["max_ms"] for value in values)}
+
+
+def merge_timelines(phases: Sequence[Figures]) -> list[Figures]:
+    seconds = defaultdict(list)
+    for phase in phases:
+        for index, values in enumerate(phase["timeline"]):
+            seconds[round(phase["start_time"]) + index].append(values)
+    return [{"time": second, "operation_count": sum(counts), "max_write_ms": max(maxima),
+             "median_write_p99_ms": statistics.median(percentiles)}
+            for second in sorted(seconds)
+            for counts, percentiles, maxima in [zip(*seconds[second])]]
+
+
+def summarize_usage(hosts: Sequence[list[Figures]], start_time: float, end_time: float,
+                    rate: float) -> Figures:
+    """Omits a host that has fewer than two samples in the interval, or that restarted in it."""
+    cores: Counter[str] = Counter()
+    memory_mib: Counter[str] = Counter()
+    utilizations = defaultdict(list)
+    for host in hosts:
+        samples = [sample for sample in host if start_time <= sample["time"] <= end_time]
+        if len(samples) < 2:
+            continue
+        first, last = samples[0], samples[-1]
+        seconds = last["time"] - first["time"]
+        host_cores = {role: (value - first["cpu_seconds"].get(role, 0)) / seconds
+                      for role, value in last["cpu_seconds"].items()}
+        if min(host_cores.values()) >= 0:
+            busy_cores = (last["busy_seconds"] - first["busy_seconds"]) / seconds
+            cores.update(host_cores | {"whole_machines": busy_cores})
+            memory_mib |= Counter(last["memory_mib"])
+            utilizations["+".join(sorted(host_cores))].append(100 * busy_cores / last["core_count"])
+    return {
+        "sampled_host_count": sum(map(len, utilizations.values())),
+        "cpu_us_per_operation": {role: value * 1e6 / rate for role, value in cores.items()},
+        "median_host_cpu_percent": {key: statistics.median(values)
+                                    for key, values in utilizations.items()},
+        "max_host_cpu_percent": {key: max(values) for key, values in utilizations.items()},
+        "max_process_memory_mib": dict(memory_mib),
+    }
+
+
+def summarize_phase(phases: Sequence[Figures], hosts: Sequence[list[Figures]]) -> Figures:
+    """The rate is over the time from the first generator's start to the last one's end."""
+    start_times = [phase["start_time"] for phase in phases]
+    end_times = [phase["start_time"] + phase["seconds"] for phase in phases]
+    seconds = max(end_times) - min(start_times)
+    rate = sum(phase["reads"]["count"] + phase["writes"]["count"] for phase in phases) / seconds
+    return {
+        "target_rate": sum(phase["target_rate"] or 0 for phase in phases),
+        "operations_per_second": rate,
+        "seconds": seconds,
+        "unverified_read_count": sum(phase["unverified_read_count"] for phase in phases),
+        "writes": summarize_latencies(phases, "writes"),
+        "reads": summarize_latencies(phases, "reads"),
+        **summarize_usage(hosts, max(start_times), min(end_times), rate),
+        "timeline": merge_timelines(phases),
+    }
+
+
+def summarize_run(run: str, directories: Sequence[Path]) -> list[Figures]:
+    """Returns the figures of each phase. Raises if any generator has failed."""
+    results = {path: json.loads(path.read_text())
+               for directory in directories for path in directory.glob(f"{run}.*.json")}
+    if not results:
+        raise ValueError(f"no directory has a result of the run {run!r}")
+    if errors := [f"{path}: {result['error']}" for path, result in results.items()
+                  if "error" in result]:
+        raise RuntimeError(f"{len(errors)} of {len(results)} generators failed:\n"
+                           + "\n".join(errors))
+    paths = (directory / USAGE_FILE_NAME for directory in directories)
+    hosts = [list(map(json.loads, path.read_text().splitlines())) for path in paths
+             if path.exists()]
+    sizes = {"generator_count": len(results),
+             "volume_count": sum(result["volume_count"] for result in results.values())}
+    return [sizes | summarize_phase(phases, hosts)
+            for phases in zip(*(result["phases"] for result in results.values()))]

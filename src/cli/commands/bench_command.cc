@@ -168,7 +168,8 @@ Status save_verifiers(const std::string& path, std::span<const bench::Verifier> 
 
 Json describe_latencies(const Histogram& latencies) {
   const auto get_milliseconds = [&](double fraction) {
-    return static_cast<double>(latencies.get_quantile(fraction) / 1000) / 1000;
+    const uint64_t microseconds = latencies.get_quantile(fraction) / 1000;
+    return static_cast<double>(microseconds) / 1000;
   };
   return {{"count", latencies.get_count()},
           {"p50_ms", get_milliseconds(0.5)},

@@ -12,7 +12,7 @@ from pathlib import Path
 from harness.cluster import Cluster
 from promises.history import SUCCEEDED, VolumeHistory
 from promises.nbd_client import Command
-from promises.volume_load import LoadOptions
+from promises.volume_load import BURST_REQUEST_COUNT, LoadOptions
 from promises.workload import run_workload
 
 MIN_REPORTED_STALL_SECONDS = 0.5
@@ -22,15 +22,16 @@ def sleep_until(monotonic_time: float) -> None:
     time.sleep(max(monotonic_time - time.monotonic(), 0))
 
 
-def print_write_stalls(name: str, volume: VolumeHistory) -> None:
+def print_write_stalls(name: str, volume: VolumeHistory, options: LoadOptions) -> None:
     """Prints the Unix time and the length of each long interval without an acknowledged write."""
+    min_seconds = MIN_REPORTED_STALL_SECONDS + BURST_REQUEST_COUNT / options.requests_per_second
     unix_offset = time.time() - time.monotonic()
     end_times = sorted(request.end_time for request in volume.get_requests()
                        if request.command == Command.WRITE and request.outcome == SUCCEEDED)
     print(f"write stalls of {name}:", *(
         f"{previous + unix_offset:.1f}+{following - previous:.1f}s"
         for previous, following in itertools.pairwise(end_times)
-        if following - previous >= MIN_REPORTED_STALL_SECONDS))
+        if following - previous >= min_seconds))
 
 
 def main() -> None:
@@ -60,7 +61,7 @@ def main() -> None:
                   f"+{creation.end_time - creation.start_time:.3f}s", flush=True)
         sleep_until(start_time + arguments.seconds)
     for name, volume in workload.history.volumes.items():
-        print_write_stalls(name, volume)
+        print_write_stalls(name, volume, options)
     workload.delete_volumes()
     print("passed")
 

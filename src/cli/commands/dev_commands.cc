@@ -6,6 +6,7 @@
 #include "cli/dev/node_control.h"
 #include "cli/size.h"
 #include "rpc/builtin_methods.h"
+#include "runtime/semaphore.h"
 
 namespace caldera::cli {
 namespace {
@@ -13,6 +14,9 @@ namespace {
 // It includes the time to fill new disk files with zeros.
 constexpr Duration kClusterStartTimeout = 10min;
 constexpr Duration kNodeStartTimeout = 30s;
+
+// The TLS handshakes with 1,000 nodes at once would outlast their timeouts.
+constexpr size_t kMaxConcurrentCallCount = 64;
 
 struct Arguments {
   std::string directory;
@@ -128,9 +132,10 @@ Status run_down(const GlobalOptions& options, const Arguments& arguments) {
   return {};
 }
 
-Task<NodeCounters> fetch_node_counters(management::Context context, Address address) {
-  const auto response = co_await context.cluster.get_rpc().call(
-      address, rpc::kGetCounters, {}, {}, {.timeout = context.deadline - get_time()});
+Task<NodeCounters> fetch_node_counters(rpc::Client& client, Address address, Semaphore& slots,
+                                       Duration timeout) {
+  const Semaphore::Permit slot = co_await slots.acquire();
+  const auto response = co_await client.call(address, rpc::kGetCounters, {}, {}, {timeout});
   NodeCounters counters;
   if (response) {
     counters.emplace();
@@ -143,9 +148,12 @@ Task<NodeCounters> fetch_node_counters(management::Context context, Address addr
 
 Task<Result<std::vector<NodeCounters>>> fetch_counters(management::Context context,
                                                        std::span<const LocalNode> nodes) {
+  Semaphore slots(kMaxConcurrentCallCount);
+  const Duration timeout = context.deadline - get_time();
   std::vector<Task<NodeCounters>> calls;
   for (const LocalNode& node : nodes) {
-    calls.push_back(fetch_node_counters(context, node.get_rpc_address()));
+    calls.push_back(
+        fetch_node_counters(context.cluster.get_rpc(), node.get_rpc_address(), slots, timeout));
   }
   co_return co_await wait_for_all(std::move(calls));
 }

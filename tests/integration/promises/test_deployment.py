@@ -1,11 +1,16 @@
-"""`caldera cluster init` produces a cluster that keeps the promises."""
+"""`caldera cluster init` and bench/fleet run a cluster that keeps the promises."""
 
 import contextlib
+import json
 import random
 import subprocess
 
-from harness.cluster import BINARY, Cluster, run_caldera
+from harness.cluster import BINARY, REPOSITORY_DIRECTORY, Cluster, run_caldera
+from harness.load import run_tool
+from promises.volume_load import LoadOptions
 from promises.workload import run_workload
+
+FLEET = REPOSITORY_DIRECTORY / "bench/fleet"
 
 
 def test_generated_cluster_serves_volumes(scratch_directory):
@@ -19,13 +24,25 @@ def test_generated_cluster_serves_volumes(scratch_directory):
     inventory_path = scratch_directory / "inventory"
     inventory_path.write_text(inventory)
     run_caldera("cluster", "init", inventory_path, "--dir", scratch_directory)
+    outputs = {host: scratch_directory / "outputs" / host for _, _, host in nodes}
+
+    def get_options(host):
+        return ["--binary", BINARY, "--directory", scratch_directory, "--output", outputs[host]]
+
     with contextlib.ExitStack() as stack:
-        for name, role, host in nodes:
-            config = scratch_directory / "hosts" / host / f"{name}.toml"
-            process = subprocess.Popen([BINARY, "run", role, "--config", config])
+        for host in outputs:
+            process = subprocess.Popen([FLEET, "serve", inventory_path, host, *get_options(host)])
             stack.enter_context(process)
-            stack.callback(process.kill)
+            stack.callback(process.terminate)
         cluster = Cluster(scratch_directory)
         cluster.run("cluster", "wait", inventory_path)
-        with run_workload(cluster):
-            pass
+        with run_workload(cluster, LoadOptions(has_other_load=True)) as workload:
+            for name, host in [(name, host) for name, role, host in nodes if role == "gateway"]:
+                run_tool(FLEET, "load", "first", name, *get_options(host), "--volumes=2",
+                         "--volume-size=1M", "--state-directory", scratch_directory / "state",
+                         "--preset=main", "--rate=200", "--warmup=0", "--duration=1")
+            workload.snapshot_all_volumes("midnight")
+        cluster.wait_until_consistent()
+    [figures] = json.loads(run_tool(FLEET, "report", "first", *outputs.values(), "--json"))
+    assert (figures["volume_count"], figures["unverified_read_count"]) == (4, 0)
+    assert figures["operations_per_second"] > 0

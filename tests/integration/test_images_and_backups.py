@@ -1,4 +1,4 @@
-"""Import, export, incremental backup, usage, limits and hypervisor settings."""
+"""Clones, import, export, incremental backup, usage, limits and hypervisor settings."""
 
 import json
 import os
@@ -8,9 +8,12 @@ from xml.etree import ElementTree
 import nbd
 import pytest
 
+from harness.client import Client, ModelClient, assert_same_data, generate_data
 from harness.cluster import GIB, KIB, MIB, TIB, Cluster
 from harness.gateway_group import GROUP_NAME, run_gateway_group
 from harness.guest import run_tool
+from harness.load import create_populated_volume, repeat_in_background
+from harness.waiting import wait_until
 
 
 def write_sparse_file(path: Path, size: int, parts: dict[int, bytes]) -> None:
@@ -104,6 +107,47 @@ def test_block_status_answers_both_contexts(cluster: Cluster) -> None:
     for refused_uri, base in ((uri, "absent"), (volume_uri, "old")):
         with pytest.raises(nbd.Error):
             connect(refused_uri, base)
+
+
+def test_flattening_survives_crashes_and_frees_the_deleted_parent(cluster: Cluster) -> None:
+    image = create_populated_volume(cluster, "image", "64M")
+    cluster.run("snapshot", "create", "image@base")
+    cluster.run("volume", "clone", "image@base", "vm", "sibling")
+    cluster.run("volume", "detach", "image")
+    cluster.run("volume", "delete", "image", "sibling", "--yes")
+    volume = ModelClient(cluster.attach("vm"), image.contents)
+    volume.client.discard(0, 48 * MIB)
+    volume.contents[:48 * MIB] = bytes(48 * MIB)
+
+    with repeat_in_background(lambda: volume.modify(1)):
+        cluster.run("volume", "flatten", "vm")
+        cluster.kill_nodes(*cluster.get_node_names("worker"), *cluster.get_node_names("metadata"))
+        cluster.start_all()
+        cluster.run("volume", "flatten", "vm", "--wait")
+    info = cluster.run_json("volume", "info", "vm")
+    assert (info["chain_depth"], info["flattening"]) == (0, False)
+    volume.verify()
+
+    volume.client.discard(0, 48 * MIB)
+    wait_until(lambda: cluster.get_status()["raw_used_bytes"] < 40 * MIB, "the parent is reclaimed")
+    assert_same_data(volume.client.read(48 * MIB, 16 * MIB), volume.contents[48 * MIB:])
+
+
+def test_clones_share_the_cached_blocks_of_their_image(cluster: Cluster) -> None:
+    contents = generate_data(4 * MIB, 0)
+    Client(cluster.create_attached_volume("image", len(contents))).write(0, contents)
+    cluster.run("snapshot", "create", "image@base")
+    names = [f"vm{index}" for index in range(40)]
+    cluster.run("volume", "clone", "image@base", *names)
+    uris = cluster.run("volume", "attach", *names, "--gateway", "gateway-0").stdout.split()
+    sent_bytes = cluster.get_counter("network_bytes_sent", role="storage")
+
+    for client in map(Client, uris):
+        for offset in range(0, len(contents), 512 * KIB):
+            assert_same_data(client.read(offset, 512 * KIB), contents[offset:offset + 512 * KIB])
+
+    # Each of the two gateway threads has its own cache.
+    assert cluster.get_counter("network_bytes_sent", role="storage") - sent_bytes < 32 * MIB
 
 
 def test_limits_atomic_snapshots_and_libvirt_settings(cluster: Cluster) -> None:

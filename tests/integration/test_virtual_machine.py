@@ -3,65 +3,175 @@
 import contextlib
 import signal
 import tempfile
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from harness.cluster import Cluster
-from harness.gateway_group import GROUP_NAME, find_holder, run_gateway_group
-from harness.guest import Guest, build_disk_image, build_initramfs, check_disk_image
+import pytest
+
+from harness.cluster import GIB, MIB, Cluster
+from harness.gateway_group import GROUP_NAME, find_holder, run_gateway_group, run_load_balancer
+from harness.guest import (KERNEL_CLIENT_SCRIPT, NETWORK_ARGUMENTS, Guest, build_disk_image,
+                           build_initramfs, check_disk_image, run_tool)
+from harness.waiting import wait_until
 
 
-def test_guest_keeps_every_committed_transaction(start_cluster: Callable[..., Cluster],
-                                                 scratch_directory: Path) -> None:
-    cluster = start_cluster(gateways=3, disk_size="256M")
-    initramfs, image = scratch_directory / "initramfs.cpio", scratch_directory / "image.raw"
-    build_initramfs(initramfs)
-    build_disk_image(image)
-    cluster.run("volume", "import", image, "image")
-    cluster.run("snapshot", "create", "image@base")
-    cluster.run("volume", "clone", "image@base", "vm")
+class Hypervisor:
+    """Runs guests until `stack` closes. The cluster gets their image as image@base."""
 
-    with contextlib.ExitStack() as stack:
-        def start_guest(name: str, volume: str, *arguments: str) -> Guest:
-            disk_arguments = cluster.attach(volume, "--gateway", GROUP_NAME, "--format", "qemu")
-            return stack.enter_context(
-                Guest(scratch_directory / f"{name}.log", initramfs, disk_arguments, *arguments))
+    def __init__(self, cluster: Cluster, directory: Path, stack: contextlib.ExitStack) -> None:
+        self.cluster = cluster
+        self.directory = directory
+        self.stack = stack
+        self.guest_count = 0
+        self.initramfs, self.image = directory / "initramfs.cpio", directory / "image.raw"
+        build_initramfs(self.initramfs)
+        build_disk_image(self.image)
+        cluster.run("volume", "import", self.image, "image")
+        cluster.run("snapshot", "create", "image@base")
 
-        def check_snapshot(guest: Guest, name: str) -> int:
-            committed_count = guest.wait_for_commits()
-            cluster.run("snapshot", "create", f"vm@{name}")
-            cluster.run("volume", "export", f"vm@{name}", scratch_directory / f"{name}.raw")
-            check_disk_image(scratch_directory / f"{name}.raw", committed_count)
-            return committed_count
+    def run_qemu(self, disk_arguments: str, *arguments: str) -> Guest:
+        self.guest_count += 1
+        console_path = self.directory / f"console{self.guest_count}.log"
+        return self.stack.enter_context(
+            Guest(console_path, self.initramfs, disk_arguments, *arguments))
 
-        stack.enter_context(run_gateway_group(cluster))
-        source = start_guest("source", "vm")
-        source.wait_for_commits()
+    def start_guest(self, volume: str, *arguments: str, gateway: str = GROUP_NAME) -> Guest:
+        return self.run_qemu(self.cluster.attach(volume, "--gateway", gateway, "--format", "qemu"),
+                             *arguments)
 
-        holder = find_holder(cluster, "vm")
-        cluster.kill_nodes(holder)
-        cluster.start_nodes(holder)
-        check_snapshot(source, "restart")
-
-        holder = find_holder(cluster, "vm")
-        cluster.send_signal([holder], signal.SIGTERM)
-        check_snapshot(source, "move")
-        assert find_holder(cluster, "vm") != holder
-
-        cluster.kill_nodes(find_holder(cluster, "vm"))
-        check_snapshot(source, "takeover")
-        cluster.start_nodes(holder)
-
-        cluster.kill_nodes("storage-0", "storage-5", "storage-9")
-        snapshot_count = check_snapshot(source, "degraded")
-
+    def start_destination(self, volume: str) -> tuple[Guest, Path]:
+        """Returns a guest that waits for a migration, and its socket."""
         # The path of a Unix socket is limited to 107 bytes.
-        socket_path = Path(stack.enter_context(tempfile.TemporaryDirectory()), "migration")
-        destination = start_guest("destination", "vm", "-incoming", f"unix:{socket_path}")
-        source.start_migration(socket_path)
-        assert check_snapshot(destination, "migration") > source.get_count("committed")
+        socket_path = Path(self.stack.enter_context(tempfile.TemporaryDirectory()), "migration")
+        return self.start_guest(volume, "-incoming", f"unix:{socket_path}"), socket_path
 
-        cluster.run("volume", "clone", "vm@degraded", "restored")
-        restored = start_guest("restored", "restored")
-        restored.wait_for_commits()
-        assert restored.get_count("recovered") >= snapshot_count
+    def check_snapshot(self, guest: Guest, snapshot: str) -> int:
+        """Takes and checks a snapshot of the running guest. Returns its committed transactions."""
+        committed_count = guest.wait_for_commits()
+        path = self.directory / f"{snapshot}.raw"
+        self.cluster.run("snapshot", "create", snapshot)
+        self.cluster.run("volume", "export", snapshot, path)
+        check_disk_image(path, committed_count)
+        path.unlink()
+        return committed_count
+
+
+@pytest.fixture
+def hypervisor(start_cluster: Callable[..., Cluster],
+               scratch_directory: Path) -> Iterator[Hypervisor]:
+    """Its cluster has a group of three gateways, and the clone `vm` of the image."""
+    cluster = start_cluster(gateways=3, disk_size="256M")
+    with contextlib.ExitStack() as stack:
+        hypervisor = Hypervisor(cluster, scratch_directory, stack)
+        cluster.run("volume", "clone", "image@base", "vm")
+        stack.enter_context(run_gateway_group(cluster))
+        yield hypervisor
+
+
+def test_guest_keeps_every_committed_transaction(hypervisor: Hypervisor) -> None:
+    cluster = hypervisor.cluster
+    source = hypervisor.start_guest("vm")
+    source.wait_for_commits()
+
+    gateways = cluster.get_node_names("gateway")
+    cluster.kill_nodes(*gateways)  # All of them, so that no other member takes over.
+    cluster.start_nodes(*gateways)
+    hypervisor.check_snapshot(source, "vm@restart")
+
+    member = min(set(gateways) - {find_holder(cluster, "vm")})
+    cluster.run("volume", "move", "vm", "--gateway", member)
+    hypervisor.check_snapshot(source, "vm@move")
+    assert find_holder(cluster, "vm") == member
+
+    cluster.send_signal([member], signal.SIGTERM)
+    hypervisor.check_snapshot(source, "vm@termination")
+    assert find_holder(cluster, "vm") != member
+    cluster.start_nodes(member)
+
+    cluster.kill_nodes(find_holder(cluster, "vm"))  # It never returns.
+    hypervisor.check_snapshot(source, "vm@takeover")
+
+    cluster.kill_nodes("storage-0", "storage-5", "storage-9")
+    snapshot_count = hypervisor.check_snapshot(source, "vm@degraded")
+
+    destination, socket_path = hypervisor.start_destination("vm")
+    source.start_migration(socket_path)
+    source.wait_for_migration_status("completed")
+    assert hypervisor.check_snapshot(destination, "vm@migration") > source.get_count("committed")
+
+    cluster.run("volume", "flatten", "vm", "--wait")
+    cluster.run("volume", "delete", "image", "--yes")
+    hypervisor.check_snapshot(destination, "vm@flattened")
+
+    cluster.run("volume", "clone", "vm@degraded", "restored")
+    restored = hypervisor.start_guest("restored")
+    hypervisor.check_snapshot(restored, "restored@boot")
+    assert restored.get_count("recovered") >= snapshot_count
+
+
+def test_interrupted_migration_leaves_exactly_one_writer(hypervisor: Hypervisor) -> None:
+    cluster = hypervisor.cluster
+    source = hypervisor.start_guest("vm")
+    source.wait_for_commits()
+
+    destination, socket_path = hypervisor.start_destination("vm")
+    hypervisor.check_snapshot(source, "vm@destination_opened")
+    source.start_migration(socket_path, MIB)
+    source.run_monitor_command("migrate_cancel")
+    source.wait_for_migration_status("cancelled")
+    hypervisor.check_snapshot(source, "vm@cancelled")
+
+    destination, socket_path = hypervisor.start_destination("vm")
+    source.start_migration(socket_path, MIB)
+    destination.process.kill()
+    source.wait_for_migration_status("failed")
+    hypervisor.check_snapshot(source, "vm@destination_killed")
+
+    destination, socket_path = hypervisor.start_destination("vm")
+    source.start_migration(socket_path, MIB)
+    cluster.kill_nodes(find_holder(cluster, "vm"))
+    source.wait_for_commits()
+    source.set_migration_bandwidth(GIB)
+    source.wait_for_migration_status("completed")
+    hypervisor.check_snapshot(destination, "vm@gateway_killed")
+
+    # A source that is resumed by mistake must not modify the disk.
+    source.run_monitor_command("cont")
+    wait_until(lambda: "I/O error" in source.console_path.read_text(errors="replace"),
+               "the source's writes fail")
+    hypervisor.check_snapshot(destination, "vm@source_resumed")
+
+    source = destination
+    _, socket_path = hypervisor.start_destination("vm")
+    source.start_migration(socket_path, MIB)
+    committed_count = source.get_count("committed")
+    source.process.kill()
+    rebooted = hypervisor.start_guest("vm")
+    hypervisor.check_snapshot(rebooted, "vm@source_killed")
+    assert rebooted.get_count("recovered") >= committed_count
+
+
+def test_qemu_and_kernel_clients_only_pause_during_a_gateway_outage(hypervisor: Hypervisor) -> None:
+    """The longer outages exceed the default request timeouts of Linux, and those of a shard."""
+    cluster = hypervisor.cluster
+    uri = cluster.create_attached_volume("converted", GIB, "--gateway", "gateway-0")
+    run_tool("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", hypervisor.image, uri)
+    guests = {"converted": hypervisor.start_guest("converted", gateway="gateway-0")}
+
+    _, port = hypervisor.stack.enter_context(run_load_balancer(cluster, ["gateway-0"]))
+    export = urlsplit(cluster.attach("vm", "--gateway", "gateway-0")).path[1:]
+    root_image = hypervisor.directory / "client.raw"
+    build_disk_image(root_image, KERNEL_CLIENT_SCRIPT.format(port=port, export=export))
+    guests["vm"] = hypervisor.run_qemu(
+        f"-drive file={root_image},format=raw,if=virtio {NETWORK_ARGUMENTS}")
+
+    for guest in guests.values():
+        guest.wait_for_commits()
+    for outage_seconds in (5, 45, 120):
+        cluster.kill_nodes("gateway-0")
+        time.sleep(outage_seconds)
+        cluster.start_nodes("gateway-0")
+        for volume, guest in guests.items():
+            hypervisor.check_snapshot(guest, f"{volume}@outage{outage_seconds}")

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import re
 import select
 import socket
 import socketserver
@@ -39,27 +38,33 @@ class LoadBalancer(socketserver.ThreadingTCPServer):
 
 
 @contextlib.contextmanager
+def run_load_balancer(cluster: Cluster, gateways: list[str]) -> Iterator[tuple[str, int]]:
+    """Yields the address of a load balancer for `gateways`."""
+    with LoadBalancer([cluster.get_nodes()[name]["host"] for name in gateways]) as balancer:
+        threading.Thread(target=balancer.serve_forever).start()
+        try:
+            yield balancer.server_address
+        finally:
+            balancer.shutdown()
+
+
+@contextlib.contextmanager
 def run_gateway_group(cluster: Cluster) -> Iterator[None]:
     """Restarts all gateways of `cluster` as members of the group GROUP_NAME."""
     names = cluster.get_node_names("gateway")
-    with LoadBalancer([cluster.get_nodes()[name]["host"] for name in names]) as balancer:
+    with run_load_balancer(cluster, names) as address:
         for name in names:
             cluster.set_config_value(name, "group", GROUP_NAME)
-            cluster.set_config_value(name, "group_address", "%s:%d" % balancer.server_address)
+            cluster.set_config_value(name, "group_address", "%s:%d" % address)
         cluster.kill_nodes(*names)
         cluster.start_nodes(*names)
         cluster.run("volume", "create", "probe", "--size", "1M")
         wait_until(lambda: cluster.run("volume", "attach", "probe", "--gateway", GROUP_NAME,
                                        expected_status=None).returncode == 0, "the group exists")
-        threading.Thread(target=balancer.serve_forever).start()
-        try:
-            yield
-        finally:
-            balancer.shutdown()
+        yield
 
 
 def find_holder(cluster: Cluster, volume: str) -> str:
-    """Returns the gateway that has opened `volume` with the highest epoch."""
-    pattern = re.compile(rf'volume opened: name="{volume}" epoch=(\d+)')
-    return max((int(epoch), name) for name, log in cluster.read_logs().items()
-               for epoch in pattern.findall(log))[1]
+    """Returns the gateway that has opened `volume`."""
+    return wait_until(lambda: cluster.run_json("volume", "info", volume)["holder"],
+                      f"a gateway opens {volume}")

@@ -1,16 +1,18 @@
 """A Linux guest under QEMU's software emulation, which commits SQLite transactions on ext4."""
 
+import json
 import re
 import shlex
 import shutil
 import sqlite3
 import subprocess
 from pathlib import Path
+from typing import Any
 
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
-           "virtio_blk"]
+           "virtio_blk", "failover", "net_failover", "virtio_net", "nbd"]
 
 INITRAMFS_SCRIPT = f"""#!/busybox sh
 for module in {" ".join(MODULES)}; do /busybox insmod /$module.ko; done
@@ -22,8 +24,7 @@ exec /busybox chroot /root /workload
 """
 
 # Any failure ends the init process, and so the guest.
-WORKLOAD_SCRIPT = """#!/busybox sh
-set -e
+WORKLOAD_SCRIPT = """
 query() { /usr/bin/sqlite3 -bail /data/test.db "$@"; }
 query 'CREATE TABLE IF NOT EXISTS records(id INTEGER PRIMARY KEY, value BLOB UNIQUE)'
 [ "$(query 'PRAGMA integrity_check')" = ok ]
@@ -37,6 +38,18 @@ echo "recovered $id;"
   done
 } | query
 """
+
+# Puts /data on the guest kernel's NBD client, with the command of docs/nbd.md. QEMU's user network
+# maps 10.0.2.2 to 127.0.0.1 of the host.
+KERNEL_CLIENT_SCRIPT = """
+/busybox ifconfig eth0 10.0.2.15
+/usr/bin/qemu-nbd --connect=/dev/nbd0 --socket=/nbd.socket --discard=unmap --image-opts \\
+  driver=nbd,server.type=inet,server.host=10.0.2.2,server.port={port},export={export},\\
+reconnect-delay=86400
+/busybox mount -t ext4 -o errors=panic /dev/nbd0 /mnt
+/busybox mount --bind /mnt/data /data
+"""
+NETWORK_ARGUMENTS = "-netdev user,id=network -device virtio-net-pci,netdev=network,romfile="
 
 
 def run_tool(*arguments: object, **options: object) -> bytes:
@@ -60,19 +73,22 @@ def create_root_directory(directory: Path, script_name: str, script: str) -> Non
 def build_initramfs(path: Path) -> None:
     root = path.with_suffix(".root")
     create_root_directory(root, "init", INITRAMFS_SCRIPT)
-    drivers = Path("/lib/modules", find_kernel().name.removeprefix("vmlinuz-"), "kernel/drivers")
+    drivers = Path("/lib/modules", find_kernel().name.removeprefix("vmlinuz-"))
     for module in MODULES:
         shutil.copy(next(drivers.rglob(f"{module}.ko")), root)
     names = "\n".join(entry.name for entry in root.iterdir()).encode()
     path.write_bytes(run_tool("/bin/busybox", "cpio", "-o", "-H", "newc", input=names, cwd=root))
 
 
-def build_disk_image(path: Path) -> None:
+def build_disk_image(path: Path, setup_script: str = "") -> None:
+    """The guest runs `setup_script` before the workload."""
     root = path.with_suffix(".root")
-    create_root_directory(root, "workload", WORKLOAD_SCRIPT)
-    libraries = re.findall(r"/\S+", run_tool("ldd", "/usr/bin/sqlite3").decode())
-    run_tool("cp", "--parents", "--dereference", "/usr/bin/sqlite3", *libraries, root)
-    for name in ("data", "dev"):
+    script = "#!/busybox sh\nset -e\n" + setup_script + WORKLOAD_SCRIPT
+    create_root_directory(root, "workload", script)
+    for program in re.findall(r"/usr/bin/\S+", script):
+        libraries = re.findall(r"/\S+", run_tool("ldd", program).decode())
+        run_tool("cp", "--parents", "--dereference", program, *libraries, root)
+    for name in ("data", "dev", "mnt"):
         (root / name).mkdir()
     run_tool("/sbin/mke2fs", "-t", "ext4", "-b", 4096, "-d", root, path, "1G")
 
@@ -100,11 +116,12 @@ class Guest:
         console_path.touch()
         self.process = subprocess.Popen(
             ["qemu-system-x86_64", "-accel", "tcg", "-m", "192", "-nodefaults", "-no-reboot",
-             "-display", "none", "-monitor", "stdio", "-serial", f"file:{console_path}",
+             "-display", "none", "-qmp", "stdio", "-serial", f"file:{console_path}",
              "-kernel", find_kernel(), "-initrd", initramfs,
              "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
              *shlex.split(disk_arguments), *extra_arguments],
-            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True)
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.run_monitor_command("qmp_capabilities")
 
     def __enter__(self) -> "Guest":
         return self
@@ -125,6 +142,26 @@ class Guest:
         wait_until(lambda: self.get_count("committed") >= first_count + 20, "the guest continues")
         return self.get_count("committed")
 
-    def start_migration(self, socket_path: Path) -> None:
+    def run_monitor_command(self, command: str, **arguments: object) -> Any:
+        """Returns the result of a QMP command."""
+        print(json.dumps({"execute": command, "arguments": arguments}), file=self.process.stdin,
+              flush=True)
+        for reply in map(json.loads, self.process.stdout):
+            assert "error" not in reply, f"{command}: {reply}"
+            if "return" in reply:
+                return reply["return"]
+        raise AssertionError(f"QEMU exited during {command}")
+
+    def start_migration(self, socket_path: Path, bytes_per_second: int = 1 << 30) -> None:
+        """Returns when memory is being copied."""
         wait_until(socket_path.exists, "the destination listens")
-        print(f"migrate -d unix:{socket_path}", file=self.process.stdin, flush=True)
+        self.set_migration_bandwidth(bytes_per_second)
+        self.run_monitor_command("migrate", uri=f"unix:{socket_path}")
+        self.wait_for_migration_status("active", "completed")
+
+    def set_migration_bandwidth(self, bytes_per_second: int) -> None:
+        self.run_monitor_command("migrate-set-parameters", **{"max-bandwidth": bytes_per_second})
+
+    def wait_for_migration_status(self, *statuses: str) -> None:
+        wait_until(lambda: self.run_monitor_command("query-migrate")["status"] in statuses,
+                   f"the migration's status is in {statuses}")

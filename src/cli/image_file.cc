@@ -48,6 +48,11 @@ uint64_t ImageFile::find_data(uint64_t offset) {
   return errno == ENXIO ? size_bytes_ : std::min(offset, size_bytes_);
 }
 
+uint64_t ImageFile::find_hole(uint64_t offset) {
+  const off_t position = lseek(file_.get_value(), static_cast<off_t>(offset), SEEK_HOLE);
+  return std::cmp_greater(position, offset) ? position : size_bytes_;
+}
+
 Status ImageFile::read(uint64_t offset, MutableByteSpan destination) {
   while (!destination.empty() && offset < size_bytes_) {
     const ssize_t byte_count = pread(file_.get_value(), destination.data(), destination.size(),

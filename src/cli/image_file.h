@@ -18,6 +18,7 @@ class ImageFile final : public management::Image {
 
   uint64_t get_size() const override { return size_bytes_; }
   uint64_t find_data(uint64_t offset) override;
+  uint64_t find_hole(uint64_t offset) override;
   Status read(uint64_t offset, MutableByteSpan destination) override;
   Status resize(uint64_t size_bytes) override;
   Status write(uint64_t offset, ByteSpan data) override;

@@ -14,18 +14,20 @@ namespace caldera::management {
 namespace {
 
 constexpr uint64_t kTransferSize = 8 * kMiB;
-constexpr size_t kMaxTransferCount = 8;
+constexpr uint64_t kWindowSize = 8 * kTransferSize;
+constexpr size_t kMaxTransferCount = 256;
 
-// Runs a bounded number of transfers at once, and keeps the first error.
+// Bounds the number and the total size of the transfers in progress, and keeps the first error.
 class TransferWindow {
  public:
   // Fails without starting `transfer` once an earlier one has failed.
-  Task<Status> start_transfer(Task<Status> transfer) {
-    while (transfers_.size() >= kMaxTransferCount) {
+  Task<Status> start_transfer(uint64_t size, Task<Status> transfer) {
+    while (transfers_.size() >= kMaxTransferCount || total_size_ + size > kWindowSize) {
       co_await transfers_.wait_for_next();
     }
     if (status_) {
-      transfers_.spawn(run_transfer(std::move(transfer)));
+      total_size_ += size;
+      transfers_.spawn(run_transfer(size, std::move(transfer)));
     }
     co_return status_;
   }
@@ -36,13 +38,15 @@ class TransferWindow {
   }
 
  private:
-  Task<> run_transfer(Task<Status> transfer) {
+  Task<> run_transfer(uint64_t size, Task<Status> transfer) {
     if (Status status = co_await transfer; status_) {
       status_ = std::move(status);
     }
+    total_size_ -= size;
   }
 
   Status status_;
+  uint64_t total_size_ = 0;
   TaskScope transfers_;
 };
 
@@ -81,13 +85,17 @@ Task<Result<uint64_t>> upload_image(Context context, Network& network, Image& im
   CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
   CO_ASSIGN_OR_RETURN(const auto client, co_await nbd::Client::connect(network, uri));
   uint64_t byte_count = 0;
+  uint64_t data_end = 0;
   TransferWindow window;
   for (uint64_t offset = image.find_data(0); offset < image.get_size();) {
+    if (offset >= data_end) {
+      data_end = std::min(round_up(image.find_hole(offset), kBlockSize), client->get_size());
+    }
     offset = round_down(offset, kBlockSize);
-    const Buffer data = Buffer::allocate(std::min(kTransferSize, client->get_size() - offset));
+    const Buffer data = Buffer::allocate(std::min(kTransferSize, data_end - offset));
     CO_RETURN_IF_ERROR(image.read(offset, data.get_bytes()));
-    CO_RETURN_IF_ERROR(
-        co_await window.start_transfer(upload_data(*client, offset, data, byte_count)));
+    CO_RETURN_IF_ERROR(co_await window.start_transfer(
+        data.size(), upload_data(*client, offset, data, byte_count)));
     image.report_progress(offset);
     offset = image.find_data(offset + data.size());
   }
@@ -117,8 +125,9 @@ Task<Result<uint64_t>> export_snapshot(Context context, SnapshotName name, Image
   for (const ComparedRange& range : ranges) {
     const uint64_t end = range.offset + range.length;
     for (uint64_t offset = range.offset; offset < end; offset += kTransferSize) {
+      const uint64_t size = std::min(kTransferSize, end - offset);
       CO_RETURN_IF_ERROR(co_await window.start_transfer(
-          download_range(*disk.view, offset, std::min(offset + kTransferSize, end), image)));
+          size, download_range(*disk.view, offset, offset + size, image)));
       image.report_progress(offset);
     }
     byte_count += range.length;

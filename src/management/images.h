@@ -19,6 +19,9 @@ class Image {
   // Returns the first offset from `offset` on that may have data, or get_size().
   virtual uint64_t find_data(uint64_t offset) = 0;
 
+  // Returns the end of the data at `offset`: the start of the next hole, or get_size().
+  virtual uint64_t find_hole(uint64_t offset) = 0;
+
   // Bytes past the end read as zeros.
   virtual Status read(uint64_t offset, MutableByteSpan destination) = 0;
 

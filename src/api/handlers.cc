@@ -6,6 +6,7 @@
 #include "api/openapi.h"
 #include "api/routes.h"
 #include "management/flatten.h"
+#include "management/node_json.h"
 
 namespace caldera::api::handlers {
 namespace {
@@ -41,7 +42,15 @@ management::AttachOptions get_attach_options(const Json& arguments) {
           .is_shared = arguments.value("shared", false)};
 }
 
-Task<Result<Json>> run_without_content(Task<Status> operation) {
+management::NodeSelection get_node_selection(const Json& arguments) {
+  const std::optional<std::string> name = find_text(arguments, "node");
+  return {.names = name ? std::vector{*name} : std::vector<std::string>(),
+          .host = find_text(arguments, "host"),
+          .rack = find_text(arguments, "rack")};
+}
+
+template <typename T>
+Task<Result<Json>> run_without_content(Task<Result<T>> operation) {
   CO_RETURN_IF_ERROR(co_await operation);
   co_return Json();
 }
@@ -104,12 +113,51 @@ Task<Result<Json>> list_nodes(Context context, const Json& arguments) {
   return load_page(management::list_nodes(context), management::make_node_json, arguments);
 }
 
-Task<Result<Json>> drain_node(Context context, const Json& arguments) {
-  return run_without_content(management::start_drain(context, get_text(arguments, "node")));
+Task<Result<Json>> drain_nodes(Context context, const Json& arguments) {
+  return run_without_content(management::start_drain(context, get_node_selection(arguments)));
 }
 
-Task<Result<Json>> remove_node(Context context, const Json& arguments) {
-  return run_without_content(management::remove_node(context, get_text(arguments, "node")));
+Task<Result<Json>> cancel_drain(Context context, const Json& arguments) {
+  return run_without_content(management::cancel_drain(context, get_node_selection(arguments)));
+}
+
+Task<Result<Json>> list_drains(Context context, const Json& arguments) {
+  return load_page(management::list_drains(context), management::make_drain_json, arguments);
+}
+
+Task<Result<Json>> remove_nodes(Context context, const Json& arguments) {
+  return run_without_content(management::remove_nodes(context, get_node_selection(arguments)));
+}
+
+Task<Result<Json>> assess_stop(Context context, const Json& arguments) {
+  CO_ASSIGN_OR_RETURN(const management::StopAssessment assessment,
+                      co_await management::assess_stop(context, get_node_selection(arguments)));
+  co_return management::make_stop_assessment_json(assessment);
+}
+
+Task<Result<Json>> start_maintenance(Context context, const Json& arguments) {
+  uint32_t seconds = 0;
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "duration_seconds", seconds));
+  co_return co_await run_without_content(management::start_maintenance(
+      context, get_node_selection(arguments), std::chrono::seconds(seconds)));
+}
+
+Task<Result<Json>> end_maintenance(Context context, const Json& arguments) {
+  return run_without_content(management::end_maintenance(context, get_node_selection(arguments)));
+}
+
+Task<Result<Json>> get_rebalance(Context context, const Json& /*arguments*/) {
+  CO_ASSIGN_OR_RETURN(const management::RebalanceStatus status,
+                      co_await management::get_rebalance_status(context));
+  co_return management::make_rebalance_json(status);
+}
+
+Task<Result<Json>> start_rebalance(Context context, const Json& /*arguments*/) {
+  return run_without_content(management::set_rebalance_running(context, true));
+}
+
+Task<Result<Json>> cancel_rebalance(Context context, const Json& /*arguments*/) {
+  return run_without_content(management::set_rebalance_running(context, false));
 }
 
 Task<Result<Json>> list_volumes(Context context, const Json& arguments) {

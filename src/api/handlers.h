@@ -12,7 +12,9 @@ inline constexpr uint64_t kMaxPageSize = 10000;
 using Handler = Task<Result<Json>>(management::Context context, const Json& arguments);
 
 Handler get_status, get_metrics, get_openapi_document;
-Handler list_nodes, drain_node, remove_node;
+Handler list_nodes, drain_nodes, cancel_drain, list_drains, remove_nodes;
+Handler assess_stop, start_maintenance, end_maintenance;
+Handler get_rebalance, start_rebalance, cancel_rebalance;
 Handler list_volumes, get_volume, create_volume, delete_volume, resize_volume, rename_volume;
 Handler set_volume_limits, flatten_volume, attach_volume, move_volume, detach_volume;
 Handler list_snapshots, create_snapshot, create_snapshot_of_all_volumes, delete_snapshot;

@@ -1,5 +1,7 @@
 #include "chunk/chunk_repair.h"
 
+#include <bit>
+
 namespace caldera {
 namespace {
 
@@ -28,7 +30,7 @@ bool is_codeword(const StripeRequest& request, const StripeData& data) {
 }  // namespace
 
 Task<Result<WrittenChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
-                                             FragmentMask targets) {
+                                             FragmentMask targets, NodeId destination) {
   if (targets == 0 || targets > kAllFragmentsMask) {
     co_return make_error(ErrorCode::kInvalidArgument, "fragment mask {:#x} is not in [0x1, {:#x}]",
                          targets, kAllFragmentsMask);
@@ -45,6 +47,9 @@ Task<Result<WrittenChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
       copy_bytes(data.buffers[index].get_bytes(),
                  fragments[index].get_bytes().subspan(request.ranges.front().offset));
     }
+  }
+  if (destination != NodeId()) {
+    chunk.placement[std::countr_zero(targets)] = destination;
   }
   co_return co_await io.writer.replace_fragments(session, std::move(chunk), std::move(fragments));
 }

@@ -9,8 +9,10 @@ namespace caldera {
 // Copies or reconstructs the fragments `targets` of `chunk`, which belongs to the shard of
 // `session`, and stores them as ChunkWriter::replace_fragments() does. Returns the repaired chunk,
 // whose other fields are unchanged. Fails as BlockReader and ChunkWriter do.
+//
+// A `destination` moves the only target to that node, unless it does not accept writes.
 Task<Result<WrittenChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
-                                             FragmentMask targets);
+                                             FragmentMask targets, NodeId destination = NodeId());
 
 struct ParityReport {
   FragmentMask lost_fragments = 0;  // Absent, or with a row whose checksum does not match.

@@ -109,7 +109,7 @@ Command& Command::add_optional_text(const std::string& name, std::optional<std::
 }
 
 Command& Command::add_text_list(const std::string& name, std::vector<std::string>& values,
-                                const std::string& description) {
+                                const std::string& description, Presence presence) {
   // CLI11 would split the single argument "[a,b]" into two values.
   const auto reject_list_syntax = [](const std::string& text) {
     return std::string(text.starts_with('[') && text.ends_with(']') ? "invalid name" : "");
@@ -117,7 +117,7 @@ Command& Command::add_text_list(const std::string& name, std::vector<std::string
   app_->validate_positionals()
       ->add_option(name, values, description)
       ->check(reject_list_syntax)
-      ->required();
+      ->required(presence == Presence::kRequired);
   return *this;
 }
 

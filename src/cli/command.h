@@ -71,9 +71,8 @@ class Command {
   Command& add_optional_text(const std::string& name, std::optional<std::string>& value,
                              const std::string& description);
 
-  // At least one value is required.
   Command& add_text_list(const std::string& name, std::vector<std::string>& values,
-                         const std::string& description);
+                         const std::string& description, Presence presence = Presence::kRequired);
   Command& add_size(const std::string& name, uint64_t& value, const std::string& description,
                     Presence presence = Presence::kOptional);
   Command& add_count(const std::string& name, uint32_t& value, const std::string& description,

@@ -17,7 +17,8 @@ Json make_node_json(const NodeInfo& node) {
           {"host", node.host},
           {"rack", node.rack},
           {"capacity_bytes", node.capacity_bytes},
-          {"used_bytes", node.used_bytes}};
+          {"used_bytes", node.used_bytes},
+          {"maintenance_until", to_json_or_null(node.maintenance_end_time.transform(format_time))}};
 }
 
 Json make_snapshot_json(const SnapshotInfo& snapshot) {

@@ -28,17 +28,21 @@ NodeState convert_node_state(proto::NodeState state) {
 
 NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
   const proto::StorageNodeInfo& info = node.info();
-  return {.name = info.name(),
-          .role = NodeRole::kStorage,
-          .host = node.host(),
-          .rack = info.rack(),
-          .address = info.address(),
-          .rpc_address = info.address(),
-          .state = convert_node_state(info.state()),
-          .is_up = info.is_up(),
-          .id = NodeId(info.id()),
-          .capacity_bytes = info.space().capacity_bytes(),
-          .used_bytes = info.space().used_bytes()};
+  return {
+      .name = info.name(),
+      .role = NodeRole::kStorage,
+      .host = node.host(),
+      .rack = info.rack(),
+      .address = info.address(),
+      .rpc_address = info.address(),
+      .state = convert_node_state(info.state()),
+      .is_up = info.is_up(),
+      .id = NodeId(info.id()),
+      .capacity_bytes = info.space().capacity_bytes(),
+      .used_bytes = info.space().used_bytes(),
+      .maintenance_end_time = info.maintenance_end_time() == 0
+                                  ? std::optional<WallTime>()
+                                  : WallTime(std::chrono::seconds(info.maintenance_end_time()))};
 }
 
 }  // namespace

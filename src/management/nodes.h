@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,6 +12,9 @@ namespace caldera::management {
 
 enum class NodeRole { kStorage, kMetadata, kGateway, kWorker };
 enum class NodeState { kActive, kDraining, kRetired };
+
+inline constexpr std::array kAllRoles{NodeRole::kStorage, NodeRole::kMetadata, NodeRole::kGateway,
+                                      NodeRole::kWorker};
 
 // Return "storage", "active", and so on.
 std::string_view format_node_role(NodeRole role);
@@ -30,20 +34,11 @@ struct NodeInfo {
   NodeId id;
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
+  std::optional<WallTime> maintenance_end_time;
 };
 
 // Returns the registered nodes by role. A storage node's replaced disks are not listed.
 Task<Result<std::vector<NodeInfo>>> list_nodes(Context context);
-
-// Starts to move all fragments off the storage node `name`. kConflict: fewer than 11 hosts with an
-// active node would remain.
-Task<Status> start_drain(Context context, std::string name);
-
-// Returns once no map references the draining node `name`, and it is retired in every shard.
-Task<Status> wait_until_drained(Context context, std::string name);
-
-// Forgets a gateway or a worker that was stopped for good, so that it no longer counts as down.
-Task<Status> remove_node(Context context, std::string name);
 
 // Adds shards until there are at least `shard_count`.
 Task<Status> add_shards(Context context, uint32_t shard_count);

@@ -12,9 +12,16 @@ inline constexpr rpc::Method<proto::ChangeVolumesRequest, proto::Empty> kChangeV
     305, "change_volumes"};
 inline constexpr rpc::Method<proto::GetMembershipRequest, proto::Membership> kGetMembership{
     306, "get_membership"};
-inline constexpr rpc::Method<proto::DrainNodeRequest, proto::Empty> kDrainNode{307, "drain_node"};
-inline constexpr rpc::Method<proto::RemoveServiceRequest, proto::Empty> kRemoveService{
-    308, "remove_service"};
+inline constexpr rpc::Method<proto::DrainNodesRequest, proto::Empty> kDrainNodes{307,
+                                                                                 "drain_nodes"};
+inline constexpr rpc::Method<proto::RemoveNodesRequest, proto::Empty> kRemoveNodes{308,
+                                                                                   "remove_nodes"};
+inline constexpr rpc::Method<proto::CancelDrainRequest, proto::Empty> kCancelDrain{320,
+                                                                                   "cancel_drain"};
+inline constexpr rpc::Method<proto::SetMaintenanceRequest, proto::Empty> kSetMaintenance{
+    321, "set_maintenance"};
+inline constexpr rpc::Method<proto::SetRebalanceRequest, proto::Empty> kSetRebalance{
+    322, "set_rebalance"};
 inline constexpr rpc::Method<proto::AddShardsRequest, proto::Empty> kAddShards{309, "add_shards"};
 inline constexpr rpc::Method<proto::GetGroupHealthRequest, proto::GroupHealth> kGetGroupHealth{
     310, "get_group_health"};

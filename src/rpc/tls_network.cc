@@ -2,6 +2,8 @@
 
 #include <openssl/ssl.h>
 
+#include <array>
+
 #include "rpc/gcm_provider.h"
 #include "rpc/openssl_support.h"
 #include "rpc/tls_stream.h"
@@ -11,6 +13,22 @@ namespace {
 
 constexpr const char* kCipherSuites =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
+
+// The versions of the RPC protocol in ALPN's wire format, preferred first. A release lists the
+// previous version too, so that nodes can be upgraded one at a time.
+constexpr std::array<unsigned char, 10> kProtocolVersions{9,   'c', 'a', 'l', 'd',
+                                                          'e', 'r', 'a', '/', '1'};
+
+int select_protocol_version(SSL* /*connection*/, const unsigned char** selected,
+                            unsigned char* selected_size, const unsigned char* offered,
+                            unsigned offered_size, void* /*argument*/) {
+  if (SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                            kProtocolVersions.data(), kProtocolVersions.size(), offered,
+                            offered_size) == OPENSSL_NPN_NEGOTIATED) {
+    return SSL_TLSEXT_ERR_OK;
+  }
+  return SSL_TLSEXT_ERR_ALERT_FATAL;  // The client reports "no application protocol".
+}
 
 class TlsListener final : public Listener {
  public:
@@ -58,6 +76,12 @@ Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
   }
   if (client_certificates == ClientCertificates::kNotRequested) {
     SSL_CTX_set_verify(context.get(), SSL_VERIFY_NONE, nullptr);
+  } else {
+    SSL_CTX_set_alpn_select_cb(context.get(), select_protocol_version, nullptr);
+    if (SSL_CTX_set_alpn_protos(context.get(), kProtocolVersions.data(),
+                                kProtocolVersions.size()) != 0) {
+      return take_openssl_error(ErrorCode::kInvalidArgument, "configure ALPN");
+    }
   }
   return std::unique_ptr<TlsNetwork>(new TlsNetwork(transport, std::move(context)));
 }

@@ -35,13 +35,6 @@ uint32_t compute_page_checksum(ByteSpan page) {
 
 bool has_magic(ByteSpan page) { return load_record<SuperblockHeader>(page).magic == kMagic; }
 
-// Whether the page was a superblock, even if the damage includes its magic.
-bool resembles_superblock(ByteSpan page) {
-  constexpr int kMinEqualByteCount = 6;
-  return std::inner_product(kMagic.begin(), kMagic.end(), to_string_view(page).begin(), 0,
-                            std::plus(), std::equal_to()) >= kMinEqualByteCount;
-}
-
 bool is_intact(ByteSpan page) {
   return has_magic(page) &&
          load_record<SuperblockHeader>(page).checksum == compute_page_checksum(page);
@@ -76,6 +69,12 @@ Result<Superblock> parse_superblock(ByteSpan page, Owner owner) {
 }
 
 }  // namespace
+
+bool resembles_superblock(ByteSpan page) {
+  constexpr int kMinEqualByteCount = 6;
+  return std::inner_product(kMagic.begin(), kMagic.end(), to_string_view(page).begin(), 0,
+                            std::plus(), std::equal_to()) >= kMinEqualByteCount;
+}
 
 Buffer encode_superblock(const Superblock& superblock) {
   CALDERA_ASSERT(superblock.root.size() <= kMaxSuperblockRootSize);

@@ -28,6 +28,9 @@ struct Superblock {
   std::string root;
 };
 
+// Whether `page` was a superblock of any version, even if the damage includes its magic.
+bool resembles_superblock(ByteSpan page);
+
 // Returns one page.
 Buffer encode_superblock(const Superblock& superblock);
 

@@ -121,9 +121,9 @@ class Worker final : public JobExecutor {
     }
     co_await sleep_until(reserve_repair_time(uint64_t{get_row_count(chunk.block_count)} * kRowSize *
                                              count_fragments(job.fragments())));
-    CO_ASSIGN_OR_RETURN(
-        const WrittenChunk repaired,
-        co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments()));
+    CO_ASSIGN_OR_RETURN(const WrittenChunk repaired,
+                        co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
+                                                   NodeId(job.destination())));
     proto::RepairRequest request;
     request.set_map(job.map());
     *request.mutable_expected() = job.chunk();

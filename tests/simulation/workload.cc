@@ -4,6 +4,7 @@
 #include "management/volumes.h"
 #include "simulation/disk_pair.h"
 #include "simulation/nbd_requests.h"
+#include "simulation/node_operations.h"
 #include "simulation/random_choice.h"
 
 namespace caldera::simulation {
@@ -143,20 +144,10 @@ Task<Status> Workload::fill_cluster() {
 }
 
 Task<Status> Workload::drain_node() {
-  const std::vector<Node*> nodes = context_.cluster.get_nodes(NodeRole::kStorage);
-  if (nodes.size() == kFragmentCount ||
-      !co_await wait_for_next_operation(kMaxClusterOperationDelay)) {
+  if (!co_await wait_for_next_operation(kMaxClusterOperationDelay)) {
     co_return Status();
   }
-  const Node& node = *draw_element(context_.random, nodes);
-  const std::string& name = node.get_name();
-  context_.report.record_event("operation: drain {}", name);
-  context_.report.increment_counter("operation.drain");
-  CO_RETURN_IF_ERROR(co_await management::start_drain(context_.cluster.make_context(), name));
-  const Status status =
-      co_await management::wait_until_drained(context_.cluster.make_context(), name);
-  // A node that has lost its disk joins again under its name, as a new and active node.
-  co_return has_error(status, ErrorCode::kConflict) && node.has_lost_data ? Status() : status;
+  co_return co_await operate_storage_node(context_);
 }
 
 Task<Status> Workload::visit_volumes(Task<Status> (VolumeOperator::*method)()) {

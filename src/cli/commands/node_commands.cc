@@ -1,32 +1,57 @@
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
+#include "cli/duration.h"
 #include "cli/size.h"
-#include "management/nodes.h"
+#include "management/node_json.h"
 
 namespace caldera::cli {
 namespace {
 
 using management::NodeInfo;
 
-// The duration of a drain grows with the stored data.
-constexpr Duration kDrainTimeout = std::chrono::days(30);
+// The duration of a drain or a rebalance grows with the stored data.
+constexpr Duration kDataMovementTimeout = std::chrono::days(30);
+constexpr Duration kRestartTimeout = 10min;
+constexpr Duration kProgressInterval = 5s;
 
 struct Arguments {
-  std::string name;
-  bool waits_until_drained = false;
+  management::NodeSelection selection;
+  bool waits = false;
+  std::optional<std::string> duration;
 };
+
+// Returns a function that prints the remaining amount of work, and the share that is done.
+std::function<void(uint64_t)> make_progress_printer(std::string (*format_amount)(uint64_t)) {
+  return [format_amount, total = uint64_t{1}, next_time = Instant::min()](uint64_t amount) mutable {
+    total = std::max(total, amount);
+    if (get_time() >= next_time) {
+      next_time = get_time() + kProgressInterval;
+      print_notice(fmt::format("{} left to move, {}% done", format_amount(amount),
+                               100 * (total - amount) / total));
+    }
+  };
+}
 
 TableRow make_node_row(const NodeInfo& node) {
   const bool has_space = node.role == management::NodeRole::kStorage;
+  std::string state(management::format_node_state(node.state));
+  if (node.maintenance_end_time) {
+    state += ", maintenance until " + management::format_time(*node.maintenance_end_time);
+  }
   return {node.name,
           std::string(management::format_node_role(node.role)),
           node.is_up ? "up" : "down",
-          std::string(management::format_node_state(node.state)),
+          state,
           node.address.empty() ? "-" : node.address,
           node.rack.empty() ? "-" : node.rack,
           has_space ? format_size(node.used_bytes) : "-",
           has_space ? format_size(node.capacity_bytes) : "-"};
+}
+
+TableRow make_drain_row(const management::DrainProgress& drain) {
+  return {drain.name, std::string(management::format_node_state(drain.state)),
+          std::to_string(drain.fragment_count)};
 }
 
 Status run_list(const GlobalOptions& options) {
@@ -37,36 +62,152 @@ Status run_list(const GlobalOptions& options) {
   return {};
 }
 
-Status run_drain(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::start_drain, arguments.name));
-  if (arguments.waits_until_drained) {
-    print_notice(fmt::format("Waiting until no map references {}", arguments.name));
-    RETURN_IF_ERROR(run_operation_for(options.get_timeout(kDrainTimeout), options,
-                                      management::wait_until_drained, arguments.name));
-  }
-  print_change(options, arguments.waits_until_drained ? "Drained" : "Started to drain", "node",
-               {arguments.name});
+Status print_result(const GlobalOptions& options, std::string_view verb,
+                    const Result<std::vector<std::string>>& names) {
+  RETURN_IF_ERROR(names);
+  print_change(options, verb, "node", *names);
   return {};
 }
 
-Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::remove_node, arguments.name));
-  print_change(options, "Removed", "node", {arguments.name});
+Status run_drain(const GlobalOptions& options, const Arguments& arguments) {
+  const auto names = run_operation(options, management::start_drain, arguments.selection);
+  if (names && arguments.waits) {
+    RETURN_IF_ERROR(run_operation_for(
+        options.get_timeout(kDataMovementTimeout), options, management::wait_until_drained, *names,
+        make_progress_printer([](uint64_t count) { return fmt::format("{} fragments", count); })));
+  }
+  return print_result(options, arguments.waits ? "Drained" : "Started to drain", names);
+}
+
+Status run_drain_status(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const auto drains, run_operation(options, management::list_drains));
+  print_list(options, drains, {"NAME", "STATE", "FRAGMENTS"}, make_drain_row,
+             management::make_drain_json);
   return {};
+}
+
+Status run_cancel_drain(const GlobalOptions& options, const Arguments& arguments) {
+  return print_result(options, "Activated",
+                      run_operation(options, management::cancel_drain, arguments.selection));
+}
+
+Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
+  return print_result(options, "Removed",
+                      run_operation(options, management::remove_nodes, arguments.selection));
+}
+
+Status run_safe_to_stop(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const management::StopAssessment assessment,
+                   arguments.waits
+                       ? run_operation_for(options.get_timeout(kRestartTimeout), options,
+                                           management::wait_until_safe_to_stop, arguments.selection)
+                       : run_operation(options, management::assess_stop, arguments.selection));
+  const std::string subject = describe_names("node", assessment.names);
+  if (options.prints_json) {
+    print_json(management::make_stop_assessment_json(assessment));
+  } else if (assessment.is_safe()) {
+    print_line("It is safe to stop " + subject);
+    for (const std::string& warning : assessment.warnings) {
+      print_notice("Warning: " + warning);
+    }
+  }
+  if (!assessment.is_safe()) {
+    return make_error(ErrorCode::kConflict, "it is not safe to stop {}. {}", subject,
+                      fmt::join(assessment.problems, " "));
+  }
+  return {};
+}
+
+Status run_wait(const GlobalOptions& options, const Arguments& arguments) {
+  return print_result(options, "Up:",
+                      run_operation_for(options.get_timeout(kRestartTimeout), options,
+                                        management::wait_until_up, arguments.selection));
+}
+
+Status run_start_maintenance(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const uint32_t seconds,
+                   parse_duration_seconds(arguments.duration.value_or("1h")));
+  return print_result(options, "Started maintenance of",
+                      run_operation(options, management::start_maintenance, arguments.selection,
+                                    std::chrono::seconds(seconds)));
+}
+
+Status run_end_maintenance(const GlobalOptions& options, const Arguments& arguments) {
+  return print_result(options, "Ended maintenance of",
+                      run_operation(options, management::end_maintenance, arguments.selection));
+}
+
+Status print_rebalance(const GlobalOptions& options,
+                       const Result<management::RebalanceStatus>& status) {
+  RETURN_IF_ERROR(status);
+  if (options.prints_json) {
+    print_json(management::make_rebalance_json(*status));
+  } else {
+    print_table({{"Rebalance:", status->is_running ? "running" : "not running"},
+                 {"Used space:",
+                  fmt::format("{:.1f}% to {:.1f}% of a node", 100 * status->min_used_fraction,
+                              100 * status->max_used_fraction)},
+                 {"Imbalance:", format_size(status->imbalance_bytes)}});
+  }
+  return {};
+}
+
+Status run_rebalance_status(const GlobalOptions& options) {
+  return print_rebalance(options, run_operation(options, management::get_rebalance_status));
+}
+
+Status run_start_rebalance(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(run_operation(options, management::set_rebalance_running, true));
+  if (!arguments.waits) {
+    return run_rebalance_status(options);
+  }
+  return print_rebalance(options, run_operation_for(options.get_timeout(kDataMovementTimeout),
+                                                    options, management::wait_for_rebalance,
+                                                    make_progress_printer(format_size)));
+}
+
+Status run_cancel_rebalance(const GlobalOptions& options) {
+  RETURN_IF_ERROR(run_operation(options, management::set_rebalance_running, false));
+  return run_rebalance_status(options);
 }
 
 }  // namespace
 
 void add_node_commands(Command& program) {
-  Command group = program.add_group("node", "List, drain and remove nodes");
-  Arguments& arguments = group.make_arguments<Arguments>();
+  Command nodes = program.add_group("node", "List, drain, remove and restart nodes");
+  Arguments& arguments = nodes.make_arguments<Arguments>();
+  const auto add_selection_command = [&](Command& group, const std::string& name,
+                                         const std::string& description,
+                                         Status (*action)(const GlobalOptions&, const Arguments&)) {
+    return group.add_command(name, description, action, arguments)
+        .add_text_list("NODE", arguments.selection.names, "The nodes", Presence::kOptional)
+        .add_optional_text("--host", arguments.selection.host, "Select the nodes of a host")
+        .add_optional_text("--rack", arguments.selection.rack, "Select the nodes of a rack");
+  };
 
-  group.add_command("list", "List the nodes of the cluster", run_list);
-  group.add_command("drain", "Move all fragments off a storage node", run_drain, arguments)
-      .add_text("NODE", arguments.name, "The storage node")
-      .add_flag("--wait", arguments.waits_until_drained, "Return when no map references the node");
-  group.add_command("remove", "Unregister a stopped gateway or worker", run_remove, arguments)
-      .add_text("NODE", arguments.name, "The gateway or worker");
+  nodes.add_command("list", "List the nodes of the cluster", run_list);
+  add_selection_command(nodes, "drain", "Move all fragments off storage nodes", run_drain)
+      .add_flag("--wait", arguments.waits, "Return when no map references the nodes");
+  nodes.add_command("drain-status", "Show what is left on each draining node", run_drain_status);
+  add_selection_command(nodes, "cancel-drain", "Use draining nodes again", run_cancel_drain);
+  add_selection_command(nodes, "remove", "Unregister stopped nodes that hold no data", run_remove);
+  add_selection_command(nodes, "safe-to-stop", "Check that I/O continues without some nodes",
+                        run_safe_to_stop)
+      .add_flag("--wait", arguments.waits, "Return when it is safe");
+  add_selection_command(nodes, "wait", "Return when restarted nodes are up", run_wait);
+
+  Command maintenance = program.add_group("maintenance", "Defer repair during a planned outage");
+  add_selection_command(maintenance, "start", "Defer the repair of nodes that are safe to stop",
+                        run_start_maintenance)
+      .add_optional_text("--duration", arguments.duration, "Such as 90s, 30m or 2h (default: 1h)");
+  add_selection_command(maintenance, "end", "End maintenance before it expires",
+                        run_end_maintenance);
+
+  Command rebalance = program.add_group("rebalance", "Move data from full nodes to empty ones");
+  rebalance.add_command("start", "Start a rebalance", run_start_rebalance, arguments)
+      .add_flag("--wait", arguments.waits, "Return when it has ended");
+  rebalance.add_command("status", "Show how evenly the nodes are filled", run_rebalance_status);
+  rebalance.add_command("cancel", "End the rebalance", run_cancel_rebalance);
 }
 
 }  // namespace caldera::cli

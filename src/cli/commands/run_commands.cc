@@ -3,6 +3,7 @@
 #include "cli/api_thread.h"
 #include "cli/commands/commands.h"
 #include "cli/config/node_config.h"
+#include "cli/device_check.h"
 #include "cli/files.h"
 #include "cli/pid_file.h"
 #include "cli/secure_loop.h"
@@ -35,6 +36,9 @@ Status serve_disk_role(const Config& config) {
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk,
                    secure.loop->open_disk(config.disk.path, config.disk.create_size));
+  if (config.disk.create_size == 0) {
+    RETURN_IF_ERROR(secure.loop->run(check_device_holds_no_other_data(*disk, config.disk.path)));
+  }
   return secure.loop->run(
       serve_until_signal(*secure.loop, run_role(secure.get_runtime(), *disk, config.options)));
 }

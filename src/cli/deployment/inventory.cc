@@ -16,8 +16,6 @@ using management::NodeRole;
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kMaxNodeNameLength = 64;  // The limit of a certificate's common name.
-constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kMetadata, NodeRole::kGateway,
-                            NodeRole::kWorker};
 
 template <typename... Arguments>
 std::unexpected<Error> make_line_error(std::string_view location,
@@ -118,8 +116,9 @@ Result<InventoryNode> parse_node(const std::string& location, std::span<const st
     return make_line_error(location, "name = {:?}: expected at most {} characters, and not {:?}",
                            node.name, kMaxNodeNameLength, kClientName);
   }
-  const auto* const role = std::ranges::find(kRoles, words[1], management::format_node_role);
-  if (role == kRoles.end()) {
+  const auto* const role =
+      std::ranges::find(management::kAllRoles, words[1], management::format_node_role);
+  if (role == management::kAllRoles.end()) {
     return make_line_error(location, "role = {:?}: expected storage, metadata, gateway or worker",
                            words[1]);
   }

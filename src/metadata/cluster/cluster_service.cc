@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
+#include "metadata/cluster/rebalance_supervisor.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/volume_methods.h"
@@ -34,8 +35,11 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kStorageHeartbeat, &ClusterService::record_storage_heartbeat);
   add_handler(methods::kServiceHeartbeat, &ClusterService::record_service_heartbeat);
   add_handler(methods::kGetMembership, &ClusterService::get_membership);
-  add_handler(methods::kDrainNode, &ClusterService::drain_node);
-  add_handler(methods::kRemoveService, &ClusterService::remove_service);
+  add_handler(methods::kDrainNodes, &ClusterService::drain_nodes);
+  add_handler(methods::kCancelDrain, &ClusterService::cancel_drain);
+  add_handler(methods::kSetMaintenance, &ClusterService::set_maintenance);
+  add_handler(methods::kSetRebalance, &ClusterService::set_rebalance);
+  add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes);
   add_handler(methods::kAddShards, &ClusterService::add_shards);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
@@ -69,6 +73,7 @@ Task<> ClusterService::lead_term() {
   monitor_->synchronize(context_.get_state().nodes);
 
   TaskScope tasks;
+  tasks.spawn(supervise_rebalances(context_));
   tasks.spawn(execute_volume_operations(context_));
   tasks.spawn(retire_nodes_in_shards(context_));
   while (true) {
@@ -136,6 +141,9 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
   CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
   const ClusterState& state = context_.get_state();
+  if (state.nodes.find_storage_node(request.name()) == nullptr) {
+    co_return make_error(ErrorCode::kBusy, "storage node '{}' was removed", request.name());
+  }
   const proto::StorageNodeRecord& record = *state.nodes.find_storage_node(request.name());
   if (record.registration().disk_uuid() != request.disk_uuid()) {
     co_return make_error(ErrorCode::kConflict, "two disks are registering as storage node '{}'",
@@ -180,21 +188,45 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
   co_return membership;
 }
 
-Task<Result<proto::Empty>> ClusterService::drain_node(proto::DrainNodeRequest request) {
+Task<Result<proto::Empty>> ClusterService::drain_nodes(proto::DrainNodesRequest request) {
   Command command;
-  *command.mutable_drain_node() = std::move(request);
+  *command.mutable_drain_nodes() = std::move(request);
   return propose_command(std::move(command));
 }
 
-Task<Result<proto::Empty>> ClusterService::remove_service(proto::RemoveServiceRequest request) {
+Task<Result<proto::Empty>> ClusterService::cancel_drain(proto::CancelDrainRequest request) {
+  Command command;
+  *command.mutable_cancel_drain() = std::move(request);
+  return propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenanceRequest request) {
+  Command command;
+  *command.mutable_set_maintenance()->mutable_request() = std::move(request);
+  command.mutable_set_maintenance()->set_time(get_wall_time().time_since_epoch() / 1s);
+  return propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::set_rebalance(proto::SetRebalanceRequest request) {
+  Command command;
+  *command.mutable_set_rebalance() = std::move(request);
+  return propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesRequest request) {
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
-  if (monitor->is_service_up({Service::ROLE_GATEWAY, request.name()}) ||
-      monitor->is_service_up({Service::ROLE_WORKER, request.name()})) {
-    co_return make_error(ErrorCode::kConflict, "node '{}' is running: stop it first",
-                         request.name());
+  for (const std::string& name : request.names()) {
+    // For a storage node that is not retired, the command fails with the more useful reason.
+    const auto* const record = context_.get_state().nodes.find_storage_node(name);
+    if (monitor->is_service_up({Service::ROLE_GATEWAY, name}) ||
+        monitor->is_service_up({Service::ROLE_WORKER, name}) ||
+        (record != nullptr && record->state() == proto::NODE_STATE_RETIRED &&
+         monitor->is_storage_node_up(NodeId(record->id())))) {
+      co_return make_error(ErrorCode::kConflict, "node '{}' is running: stop it first", name);
+    }
   }
   Command command;
-  *command.mutable_remove_service() = std::move(request);
+  *command.mutable_remove_nodes() = std::move(request);
   co_return co_await propose_command(std::move(command));
 }
 

@@ -36,8 +36,11 @@ class ClusterService {
   Task<Result<proto::Empty>> record_storage_heartbeat(proto::StorageHeartbeatRequest request);
   Task<Result<proto::Empty>> record_service_heartbeat(proto::ServiceHeartbeatRequest request);
   Task<Result<proto::Membership>> get_membership(proto::GetMembershipRequest request);
-  Task<Result<proto::Empty>> drain_node(proto::DrainNodeRequest request);
-  Task<Result<proto::Empty>> remove_service(proto::RemoveServiceRequest request);
+  Task<Result<proto::Empty>> drain_nodes(proto::DrainNodesRequest request);
+  Task<Result<proto::Empty>> cancel_drain(proto::CancelDrainRequest request);
+  Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);
+  Task<Result<proto::Empty>> set_rebalance(proto::SetRebalanceRequest request);
+  Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
   Task<Result<proto::Empty>> add_shards(proto::AddShardsRequest request);
   Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
   Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);

@@ -46,11 +46,20 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
       return nodes.register_storage_node(command.register_storage_node());
     case Command::kRegisterService:
       return nodes.register_service(command.register_service());
-    case Command::kRemoveService:
-      nodes.remove_service(command.remove_service().name());
+    case Command::kRemoveNodes:
+      return nodes.remove_nodes(command.remove_nodes());
+    case Command::kDrainNodes:
+      return nodes.start_drain(command.drain_nodes());
+    case Command::kCancelDrain:
+      return nodes.cancel_drain(command.cancel_drain());
+    case Command::kSetMaintenance:
+      return nodes.set_maintenance(command.set_maintenance());
+    case Command::kSetRebalance:
+      nodes.set_rebalancing(command.set_rebalance().is_running());
       return {};
-    case Command::kDrainNode:
-      return nodes.start_drain(command.drain_node().name());
+    case Command::kBeginRetirement:
+      nodes.begin_retirement(command.begin_retirement());
+      return {};
     case Command::kRecordRetirement:
       for (const uint32_t node : command.record_retirement().nodes()) {
         nodes.record_retirement(NodeId(node), command.record_retirement().shard_count(),

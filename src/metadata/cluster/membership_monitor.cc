@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "protocol/geometry.h"
+#include "runtime/scheduler.h"
 
 namespace caldera {
 namespace {
@@ -23,6 +24,11 @@ bool is_significant_change(const proto::NodeSpace& published, const proto::NodeS
              current.capacity_bytes() / kUsedBytesResolution ||
          get_distance(published.user_available_bytes(), current.user_available_bytes()) >
              current.user_available_bytes() / kAvailableBytesResolution;
+}
+
+int64_t get_maintenance_end_time(const proto::StorageNodeRecord& record) {
+  const int64_t end_time = record.maintenance_end_time();
+  return end_time != 0 && end_time > get_wall_time().time_since_epoch() / 1s ? end_time : 0;
 }
 
 }  // namespace
@@ -116,9 +122,12 @@ bool MembershipMonitor::has_enough_stable_hosts() const {
 void MembershipMonitor::publish_node(MonitoredNode& node) {
   const proto::RegisterStorageNodeRequest& registration = node.record.registration();
   const bool is_up = node.liveness.is_up() && !(is_damping_enabled_ && node.liveness.is_flapping());
+  const int64_t maintenance_end_time = get_maintenance_end_time(node.record);
   proto::StorageNodeInfo& info = node.published;
   if (info.id() != 0 && info.is_up() == is_up && info.state() == node.record.state() &&
       info.address() == registration.address() && info.rack() == registration.rack() &&
+      info.maintenance_end_time() == maintenance_end_time &&
+      info.is_rebalancing() == node.record.is_rebalancing() &&
       !(is_significant_change(info.space(), node.space) && try_take_space_update())) {
     return;
   }
@@ -131,6 +140,8 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
   info.set_address(registration.address());
   info.set_state(node.record.state());
   info.set_is_up(is_up);
+  info.set_maintenance_end_time(maintenance_end_time);
+  info.set_is_rebalancing(node.record.is_rebalancing());
   *info.mutable_space() = node.space;
   nodes_by_change_count_.erase(std::exchange(node.change_count, ++change_count_));
   nodes_by_change_count_.emplace(node.change_count, NodeId(info.id()));

@@ -31,6 +31,7 @@ class MembershipMonitor {
   // Lets one `liveness_interval` pass.
   void advance();
 
+  bool is_storage_node_up(NodeId node) const { return nodes_.at(node).liveness.is_up(); }
   bool is_service_up(const ServiceKey& key) const;
 
   // Sets the version and `is_delta` of `view`, and its storage nodes if `request` includes them.

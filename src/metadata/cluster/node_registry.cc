@@ -1,8 +1,7 @@
 #include "metadata/cluster/node_registry.h"
 
-#include <set>
+#include <algorithm>
 
-#include "protocol/geometry.h"
 #include "runtime/network.h"
 
 namespace caldera {
@@ -122,28 +121,108 @@ void NodeRegistry::restore_storage_node(const proto::StorageNodeRecord& record) 
   }
 }
 
-Status NodeRegistry::start_drain(const std::string& name) {
-  const proto::StorageNodeRecord* const drained = find_storage_node(name);
-  if (drained == nullptr) {
-    return make_error(ErrorCode::kNotFound, "storage node '{}' does not exist", name);
+Result<std::set<NodeId>> NodeRegistry::find_node_ids(const NameList& names) const {
+  std::set<NodeId> ids;
+  for (const std::string& name : names) {
+    const proto::StorageNodeRecord* const record = find_storage_node(name);
+    if (record == nullptr) {
+      return make_error(ErrorCode::kNotFound, "storage node '{}' does not exist", name);
+    }
+    ids.emplace(record->id());
   }
-  if (drained->state() != proto::NODE_STATE_ACTIVE) {
-    return {};
-  }
-  std::set<HostId> remaining_hosts;
+  return ids;
+}
+
+RackSpread NodeRegistry::get_active_spread(const std::set<NodeId>& excluded) const {
+  RackSpread spread;
   for (const auto& [id, record] : nodes_) {
-    if (record.state() == proto::NODE_STATE_ACTIVE && &record != drained) {
-      remaining_hosts.insert(get_host_id(id));
+    if (record.state() == proto::NODE_STATE_ACTIVE && !excluded.contains(id)) {
+      spread.add_host(record.registration().rack(), record.registration().host());
     }
   }
-  if (remaining_hosts.size() < kFragmentCount) {
-    return make_error(ErrorCode::kConflict,
-                      "cannot drain storage node '{}': {} hosts with an active node would remain, "
-                      "and writes need {}",
-                      name, remaining_hosts.size(), kFragmentCount);
+  return spread;
+}
+
+Status NodeRegistry::start_drain(const proto::DrainNodesRequest& request) {
+  ASSIGN_OR_RETURN(std::set<NodeId> ids, find_node_ids(request.names()));
+  std::erase_if(ids, [&](NodeId id) { return nodes_.at(id).state() != proto::NODE_STATE_ACTIVE; });
+  const bool survives_rack_failure = get_active_spread({}).check_placement(true).has_value();
+  if (const Status status = get_active_spread(ids).check_placement(survives_rack_failure);
+      !status && !ids.empty()) {
+    return make_error(ErrorCode::kConflict, "cannot drain: afterwards, {}", status.error());
   }
-  nodes_.at(NodeId(drained->id())).set_state(proto::NODE_STATE_DRAINING);
+  for (const NodeId id : ids) {
+    nodes_.at(id).set_state(proto::NODE_STATE_DRAINING);
+  }
   return {};
+}
+
+Status NodeRegistry::cancel_drain(const proto::CancelDrainRequest& request) {
+  ASSIGN_OR_RETURN(const std::set<NodeId> ids, find_node_ids(request.names()));
+  for (const NodeId id : ids) {
+    if (const proto::StorageNodeRecord& record = nodes_.at(id); record.is_retiring()) {
+      return make_error(ErrorCode::kConflict,
+                        "storage node '{}' is already drained: to use it again, stop it, remove it "
+                        "and start it",
+                        record.registration().name());
+    }
+  }
+  for (const NodeId id : ids) {
+    nodes_.at(id).set_state(proto::NODE_STATE_ACTIVE);
+  }
+  return {};
+}
+
+// An unknown name is no error, so that a repeated request succeeds.
+Status NodeRegistry::remove_nodes(const proto::RemoveNodesRequest& request) {
+  for (const std::string& name : request.names()) {
+    const proto::StorageNodeRecord* const record = find_storage_node(name);
+    if (record != nullptr && record->state() != proto::NODE_STATE_RETIRED) {
+      return make_error(ErrorCode::kConflict,
+                        "storage node '{}' may hold fragments: drain it first", name);
+    }
+  }
+  for (const std::string& name : request.names()) {
+    if (const auto current = current_nodes_by_name_.extract(name)) {
+      nodes_.at(current.mapped()).set_is_replaced(true);
+    }
+    services_.erase({Service::ROLE_GATEWAY, name});
+    services_.erase({Service::ROLE_WORKER, name});
+  }
+  return {};
+}
+
+Status NodeRegistry::set_maintenance(const proto::ClusterCommand::SetMaintenance& command) {
+  const proto::SetMaintenanceRequest& request = command.request();
+  ASSIGN_OR_RETURN(const std::set<NodeId> ids, find_node_ids(request.names()));
+  const bool is_start = request.duration_seconds() != 0;
+  for (const auto& [name, id] : current_nodes_by_name_) {
+    if (is_start && nodes_.at(id).maintenance_end_time() > command.time() && !ids.contains(id) &&
+        std::ranges::count(request.assumed_names(), name) == 0) {
+      return make_error(ErrorCode::kConflict,
+                        "storage node '{}' entered maintenance concurrently: try again", name);
+    }
+  }
+  for (const NodeId id : ids) {
+    nodes_.at(id).set_maintenance_end_time(is_start ? command.time() + request.duration_seconds()
+                                                    : 0);
+  }
+  return {};
+}
+
+void NodeRegistry::set_rebalancing(bool is_running) {
+  for (auto& [id, record] : nodes_) {
+    record.set_is_rebalancing(is_running && record.state() == proto::NODE_STATE_ACTIVE);
+  }
+}
+
+void NodeRegistry::begin_retirement(const proto::ClusterCommand::BeginRetirement& command) {
+  for (const uint32_t node : command.nodes()) {
+    const auto position = nodes_.find(NodeId(node));
+    if (position != nodes_.end() && position->second.state() == proto::NODE_STATE_DRAINING) {
+      position->second.set_is_retiring(true);
+    }
+  }
 }
 
 void NodeRegistry::record_retirement(NodeId node, uint32_t shard_count,
@@ -153,7 +232,7 @@ void NodeRegistry::record_retirement(NodeId node, uint32_t shard_count,
     return;
   }
   proto::StorageNodeRecord& record = position->second;
-  if (record.state() == proto::NODE_STATE_DRAINING && shard_count == total_shard_count) {
+  if (record.is_retiring() && shard_count == total_shard_count) {
     record.set_state(proto::NODE_STATE_RETIRED);
   }
   if (record.state() == proto::NODE_STATE_RETIRED) {
@@ -170,11 +249,6 @@ Status NodeRegistry::register_service(const Service& request) {
   }
   services_[key] = request;
   return {};
-}
-
-void NodeRegistry::remove_service(const std::string& name) {
-  services_.erase({Service::ROLE_GATEWAY, name});
-  services_.erase({Service::ROLE_WORKER, name});
 }
 
 }  // namespace caldera

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
 #include "base/result.h"
 #include "metadata/cluster/cluster_state.pb.h"
 #include "protocol/identifiers.h"
+#include "protocol/rack_spread.h"
 
 namespace caldera {
 
@@ -31,16 +33,20 @@ class NodeRegistry {
   // Follows the contract of RegisterStorageNodeRequest.
   Status register_storage_node(const proto::RegisterStorageNodeRequest& request);
 
-  Status start_drain(const std::string& name);
+  // These follow the contracts of their requests, except for the nodes' liveness.
+  Status start_drain(const proto::DrainNodesRequest& request);
+  Status cancel_drain(const proto::CancelDrainRequest& request);
+  Status remove_nodes(const proto::RemoveNodesRequest& request);
+  Status set_maintenance(const proto::ClusterCommand::SetMaintenance& command);
+  void set_rebalancing(bool is_running);
+
+  void begin_retirement(const proto::ClusterCommand::BeginRetirement& command);
 
   // Records that shards 1 to `shard_count` have retired `node`. A draining node becomes retired
   // only if that is all `total_shard_count` shards.
   void record_retirement(NodeId node, uint32_t shard_count, uint32_t total_shard_count);
 
   Status register_service(const proto::ServiceHeartbeatRequest& request);
-
-  // Forgets the gateway and the worker called `name`, if any.
-  void remove_service(const std::string& name);
 
   void restore_storage_node(const proto::StorageNodeRecord& record);
 
@@ -50,6 +56,10 @@ class NodeRegistry {
     uint32_t disk_count = 0;
   };
 
+  using NameList = google::protobuf::RepeatedPtrField<std::string>;
+
+  Result<std::set<NodeId>> find_node_ids(const NameList& names) const;
+  RackSpread get_active_spread(const std::set<NodeId>& excluded) const;
   Result<NodeId> allocate_node_id(const std::string& host_name) const;
 
   std::map<NodeId, proto::StorageNodeRecord> nodes_;

@@ -14,32 +14,71 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
   proto::RetireNodesRequest request;
   request.set_only_if_unreferenced(node_state == proto::NODE_STATE_DRAINING);
   for (const auto& [id, record] : state.nodes.get_storage_nodes()) {
-    if (record.state() == node_state && record.retired_shard_count() < state.shards.size()) {
+    if (record.state() == node_state &&
+        (record.is_retiring() || node_state == proto::NODE_STATE_RETIRED) &&
+        record.retired_shard_count() < state.shards.size()) {
       request.add_nodes(id.value);
     }
   }
   return request;
 }
 
-Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesRequest request) {
-  const uint32_t shard_count = context.get_state().shards.size();
+template <typename Request, typename Response>
+Task<Result<std::vector<Response>>> call_every_shard(const ClusterContext& context,
+                                                     rpc::Method<Request, Response> method,
+                                                     Request request) {
   // The deadline keeps a shard without a leader from delaying later retirements in the others.
   const RetryOptions retry{.deadline = get_time() + context.options.node_timeout};
-  std::vector<Task<Result<proto::BatchResponse>>> calls;
-  for (uint32_t shard = 1; shard <= shard_count; ++shard) {
-    calls.push_back(
-        context.cluster.call_shard(ShardId(shard), methods::kRetireNodes, request, retry));
+  std::vector<Task<Result<Response>>> calls;
+  for (uint32_t shard = 1; shard <= context.get_state().shards.size(); ++shard) {
+    calls.push_back(context.cluster.call_shard(ShardId(shard), method, request, retry));
   }
-  const auto responses = co_await wait_for_all(std::move(calls));
-  for (const auto& response : responses) {
-    CO_RETURN_IF_ERROR(response);
+  std::vector<Response> responses;
+  for (Result<Response>& response : co_await wait_for_all(std::move(calls))) {
+    CO_ASSIGN_OR_RETURN(responses.emplace_back(), std::move(response));
+  }
+  co_return responses;
+}
+
+// A shard never takes a retirement back. So that a drain can be cancelled while it moves data, no
+// shard retires a node before all have stopped referencing it.
+Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t> nodes) {
+  proto::GetShardStatisticsRequest request;
+  request.set_skips_maps(true);
+  CO_ASSIGN_OR_RETURN(const auto responses,
+                      co_await call_every_shard(context, methods::kGetShardStatistics, request));
+  for (const proto::ShardStatistics& statistics : responses) {
+    for (const proto::ShardStatistics::NodeReferences& references : statistics.nodes()) {
+      nodes.erase(references.node());
+    }
+  }
+  if (nodes.empty()) {
+    co_return Status();
   }
   proto::ClusterCommand command;
+  command.mutable_begin_retirement()->mutable_nodes()->Add(nodes.begin(), nodes.end());
+  co_return co_await propose_cluster_command(context.group, std::move(command));
+}
+
+std::set<uint32_t> list_cancellable_drains(const ClusterState& state) {
+  std::set<uint32_t> nodes;
+  for (const auto& [id, record] : state.nodes.get_storage_nodes()) {
+    if (record.state() == proto::NODE_STATE_DRAINING && !record.is_retiring()) {
+      nodes.insert(id.value);
+    }
+  }
+  return nodes;
+}
+
+Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto responses,
+                      co_await call_every_shard(context, methods::kRetireNodes, request));
+  proto::ClusterCommand command;
   auto& retirement = *command.mutable_record_retirement();
-  retirement.set_shard_count(shard_count);
+  retirement.set_shard_count(responses.size());
   for (int index = 0; index < request.nodes_size(); ++index) {
     if (std::ranges::all_of(responses, [&](const auto& response) {
-          return response->statuses(index).error_code() == 0;
+          return response.statuses(index).error_code() == 0;
         })) {
       retirement.add_nodes(request.nodes(index));
     }
@@ -55,7 +94,13 @@ Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesReque
 
 Task<> retire_nodes_in_shards(ClusterContext context) {
   while (true) {
-    bool has_pending_nodes = false;
+    const std::set<uint32_t> draining_nodes = list_cancellable_drains(context.get_state());
+    bool has_pending_nodes = !draining_nodes.empty();
+    if (has_pending_nodes) {
+      if (const Status status = co_await begin_retirements(context, draining_nodes); !status) {
+        log_warning("drain check will be retried: error={}", status.error());
+      }
+    }
     for (const proto::NodeState state : {proto::NODE_STATE_RETIRED, proto::NODE_STATE_DRAINING}) {
       proto::RetireNodesRequest request = make_retire_request(context.get_state(), state);
       if (request.nodes().empty()) {

@@ -29,6 +29,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   for (const auto& [id, storage_node] : nodes) {
     Node& node = nodes_[id];
     node.state = storage_node.info.state();
+    node.is_in_maintenance = storage_node.info.maintenance_end_time() != 0;
     if (storage_node.info.is_up()) {
       node.down_time.reset();
     } else if (!node.down_time) {

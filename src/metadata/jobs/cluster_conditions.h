@@ -12,6 +12,7 @@ class ClusterConditions {
   struct Node {
     proto::NodeState state = proto::NODE_STATE_ACTIVE;
     std::optional<Instant> down_time;  // The first of the consecutive samples in which it was down.
+    bool is_in_maintenance = false;
 
     bool is_healthy() const { return state == proto::NODE_STATE_ACTIVE && !down_time; }
   };

@@ -38,6 +38,10 @@ struct JobOptions {
   Duration repair_sweep_interval = 1s;
   size_t max_repair_job_count = 64;
   size_t max_queued_repair_count = 65'536;
+
+  size_t max_rebalance_job_count = 16;
+  // From the start of a move until the cluster view shows the space of both nodes.
+  Duration space_report_delay = 4s;
 };
 
 }  // namespace caldera

@@ -53,6 +53,7 @@ void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
   cluster_.record_sample(nodes, shard_count);
   remove_silent_workers();
   repairs_.advance_sweep();
+  moves_.record_sample(nodes, shard_count);
 }
 
 void JobScheduler::record_poll(const proto::PollJobRequest& request) {
@@ -86,12 +87,17 @@ std::optional<proto::Job> JobScheduler::claim_job(const proto::PollJobRequest& r
 }
 
 std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& request) {
-  if (auto repair = request.accepts_repair() ? repairs_.claim_job() : std::nullopt) {
+  if (auto repair = request.accepts_repair() ? find_repair_job() : std::nullopt) {
     proto::Job job;
     *job.mutable_repair() = *std::move(repair);
     return job;
   }
   return request.accepts_map_job() ? find_map_job() : std::nullopt;
+}
+
+std::optional<proto::RepairJob> JobScheduler::find_repair_job() {
+  std::optional<proto::RepairJob> job = repairs_.claim_job();
+  return job ? job : moves_.claim_job();
 }
 
 std::optional<proto::Job> JobScheduler::find_map_job() {
@@ -110,7 +116,9 @@ std::optional<proto::Job> JobScheduler::find_map_job() {
 }
 
 void JobScheduler::release_job(const proto::Job& job, bool has_failed) {
-  if (job.has_repair()) {
+  if (job.repair().destination() != 0) {
+    moves_.release_job(job.repair());
+  } else if (job.has_repair()) {
     repairs_.release_job(job.repair(), has_failed);
   } else if (job.has_destage()) {
     destages_.release_map(MapId(job.destage().map()), has_failed);

@@ -6,6 +6,7 @@
 
 #include "metadata/jobs/compaction_planner.h"
 #include "metadata/jobs/map_job_planner.h"
+#include "metadata/jobs/rebalance_planner.h"
 #include "metadata/jobs/repair_planner.h"
 
 namespace caldera {
@@ -34,7 +35,9 @@ class JobScheduler {
   std::optional<proto::Job> claim_job(const proto::PollJobRequest& request);
 
   // Whether neither commits nor a sweep call for frequent checks.
-  bool is_idle() const { return compactions_.is_idle() && !repairs_.is_sweeping(); }
+  bool is_idle() const {
+    return compactions_.is_idle() && !repairs_.is_sweeping() && !moves_.is_active();
+  }
 
  private:
   struct Worker {
@@ -44,6 +47,7 @@ class JobScheduler {
   };
 
   std::optional<proto::Job> find_job(const proto::PollJobRequest& request);
+  std::optional<proto::RepairJob> find_repair_job();
   std::optional<proto::Job> find_map_job();
   void release_job(const proto::Job& job, bool has_failed);
   void remove_silent_workers();
@@ -56,6 +60,7 @@ class JobScheduler {
   MapJobPlanner destages_;
   MapJobPlanner flattenings_;
   RepairPlanner repairs_{state_, cluster_, options_};
+  RebalancePlanner moves_{state_, options_};
   std::map<SessionId, Worker> workers_;
   uint64_t job_count_ = 0;
   Instant next_refresh_time_ = Instant::min();

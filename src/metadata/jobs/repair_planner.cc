@@ -13,16 +13,21 @@ constexpr int kRetryDelayFactor = 5;
 }  // namespace
 
 void RepairPlanner::advance_sweep() {
-  if (!cursor_ && get_time() >= next_sweep_time_) {
+  if (!sweep_ && get_time() >= next_sweep_time_) {
     next_sweep_time_ = get_time() + options_.repair_sweep_interval;
     boost::unordered::erase_if(
         retry_times_, [now = get_time()](const auto& entry) { return entry.second <= now; });
     if (has_unhealthy_fragments()) {
-      cursor_ = Cursor();
+      sweep_.emplace();
     }
   }
-  for (size_t count = 0; cursor_ && count < options_.max_examined_chunk_count;) {
-    count += 1 + sweep_next_table();
+  for (size_t count = 0; sweep_ && count < options_.max_examined_chunk_count;) {
+    if (const ChunkTable* const chunks = sweep_->take_next_table(state_)) {
+      enqueue_chunks(*chunks);
+      count += 1 + chunks->size();
+    } else {
+      sweep_.reset();
+    }
   }
 }
 
@@ -63,22 +68,6 @@ bool RepairPlanner::has_unhealthy_fragments() const {
          });
 }
 
-// Returns the number of chunks that it examined.
-size_t RepairPlanner::sweep_next_table() {
-  const auto position = state_.maps.lower_bound(cursor_->map);
-  if (position == state_.maps.end()) {
-    cursor_.reset();
-    return 0;
-  }
-  const MapState& map = *position->second;
-  const auto range = map.ranges.lower_bound(map.id == cursor_->map ? cursor_->range_index : 0);
-  const bool is_range = range != map.ranges.end();
-  cursor_ = is_range ? Cursor{map.id, range->first + 1} : Cursor{map.id + 1, 0};
-  const ChunkTable& chunks = is_range ? range->second->chunks : map.tail_chunks;
-  enqueue_chunks(chunks);
-  return chunks.size();
-}
-
 void RepairPlanner::enqueue_chunks(const ChunkTable& chunks) {
   for (const Chunk& chunk : chunks) {
     const Diagnosis diagnosis = diagnose_chunk(chunk);
@@ -107,8 +96,10 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
   const uint32_t unavailable_count = count_fragments(unavailable);
   FragmentMask targets = lost | draining;
   for (const uint32_t index : list_fragments(down)) {
-    if (get_time() - *cluster_.get_node(chunk.placement[index]).down_time >=
-        options_.repair_delay / (unavailable_count * unavailable_count)) {
+    const ClusterConditions::Node node = cluster_.get_node(chunk.placement[index]);
+    if (!node.is_in_maintenance &&
+        get_time() - *node.down_time >=
+            options_.repair_delay / (unavailable_count * unavailable_count)) {
       targets |= to_fragment_mask(index);
     }
   }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "metadata/jobs/chunk_sweep.h"
 #include "metadata/jobs/cluster_conditions.h"
 #include "metadata/jobs/job_options.h"
 #include "metadata/shard/shard_state.h"
@@ -20,7 +21,7 @@ class RepairPlanner {
       : state_(state), cluster_(cluster), options_(options) {}
 
   void advance_sweep();
-  bool is_sweeping() const { return cursor_.has_value(); }
+  bool is_sweeping() const { return sweep_.has_value(); }
 
   // The job's chunk stays claimed until release_job().
   std::optional<proto::RepairJob> claim_job();
@@ -32,14 +33,7 @@ class RepairPlanner {
     FragmentMask targets = 0;  // The fragments that can and should be rebuilt now.
   };
 
-  // The next table to sweep. The tail chunks of a map follow its ranges.
-  struct Cursor {
-    MapId map;
-    uint64_t range_index = 0;
-  };
-
   bool has_unhealthy_fragments() const;
-  size_t sweep_next_table();
   void enqueue_chunks(const ChunkTable& chunks);
   Diagnosis diagnose_chunk(const Chunk& chunk) const;
   FragmentMask limit_to_spare_hosts(const Chunk& chunk, FragmentMask unavailable,
@@ -48,7 +42,7 @@ class RepairPlanner {
   const ShardState& state_;
   const ClusterConditions& cluster_;
   const JobOptions& options_;
-  std::optional<Cursor> cursor_;
+  std::optional<ChunkSweep> sweep_;
   Instant next_sweep_time_ = Instant::min();
   std::set<std::pair<uint32_t, ObjectId>> queue_;  // By the number of available fragments.
   HashSet<ObjectId> claimed_chunks_;

@@ -69,6 +69,9 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
                                                 const proto::GetShardStatisticsRequest& request,
                                                 size_t page_size) {
   proto::ShardStatistics statistics = get_counts(state);
+  if (request.skips_maps()) {
+    co_return statistics;
+  }
   const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster, request);
   const bool has_degraded_objects =
       !unavailable_nodes.empty() || state.references.get_incomplete_object_count() != 0;

@@ -2,6 +2,8 @@
 
 #include "chunk/object_io.h"
 #include "management/attachments.h"
+#include "management/drain.h"
+#include "management/maintenance.h"
 #include "management/status.h"
 #include "management/volumes.h"
 #include "protocol/export_name.h"
@@ -195,11 +197,26 @@ TEST_F(CheckTest, ReportsNothingWhileVolumesAreWrittenAndDeleted) {
 
 TEST_F(CheckTest, DrainWaitsForLastReference) {
   const std::string name = get_node_name(0);
-  ASSERT_THAT(run(start_drain, name), is_success());
-  EXPECT_THAT(get_client_process().run(wait_until_drained(make_context(5s), name)),
+  ASSERT_THAT(run(start_drain, {{name}}), is_success());
+  EXPECT_THAT(get_client_process().run(wait_until_drained(make_context(5s), {name})),
               is_error(ErrorCode::kUnavailable, "still draining"));
   ASSERT_THAT(run(delete_volumes, {"vm"}), is_success());
-  EXPECT_THAT(run(wait_until_drained, name), is_success());
+  EXPECT_THAT(run(wait_until_drained, {name}, nullptr), is_success());
+}
+
+TEST_F(CheckTest, DrainIsCancellableWhileOneShardHasNoReference) {
+  const NodeSelection selection{{get_node_name(0)}};
+  ASSERT_THAT(run(start_drain, selection), is_success());
+  simulator.run_for(5s);
+  EXPECT_EQ(run(list_drains).value().at(0).fragment_count, 1);
+  ASSERT_THAT(run(cancel_drain, selection), is_success());
+  EXPECT_THAT(run(list_drains).value(), testing::IsEmpty());
+}
+
+TEST_F(CheckTest, StopMustLeaveEightFragments) {
+  const NodeSelection selection{
+      {get_node_name(0), get_node_name(1), get_node_name(2), get_node_name(3)}};
+  EXPECT_THAT(run(assess_stop, selection).value().problems, Contains(HasSubstr("7 fragments")));
 }
 
 TEST_F(CheckTest, StatusReportsUnreadableData) {

@@ -113,22 +113,5 @@ TEST_F(StatusTest, ReplacedDiskRejoinsAsNewNode) {
   EXPECT_EQ(run(get_status).health, Health::kOk);
 }
 
-TEST_F(StatusTest, DrainedNodeMayStop) {
-  EXPECT_THAT(run(wait_until_drained, "storage-0"), is_error(ErrorCode::kConflict, "storage-0"));
-  ASSERT_THAT(run(start_drain, "storage-0"), is_success());
-  EXPECT_THAT(run(start_drain, "storage-1"), is_error(ErrorCode::kConflict, "10 hosts"));
-  EXPECT_THAT(run(wait_until_drained, "storage-0"), is_success());
-  crash_and_wait("storage-0");
-  EXPECT_EQ(run(get_status).health, Health::kOk);
-}
-
-TEST_F(StatusTest, RemovedGatewayNoLongerDegrades) {
-  EXPECT_THAT(run(remove_node, "gateway-0"), is_error(ErrorCode::kConflict, "running"));
-  EXPECT_THAT(run(remove_node, "storage-0"), is_error(ErrorCode::kNotFound, "storage-0"));
-  crash_and_wait("gateway-0");
-  EXPECT_THAT(run(remove_node, "gateway-0"), is_success());
-  EXPECT_EQ(run(get_status).health, Health::kOk);
-}
-
 }  // namespace
 }  // namespace caldera::management

@@ -88,7 +88,7 @@ class ClusterStateTest : public testing::Test {
 
   Status drain_node(const std::string& name) {
     Command command;
-    command.mutable_drain_node()->set_name(name);
+    command.mutable_drain_nodes()->add_names(name);
     return apply_command(command);
   }
 
@@ -165,7 +165,7 @@ TEST_F(ClusterStateTest, KeepsElevenActiveHosts) {
   EXPECT_TRUE(drain_node("n0"));
   EXPECT_TRUE(drain_node("n0"));
   EXPECT_TRUE(drain_node("n1"));
-  EXPECT_THAT(drain_node("n2").error().message, HasSubstr("10 hosts"));
+  EXPECT_THAT(drain_node("n2").error().message, HasSubstr("10 storage hosts"));
   EXPECT_TRUE(has_error(drain_node("absent"), ErrorCode::kNotFound));
 }
 
@@ -176,6 +176,8 @@ TEST_F(ClusterStateTest, RetiresDrainingNodeOnlyAfterEveryShard) {
   ASSERT_TRUE(drain_node("n0"));
   const NodeId node(get_state().nodes.find_storage_node("n0")->id());
   Command command;
+  command.mutable_begin_retirement()->add_nodes(node.value);
+  ASSERT_TRUE(apply_command(command));
   command.mutable_record_retirement()->add_nodes(node.value);
   command.mutable_record_retirement()->set_shard_count(1);
   ASSERT_TRUE(apply_command(command));

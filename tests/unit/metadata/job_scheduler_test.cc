@@ -166,6 +166,72 @@ TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {
   EXPECT_EQ(poll_job(2s).value().repair().fragments(), 0b1);
 }
 
+TEST_F(JobSchedulerTest, MaintenanceDefersRepairOfItsNodesOnly) {
+  add_run(1);
+  nodes[get_node(13)].info.set_is_up(true);
+  get_info(1).set_is_up(false);
+  get_info(1).set_maintenance_end_time(1);
+  EXPECT_FALSE(poll_job());
+  EXPECT_FALSE(poll_job(10 * options.repair_delay));
+  get_info(2).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  EXPECT_EQ(poll_job(options.repair_delay / 4).value().repair().fragments(), 0b10);
+
+  requests[1].clear_running_jobs();
+  get_info(2).set_is_up(true);
+  get_info(1).set_maintenance_end_time(0);
+  EXPECT_EQ(poll_job(options.repair_sweep_interval).value().repair().fragments(), 0b1);
+}
+
+class RebalanceTest : public JobSchedulerTest {
+ protected:
+  // Host 12 is empty, and host 3 is the fullest. Hosts 1 to 3 form rack 0, and so on.
+  RebalanceTest() {
+    for (uint32_t host = 1; host <= 12; ++host) {
+      get_info(host).set_is_rebalancing(true);
+      get_info(host).set_rack(std::to_string((host - 1) / 3));
+    }
+    get_info(3).mutable_space()->set_used_bytes(60 * kGiB);
+    get_info(12).mutable_space()->set_used_bytes(0);
+    add_run(1);
+  }
+};
+
+TEST_F(RebalanceTest, MovesFromTheFullestNodeToAnEmptyOne) {
+  const proto::RepairJob job = poll_job().value().repair();
+  EXPECT_EQ(job.fragments(), 0b100);
+  EXPECT_EQ(job.destination(), get_node(12).value);
+  EXPECT_FALSE(poll_job());
+}
+
+TEST_F(RebalanceTest, KeepsTheRackLimit) {
+  get_info(12).set_rack("1");
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b1000);
+}
+
+TEST_F(RebalanceTest, LeavesDegradedChunksAndOtherNodesAlone) {
+  get_info(1).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  get_info(1).set_is_up(true);
+  get_info(12).set_is_rebalancing(false);
+  EXPECT_FALSE(poll_job());
+}
+
+TEST_F(RebalanceTest, CountsMovesThatTheViewDoesNotShowYet) {
+  for (auto& [id, node] : nodes) {
+    node.info.mutable_space()->set_capacity_bytes(100 * kMiB);
+    node.info.mutable_space()->set_used_bytes(id == get_node(12) ? 0 : 12 * kMiB);
+  }
+  for (int count = 0; count < 6; ++count) {
+    add_run(1);
+  }
+  // Host 12 lacks 11 MiB, and a fragment has 3.9 MiB.
+  EXPECT_TRUE(poll_job());
+  EXPECT_TRUE(poll_job());
+  EXPECT_TRUE(poll_job());
+  EXPECT_FALSE(poll_job());
+}
+
 TEST_F(JobSchedulerTest, DrainWaitsForASpareHost) {
   add_run(1);
   get_info(2).set_state(proto::NODE_STATE_DRAINING);

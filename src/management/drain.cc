@@ -1,0 +1,149 @@
+#include "management/drain.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "management/membership.h"
+#include "management/requests.h"
+#include "protocol/cluster_management_methods.h"
+#include "protocol/geometry.h"
+
+namespace caldera::management {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr Duration kDrainPollInterval = 500ms;
+
+// The cluster group checks the hosts and racks of the active nodes. This adds what is volatile.
+Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names) {
+  const std::set<std::string> names(drained_names.begin(), drained_names.end());
+  std::set<HostId> usable_hosts;
+  bool drains_usable_node = false;
+  uint64_t moved_bytes = 0;
+  uint64_t available_bytes = 0;
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    const proto::StorageNodeInfo& info = node.info();
+    const bool is_usable = info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
+    if (info.state() == proto::NODE_STATE_RETIRED) {
+      continue;
+    }
+    if (info.state() == proto::NODE_STATE_DRAINING || names.contains(info.name())) {
+      moved_bytes += info.space().used_bytes();
+      drains_usable_node |= is_usable;
+    } else if (is_usable) {
+      usable_hosts.insert(get_host_id(NodeId(info.id())));
+      available_bytes += info.space().user_available_bytes();
+    }
+  }
+  // Draining a node that is down takes nothing away.
+  if (drains_usable_node && usable_hosts.size() < kFragmentCount) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot drain: {} hosts with a node that is active and up would remain, and "
+                      "writes need {}",
+                      usable_hosts.size(), kFragmentCount);
+  }
+  if (drains_usable_node && moved_bytes > available_bytes) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot drain: {} bytes must move, and the other nodes have space for {}",
+                      moved_bytes, available_bytes);
+  }
+  return {};
+}
+
+template <typename Request>
+Task<Result<Names>> change_nodes(Context context, rpc::Method<Request, proto::Empty> method,
+                                 Names names) {
+  Request request;
+  request.mutable_names()->Add(names.begin(), names.end());
+  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, method, std::move(request)));
+  co_return names;
+}
+
+Task<Status> add_fragment_counts(Context context, ShardId shard,
+                                 std::map<NodeId, uint64_t>& fragment_counts) {
+  proto::GetShardStatisticsRequest request;
+  request.set_skips_maps(true);
+  CO_ASSIGN_OR_RETURN(const proto::ShardStatistics statistics,
+                      co_await call_shard(context, shard, methods::kGetShardStatistics, request));
+  for (const proto::ShardStatistics::NodeReferences& references : statistics.nodes()) {
+    fragment_counts[NodeId(references.node())] += references.fragment_count();
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<Names>> start_drain(Context context, NodeSelection selection) {
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  CO_ASSIGN_OR_RETURN(const auto nodes,
+                      select_nodes(make_node_list(membership, {}), selection, kStorageRole));
+  const Names names = list_node_names(nodes);
+  CO_RETURN_IF_ERROR(check_remaining_nodes(membership, names));
+  co_return co_await change_nodes(context, methods::kDrainNodes, names);
+}
+
+Task<Result<Names>> cancel_drain(Context context, NodeSelection selection) {
+  CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
+  CO_ASSIGN_OR_RETURN(auto nodes, select_nodes(all_nodes, selection, kStorageRole));
+  // In a host or a rack, the nodes that have finished must not keep the others draining.
+  if (selection.names.empty()) {
+    std::erase_if(nodes, [](const NodeInfo& node) { return node.state == NodeState::kRetired; });
+  }
+  co_return co_await change_nodes(context, methods::kCancelDrain, list_node_names(nodes));
+}
+
+Task<Result<std::vector<DrainProgress>>> list_drains(Context context) {
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  std::map<NodeId, uint64_t> fragment_counts;
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+    return add_fragment_counts(context, shard, fragment_counts);
+  }));
+  std::vector<DrainProgress> drains;
+  for (const NodeInfo& node : make_node_list(membership, {})) {
+    if (node.state != NodeState::kActive) {
+      drains.push_back({node.name, node.state, fragment_counts[node.id]});
+    }
+  }
+  co_return drains;
+}
+
+Task<Status> wait_until_drained(Context context, Names names,
+                                std::function<void(uint64_t)> report_progress) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::vector<DrainProgress> drains, co_await list_drains(context));
+    uint64_t fragment_count = 0;
+    std::optional<std::string> draining_name;
+    for (const std::string& name : names) {
+      const auto drain = std::ranges::find(drains, name, &DrainProgress::name);
+      if (drain == drains.end()) {
+        co_return make_error(ErrorCode::kConflict, "storage node '{}' is not draining", name);
+      }
+      if (drain->state == NodeState::kDraining) {
+        draining_name = name;
+        fragment_count += drain->fragment_count;
+      }
+    }
+    if (!draining_name) {
+      co_return Status();
+    }
+    if (report_progress) {
+      report_progress(fragment_count);
+    }
+    if (get_time() + 2 * kDrainPollInterval >= context.deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "storage node '{}' is still draining",
+                           *draining_name);
+    }
+    co_await sleep_for(kDrainPollInterval);
+  }
+}
+
+Task<Result<Names>> remove_nodes(Context context, NodeSelection selection) {
+  static constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kGateway, NodeRole::kWorker};
+  CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
+  CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kRoles));
+  co_return co_await change_nodes(context, methods::kRemoveNodes, list_node_names(nodes));
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,225 @@
+#include "management/maintenance.h"
+
+#include <algorithm>
+#include <set>
+
+#include "management/membership.h"
+#include "management/requests.h"
+#include "management/status.h"
+#include "protocol/cluster_management_methods.h"
+#include "protocol/geometry.h"
+#include "rpc/builtin_methods.h"
+
+namespace caldera::management {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kProbeTimeout = 5s;
+
+// The cluster as it would be with some nodes stopped.
+class StopForecast {
+ public:
+  Task<Status> load(Context context, const NodeSelection& selection) {
+    CO_ASSIGN_OR_RETURN(nodes_, co_await list_nodes(context));
+    CO_ASSIGN_OR_RETURN(selected_, select_nodes(nodes_, selection, kAllRoles));
+    std::set<std::pair<NodeRole, std::string>> selected_keys;
+    for (const NodeInfo& node : selected_) {
+      selected_keys.emplace(node.role, node.name);
+    }
+    for (NodeInfo& node : nodes_) {
+      node.is_up &= !node.maintenance_end_time && !selected_keys.contains({node.role, node.name});
+    }
+    CO_ASSIGN_OR_RETURN(groups_.emplace_back(), co_await load_group_health(context, ShardId()));
+    co_return co_await run_for_each_shard(
+        context, [&](ShardId shard) { return load_shard(context, shard); });
+  }
+
+  const std::vector<NodeInfo>& get_nodes() const { return nodes_; }
+
+  // Only the roles that are being stopped matter: a worker may stop while writes stall.
+  StopAssessment make_assessment() const {
+    StopAssessment assessment{.names = list_node_names(selected_)};
+    if (stops_role(NodeRole::kStorage)) {
+      assess_storage(assessment);
+    }
+    if (stops_role(NodeRole::kMetadata)) {
+      assess_metadata(assessment);
+    }
+    if (stops_role(NodeRole::kGateway)) {
+      assessment.warnings.emplace_back(
+          "A gateway's NBD connections close. Their clients must reconnect, as QEMU does with "
+          "reconnect-delay.");
+    }
+    if (stops_role(NodeRole::kWorker) && std::ranges::none_of(nodes_, [](const NodeInfo& node) {
+          return node.role == NodeRole::kWorker && node.is_up;
+        })) {
+      assessment.warnings.emplace_back("No worker would be left to repair and to reclaim space.");
+    }
+    return assessment;
+  }
+
+ private:
+  Task<Status> load_shard(Context context, ShardId shard) {
+    proto::GetShardStatisticsRequest request;
+    request.set_skips_maps(!stops_role(NodeRole::kStorage));
+    for (const NodeInfo& node : nodes_) {
+      if (node.role == NodeRole::kStorage && !node.is_up) {
+        request.add_down_nodes(node.id.value);
+      }
+    }
+    CO_ASSIGN_OR_RETURN(const proto::ShardStatistics statistics,
+                        co_await call_shard(context, shard, methods::kGetShardStatistics, request));
+    max_lost_count_ = std::max(max_lost_count_, statistics.max_lost_fragment_count());
+    CO_ASSIGN_OR_RETURN(proto::GroupHealth group, co_await load_group_health(context, shard));
+    groups_.push_back(std::move(group));
+    co_return Status();
+  }
+
+  bool stops_role(NodeRole role) const {
+    return std::ranges::any_of(selected_, [&](const NodeInfo& node) {
+      return node.role == role && node.state != NodeState::kRetired;
+    });
+  }
+
+  void assess_storage(StopAssessment& assessment) const {
+    std::set<HostId> usable_hosts;
+    for (const NodeInfo& node : nodes_) {
+      if (node.role == NodeRole::kStorage && node.is_up && node.state == NodeState::kActive) {
+        usable_hosts.insert(get_host_id(node.id));
+      }
+    }
+    if (usable_hosts.size() < kFragmentCount) {
+      assessment.problems.push_back(
+          fmt::format("Writes would stall: {} storage hosts would be usable, and a write needs {}.",
+                      usable_hosts.size(), kFragmentCount));
+    } else if (usable_hosts.size() == kFragmentCount) {
+      assessment.warnings.emplace_back("One more storage host that fails would stall writes.");
+    }
+    if (max_lost_count_ > kParityFragmentCount) {
+      assessment.problems.push_back(
+          fmt::format("Reads would stall: some data would have {} fragments, and a read needs {}.",
+                      kFragmentCount - max_lost_count_, kDataFragmentCount));
+    } else if (max_lost_count_ == kParityFragmentCount) {
+      assessment.warnings.emplace_back("One more storage node that fails could stall reads.");
+    }
+  }
+
+  void assess_metadata(StopAssessment& assessment) const {
+    const auto remains_in_quorum = [&](const proto::GroupHealth::Voter& voter) {
+      return is_counted_in_quorums(voter) &&
+             std::ranges::none_of(selected_, [&](const NodeInfo& node) {
+               return node.role == NodeRole::kMetadata && node.address == voter.address();
+             });
+    };
+    bool lacks_spare_voter = false;
+    for (const proto::GroupHealth& group : groups_) {
+      const int remaining_count = std::ranges::count_if(group.voters(), remains_in_quorum);
+      const int quorum_size = group.voters_size() / 2 + 1;
+      if (remaining_count < quorum_size) {
+        assessment.problems.push_back(
+            fmt::format("A metadata group would have {} of {} voters, and its quorum is {}.",
+                        remaining_count, group.voters_size(), quorum_size));
+        return;
+      }
+      lacks_spare_voter |= remaining_count == quorum_size;
+    }
+    if (lacks_spare_voter) {
+      assessment.warnings.emplace_back("One more metadata node that fails could stall I/O.");
+    }
+  }
+
+  std::vector<NodeInfo> nodes_;  // `is_up` is the forecast.
+  std::vector<NodeInfo> selected_;
+  std::vector<proto::GroupHealth> groups_;
+  uint32_t max_lost_count_ = 0;
+};
+
+Task<Status> wait_until_answering(Context context, NodeInfo node) {
+  CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
+  while (true) {
+    const auto response = co_await context.cluster.get_rpc().call(address, rpc::kGetCounters, {},
+                                                                  {}, {.timeout = kProbeTimeout});
+    if (response) {
+      co_return Status();
+    }
+    if (get_time() + kPollInterval >= context.deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "node '{}' does not answer: {}", node.name,
+                           response.error());
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> all_nodes,
+                                    const NodeSelection& selection, Duration duration) {
+  CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
+  const Names names = list_node_names(nodes);
+  proto::SetMaintenanceRequest request;
+  request.mutable_names()->Add(names.begin(), names.end());
+  request.set_duration_seconds(std::chrono::ceil<std::chrono::seconds>(duration).count());
+  for (const NodeInfo& node : all_nodes) {
+    if (node.maintenance_end_time) {
+      request.add_assumed_names(node.name);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetMaintenance, request));
+  co_return names;
+}
+
+}  // namespace
+
+Task<Result<StopAssessment>> assess_stop(Context context, NodeSelection selection) {
+  StopForecast forecast;
+  CO_RETURN_IF_ERROR(co_await forecast.load(context, selection));
+  co_return forecast.make_assessment();
+}
+
+Task<Result<StopAssessment>> wait_until_safe_to_stop(Context context, NodeSelection selection) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(StopAssessment assessment, co_await assess_stop(context, selection));
+    if (assessment.is_safe() || get_time() + kStatusTimeout >= context.deadline) {
+      co_return assessment;
+    }
+    co_await sleep_for(4 * kPollInterval);
+  }
+}
+
+Task<Result<Names>> wait_until_up(Context context, NodeSelection selection) {
+  CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
+  CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kAllRoles));
+  std::vector<Task<Status>> probes;
+  for (const NodeInfo& node : nodes) {
+    if (!node.rpc_address.empty()) {
+      probes.push_back(wait_until_answering(context, node));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(probes)));
+  // Lets the metadata leaders learn from a restarted voter that it does not count yet.
+  co_await sleep_for(kPollInterval);
+  CO_RETURN_IF_ERROR(co_await wait_until_ready(context, list_node_names(nodes)));
+  co_return list_node_names(nodes);
+}
+
+Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, Duration duration) {
+  if (duration < 1s || duration > kMaxMaintenanceDuration) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the maintenance duration is {} seconds, expected 1 to {}", duration / 1s,
+                         kMaxMaintenanceDuration / 1s);
+  }
+  StopForecast forecast;
+  CO_RETURN_IF_ERROR(co_await forecast.load(context, selection));
+  if (const StopAssessment assessment = forecast.make_assessment(); !assessment.is_safe()) {
+    co_return make_error(ErrorCode::kConflict, "cannot start maintenance. {}",
+                         fmt::join(assessment.problems, " "));
+  }
+  co_return co_await set_maintenance(context, forecast.get_nodes(), selection, duration);
+}
+
+Task<Result<Names>> end_maintenance(Context context, NodeSelection selection) {
+  CO_ASSIGN_OR_RETURN(const auto nodes, co_await list_nodes(context));
+  co_return co_await set_maintenance(context, nodes, selection, 0s);
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,36 @@
+// Stops and restarts nodes without stalling I/O.
+#pragma once
+
+#include "management/node_selection.h"
+
+namespace caldera::management {
+
+inline constexpr Duration kMaxMaintenanceDuration = std::chrono::days(7);
+
+struct StopAssessment {
+  std::vector<std::string> names;
+  std::vector<std::string> problems;  // Sentences. Each is a reason why I/O would stall or fail.
+  std::vector<std::string> warnings;  // Sentences about effects that the operator may accept.
+
+  bool is_safe() const { return problems.empty(); }
+};
+
+// Predicts the effect of stopping the selected nodes, in addition to the nodes that are down or in
+// maintenance. It is safe if all data stays readable, writes find 11 hosts, and every metadata
+// group keeps its quorum.
+Task<Result<StopAssessment>> assess_stop(Context context, NodeSelection selection);
+
+// Repeats assess_stop() until it is safe, or until shortly before the deadline.
+Task<Result<StopAssessment>> wait_until_safe_to_stop(Context context, NodeSelection selection);
+
+// Returns the selected names once each of these nodes answers, and the cluster counts it as up. The
+// latter alone still holds for a few seconds after a node has stopped.
+Task<Result<std::vector<std::string>>> wait_until_up(Context context, NodeSelection selection);
+
+// For `duration` from now, the fragments of the selected storage nodes are not rebuilt while those
+// are down. kConflict: the selected nodes, of any role, are not safe to stop.
+Task<Result<std::vector<std::string>>> start_maintenance(Context context, NodeSelection selection,
+                                                         Duration duration);
+Task<Result<std::vector<std::string>>> end_maintenance(Context context, NodeSelection selection);
+
+}  // namespace caldera::management

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "metadata/jobs/chunk_sweep.h"
+#include "metadata/jobs/job_options.h"
+#include "protocol/cluster_client.h"
+#include "protocol/job.pb.h"
+
+namespace caldera {
+
+// Moves single fragments from nodes that are fuller than the average to emptier ones, among the
+// nodes that take part in a rebalance. See journal/maintenance.md.
+class RebalancePlanner {
+ public:
+  RebalancePlanner(const ShardState& state, const JobOptions& options)
+      : state_(state), options_(options) {}
+
+  // Adopts the nodes' space, and finds more chunks to examine.
+  void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
+  bool is_active() const { return !destinations_.empty(); }
+
+  // The job has a destination. Its chunk stays claimed until release_job().
+  std::optional<proto::RepairJob> claim_job();
+  void release_job(const proto::RepairJob& job);
+
+ private:
+  // A node that is active, up, and not in maintenance.
+  struct Node {
+    std::string rack;
+    bool is_rebalancing = false;
+    int64_t surplus_bytes = 0;  // With the effect of `recent_moves_`.
+    int64_t tolerance_bytes = 0;
+
+    // Half of the tolerance, so that concurrent writes do not prolong a rebalance.
+    bool is_off_target() const { return 2 * std::abs(surplus_bytes) > tolerance_bytes; }
+  };
+
+  struct Move {
+    NodeId source;
+    NodeId destination;
+    int64_t size_bytes = 0;  // Times the shard count, because every shard plans the same moves.
+    Instant expiry;
+  };
+
+  void load_nodes(const HashMap<NodeId, StorageNode>& nodes);
+  void apply_move(const Move& move);
+  void enqueue_chunks();
+  std::optional<proto::RepairJob> plan_move(const Chunk& chunk);
+  bool is_allowed_move(const Placement& placement, uint32_t index, NodeId destination) const;
+
+  const ShardState& state_;
+  const JobOptions& options_;
+  size_t shard_count_ = 1;
+  HashMap<NodeId, Node> nodes_;
+  std::vector<NodeId> destinations_;  // The nodes below the average.
+  size_t destination_cursor_ = 0;
+  std::deque<Move> recent_moves_;  // Those that the cluster view may not show yet.
+  ChunkSweep sweep_;
+  std::deque<ObjectId> queue_;
+  HashSet<ObjectId> claimed_chunks_;
+};
+
+}  // namespace caldera

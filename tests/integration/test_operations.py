@@ -1,0 +1,168 @@
+"""The procedures of docs/deployment.md and docs/operations.md."""
+
+import socket
+import ssl
+import struct
+import tomllib
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness.api import ApiClient
+from harness.client import assert_contents
+from harness.cluster import KIB, MIB, REPOSITORY_DIRECTORY, Cluster, run_caldera
+from harness.deployment import run_deployment
+from harness.load import create_populated_volume, repeat_in_background
+from harness.qemu_disk import open_qemu_disk
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+PAGE_SIZE = 4 * KIB
+
+
+def get_node(cluster: Cluster, name: str) -> dict[str, Any]:
+    return next(node for node in cluster.run_json("node", "list") if node["name"] == name)
+
+
+def test_operator_adds_drains_and_restarts_nodes_under_load(scratch_directory: Path) -> None:
+    with run_deployment(scratch_directory) as cluster:
+        cluster.append_nodes("metadata", 3, rack_count=5)
+        cluster.append_nodes("storage", 12, rack_count=5)
+        cluster.append_nodes("gateway", 1)
+        cluster.append_nodes("worker", 1)
+        cluster.deploy_inventory("init")
+        idle_volume = create_populated_volume(cluster, "idle", "192M")
+        volume = create_populated_volume(cluster, "busy", "8M")
+
+        # Without a load, only the rebalance can bring data to the new node.
+        cluster.append_nodes("storage", 1, rack_count=5)
+        cluster.deploy_inventory("join")
+        assert cluster.run_json("rebalance", "status")["imbalance_bytes"] > 0
+        assert cluster.run_json("rebalance", "start", "--wait")["imbalance_bytes"] < MIB
+        assert get_node(cluster, "storage-12")["used_bytes"] > 12 * MIB
+
+        with (open_qemu_disk(volume.uri, volume.contents) as disk,
+              repeat_in_background(disk.write_and_verify)):
+            cluster.run("node", "drain", "storage-0", "--wait")
+            cluster.stop_nodes("storage-0")
+            wait_until(lambda: not get_node(cluster, "storage-0")["up"], "storage-0 is down")
+            cluster.run("node", "remove", "storage-0")
+            for name in list(cluster.processes):
+                cluster.run("node", "safe-to-stop", name, "--wait")
+                cluster.stop_nodes(name)
+                cluster.start_nodes(name)
+                cluster.run("node", "wait", name)
+
+        assert_contents(volume.uri, disk.contents)
+        idle_volume.verify()
+        cluster.wait_until_healthy()
+        cluster.wait_until_consistent()
+
+
+def test_rack_maintenance_and_drain(start_cluster) -> None:
+    cluster = start_cluster(storage_nodes=15, racks=5, workers=1)
+    api = ApiClient(cluster, node_name="metadata-1")
+    volume = create_populated_volume(cluster)
+    rack_nodes = ["storage-0", "storage-5", "storage-10"]
+
+    api.call("PUT", "/v1/racks/rack-0/maintenance", duration_seconds=3600)
+    assert get_node(cluster, "storage-5")["maintenance_until"]
+    cluster.kill_nodes(*rack_nodes, "metadata-0", "metadata-5")
+    refusal = cluster.run("maintenance", "start", "--rack", "rack-1", expected_status=1)
+    assert "Reads would stall" in refusal.stderr and "3 of 7 voters" in refusal.stderr
+    assert not api.call("GET", "/v1/racks/rack-1/safe-to-stop")["safe"]
+    volume.modify(50)
+    volume.verify()
+    cluster.start_all()
+    cluster.run("maintenance", "end", "--rack", "rack-0")
+    assert get_node(cluster, "storage-5")["maintenance_until"] is None
+
+    # Without a worker, the drain cannot finish before it is cancelled.
+    cluster.kill_nodes("worker-0")
+    cluster.run("node", "drain", "--rack", "rack-1")
+    assert sum(drain["fragment_count"] for drain in api.call("GET", "/v1/drains")["items"]) > 0
+    assert "9 hosts" in cluster.run("node", "drain", "--rack", "rack-0", expected_status=1).stderr
+    api.call("DELETE", "/v1/racks/rack-1/drain")
+    cluster.start_nodes("worker-0")
+    cluster.run("node", "drain", "--rack", "rack-0", "--wait")
+    cluster.kill_nodes(*rack_nodes)
+    wait_until(lambda: cluster.run("node", "remove", "--rack", "rack-0",
+                                   expected_status=None).returncode == 0, "the rack is removed")
+    assert cluster.get_status()["usable_host_count"] == 12
+    volume.modify(50)
+    volume.verify()
+    cluster.wait_until_consistent()
+
+
+def test_refused_inventory_writes_nothing(scratch_directory: Path) -> None:
+    example = (REPOSITORY_DIRECTORY / "deploy/example.inventory").read_text()
+    inventory = scratch_directory / "inventory"
+    arguments = ("cluster", "init", inventory, "--dir", scratch_directory / "cluster")
+    inventory.write_text(example.replace("storage-1", "# storage-1"))
+    assert "9 storage hosts" in run_caldera(*arguments, expected_status=1).stderr
+    assert list(scratch_directory.iterdir()) == [inventory]
+    inventory.write_text(example)
+    assert "Warning" not in run_caldera(*arguments).stderr
+
+
+def compute_crc32c(data: bytes) -> int:
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
+    return checksum ^ 0xFFFFFFFF
+
+
+def assert_disk_is_refused(config: Path, role: str, disk: Path, expected_message: str) -> None:
+    expected_contents = disk.read_bytes()
+    result = run_caldera("run", role, "--config", config, expected_status=None)
+    assert result.returncode != 0 and expected_message in result.stderr, result.stderr
+    assert disk.read_bytes() == expected_contents
+
+
+def test_unknown_and_foreign_disks_are_refused_unchanged(cluster: Cluster) -> None:
+    cluster.stop_all()
+    for role in ("storage", "metadata"):
+        disk = cluster.directory / f"{role}-0/disk"
+        with disk.open("r+b") as file:
+            page = bytearray(file.read(PAGE_SIZE))
+            struct.pack_into("<I", page, 12, 99)
+            struct.pack_into("<I", page, 8, compute_crc32c(page[12:]))
+            file.seek(0)
+            file.write(2 * page)
+        assert_disk_is_refused(cluster.directory / f"config/{role}-0.toml", role, disk,
+                               "format version 99")
+        disk.unlink()
+
+    config = cluster.directory / "config/storage-1.toml"
+    lines = [line for line in config.read_text().splitlines()
+             if not line.startswith(("data_dir", "disk_size"))]
+    config.write_text("\n".join([*lines, 'device = "device"']))
+    device = config.parent / "device"
+    # The signatures of ext4, of md RAID 1.2 and of md RAID 1.0.
+    for offset in (1080, 4 * KIB, 64 * MIB - 8 * KIB):
+        device.write_bytes((bytes(offset) + b"data").ljust(64 * MIB, b"\0"))
+        assert_disk_is_refused(config, "storage", device, f"other data at offset {offset}")
+    device.write_bytes(bytes(64 * MIB))
+    for _ in ("format", "reopen"):
+        cluster.start_all()
+        assert get_node(cluster, "storage-1")["capacity_bytes"] <= 64 * MIB
+        cluster.stop_all()
+
+
+def test_protocol_version_is_negotiated(cluster: Cluster) -> None:
+    config = tomllib.loads((cluster.directory / "client.toml").read_text())
+    host, port = config["metadata_addresses"][0].split(":")
+    context = ssl.create_default_context(cafile=cluster.directory / "credentials/authority.crt")
+    context.load_cert_chain(cluster.directory / config["credentials"])
+
+    def negotiate_version(*versions: str) -> str | None:
+        context.set_alpn_protocols(versions)
+        with (socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as connection,
+              context.wrap_socket(connection, server_hostname=host) as secure_connection):
+            return secure_connection.selected_alpn_protocol()
+
+    assert negotiate_version("caldera/2", "caldera/1") == "caldera/1"
+    with pytest.raises(ssl.SSLError, match="no application protocol"):
+        negotiate_version("caldera/2")

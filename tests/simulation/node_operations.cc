@@ -1,0 +1,58 @@
+#include "simulation/node_operations.h"
+
+#include "management/drain.h"
+#include "management/maintenance.h"
+#include "management/rebalance.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+namespace {
+
+constexpr Duration kMaxStepDuration = 4s;
+
+// Returns whether the operation took effect, and fails unless it did or was refused.
+Result<bool> record_outcome(Report& report, std::string_view operation,
+                            const Result<std::vector<std::string>>& names) {
+  if (has_error(names, ErrorCode::kConflict)) {
+    report.record_event("operation refused: {}", names.error());
+    return false;
+  }
+  RETURN_IF_ERROR(names);
+  report.record_event("operation: {} {}", operation, names->front());
+  report.increment_counter(fmt::format("operation.{}", operation));
+  return true;
+}
+
+Task<Status> rebalance_briefly(WorkloadContext& context) {
+  const management::Context operation = context.cluster.make_context();
+  CO_RETURN_IF_ERROR(co_await management::set_rebalance_running(operation, true));
+  co_await sleep_for(context.random.draw_duration(0s, 2 * kMaxStepDuration));
+  co_return co_await management::set_rebalance_running(operation, false);
+}
+
+}  // namespace
+
+Task<Status> operate_storage_node(WorkloadContext& context) {
+  const management::Context operation = context.cluster.make_context();
+  const std::vector<Node*> nodes = context.cluster.get_nodes(NodeRole::kStorage);
+  const Node& node = *draw_element(context.random, nodes);
+  const management::NodeSelection selection{.names = {node.get_name()}};
+  const Duration duration = context.random.draw_duration(1s, kMaxStepDuration);
+  CO_RETURN_IF_ERROR(
+      record_outcome(context.report, "maintenance",
+                     co_await management::start_maintenance(operation, selection, duration)));
+  CO_ASSIGN_OR_RETURN(const bool is_draining,
+                      record_outcome(context.report, "drain",
+                                     co_await management::start_drain(operation, selection)));
+  if (!is_draining || context.random.draw_bool(0.5)) {
+    co_await sleep_for(context.random.draw_duration(0s, kMaxStepDuration / 2));
+    CO_RETURN_IF_ERROR(record_outcome(context.report, "cancel_drain",
+                                      co_await management::cancel_drain(operation, selection)));
+    co_return co_await rebalance_briefly(context);
+  }
+  const Status status = co_await management::wait_until_drained(operation, selection.names);
+  // A node that has lost its disk joins again under its name, as a new and active node.
+  co_return has_error(status, ErrorCode::kConflict) && node.has_lost_data ? Status() : status;
+}
+
+}  // namespace caldera::simulation

@@ -14,6 +14,10 @@ namespace {
 constexpr const char* kCipherSuites =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 
+// In order of preference. A host's default may start with P-384, which OpenSSL 3.0 computes in
+// generic code. That would triple the CPU time of a handshake.
+constexpr const char* kKeyExchangeGroups = "X25519:P-256:P-384:P-521";
+
 // The versions of the RPC protocol in ALPN's wire format, preferred first. A release lists the
 // previous version too, so that nodes can be upgraded one at a time.
 constexpr std::array<unsigned char, 10> kProtocolVersions{9,   'c', 'a', 'l', 'd',
@@ -56,6 +60,7 @@ bool configure_context(SSL_CTX* context, const ParsedCredentials& credentials) {
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   return SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
          SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1 &&
+         SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1 &&
          SSL_CTX_set_num_tickets(context, 0) == 1 &&
          SSL_CTX_use_certificate(context, credentials.certificate.get()) == 1 &&
          SSL_CTX_use_PrivateKey(context, credentials.private_key.get()) == 1 &&

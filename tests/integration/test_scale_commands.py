@@ -14,7 +14,8 @@ def test_rack_is_repaired_and_orphans_of_a_flapping_rack_are_reclaimed(scratch_d
     output = scratch_directory / "figures.json"
     run_tool(BENCH_DIRECTORY / "rack-faults", "--binary", BINARY, "--directory", scratch_directory,
              "--storage-nodes=24", "--racks=8", "--workers=2", "--volumes=40", "--rate=300",
-             "--orphans=300", "--idle-seconds=1", "--output", output)
+             "--orphans=300", "--down-seconds=2", "--up-seconds=1", "--idle-seconds=1",
+             "--output", output)
     figures = json.loads(output.read_text())
     assert figures["lost_rack"]["degraded_chunk_count"] > 0
     assert figures["flapping_rack"]["deleted_orphan_count"] >= 300

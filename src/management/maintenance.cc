@@ -7,7 +7,7 @@
 #include "management/requests.h"
 #include "management/status.h"
 #include "protocol/cluster_management_methods.h"
-#include "protocol/geometry.h"
+#include "protocol/rack_spread.h"
 #include "rpc/builtin_methods.h"
 
 namespace caldera::management {
@@ -84,17 +84,25 @@ class StopForecast {
   }
 
   void assess_storage(StopAssessment& assessment) const {
-    std::set<HostId> usable_hosts;
+    RackSpread active;
+    RackSpread usable;
     for (const NodeInfo& node : nodes_) {
-      if (node.role == NodeRole::kStorage && node.is_up && node.state == NodeState::kActive) {
-        usable_hosts.insert(get_host_id(node.id));
+      if (node.role == NodeRole::kStorage && node.state == NodeState::kActive) {
+        active.add_host(node.rack, node.host);
+        if (node.is_up) {
+          usable.add_host(node.rack, node.host);
+        }
       }
     }
-    if (usable_hosts.size() < kFragmentCount) {
+    if (active.can_survive_rack_failure() && !usable.can_survive_rack_failure()) {
+      assessment.warnings.emplace_back(
+          "New data would not survive a rack failure until a rebalance has run afterwards.");
+    }
+    if (usable.get_host_count() < kFragmentCount) {
       assessment.problems.push_back(
           fmt::format("Writes would stall: {} storage hosts would be usable, and a write needs {}.",
-                      usable_hosts.size(), kFragmentCount));
-    } else if (usable_hosts.size() == kFragmentCount) {
+                      usable.get_host_count(), kFragmentCount));
+    } else if (usable.get_host_count() == kFragmentCount) {
       assessment.warnings.emplace_back("One more storage host that fails would stall writes.");
     }
     if (max_lost_count_ > kParityFragmentCount) {

@@ -11,6 +11,7 @@ Json make_drain_json(const DrainProgress& drain) {
 Json make_rebalance_json(const RebalanceStatus& status) {
   return {{"running", status.is_running},
           {"imbalance_bytes", status.imbalance_bytes},
+          {"exposed_chunk_count", status.exposed_chunk_count},
           {"min_used_fraction", status.min_used_fraction},
           {"max_used_fraction", status.max_used_fraction}};
 }

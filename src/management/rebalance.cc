@@ -12,16 +12,8 @@ namespace {
 
 constexpr Duration kPollInterval = 500ms;
 
-}  // namespace
-
-Task<Status> set_rebalance_running(Context context, bool is_running) {
-  proto::SetRebalanceRequest request;
-  request.set_is_running(is_running);
-  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetRebalance, request));
-  co_return Status();
-}
-
-Task<Result<RebalanceStatus>> get_rebalance_status(Context context) {
+// Omits `exposed_chunk_count`, which needs a scan of every shard.
+Task<Result<RebalanceStatus>> load_space_status(Context context) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
   RebalanceStatus status;
   std::vector<const proto::NodeSpace*> spaces;
@@ -40,12 +32,37 @@ Task<Result<RebalanceStatus>> get_rebalance_status(Context context) {
   co_return status;
 }
 
+Task<Status> add_exposed_chunks(Context context, ShardId shard, RebalanceStatus& status) {
+  proto::GetShardStatisticsRequest request;
+  request.set_counts_exposed_chunks(true);
+  CO_ASSIGN_OR_RETURN(const proto::ShardStatistics statistics,
+                      co_await call_shard(context, shard, methods::kGetShardStatistics, request));
+  status.exposed_chunk_count += statistics.exposed_chunk_count();
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> set_rebalance_running(Context context, bool is_running) {
+  proto::SetRebalanceRequest request;
+  request.set_is_running(is_running);
+  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetRebalance, request));
+  co_return Status();
+}
+
+Task<Result<RebalanceStatus>> get_rebalance_status(Context context) {
+  CO_ASSIGN_OR_RETURN(RebalanceStatus status, co_await load_space_status(context));
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+      context, [&](ShardId shard) { return add_exposed_chunks(context, shard, status); }));
+  co_return status;
+}
+
 Task<Result<RebalanceStatus>> wait_for_rebalance(Context context,
                                                  std::function<void(uint64_t)> report_progress) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(const RebalanceStatus status, co_await get_rebalance_status(context));
+    CO_ASSIGN_OR_RETURN(const RebalanceStatus status, co_await load_space_status(context));
     if (!status.is_running) {
-      co_return status;
+      co_return co_await get_rebalance_status(context);
     }
     if (report_progress) {
       report_progress(status.imbalance_bytes);

@@ -1,4 +1,5 @@
-// Evens out the used share of the storage nodes, for example after some were added.
+// Evens out the used share of the storage nodes, for example after some were added, and spreads
+// the chunks that one rack's failure would make unreadable.
 #pragma once
 
 #include <functional>
@@ -10,7 +11,8 @@ namespace caldera::management {
 // Of the active storage nodes.
 struct RebalanceStatus {
   bool is_running = false;
-  uint64_t imbalance_bytes = 0;  // See SpaceBalance.
+  uint64_t imbalance_bytes = 0;      // See SpaceBalance.
+  uint64_t exposed_chunk_count = 0;  // See RackMap.
   double min_used_fraction = 0;
   double max_used_fraction = 0;
 };

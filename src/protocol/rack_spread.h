@@ -23,6 +23,7 @@ class RackSpread {
   // Fails with kConflict unless a stripe fits on distinct hosts and, if `is_rack_limited`, survives
   // the failure of any rack.
   Status check_placement(bool is_rack_limited) const;
+  bool can_survive_rack_failure() const { return check_placement(true).has_value(); }
 
  private:
   std::set<std::string> hosts_;

@@ -94,6 +94,17 @@ def test_rack_maintenance_and_drain(start_cluster) -> None:
     cluster.wait_until_consistent()
 
 
+def test_rebalance_spreads_chunks_written_without_a_rack(start_cluster) -> None:
+    cluster = start_cluster(storage_nodes=16, racks=4, metadata_nodes=3)
+    assert "rebalance" in cluster.run("node", "safe-to-stop", "--rack", "rack-3").stderr
+    cluster.kill_nodes("storage-3", "storage-7", "storage-11", "storage-15")
+    volume = create_populated_volume(cluster)
+    cluster.start_all()
+    assert cluster.run_json("rebalance", "status")["exposed_chunk_count"] > 0
+    assert cluster.run_json("rebalance", "start", "--wait")["exposed_chunk_count"] == 0
+    volume.verify()
+
+
 def test_refused_inventory_writes_nothing(scratch_directory: Path) -> None:
     example = (REPOSITORY_DIRECTORY / "deploy/example.inventory").read_text()
     inventory = scratch_directory / "inventory"

@@ -143,11 +143,13 @@ Status print_rebalance(const GlobalOptions& options,
   if (options.prints_json) {
     print_json(management::make_rebalance_json(*status));
   } else {
-    print_table({{"Rebalance:", status->is_running ? "running" : "not running"},
-                 {"Used space:",
-                  fmt::format("{:.1f}% to {:.1f}% of a node", 100 * status->min_used_fraction,
-                              100 * status->max_used_fraction)},
-                 {"Imbalance:", format_size(status->imbalance_bytes)}});
+    print_table(
+        {{"Rebalance:", status->is_running ? "running" : "not running"},
+         {"Used space:",
+          fmt::format("{:.1f}% to {:.1f}% of a node", 100 * status->min_used_fraction,
+                      100 * status->max_used_fraction)},
+         {"Imbalance:", format_size(status->imbalance_bytes)},
+         {"Exposed to a rack failure:", fmt::format("{} chunks", status->exposed_chunk_count)}});
   }
   return {};
 }

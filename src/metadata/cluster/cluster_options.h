@@ -24,7 +24,7 @@ struct ClusterOptions {
   // How often the leader retries the retirement of draining and replaced nodes in the shards.
   Duration retirement_interval = 500ms;
 
-  // A rebalance ends if its imbalance has not reached a new minimum for this long.
+  // A rebalance ends if it has made no progress for this long.
   Duration rebalance_stall_timeout = 2min;
 
   // New volumes go to one shard until it has this many more than the emptiest shard.

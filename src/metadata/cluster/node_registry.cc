@@ -146,7 +146,7 @@ RackSpread NodeRegistry::get_active_spread(const std::set<NodeId>& excluded) con
 Status NodeRegistry::start_drain(const proto::DrainNodesRequest& request) {
   ASSIGN_OR_RETURN(std::set<NodeId> ids, find_node_ids(request.names()));
   std::erase_if(ids, [&](NodeId id) { return nodes_.at(id).state() != proto::NODE_STATE_ACTIVE; });
-  const bool survives_rack_failure = get_active_spread({}).check_placement(true).has_value();
+  const bool survives_rack_failure = get_active_spread({}).can_survive_rack_failure();
   if (const Status status = get_active_spread(ids).check_placement(survives_rack_failure);
       !status && !ids.empty()) {
     return make_error(ErrorCode::kConflict, "cannot drain: afterwards, {}", status.error());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "metadata/cluster/shard_calls.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -21,23 +22,6 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
     }
   }
   return request;
-}
-
-template <typename Request, typename Response>
-Task<Result<std::vector<Response>>> call_every_shard(const ClusterContext& context,
-                                                     rpc::Method<Request, Response> method,
-                                                     Request request) {
-  // The deadline keeps a shard without a leader from delaying later retirements in the others.
-  const RetryOptions retry{.deadline = get_time() + context.options.node_timeout};
-  std::vector<Task<Result<Response>>> calls;
-  for (uint32_t shard = 1; shard <= context.get_state().shards.size(); ++shard) {
-    calls.push_back(context.cluster.call_shard(ShardId(shard), method, request, retry));
-  }
-  std::vector<Response> responses;
-  for (Result<Response>& response : co_await wait_for_all(std::move(calls))) {
-    CO_ASSIGN_OR_RETURN(responses.emplace_back(), std::move(response));
-  }
-  co_return responses;
 }
 
 // A shard never takes a retirement back. So that a drain can be cancelled while it moves data, no

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "metadata/cluster/shard_calls.h"
 #include "protocol/space_balance.h"
+#include "protocol/volume_methods.h"
 
 namespace caldera {
 namespace {
@@ -24,20 +26,50 @@ uint64_t compute_imbalance_bytes(const ClusterClient& cluster) {
   return SpaceBalance(spaces).get_imbalance_bytes();
 }
 
+// Every shard scans its chunks for this.
+Task<Result<uint64_t>> count_exposed_chunks(const ClusterContext& context) {
+  proto::GetShardStatisticsRequest request;
+  request.set_counts_exposed_chunks(true);
+  CO_ASSIGN_OR_RETURN(const auto responses,
+                      co_await call_every_shard(context, methods::kGetShardStatistics, request));
+  uint64_t chunk_count = 0;
+  for (const proto::ShardStatistics& statistics : responses) {
+    chunk_count += statistics.exposed_chunk_count();
+  }
+  co_return chunk_count;
+}
+
+// Remembers the lowest value of a figure that progress reduces.
+struct Minimum {
+  void record_value(uint64_t new_value) {
+    if (new_value < value) {
+      *this = {new_value, get_time()};
+    }
+  }
+
+  uint64_t value = UINT64_MAX;
+  Instant time = get_time();
+};
+
 Task<Status> supervise_rebalance(const ClusterContext& context) {
-  uint64_t min_imbalance_bytes = UINT64_MAX;
-  Instant progress_time = get_time();
+  Minimum min_imbalance;
+  Minimum min_exposure;
+  const auto is_stalled = [&] {
+    return get_time() - std::max(min_imbalance.time, min_exposure.time) >=
+           context.options.rebalance_stall_timeout;
+  };
   while (is_rebalancing(context.get_state())) {
     CO_RETURN_IF_ERROR(
         co_await context.cluster.refresh_view(get_time() + context.options.node_timeout));
     const uint64_t imbalance_bytes = compute_imbalance_bytes(context.cluster);
-    if (imbalance_bytes < min_imbalance_bytes) {
-      min_imbalance_bytes = imbalance_bytes;
-      progress_time = get_time();
+    min_imbalance.record_value(imbalance_bytes);
+    if (imbalance_bytes == 0 || is_stalled()) {
+      CO_ASSIGN_OR_RETURN(const uint64_t exposed_count, co_await count_exposed_chunks(context));
+      min_exposure.record_value(exposed_count);
     }
-    if (imbalance_bytes == 0 ||
-        get_time() - progress_time >= context.options.rebalance_stall_timeout) {
-      log_info("rebalance ends: imbalance_bytes={}", imbalance_bytes);
+    if ((imbalance_bytes == 0 && min_exposure.value == 0) || is_stalled()) {
+      log_info("rebalance ends: imbalance_bytes={} exposed_chunk_count={}", imbalance_bytes,
+               min_exposure.value);
       proto::ClusterCommand command;
       command.mutable_set_rebalance()->set_is_running(false);
       co_return co_await propose_cluster_command(context.group, std::move(command));

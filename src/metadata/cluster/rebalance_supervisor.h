@@ -4,8 +4,8 @@
 
 namespace caldera {
 
-// Until it is cancelled, ends each rebalance once its nodes are balanced or it makes no progress.
-// The shards plan the moves. Run it while this replica leads.
+// Until it is cancelled, ends each rebalance once its nodes are balanced and no chunk is exposed to
+// a rack failure, or once it makes no progress. Run it while this replica leads.
 Task<> supervise_rebalances(ClusterContext context);
 
 }  // namespace caldera

@@ -3,17 +3,20 @@
 #include <algorithm>
 
 #include "base/counters.h"
-#include "chunk/fragment_mask.h"
 #include "protocol/space_balance.h"
 
 namespace caldera {
 namespace {
 
 // These bound the work of one sample, also if no move is possible.
-constexpr size_t kChunksPerSample = 1024;
-constexpr size_t kDestinationsPerChunk = 8;
+constexpr size_t kChunksPerSample = 4096;
+constexpr size_t kDestinationsPerChunk = 16;
 
 const Counter kRebalanceJobs("rebalance_jobs");
+
+int64_t get_fragment_size(const Chunk& chunk) {
+  return int64_t{get_row_count(chunk.block_count)} * kRowSize;
+}
 
 bool is_usable(const proto::StorageNodeInfo& info) {
   return info.state() == proto::NODE_STATE_ACTIVE && info.is_up() &&
@@ -30,17 +33,24 @@ void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   for (const Move& move : recent_moves_) {
     apply_move(move);
   }
-  destinations_.clear();
+  participants_.clear();
   for (const auto& [id, node] : nodes_) {
-    if (node.is_rebalancing && node.surplus_bytes < 0) {
-      destinations_.push_back(id);
+    if (node.is_rebalancing) {
+      participants_.push_back(id);
     }
   }
-  std::ranges::sort(destinations_);
+  std::ranges::sort(participants_);
+  emptier_participants_ = participants_;
+  std::erase_if(emptier_participants_, [&](NodeId id) { return nodes_.at(id).surplus_bytes >= 0; });
   if (!is_active()) {
     queue_.clear();
   } else if (queue_.empty()) {
-    enqueue_chunks();
+    const auto enqueue_chunks = [&](auto /*segments*/, const ChunkTable& chunks) {
+      for (const Chunk& chunk : chunks) {
+        queue_.push_back(chunk.id);
+      }
+    };
+    sweep_ = scan_tables(state_, sweep_, kChunksPerSample, enqueue_chunks).value_or(TableCursor());
   }
 }
 
@@ -55,11 +65,11 @@ void RebalancePlanner::load_nodes(const HashMap<NodeId, StorageNode>& nodes) {
   if (spaces.empty()) {
     return;
   }
+  racks_ = RackMap(nodes);
   const SpaceBalance balance(spaces);
   for (const auto& [id, node] : nodes) {
     if (const proto::StorageNodeInfo& info = node.info; is_usable(info)) {
       nodes_[id] = {
-          .rack = info.rack(),
           .is_rebalancing = info.is_rebalancing(),
           .surplus_bytes = info.is_rebalancing() ? balance.get_surplus_bytes(info.space()) : 0,
           .tolerance_bytes = SpaceBalance::get_tolerance_bytes(info.space())};
@@ -75,19 +85,6 @@ void RebalancePlanner::apply_move(const Move& move) {
       int64_t& surplus = position->second.surplus_bytes;
       surplus -= id == move.source ? std::clamp<int64_t>(surplus, 0, move.size_bytes)
                                    : std::clamp<int64_t>(surplus, -move.size_bytes, 0);
-    }
-  }
-}
-
-void RebalancePlanner::enqueue_chunks() {
-  for (size_t table_count = 0; table_count + queue_.size() < kChunksPerSample; ++table_count) {
-    const ChunkTable* const chunks = sweep_.take_next_table(state_);
-    if (chunks == nullptr) {
-      sweep_ = {};
-      return;
-    }
-    for (const Chunk& chunk : *chunks) {
-      queue_.push_back(chunk.id);
     }
   }
 }
@@ -118,25 +115,13 @@ std::optional<proto::RepairJob> RebalancePlanner::plan_move(const Chunk& chunk) 
       !std::ranges::all_of(chunk.placement, [&](NodeId id) { return nodes_.contains(id); })) {
     return std::nullopt;
   }
-  const int64_t size_bytes = int64_t{get_row_count(chunk.block_count)} * kRowSize;
-  for (size_t count = 0; count < std::min(destinations_.size(), kDestinationsPerChunk); ++count) {
-    const NodeId destination_id = destinations_[destination_cursor_++ % destinations_.size()];
-    const Node& destination = nodes_.at(destination_id);
-    // The fullest source, among those whose move reduces the difference between the two nodes.
-    std::optional<uint32_t> source_index;
-    int64_t min_surplus = std::max<int64_t>(destination.surplus_bytes + size_bytes, 0);
-    for (uint32_t index = 0; index < kFragmentCount && destination.surplus_bytes < 0; ++index) {
-      const Node& source = nodes_.at(chunk.placement[index]);
-      if (source.surplus_bytes > min_surplus &&
-          (source.is_off_target() || destination.is_off_target()) &&
-          is_allowed_move(chunk.placement, index, destination_id)) {
-        source_index = index;
-        min_surplus = source.surplus_bytes;
-      }
-    }
-    if (source_index) {
+  const FragmentMask exposed = racks_.find_exposed_fragments(chunk.placement);
+  const std::vector<NodeId>& destinations = exposed != 0 ? participants_ : emptier_participants_;
+  for (size_t count = 0; count < std::min(destinations.size(), kDestinationsPerChunk); ++count) {
+    const NodeId destination_id = destinations[destination_cursor_++ % destinations.size()];
+    if (const auto source_index = choose_source(chunk, exposed, destination_id)) {
       apply_move(recent_moves_.emplace_back(chunk.placement[*source_index], destination_id,
-                                            size_bytes * shard_count_,
+                                            get_fragment_size(chunk) * shard_count_,
                                             get_time() + options_.space_report_delay));
       proto::RepairJob job;
       job.set_map(state_.references.find_owner(chunk.id)->map.value);
@@ -149,17 +134,41 @@ std::optional<proto::RepairJob> RebalancePlanner::plan_move(const Chunk& chunk) 
   return std::nullopt;
 }
 
+// Returns the fragment on the fullest node, among those whose move is allowed and useful.
+std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk, FragmentMask exposed,
+                                                        NodeId destination_id) const {
+  const Node& destination = nodes_.at(destination_id);
+  const auto reduces_imbalance = [&](const Node& source) {
+    return source.surplus_bytes > 0 && destination.surplus_bytes < 0 &&
+           source.surplus_bytes - destination.surplus_bytes > get_fragment_size(chunk) &&
+           (source.is_off_target() || destination.is_off_target());
+  };
+  std::optional<uint32_t> source_index;
+  int64_t max_surplus = INT64_MIN;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    const Node& source = nodes_.at(chunk.placement[index]);
+    if (source.surplus_bytes > max_surplus &&
+        (exposed != 0 ? has_fragment(exposed, index) : reduces_imbalance(source)) &&
+        is_allowed_move(chunk.placement, index, destination_id, exposed != 0)) {
+      source_index = index;
+      max_surplus = source.surplus_bytes;
+    }
+  }
+  return source_index;
+}
+
 // The hosts must stay distinct, and the chunk must not become more exposed to a rack failure.
 bool RebalancePlanner::is_allowed_move(const Placement& placement, uint32_t index,
-                                       NodeId destination) const {
+                                       NodeId destination, bool is_exposed) const {
   Placement moved = placement;
   moved[index] = destination;
-  const auto count_in_rack = [&](const Placement& nodes) {
-    return std::ranges::count_if(
-        nodes, [&](NodeId id) { return nodes_.at(id).rack == nodes_.at(nodes[index]).rack; });
-  };
-  return has_distinct_hosts(moved) &&
-         count_in_rack(moved) <= std::max<int64_t>(count_in_rack(placement), kParityFragmentCount);
+  if (destination == placement[index] || !has_distinct_hosts(moved)) {
+    return false;
+  }
+  const uint32_t source_count = count_fragments(racks_.find_rack_fragments(placement, index));
+  const uint32_t destination_count = count_fragments(racks_.find_rack_fragments(moved, index));
+  return destination_count <= kParityFragmentCount ||
+         (!is_exposed && destination_count <= source_count);
 }
 
 }  // namespace caldera

@@ -3,15 +3,16 @@
 #include <deque>
 #include <optional>
 
-#include "metadata/jobs/chunk_sweep.h"
+#include "chunk/rack_map.h"
 #include "metadata/jobs/job_options.h"
-#include "protocol/cluster_client.h"
+#include "metadata/shard/table_scan.h"
 #include "protocol/job.pb.h"
 
 namespace caldera {
 
-// Moves single fragments from nodes that are fuller than the average to emptier ones, among the
-// nodes that take part in a rebalance. See journal/maintenance.md.
+// Moves single fragments out of racks that hold too many of one chunk, and from nodes that are
+// fuller than the average to emptier ones, among the nodes that take part in a rebalance. See
+// journal/maintenance.md.
 class RebalancePlanner {
  public:
   RebalancePlanner(const ShardState& state, const JobOptions& options)
@@ -19,7 +20,7 @@ class RebalancePlanner {
 
   // Adopts the nodes' space, and finds more chunks to examine.
   void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
-  bool is_active() const { return !destinations_.empty(); }
+  bool is_active() const { return !participants_.empty(); }
 
   // The job has a destination. Its chunk stays claimed until release_job().
   std::optional<proto::RepairJob> claim_job();
@@ -28,7 +29,6 @@ class RebalancePlanner {
  private:
   // A node that is active, up, and not in maintenance.
   struct Node {
-    std::string rack;
     bool is_rebalancing = false;
     int64_t surplus_bytes = 0;  // With the effect of `recent_moves_`.
     int64_t tolerance_bytes = 0;
@@ -46,18 +46,22 @@ class RebalancePlanner {
 
   void load_nodes(const HashMap<NodeId, StorageNode>& nodes);
   void apply_move(const Move& move);
-  void enqueue_chunks();
   std::optional<proto::RepairJob> plan_move(const Chunk& chunk);
-  bool is_allowed_move(const Placement& placement, uint32_t index, NodeId destination) const;
+  std::optional<uint32_t> choose_source(const Chunk& chunk, FragmentMask exposed,
+                                        NodeId destination_id) const;
+  bool is_allowed_move(const Placement& placement, uint32_t index, NodeId destination,
+                       bool is_exposed) const;
 
   const ShardState& state_;
   const JobOptions& options_;
   size_t shard_count_ = 1;
   HashMap<NodeId, Node> nodes_;
-  std::vector<NodeId> destinations_;  // The nodes below the average.
+  RackMap racks_;
+  std::vector<NodeId> participants_;
+  std::vector<NodeId> emptier_participants_;  // Those below the average.
   size_t destination_cursor_ = 0;
   std::deque<Move> recent_moves_;  // Those that the cluster view may not show yet.
-  ChunkSweep sweep_;
+  TableCursor sweep_;
   std::deque<ObjectId> queue_;
   HashSet<ObjectId> claimed_chunks_;
 };

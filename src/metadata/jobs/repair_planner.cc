@@ -21,13 +21,10 @@ void RepairPlanner::advance_sweep() {
       sweep_.emplace();
     }
   }
-  for (size_t count = 0; sweep_ && count < options_.max_examined_chunk_count;) {
-    if (const ChunkTable* const chunks = sweep_->take_next_table(state_)) {
-      enqueue_chunks(*chunks);
-      count += 1 + chunks->size();
-    } else {
-      sweep_.reset();
-    }
+  if (sweep_) {
+    sweep_ =
+        scan_tables(state_, *sweep_, options_.max_examined_chunk_count,
+                    [&](auto /*segments*/, const ChunkTable& chunks) { enqueue_chunks(chunks); });
   }
 }
 

@@ -3,10 +3,9 @@
 #include <optional>
 #include <set>
 
-#include "metadata/jobs/chunk_sweep.h"
 #include "metadata/jobs/cluster_conditions.h"
 #include "metadata/jobs/job_options.h"
-#include "metadata/shard/shard_state.h"
+#include "metadata/shard/table_scan.h"
 #include "protocol/job.pb.h"
 
 namespace caldera {
@@ -42,7 +41,7 @@ class RepairPlanner {
   const ShardState& state_;
   const ClusterConditions& cluster_;
   const JobOptions& options_;
-  std::optional<ChunkSweep> sweep_;
+  std::optional<TableCursor> sweep_;
   Instant next_sweep_time_ = Instant::min();
   std::set<std::pair<uint32_t, ObjectId>> queue_;  // By the number of available fragments.
   HashSet<ObjectId> claimed_chunks_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "chunk/rack_map.h"
 #include "metadata/shard/table_scan.h"
 
 namespace caldera {
@@ -43,6 +44,12 @@ void count_degraded_objects(std::span<const TailSegment> segments, const ChunkTa
   statistics.set_degraded_segment_count(statistics.degraded_segment_count() + segment_count);
 }
 
+uint64_t count_exposed_chunks(const ChunkTable& chunks, const RackMap& racks) {
+  return std::ranges::count_if(chunks, [&](const Chunk& chunk) {
+    return racks.find_exposed_fragments(chunk.placement) != 0;
+  });
+}
+
 proto::ShardStatistics get_counts(const ShardState& state) {
   proto::ShardStatistics statistics;
   statistics.set_volume_count(state.volumes.size());
@@ -75,6 +82,8 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
   const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster, request);
   const bool has_degraded_objects =
       !unavailable_nodes.empty() || state.references.get_incomplete_object_count() != 0;
+  const RackMap racks =
+      request.counts_exposed_chunks() ? RackMap(cluster.get_storage_nodes()) : RackMap();
   const auto add_table = [&](std::span<const TailSegment> segments, const ChunkTable& chunks) {
     uint64_t block_count = chunks.get_stored_block_count();
     for (const TailSegment& entry : segments) {
@@ -83,6 +92,10 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
     statistics.set_stored_bytes(statistics.stored_bytes() + block_count * kBlockSize);
     if (has_degraded_objects) {
       count_degraded_objects(segments, chunks, unavailable_nodes, statistics);
+    }
+    if (request.counts_exposed_chunks()) {
+      statistics.set_exposed_chunk_count(statistics.exposed_chunk_count() +
+                                         count_exposed_chunks(chunks, racks));
     }
   };
   std::optional cursor = TableCursor();

@@ -209,6 +209,16 @@ TEST_F(RebalanceTest, KeepsTheRackLimit) {
   EXPECT_EQ(poll_job().value().repair().fragments(), 0b1000);
 }
 
+TEST_F(RebalanceTest, MovesOutOfARackWithFourFragmentsEvenToAFullerNode) {
+  set_free_percent(50);
+  EXPECT_FALSE(poll_job());
+  get_info(12).mutable_space()->set_used_bytes(51 * kGiB);
+  get_info(4).set_rack("0");
+  const proto::RepairJob move = poll_job().value().repair();
+  EXPECT_EQ(move.fragments(), 0b1);
+  EXPECT_EQ(move.destination(), get_node(12).value);
+}
+
 TEST_F(RebalanceTest, LeavesDegradedChunksAndOtherNodesAlone) {
   get_info(1).set_is_up(false);
   EXPECT_FALSE(poll_job());

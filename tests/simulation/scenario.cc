@@ -56,6 +56,8 @@ void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
   jobs.idle_delay = draw_one_of<Duration>(random, {50ms, 5s});
   jobs.max_relocated_block_count = draw_one_of(random, {16, 65'536});
   jobs.small_chunk_block_count = draw_one_of(random, {4, 128});
+  jobs.max_range_chunk_count = draw_one_of<size_t>(random, {8, jobs.max_range_chunk_count});
+  jobs.large_chunk_block_count = 2 * jobs.small_chunk_block_count;
   jobs.destage_delay = draw_one_of<Duration>(random, {10ms, 2s});
   jobs.repair_delay = draw_one_of<Duration>(random, {500ms, 30s});
 }

@@ -135,6 +135,13 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
   if (tracked.claims.empty() && !is_waiting && is_scan_worthwhile(map, range, job, thresholds)) {
     return job;
   }
+  if (tracked.claims.empty() && range.chunks.size() > options_.max_range_chunk_count) {
+    proto::CompactionJob coalescing = job;
+    coalescing.mutable_relocation()->set_small_chunk_block_count(options_.large_chunk_block_count);
+    if (is_coalescing_worthwhile(range, coalescing)) {
+      return coalescing;
+    }
+  }
   const Version claimed_version = tracked.claims.empty() ? Version() : *tracked.claims.rbegin();
   const size_t claimed_count = std::ranges::count_if(range.runs, [&](const StoredRun& stored) {
     return stored.run.base_version < claimed_version;

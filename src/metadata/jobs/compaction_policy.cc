@@ -14,6 +14,8 @@ constexpr ReclaimThresholds kCriticalThresholds = {
 constexpr double kAmpleMinScore = 4;
 constexpr double kAmpleMinScanYield = 0.5;
 
+constexpr uint64_t kMaxEntriesPerCoalescedBlock = 256;
+
 // Fewer runs are not worth a job while the older ones are claimed.
 constexpr size_t kMinConcurrentMergeRunCount = 3;
 
@@ -70,6 +72,19 @@ bool is_scan_worthwhile(const MapState& map, const RangeState& range,
   const uint64_t cost = count_entries(range) + thresholds.scan_overhead_entry_count;
   return expected_block_count > 0 && static_cast<double>(expected_block_count) >=
                                          thresholds.min_scan_yield * static_cast<double>(cost);
+}
+
+bool is_coalescing_worthwhile(const RangeState& range, const proto::CompactionJob& job) {
+  const std::vector<Chunk> chunks(range.chunks.begin(), range.chunks.end());
+  const VictimSelection selection = select_victims(chunks, job);
+  uint64_t block_count = 0;
+  for (const Chunk* const victim : selection.victims) {
+    block_count += victim->live_block_count;
+  }
+  // Fewer blocks would form a small chunk again, or cost less than the merge that moves them.
+  return selection.coalesces_small_chunks &&
+         block_count >= job.relocation().small_chunk_block_count() &&
+         block_count >= count_entries(range) / kMaxEntriesPerCoalescedBlock;
 }
 
 std::optional<size_t> choose_merge_start(const RangeState& range, size_t first_unclaimed_index,

@@ -28,6 +28,9 @@ bool may_need_compaction(const MapState& map, const RangeState& range);
 bool is_scan_worthwhile(const MapState& map, const RangeState& range,
                         const proto::CompactionJob& job, const ReclaimThresholds& thresholds);
 
+// Whether `job`, which covers all runs, would coalesce enough chunks even if it reclaimed nothing.
+bool is_coalescing_worthwhile(const RangeState& range, const proto::CompactionJob& job);
+
 // Returns the index from which the runs of `range` should be merged to bound their number, if they
 // should. It is at least `first_unclaimed_index`.
 std::optional<size_t> choose_merge_start(const RangeState& range, size_t first_unclaimed_index,

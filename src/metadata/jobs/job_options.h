@@ -28,6 +28,10 @@ struct JobOptions {
   // For one job. A range with more than 4 times as many entries gets a proportional limit.
   uint64_t max_relocated_block_count = 256 * kMiB / kBlockSize;
   uint32_t small_chunk_block_count = 512 * kKiB / kBlockSize;
+  // A range with more chunks has those below the second size coalesced. This bounds a shard's
+  // memory and the size of a LoadRange response. See journal/chunk-table.md.
+  size_t max_range_chunk_count = 2560;
+  uint32_t large_chunk_block_count = kMaxChunkBlockCount / 2;
 
   Duration destage_delay = 2s;       // Since a map with a tail lost its holder.
   size_t max_flatten_job_count = 2;  // Leaves the workers' other slots to compaction.

@@ -138,6 +138,25 @@ TEST_F(JobSchedulerTest, ReclaimsWhenIdleButLeavesNearlyFullChunks) {
               testing::ElementsAre(testing::Pointee(chunks.find({SessionId(1), 2}))));
 }
 
+TEST_F(JobSchedulerTest, CoalescesFullyLiveChunksOnlyAboveTheChunkLimit) {
+  options.max_range_chunk_count = 20;
+  add_run(1);
+  const auto add_chunks = [&](size_t count, uint32_t block_count) {
+    for (size_t index = 0; index < count; ++index) {
+      Chunk chunk = make_chunk({SessionId(2), state.references.get_chunk_count()});
+      chunk.version = get_map().version;
+      chunk.block_count = chunk.live_block_count = block_count;
+      add_chunk(state, get_map(), 0, chunk);
+    }
+  };
+  add_chunks(19, 1024);
+  EXPECT_FALSE(poll_job());
+  add_chunks(1, 1024);
+  EXPECT_EQ(poll_job().value().compaction().relocation().small_chunk_block_count(),
+            options.large_chunk_block_count);
+  EXPECT_FALSE(poll_job(200ms, 2));
+}
+
 TEST_F(JobSchedulerTest, DestagesOnlyMapsWithoutAHolder) {
   add_run(1);
   get_map().tail.resize(1);

@@ -8,6 +8,12 @@ namespace {
 
 constexpr size_t kMaxBatchSize = 4096;
 
+// A large deletion concerns thousands of nodes. These limits for one step of the event loop keep it
+// from delaying commits, and its batches grow while a node waits for its turn.
+constexpr size_t kStepObjectCount = 256;
+constexpr size_t kStepNodeCount = 16;
+constexpr Duration kNodeStepInterval = 2ms;
+
 }  // namespace
 
 DeletionPusher::DeletionPusher(const ShardState& state, ClusterClient& cluster,
@@ -30,14 +36,28 @@ Task<> DeletionPusher::run_dispatch_loop() {
       co_await candidate_added_.wait();
     }
     co_await sleep_for(options_.deletion_interval);
-    queue_settled_objects();
+    std::vector<NodeId> idle_nodes;
+    for (std::optional cursor = ObjectId();
+         (cursor = queue_settled_objects(*cursor, idle_nodes));) {
+      co_await yield_to_loop();
+    }
+    for (size_t index = 0; index < idle_nodes.size(); ++index) {
+      tasks_.spawn(send_deletions(idle_nodes[index]));
+      if ((index + 1) % kStepNodeCount == 0) {
+        co_await sleep_for(kNodeStepInterval);
+      }
+    }
   }
 }
 
-void DeletionPusher::queue_settled_objects() {
-  std::vector<NodeId> idle_nodes;
-  for (auto position = candidates_.begin(); position != candidates_.end();) {
+std::optional<ObjectId> DeletionPusher::queue_settled_objects(ObjectId start,
+                                                              std::vector<NodeId>& idle_nodes) {
+  size_t object_count = 0;
+  for (auto position = candidates_.lower_bound(start); position != candidates_.end();) {
     const ObjectId object = position->first;
+    if (++object_count > kStepObjectCount) {
+      return object;
+    }
     if (!state_.is_settled(object)) {
       position = candidates_.lower_bound({object.session + 1, 0});
       continue;
@@ -56,9 +76,7 @@ void DeletionPusher::queue_settled_objects() {
     }
     position = candidates_.erase(position);
   }
-  for (const NodeId node : idle_nodes) {
-    tasks_.spawn(send_deletions(node));
-  }
+  return std::nullopt;
 }
 
 Task<> DeletionPusher::send_deletions(NodeId node) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "metadata/shard/shard_options.h"
@@ -26,7 +27,9 @@ class DeletionPusher {
   };
 
   Task<> run_dispatch_loop();
-  void queue_settled_objects();
+  // Makes one step from `start` on, and returns the start of the next. Appends the nodes whose
+  // queue it created to `idle_nodes`.
+  std::optional<ObjectId> queue_settled_objects(ObjectId start, std::vector<NodeId>& idle_nodes);
   Task<> send_deletions(NodeId node);
 
   const ShardState& state_;
@@ -34,7 +37,7 @@ class DeletionPusher {
   const ShardOptions& options_;
   // Objects that wait for their session's watermark to pass them.
   std::map<ObjectId, std::vector<Candidate>> candidates_;
-  // Garbage. A node has an entry while its send_deletions() runs.
+  // Garbage. A node has an entry until its send_deletions() ends.
   std::map<NodeId, std::deque<FragmentId>> queues_;
   size_t fragment_count_ = 0;  // In `candidates_` and `queues_`.
   WaitQueue candidate_added_;

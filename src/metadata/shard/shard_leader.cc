@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -58,9 +59,11 @@ Task<> ShardLeader::run_advisor_loop() {
 
 // The pause between steps leaves the loop to commits, and lets the deletions keep up.
 Task<> ShardLeader::run_drop_loop() {
+  const ShardState& state = replica_.get_state();
   while (true) {
     co_await sleep_for(options_.maintenance_interval);
-    while (!replica_.get_state().unused_maps.empty()) {
+    while (!state.unused_maps.empty()) {
+      log_debug("dropping ranges: shard={} map={}", state.shard, *state.unused_maps.begin());
       (void)co_await replica_.propose(commands::kDropUnusedRanges, proto::Empty());
       co_await sleep_for(options_.deletion_interval / 2);
     }

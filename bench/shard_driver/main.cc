@@ -1,5 +1,7 @@
 // The part of bench/map-entries and bench/chunk-table that speaks the shard's protocol. It leaves
 // unreadable chunks in the maps that it fills, so it is only for disposable clusters.
+#include <fmt/ranges.h>
+
 #include "cli/cluster_operation.h"
 #include "protocol/geometry.h"
 #include "shard_operations.h"
@@ -15,6 +17,7 @@ constexpr ShardId kShard(1);
 
 struct Arguments {
   std::string volume;
+  std::string snapshot;
   std::vector<std::string> volumes;
   uint32_t chunk_block_count = kMaxChunkBlockCount;
   uint32_t node_count = 1;
@@ -23,9 +26,11 @@ struct Arguments {
 
 Status print_result(const Status& status) { return status; }
 
-Status print_result(const Result<uint64_t>& count) {
-  RETURN_IF_ERROR(count);
-  fmt::print("{}\n", *count);
+// A number and a list of numbers are formatted as JSON.
+template <typename T>
+Status print_result(const Result<T>& result) {
+  RETURN_IF_ERROR(result);
+  fmt::print("{}\n", *result);
   return {};
 }
 
@@ -53,6 +58,11 @@ void add_commands(cli::Command& program) {
       .add_command("merge-runs", "Merge the runs of each range of a volume",
                    make_action(merge_runs, arguments.volume))
       .add_text("VOLUME", arguments.volume, "The volume");
+  program
+      .add_command("time-operations", "Print the seconds of a snapshot, a clone and an attach",
+                   make_action(time_operations, arguments.volume, arguments.snapshot))
+      .add_text("VOLUME", arguments.volume, "The volume")
+      .add_text("SNAPSHOT", arguments.snapshot, "The name of the new snapshot");
   program
       .add_command("fill-log", "Append commands without an effect to the log of shard 1",
                    make_action(fill_log, kShard, arguments.size_bytes))

@@ -1,6 +1,9 @@
 #include "shard_operations.h"
 
+#include "management/attachments.h"
+#include "management/snapshots.h"
 #include "management/targets.h"
+#include "management/volumes.h"
 #include "protocol/shard_methods.h"
 #include "protocol/storage_methods.h"
 #include "protocol/volume_methods.h"
@@ -47,6 +50,24 @@ Task<Status> merge_runs(management::Context context, std::string volume) {
     CO_RETURN_IF_ERROR(co_await run_compaction_job(io, *session, job, {}));
   }
   co_return co_await session->close(context.deadline);
+}
+
+Task<Result<std::vector<double>>> time_operations(management::Context context, std::string volume,
+                                                  std::string name) {
+  CO_RETURN_IF_ERROR(co_await management::list_volumes(context));
+  const management::SnapshotName snapshot{volume, name};
+  std::vector<double> seconds;
+  auto record_time = [&, start = std::chrono::steady_clock::now()]() mutable {
+    const auto now = std::chrono::steady_clock::now();
+    seconds.push_back(std::chrono::duration<double>(now - std::exchange(start, now)).count());
+  };
+  CO_RETURN_IF_ERROR(co_await management::create_snapshots(context, {snapshot}));
+  record_time();
+  CO_RETURN_IF_ERROR(co_await management::clone_volume(context, snapshot, volume + "-" + name));
+  record_time();
+  CO_RETURN_IF_ERROR(co_await management::attach_volumes(context, {volume}, {}));
+  record_time();
+  co_return seconds;
 }
 
 Task<Status> fill_log(management::Context context, ShardId shard, uint64_t size_bytes) {

@@ -7,7 +7,7 @@ namespace {
 
 // A map with more chunks in its ranges is dropped in steps, so that the deletion of large volumes
 // does not stall the shard. Both limits are part of the log format.
-constexpr size_t kMaxDroppedChunkCount = 64;
+constexpr size_t kMaxDroppedChunkCount = 8;
 constexpr size_t kStepChunkCount = 1024;
 
 ChunkTable& get_chunk_table(MapState& map, uint64_t table) {

@@ -62,8 +62,11 @@ Task<> ShardLeader::run_drop_loop() {
   const ShardState& state = replica_.get_state();
   while (true) {
     co_await sleep_for(options_.maintenance_interval);
+    if (!state.unused_maps.empty()) {
+      log_info("dropping unused maps: shard={} map_count={}", state.shard,
+               state.unused_maps.size());
+    }
     while (!state.unused_maps.empty()) {
-      log_debug("dropping ranges: shard={} map={}", state.shard, *state.unused_maps.begin());
       (void)co_await replica_.propose(commands::kDropUnusedRanges, proto::Empty());
       co_await sleep_for(options_.deletion_interval / 2);
     }

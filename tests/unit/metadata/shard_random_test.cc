@@ -75,6 +75,7 @@ class ShardRandomTest : public ShardMachineTest, public testing::WithParamInterf
       (void)apply_command(commands::kDetach, make_targets_request(volume));
       ASSERT_EQ(delete_volume(volume), std::nullopt);
     }
+    ASSERT_TRUE(apply_command(commands::kDropUnusedRanges, proto::Empty()));
   }
 
  private:

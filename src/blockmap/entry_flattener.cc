@@ -26,11 +26,18 @@ class Sweep {
   Sweep(std::span<const Version> retained_versions, std::vector<MapEntry>& output)
       : retained_versions_(retained_versions), layers_(retained_versions.size()), output_(output) {}
 
-  // `entry` must start at the address that the sweep has reached.
-  void add_entry(const MapEntry& entry) {
+  // `entry` must start at the address that the sweep has reached, and no later one starts below
+  // `next_first_block`.
+  void add_entry(const MapEntry& entry, uint64_t next_first_block) {
     const size_t index =
         std::ranges::lower_bound(retained_versions_, entry.version) - retained_versions_.begin();
     CALDERA_ASSERT(index < layers_.size());
+    // Most entries overlap no other, and need no layer.
+    if (active_layers_.empty() && entry.get_end_block() <= next_first_block) {
+      output_.emplace_back(entry).version = retained_versions_[index];
+      join_last_group(output_.size() - 1);
+      return;
+    }
     if (layers_[index].empty()) {
       active_layers_.insert(std::ranges::upper_bound(active_layers_, index, std::greater()), index);
     }
@@ -65,13 +72,18 @@ class Sweep {
       output_.push_back(layers_[index].top()->get_overlap(position_, end_block));
       output_.back().version = retained_versions_[index];
     }
+    join_last_group(group_index);
+  }
+
+  // Joins the group that starts at `group_index` to the one before it, if it continues that.
+  void join_last_group(size_t group_index) {
     const auto previous = std::span(output_).first(group_index).subspan(last_group_index_);
     if (!std::ranges::equal(previous, std::span(output_).subspan(group_index), is_continuation)) {
       last_group_index_ = group_index;
       return;
     }
     for (MapEntry& entry : previous) {
-      entry.block_count += end_block - position_;
+      entry.block_count += output_.back().block_count;
     }
     output_.resize(group_index);
   }
@@ -104,13 +116,15 @@ std::vector<MapEntry> flatten_entries(std::vector<MapEntry> entries,
   std::vector<MapEntry> output;
   output.reserve(entries.size());
   Sweep sweep(retained_versions, output);
-  for (const MapEntry& entry : entries) {
-    if (entry.block_count > 0) {
+  constexpr uint64_t kEndBlock = std::numeric_limits<uint64_t>::max();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (const MapEntry& entry = entries[index]; entry.block_count > 0) {
       sweep.advance_to(entry.first_block);
-      sweep.add_entry(entry);
+      sweep.add_entry(entry,
+                      index + 1 < entries.size() ? entries[index + 1].first_block : kEndBlock);
     }
   }
-  sweep.advance_to(std::numeric_limits<uint64_t>::max());
+  sweep.advance_to(kEndBlock);
   return output;
 }
 

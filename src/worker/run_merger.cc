@@ -21,6 +21,21 @@ void remove_oldest_zero_entries(std::vector<MapEntry>& entries) {
   entries.erase(entries.begin(), first_kept);
 }
 
+// Removes the parts of `entries` below `end_block`, and returns them. Both are in run order.
+std::vector<MapEntry> take_prefix(std::vector<MapEntry>& entries, uint64_t end_block) {
+  const auto end = std::ranges::lower_bound(entries, end_block, {}, &MapEntry::first_block);
+  std::vector<MapEntry> prefix(entries.begin(), end);
+  // Only the last group can extend past `end_block`.
+  size_t consumed_count = prefix.size();
+  while (consumed_count > 0 && entries[consumed_count - 1].get_end_block() > end_block) {
+    MapEntry& entry = entries[--consumed_count];
+    prefix[consumed_count] = entry.get_overlap(0, end_block);
+    entry = entry.get_overlap(end_block, entry.get_end_block());
+  }
+  entries.erase(entries.begin(), entries.begin() + consumed_count);
+  return prefix;
+}
+
 }  // namespace
 
 Retention compute_retention(const proto::MapHeader& header, const Range& range,
@@ -109,20 +124,14 @@ std::vector<MapEntry> RunMerger::take_window() {
     }
   }
   std::vector<MapEntry> window;
-  for (auto& [scanner, entries] : inputs_) {
-    size_t consumed_count = 0;
-    for (MapEntry& entry : entries) {
-      if (entry.first_block >= end_block) {
-        break;
-      }
-      window.push_back(entry.get_overlap(0, end_block));
-      if (entry.get_end_block() > end_block) {
-        entry = entry.get_overlap(end_block, entry.get_end_block());
-      } else {
-        ++consumed_count;
-      }
-    }
-    entries.erase(entries.begin(), entries.begin() + consumed_count);
+  // Newer runs are smaller, so starting with them copies the fewest entries.
+  for (auto input = inputs_.rbegin(); input != inputs_.rend(); ++input) {
+    const std::vector<MapEntry> prefix = take_prefix(input->entries, end_block);
+    std::vector<MapEntry> merged;
+    merged.reserve(window.size() + prefix.size());
+    std::ranges::merge(window, prefix, std::back_inserter(merged), {}, &MapEntry::first_block,
+                       &MapEntry::first_block);
+    window = std::move(merged);
   }
   return window;
 }

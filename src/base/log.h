@@ -1,9 +1,11 @@
-// Line-oriented logging to stderr. Messages have the form "event: key=value key=value".
+// Line-oriented logging to stderr. Format strings have the form "event: key={} key={}: {}", in
+// which the fields and the final error are optional.
 #pragma once
 
 #include <fmt/format.h>
 
 #include <functional>
+#include <string>
 #include <string_view>
 
 namespace caldera {
@@ -12,6 +14,16 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError };
 
 // Sets the lowest level that is written. The default is kInfo.
 void set_log_level(LogLevel level);
+
+enum class LogFormat { kText, kJson };
+
+// The default is kText.
+void set_log_format(LogFormat format);
+
+// Returns a message as one line, without its time and level. For kJson, it consists of the members
+// of an object. They are taken from `pattern` alone, so no argument can add or change one.
+std::string format_log_message(LogFormat format, fmt::string_view pattern,
+                               fmt::format_args arguments);
 
 // Sends the calling thread's messages to `sink` instead of stderr. An empty `sink` restores stderr.
 void set_log_sink(std::function<void(LogLevel, std::string_view)> sink);

@@ -48,7 +48,7 @@ Status add_query_parameter(std::string_view text, RequestTarget& target) {
 HttpResponse make_error_response(HttpStatus status, std::string_view code,
                                  std::string_view message) {
   return {.status = status,
-          .content_type = kJsonContentType,
+          .content_type = std::string(kJsonContentType),
           .body = format_json({{"error", {{"code", code}, {"message", message}}}})};
 }
 

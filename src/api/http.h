@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,15 +29,16 @@ enum class HttpStatus : uint16_t {
 
 struct HttpRequest {
   std::string method;
-  std::string target;         // The path and the query.
-  std::string authorization;  // The value of that header.
+  std::string target;                          // The path and the query.
+  std::string authorization;                   // The value of that header.
+  std::optional<std::string> idempotency_key;  // The value of the header Idempotency-Key.
   std::string body;
   std::string peer;
 };
 
 struct HttpResponse {
   HttpStatus status = HttpStatus::kOk;
-  std::string_view content_type;  // Empty if there is no body.
+  std::string content_type;  // Empty if there is no body.
   std::string body;
   std::map<std::string, std::string> headers;
 };

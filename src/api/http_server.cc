@@ -60,9 +60,13 @@ class Connection {
       co_return co_await send_response(describe_parse_error(*error), false);
     }
     auto& message = parser.get();
+    const auto key = message.find("Idempotency-Key");
     const HttpRequest request{.method = message.method_string(),
                               .target = message.target(),
                               .authorization = message[http::field::authorization],
+                              .idempotency_key = key == message.end()
+                                                     ? std::nullopt
+                                                     : std::optional<std::string>(key->value()),
                               .body = std::move(message.body()),
                               .peer = stream_.get_peer_name()};
     co_return co_await send_response(co_await handler(request), message.keep_alive(),

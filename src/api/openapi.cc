@@ -7,6 +7,9 @@
 namespace caldera::api {
 namespace {
 
+constexpr Parameter kIdempotencyKey{"Idempotency-Key", ParameterType::kString, false,
+                                    "Requests with the same key take effect once"};
+
 Json describe_value(const Parameter& parameter) {
   return {{"type", format_parameter_type(parameter.type)}, {"description", parameter.description}};
 }
@@ -49,8 +52,11 @@ Json describe_operation(const Route& route) {
     for (const Parameter& parameter : route.parameters) {
       operation["parameters"].push_back(describe_parameter(parameter, "query"));
     }
-  } else if (!route.parameters.empty()) {
-    operation["requestBody"] = describe_body(route.parameters);
+  } else {
+    operation["parameters"].push_back(describe_parameter(kIdempotencyKey, "header"));
+    if (!route.parameters.empty()) {
+      operation["requestBody"] = describe_body(route.parameters);
+    }
   }
   operation["responses"] = {{route.response_schema.empty() ? "204" : "200",
                              describe_response("Success", route.response_schema)},

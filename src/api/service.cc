@@ -5,6 +5,7 @@
 #include "api/routes.h"
 #include "base/counters.h"
 #include "base/log.h"
+#include "management/idempotency.h"
 
 namespace caldera::api {
 namespace {
@@ -53,9 +54,44 @@ HttpResponse make_success_response(const Route& route, const Json& result) {
     return {.status = HttpStatus::kNoContent};
   }
   if (route.response_schema == kMetricsSchema) {
-    return {.content_type = kMetricsContentType, .body = result};
+    return {.content_type = std::string(kMetricsContentType), .body = result};
   }
-  return {.content_type = kJsonContentType, .body = format_json(result)};
+  return {.content_type = std::string(kJsonContentType), .body = format_json(result)};
+}
+
+HttpResponse make_response(const Route& route, const Result<Json>& result) {
+  return result ? make_success_response(route, *result) : make_error_response(result.error());
+}
+
+// Fails if the outcome is unknown or the failure may be temporary, so that a retry runs again.
+Task<Result<proto::IdempotentResponse>> run_attempt(const Route& route, const Json& arguments,
+                                                    management::Context context) {
+  const Result<Json> result = co_await route.handler(context, arguments);
+  const HttpResponse response = make_response(route, result);
+  if (response.status >= HttpStatus::kInternalError) {
+    co_return std::unexpected(result.error());
+  }
+  proto::IdempotentResponse message;
+  message.set_status(std::to_underlying(response.status));
+  message.set_content_type(response.content_type);
+  message.set_body(response.body);
+  co_return message;
+}
+
+Task<HttpResponse> run_with_key(management::Context context, const Route& route,
+                                const Json& arguments, std::string key) {
+  // nlohmann::json sorts the members, so their order in the request does not matter.
+  const std::string description =
+      std::string(route.operation_id) + format_json(Json(nlohmann::json(arguments)));
+  const auto message = co_await management::run_idempotently(
+      context, std::move(key), description,
+      std::bind_front(run_attempt, std::cref(route), std::cref(arguments)));
+  if (!message) {
+    co_return make_error_response(message.error());
+  }
+  co_return HttpResponse{.status = static_cast<HttpStatus>(message->status()),
+                         .content_type = message->content_type(),
+                         .body = message->body()};
 }
 
 }  // namespace
@@ -94,15 +130,17 @@ Task<HttpResponse> Service::dispatch_audited_request(const HttpRequest& request,
     record.update(details);
     Status status = append_audit_record(options_.audit_log_path, record);
     if (!status) {
-      log_error("audit_record_failed: id={} event={} error={}", id, event, status.error());
+      log_error("audit_record_failed: id={} record={} error={}", id, event, status.error());
     }
     return status;
   };
-  if (const Status status = append_record("request", {{"peer", request.peer},
-                                                      {"token", format_access_level(level)},
-                                                      {"method", request.method},
-                                                      {"target", request.target},
-                                                      {"body", request.body}});
+  if (const Status status = append_record(
+          "request", {{"peer", request.peer},
+                      {"token", format_access_level(level)},
+                      {"method", request.method},
+                      {"target", request.target},
+                      {"idempotency_key", management::to_json_or_null(request.idempotency_key)},
+                      {"body", request.body}});
       !status) {
     co_return make_error_response(status.error());
   }
@@ -133,12 +171,13 @@ Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, AccessL
     if (const Status status = route.read_parameters(*target, request.body, *arguments); !status) {
       co_return make_error_response(status.error());
     }
-    co_return co_await run_operation(route, *arguments);
+    co_return co_await run_operation(route, *arguments, request.idempotency_key);
   }
   co_return make_no_route_response(request, allowed_methods);
 }
 
-Task<HttpResponse> Service::run_operation(const Route& route, const Json& arguments) {
+Task<HttpResponse> Service::run_operation(const Route& route, const Json& arguments,
+                                          std::optional<std::string> idempotency_key) {
   const management::Context context{cluster_, get_time() + options_.operation_timeout};
   const auto permit = co_await run_until_deadline(operation_slots_.acquire(), context.deadline);
   if (!permit) {
@@ -146,8 +185,10 @@ Task<HttpResponse> Service::run_operation(const Route& route, const Json& argume
         {ErrorCode::kOverloaded,
          fmt::format("{} other operations are in progress", options_.max_operation_count)});
   }
-  const Result<Json> result = co_await route.handler(context, arguments);
-  co_return result ? make_success_response(route, *result) : make_error_response(result.error());
+  if (idempotency_key && !route.is_read_only()) {
+    co_return co_await run_with_key(context, route, arguments, *std::move(idempotency_key));
+  }
+  co_return make_response(route, co_await route.handler(context, arguments));
 }
 
 }  // namespace caldera::api

@@ -28,7 +28,8 @@ class Service {
  private:
   Task<HttpResponse> dispatch_audited_request(const HttpRequest& request, AccessLevel level);
   Task<HttpResponse> dispatch_request(const HttpRequest& request, AccessLevel level);
-  Task<HttpResponse> run_operation(const Route& route, const Json& arguments);
+  Task<HttpResponse> run_operation(const Route& route, const Json& arguments,
+                                   std::optional<std::string> idempotency_key);
 
   ServiceOptions options_;
   ClusterClient cluster_;

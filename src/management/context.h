@@ -8,15 +8,27 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "protocol/cluster_client.h"
 
 namespace caldera::management {
 
+// Makes an operation take effect once, although several processes attempt it. Each attempt sends
+// the same request identifiers, so the groups answer a later one from their recorded outcomes.
+struct Attempt {
+  std::string request_id_prefix;  // Equal in all attempts.
+  // Another attempt may have taken effect, so the operation skips the checks that this would fail.
+  bool is_repeated = false;
+  std::map<std::pair<ShardId, uint16_t>, uint32_t> request_counts;  // By shard and method.
+};
+
 struct Context {
   ClusterClient& cluster;  // Must track storage nodes for check_cluster().
   Instant deadline;
+  Attempt* attempt = nullptr;
 
+  bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
   RetryOptions get_retry_options() const { return {.deadline = deadline}; }
 };
 

@@ -8,6 +8,14 @@ std::string generate_request_id(Context context) {
   return std::string(to_string_view(bytes));
 }
 
+std::string assign_request_id(Context context, ShardId shard, uint16_t method_id) {
+  if (context.attempt == nullptr) {
+    return generate_request_id(context);
+  }
+  return fmt::format("{}/{}/{}", context.attempt->request_id_prefix, method_id,
+                     context.attempt->request_counts[{shard, method_id}]++);
+}
+
 Task<Status> run_all(std::vector<Task<Status>> tasks) {
   for (const Status& status : co_await wait_for_all(std::move(tasks))) {
     CO_RETURN_IF_ERROR(status);

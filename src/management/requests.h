@@ -26,6 +26,10 @@ std::vector<std::span<const T>> split_into_batches(std::span<const T> items,
 
 std::string generate_request_id(Context context);
 
+// Returns the identifier of the operation's next request of `method_id` to `shard`, which is 0 for
+// the cluster group. It is random unless `context` has an Attempt.
+std::string assign_request_id(Context context, ShardId shard, uint16_t method_id);
+
 // Repeats `make_call()` while it fails with kBusy. Fails with kUnavailable at the deadline.
 template <typename Function>
 std::invoke_result_t<Function> retry_while_busy(Instant deadline, Function make_call) {
@@ -55,7 +59,7 @@ template <typename Request, typename Response>
 Task<Result<Response>> call_shard(Context context, ShardId shard,
                                   rpc::Method<Request, Response> method, Request request) {
   if constexpr (requires { request.request_id(); }) {
-    request.set_request_id(generate_request_id(context));
+    request.set_request_id(assign_request_id(context, shard, method.id));
   }
   co_return co_await retry_while_busy(context.deadline, [&] {
     return context.cluster.call_shard(shard, method, request, context.get_retry_options());

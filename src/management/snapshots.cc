@@ -87,7 +87,9 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
 
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) {
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
-  CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
+  if (!context.is_repeated()) {
+    CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
+  }
   co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots,
                                       make_create_request());
 }
@@ -112,7 +114,9 @@ Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> 
 
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot) {
   CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot));
-  CO_RETURN_IF_ERROR(co_await check_snapshot_name_unused(context, snapshot));
+  if (!context.is_repeated()) {
+    CO_RETURN_IF_ERROR(co_await check_snapshot_name_unused(context, snapshot));
+  }
   proto::CreateSnapshotsRequest request = make_create_request();
   request.set_all_volumes_snapshot(snapshot);
   uint64_t volume_count = 0;
@@ -148,9 +152,11 @@ Task<Status> roll_back_snapshot(Context context, SnapshotName name) {
 
 Task<Status> delete_snapshots(Context context, std::vector<SnapshotName> names) {
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
-  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));
-  for (size_t index = 0; index < targets.size(); ++index) {
-    CO_RETURN_IF_ERROR(check_detached(targets[index].name, snapshots[index].gateway()));
+  if (!context.is_repeated()) {
+    CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));
+    for (size_t index = 0; index < targets.size(); ++index) {
+      CO_RETURN_IF_ERROR(check_detached(targets[index].name, snapshots[index].gateway()));
+    }
   }
   co_return co_await apply_to_targets(context, targets, methods::kDeleteSnapshots);
 }

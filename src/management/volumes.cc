@@ -32,7 +32,7 @@ Task<Status> change_volumes(Context context, std::span<const std::string> names,
                             proto::ChangeVolumesRequest prototype) {
   for (const auto batch : split_into_batches(names)) {
     proto::ChangeVolumesRequest request = prototype;
-    request.set_request_id(generate_request_id(context));
+    request.set_request_id(assign_request_id(context, ShardId(), methods::kChangeVolumes.id));
     request.mutable_names()->Add(batch.begin(), batch.end());
     CO_RETURN_IF_ERROR(
         co_await call_cluster_group(context, methods::kChangeVolumes, std::move(request)));
@@ -111,7 +111,9 @@ Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::stri
                                           std::optional<std::string> neighbor) {
   CO_RETURN_IF_ERROR(validate_volume_names(names));
   CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
-  CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+  if (!context.is_repeated()) {
+    CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+  }
   CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(neighbor)));
   request.mutable_create()->set_size_bytes(size_bytes);
   co_return co_await change_volumes(context, names, std::move(request));
@@ -121,9 +123,11 @@ Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,
                                          std::vector<std::string> names,
                                          std::optional<std::string> neighbor) {
   CO_RETURN_IF_ERROR(validate_volume_names(names));
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
-  CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
-  CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+  if (!context.is_repeated()) {
+    CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
+    CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
+    CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+  }
   CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(neighbor)));
   request.mutable_clone()->set_volume(source.volume);
   request.mutable_clone()->set_snapshot(source.snapshot);
@@ -131,7 +135,9 @@ Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,
 }
 
 Task<Status> delete_volumes(Context context, std::vector<std::string> names) {
-  CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
+  if (!context.is_repeated()) {
+    CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
+  }
   proto::ChangeVolumesRequest request;
   request.mutable_remove();
   co_return co_await change_volumes(context, names, std::move(request));

@@ -7,6 +7,7 @@
 #include "metadata/cluster/rebalance_supervisor.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/idempotency_methods.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -43,6 +44,7 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kAddShards, &ClusterService::add_shards);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
+  add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
   tasks_.spawn(follow_leadership());
 }
 
@@ -234,6 +236,18 @@ Task<Result<proto::Empty>> ClusterService::add_shards(proto::AddShardsRequest re
   Command command;
   *command.mutable_add_shards() = make_add_shards_command(request.shard_count());
   return propose_command(std::move(command));
+}
+
+Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
+    proto::RecordAttemptRequest request) {
+  Command command;
+  *command.mutable_record_attempt() = request;
+  CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
+  const auto* const record = context_.get_state().idempotency_keys.find_record(request.key());
+  if (record == nullptr || record->fingerprint() != request.fingerprint()) {
+    co_return make_error(ErrorCode::kBusy, "idempotency key {:?} was evicted", request.key());
+  }
+  co_return *record;
 }
 
 Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(

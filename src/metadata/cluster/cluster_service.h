@@ -42,6 +42,7 @@ class ClusterService {
   Task<Result<proto::Empty>> set_rebalance(proto::SetRebalanceRequest request);
   Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
   Task<Result<proto::Empty>> add_shards(proto::AddShardsRequest request);
+  Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);
   Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
   Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);
 

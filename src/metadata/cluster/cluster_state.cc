@@ -74,6 +74,8 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
     case Command::kFinishOperation:
       directory.finish_operation(command.finish_operation());
       return {};
+    case Command::kRecordAttempt:
+      return idempotency_keys.record_attempt(command.record_attempt());
     case Command::COMMAND_NOT_SET:
       break;
   }

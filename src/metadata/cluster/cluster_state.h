@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/cluster/idempotency_table.h"
 #include "metadata/cluster/node_registry.h"
 #include "metadata/cluster/volume_directory.h"
 
@@ -19,6 +20,7 @@ struct ClusterState {
   std::vector<proto::ShardInfo> shards;  // Element I is shard I + 1.
   NodeRegistry nodes;
   VolumeDirectory directory;
+  IdempotencyTable idempotency_keys;
 
   bool is_bootstrapped() const { return !cluster_uuid.empty(); }
 

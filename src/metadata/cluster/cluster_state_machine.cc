@@ -62,7 +62,9 @@ class ClusterCheckpoint final : public raft::Checkpoint {
            take_records(operations_, 1,
                         [&](const auto& entry) { *piece.add_operations() = entry.second; }) ||
            take_records(outcomes_, kRecordsPerPiece,
-                        [&](const auto& outcome) { *piece.add_outcomes() = outcome; });
+                        [&](const auto& outcome) { *piece.add_outcomes() = outcome; }) ||
+           take_records(idempotency_records_, kRecordsPerPiece,
+                        [&](const auto& record) { *piece.add_idempotency_records() = record; });
   }
 
   std::shared_ptr<const ClusterState> state_;
@@ -75,6 +77,8 @@ class ClusterCheckpoint final : public raft::Checkpoint {
   RemainingRecords<std::map<std::string, proto::VolumeOperation>> operations_{
       state_->directory.get_operations()};
   RemainingRecords<std::deque<Piece::Outcome>> outcomes_{state_->directory.get_outcomes()};
+  RemainingRecords<std::deque<proto::IdempotencyRecord>> idempotency_records_{
+      state_->idempotency_keys.get_records()};
 };
 
 }  // namespace
@@ -97,6 +101,9 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     }
     for (const proto::ServiceHeartbeatRequest& service : piece.services()) {
       RETURN_IF_ERROR(state_->nodes.register_service(service));
+    }
+    for (const proto::IdempotencyRecord& record : piece.idempotency_records()) {
+      state_->idempotency_keys.add_record(record);
     }
     state_->directory.restore_piece(piece);
     return {};

@@ -5,6 +5,7 @@
 #include "api/metrics.h"
 #include "api/openapi.h"
 #include "api/routes.h"
+#include "management/activity_json.h"
 #include "management/flatten.h"
 #include "management/node_json.h"
 
@@ -103,6 +104,15 @@ Task<Result<Json>> get_metrics(Context context, const Json& arguments) {
   CO_ASSIGN_OR_RETURN(std::string text,
                       co_await collect_metrics(context, find_text(arguments, "role")));
   co_return Json(std::move(text));
+}
+
+Task<Result<Json>> get_activity(Context context, const Json& arguments) {
+  management::ActivityOptions options;
+  CO_RETURN_IF_ERROR(
+      read_optional_integer(arguments, "interval_seconds", options.interval_seconds));
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "rows", options.max_row_count));
+  CO_ASSIGN_OR_RETURN(const auto report, co_await management::measure_activity(context, options));
+  co_return management::make_activity_json(report);
 }
 
 Task<Result<Json>> get_openapi_document(Context /*context*/, const Json& /*arguments*/) {

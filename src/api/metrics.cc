@@ -5,9 +5,9 @@
 
 #include "api/metric_writer.h"
 #include "base/request_counters.h"
+#include "management/node_counters.h"
 #include "management/status.h"
 #include "protocol/geometry.h"
-#include "rpc/builtin_methods.h"
 
 namespace caldera::api {
 namespace {
@@ -17,7 +17,6 @@ using management::Health;
 using management::NodeInfo;
 using management::NodeRole;
 
-constexpr Duration kCounterTimeout = 1s;
 constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kMetadata, NodeRole::kGateway,
                             NodeRole::kWorker};
 constexpr std::array kNbdOperations{"read", "write", "zero"};
@@ -55,11 +54,14 @@ void add_cluster_metrics(MetricWriter& writer, const ClusterStatus& status) {
             status.stored_bytes);
   add_gauge(writer, "unreferenced_bytes", "Estimate of allocated space that no map references.",
             estimate_unreferenced_bytes(status));
+  add_gauge(writer, "dead_bytes", "Blocks in chunks that no version shows, before coding.",
+            status.dead_bytes);
   add_gauge(writer, "volumes", "Volumes.", status.volume_count);
   add_gauge(writer, "degraded_chunks", "Chunks and segments that await repair.",
             status.degraded_chunk_count);
   add_gauge(writer, "journal_segments", "Journal segments that await destaging.",
             status.segment_count);
+  add_gauge(writer, "tail_entries", "Map entries that await destaging.", status.tail_entry_count);
 }
 
 void add_node_metrics(MetricWriter& writer, const NodeInfo& node, const std::string& labels) {
@@ -98,27 +100,12 @@ void add_request_metrics(MetricWriter& writer, const RequestTotals& totals,
                     totals.error_count);
 }
 
-Task<Result<CounterValues>> fetch_counters(management::Context context, const NodeInfo& node) {
-  if (!node.is_up) {
-    co_return make_error(ErrorCode::kUnavailable, "node {} is down", node.name);
-  }
-  CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await context.cluster.get_rpc().call(address, rpc::kGetCounters, {}, {},
-                                                              {.timeout = kCounterTimeout}));
-  CounterValues values;
-  for (const auto& counter : response.body.counters()) {
-    values[counter.name()] = counter.value();
-  }
-  co_return values;
-}
-
 Task<> collect_node_metrics(management::Context context, const NodeInfo& node,
                             MetricWriter& writer) {
   const std::string labels = format_label("node", node.name) + "," +
                              format_label("role", management::format_node_role(node.role));
   add_node_metrics(writer, node, labels + "," + format_label("rack", node.rack));
-  Result<CounterValues> counters = co_await fetch_counters(context, node);
+  Result<CounterValues> counters = co_await management::fetch_node_counters(context, node);
   add_gauge(writer, "node_scraped", "Whether the node returned its counters.", counters.has_value(),
             labels);
   if (!counters) {

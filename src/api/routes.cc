@@ -12,6 +12,8 @@ constexpr Parameter kAfter{"after", kString, false, "The member `next` of the pr
 constexpr Parameter kSearch{"search", kString, false, "Text that an item's name must contain"};
 constexpr Parameter kVolume{"volume", kString, false, "Lists only the snapshots of this volume"};
 constexpr Parameter kRole{"role", kString, false, "Limits the series of nodes to this role"};
+constexpr Parameter kInterval{"interval_seconds", kInteger, false, "1 to 20, default 2"};
+constexpr Parameter kRows{"rows", kInteger, false, "The most volumes and nodes, default 10"};
 constexpr Parameter kName{"name", kString, true, "The new name"};
 constexpr Parameter kSize{"size_bytes", kInteger, true, "A positive multiple of 512"};
 constexpr Parameter kGateway{"gateway", kString, false, "A gateway or a group, by default any"};
@@ -30,6 +32,9 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/metrics", "get_metrics",
      "Get the metrics of the cluster and its nodes", {kRole}, kMetricsSchema,
      handlers::get_metrics},
+    {"GET", "/v1/top", "get_activity",
+     "Measure the busiest volumes and the slowest nodes", {kInterval, kRows}, "Activity",
+     handlers::get_activity},
     {"GET", "/v1/openapi.json", "get_openapi_document",
      "Get this document", {}, "OpenApiDocument", handlers::get_openapi_document},
 

@@ -13,10 +13,11 @@ using std::chrono::nanoseconds;
 
 constexpr nanoseconds kFirstBucketBound = std::chrono::microseconds(64);
 constexpr std::string_view kStagePrefix = "stage_";
+constexpr std::string_view kBucketInfix = "_bucket_";
 constexpr std::string_view kSumSuffix = "_nanoseconds";
 
 std::string get_bucket_name(std::string_view name, size_t index) {
-  return fmt::format("{}_bucket_{:02}", name, index);
+  return fmt::format("{}{}{:02}", name, kBucketInfix, index);
 }
 
 std::string get_sum_name(std::string_view name) { return fmt::format("{}{}", name, kSumSuffix); }
@@ -25,6 +26,24 @@ std::string get_sum_name(std::string_view name) { return fmt::format("{}{}", nam
 
 uint64_t DurationTotals::get_count() const {
   return std::reduce(bucket_counts.begin(), bucket_counts.end());
+}
+
+nanoseconds DurationTotals::get_quantile(double fraction) const {
+  const double rank = fraction * static_cast<double>(get_count());
+  uint64_t count = 0;
+  for (size_t index = 0; index < kDurationBucketCount; ++index) {
+    count += bucket_counts[index];
+    if (count > 0 && static_cast<double>(count) >= rank) {
+      return kFirstBucketBound * (1 << index);
+    }
+  }
+  return {};
+}
+
+DurationTotals& DurationTotals::operator+=(const DurationTotals& other) {
+  std::ranges::transform(bucket_counts, other.bucket_counts, bucket_counts.begin(), std::plus());
+  sum += other.sum;
+  return *this;
 }
 
 DurationHistogram::DurationHistogram(std::string_view name) : nanoseconds_(get_sum_name(name)) {
@@ -50,6 +69,12 @@ DurationTotals DurationHistogram::extract_totals(std::string_view name, CounterV
     totals.bucket_counts[index] = extract_counter(get_bucket_name(name, index), values);
   }
   return totals;
+}
+
+void DurationHistogram::erase_empty_buckets(CounterValues& values) {
+  std::erase_if(values, [](const auto& value) {
+    return value.second == 0 && value.first.contains(kBucketInfix);
+  });
 }
 
 StageHistogram::StageHistogram(std::string_view stage)

@@ -16,6 +16,12 @@ inline constexpr size_t kDurationBucketCount = 19;
 struct DurationTotals {
   uint64_t get_count() const;
 
+  // Returns the bound of the bucket that holds the quantile `fraction`; 0 if empty. For the last
+  // bucket, it returns twice the previous bound.
+  std::chrono::nanoseconds get_quantile(double fraction) const;
+
+  DurationTotals& operator+=(const DurationTotals& other);
+
   std::array<uint64_t, kDurationBucketCount> bucket_counts{};  // Each duration is in one bucket.
   std::chrono::nanoseconds sum{};
 };
@@ -34,6 +40,9 @@ class DurationHistogram {
   // Removes the counters of the histogram `name` from `values`, which may come from another
   // process.
   static DurationTotals extract_totals(std::string_view name, CounterValues& values);
+
+  // Removes the counters of all empty buckets, which extract_totals() does not need.
+  static void erase_empty_buckets(CounterValues& values);
 
  private:
   std::vector<Counter> buckets_;

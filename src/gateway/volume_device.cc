@@ -15,14 +15,6 @@ const RequestCounters kReads("nbd_read");
 const RequestCounters kWrites("nbd_write");
 const RequestCounters kZeroWrites("nbd_zero");
 
-Task<Status> measure_request(const RequestCounters& counters, uint64_t length,
-                             Task<Status> request) {
-  const Instant start_time = get_time();
-  Status status = co_await request;
-  counters.add(get_time() - start_time, length, status.has_value());
-  co_return status;
-}
-
 }  // namespace
 
 VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
@@ -33,7 +25,9 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
             .is_read_only = description.has_snapshot_version(),
             .allows_multiple_connections =
                 description.is_shared() || description.has_snapshot_version()},
-      writer_serial_(description.is_shared() ? 0 : ++open_volume_->opened_connection_count) {}
+      writer_serial_(description.is_shared() ? 0 : ++open_volume_->opened_connection_count) {
+  open_volume_->activity.set_name(description.name());
+}
 
 Duration VolumeDevice::admit_request(uint32_t payload_size) {
   const proto::OpenAttachmentResponse& description = open_volume_->volume.get_description();
@@ -47,7 +41,9 @@ Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
   const Instant start_time = get_time();
   Result<BufferChain> result = co_await open_volume_->volume.read_blocks(
       offset / kBlockSize, divide_round_up(end, kBlockSize));
-  kReads.add(get_time() - start_time, length, result.has_value());
+  const Duration duration = get_time() - start_time;
+  kReads.add(duration, length, result.has_value());
+  open_volume_->activity.reads.add_request(duration, length);
   CO_ASSIGN_OR_RETURN(BufferChain blocks, std::move(result));
   if (const size_t last_length = end % kBlockSize; last_length != 0) {
     blocks.back() = blocks.back().get_slice(0, last_length);
@@ -60,13 +56,22 @@ Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
 
 Task<Status> VolumeDevice::write(uint64_t offset, Buffer data) {
   const size_t length = data.size();
-  return measure_request(
-      kWrites, length, open_volume_->writer.write(writer_serial_, offset, length, std::move(data)));
+  return write_range(offset, length, std::move(data));
 }
 
 Task<Status> VolumeDevice::write_zeroes(uint64_t offset, uint64_t length) {
-  return measure_request(kZeroWrites, length,
-                         open_volume_->writer.write(writer_serial_, offset, length, {}));
+  return write_range(offset, length, {});
+}
+
+Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer data) {
+  const size_t payload_size = data.size();
+  const Instant start_time = get_time();
+  Status status =
+      co_await open_volume_->writer.write(writer_serial_, offset, length, std::move(data));
+  const Duration duration = get_time() - start_time;
+  (payload_size == 0 ? kZeroWrites : kWrites).add(duration, length, status.has_value());
+  open_volume_->activity.writes.add_request(duration, payload_size);
+  co_return status;
 }
 
 Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(uint64_t offset,

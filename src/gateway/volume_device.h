@@ -4,6 +4,7 @@
 
 #include "gateway/dirty_bitmap.h"
 #include "gateway/rate_limiter.h"
+#include "gateway/volume_activity.h"
 #include "gateway/volume_writer.h"
 #include "nbd/block_device.h"
 
@@ -17,6 +18,7 @@ struct OpenVolume {
   Volume volume;
   VolumeWriter writer;
   RateLimiter limiter;
+  VolumeActivity activity;
   uint64_t opened_connection_count = 0;
 };
 
@@ -38,6 +40,9 @@ class VolumeDevice final : public nbd::BlockDevice {
                                                                 uint64_t length) override;
 
  private:
+  // Writes `data`, or zeros if it is empty, and records the request.
+  Task<Status> write_range(uint64_t offset, uint64_t length, Buffer data);
+
   std::shared_ptr<OpenVolume> open_volume_;
   nbd::DeviceInfo info_;
   uint64_t writer_serial_;  // Equal for all connections of a shared attachment.

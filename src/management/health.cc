@@ -11,6 +11,7 @@ namespace caldera::management {
 namespace {
 
 constexpr size_t kMaxListedNameCount = 12;
+constexpr uint64_t kLowSpacePercent = 80;
 
 uint32_t subtract_saturating(uint32_t value, uint32_t amount) {
   return value - std::min(value, amount);
@@ -48,6 +49,37 @@ void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status
   status.tolerated_metadata_failure_count = tolerated_count.value_or(0);
 }
 
+std::string_view get_advice_for_down_nodes(NodeRole role) {
+  constexpr std::array kAdvice{
+      "Start them, or replace their disks; until then, workers rebuild their fragments elsewhere",
+      "Start them; a node that has just started needs no action",
+      "Start them, or move their volumes with 'caldera volume attach --force'",
+      "Start them, or forget them with 'caldera node remove'"};
+  return kAdvice.at(std::to_underlying(role));
+}
+
+// Names the racks whose storage nodes are all down, because these likely share one cause.
+void assess_racks(ClusterStatus& status) {
+  std::map<std::string, std::vector<bool>> liveness_by_rack;
+  for (const NodeInfo& node : status.nodes) {
+    if (node.role == NodeRole::kStorage && node.state != NodeState::kRetired) {
+      liveness_by_rack[node.rack].push_back(node.is_up);
+    }
+  }
+  std::vector<std::string> names;
+  for (const auto& [rack, liveness] : liveness_by_rack) {
+    if (liveness.size() > 1 && std::ranges::count(liveness, true) == 0) {
+      names.push_back(rack);
+    }
+  }
+  if (!names.empty()) {
+    add_problem(
+        status, Health::kDegraded,
+        fmt::format("All storage nodes of these racks are down: {}. Check their power and network.",
+                    format_name_list(names)));
+  }
+}
+
 void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
   std::set<std::string> flapping_names;
   for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
@@ -55,7 +87,8 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
       flapping_names.insert(node.info().name());
     }
   }
-  std::map<std::string, std::vector<std::string>> names_by_problem;
+  // By condition and advice.
+  std::map<std::pair<std::string, std::string_view>, std::vector<std::string>> names_by_problem;
   for (const NodeInfo& node : status.nodes) {
     if (node.is_up || node.state == NodeState::kRetired) {
       continue;
@@ -65,12 +98,14 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
                                        : node.role == NodeRole::kMetadata
                                            ? "are down or catching up"
                                            : "are down";
-    names_by_problem[fmt::format("These {} nodes {}", format_node_role(node.role), condition)]
+    names_by_problem[{fmt::format("These {} nodes {}", format_node_role(node.role), condition),
+                      is_flapping ? "Check their logs and network"
+                                  : get_advice_for_down_nodes(node.role)}]
         .push_back(node.name);
   }
   for (const auto& [problem, names] : names_by_problem) {
     add_problem(status, Health::kDegraded,
-                fmt::format("{}: {}.", problem, format_name_list(names)));
+                fmt::format("{}: {}. {}.", problem.first, format_name_list(names), problem.second));
   }
 }
 
@@ -102,6 +137,8 @@ void assess_redundancy(const ClusterReports& reports, ClusterStatus& status) {
   for (const proto::ShardStatistics& shard : reports.shards) {
     status.degraded_chunk_count += shard.degraded_chunk_count() + shard.degraded_segment_count();
     status.stored_bytes += shard.stored_bytes();
+    status.dead_bytes += shard.dead_bytes();
+    status.tail_entry_count += shard.tail_entry_count();
     status.segment_count += shard.segment_count();
     max_lost_count = std::max(max_lost_count, shard.max_lost_fragment_count());
   }
@@ -113,12 +150,48 @@ void assess_redundancy(const ClusterReports& reports, ClusterStatus& status) {
                     "read needs {}. Start the storage nodes that are down.",
                     subtract_saturating(kFragmentCount, max_lost_count), kDataFragmentCount));
   }
+  if (max_lost_count == kParityFragmentCount) {
+    status.warnings.emplace_back(
+        "Some data is unreadable if one more storage host fails. Stop no node until it is "
+        "repaired.");
+  }
   if (status.degraded_chunk_count != 0) {
     add_problem(
         status, Health::kDegraded,
         fmt::format("{} chunks have fewer than {} usable fragments, until their nodes return "
                     "or a worker repairs them.",
                     status.degraded_chunk_count, kFragmentCount));
+  }
+}
+
+bool has_running_node(const ClusterStatus& status, NodeRole role) {
+  return std::ranges::any_of(status.nodes,
+                             [&](const NodeInfo& node) { return node.role == role && node.is_up; });
+}
+
+void add_warnings(ClusterStatus& status) {
+  const uint64_t used_percent =
+      status.raw_used_bytes * 100 / std::max<uint64_t>(status.raw_capacity_bytes, 1);
+  if (used_percent >= kLowSpacePercent) {
+    status.warnings.push_back(
+        fmt::format("{}% of the space is in use, and writes fail when it is full. Add storage "
+                    "nodes, or delete snapshots and volumes.",
+                    used_percent));
+  }
+  if (status.usable_host_count == kFragmentCount) {
+    status.warnings.emplace_back(
+        "Writes stall if one more storage host fails. Start or add storage nodes.");
+  }
+  if (status.is_metadata_available && status.tolerated_metadata_failure_count == 0) {
+    status.warnings.emplace_back(
+        "Volumes stall if one more metadata node fails. Start or add metadata nodes.");
+  }
+  if (!has_running_node(status, NodeRole::kWorker)) {
+    status.warnings.emplace_back(
+        "No worker runs, so nothing is repaired or compacted. Start a worker.");
+  }
+  if (!has_running_node(status, NodeRole::kGateway)) {
+    status.warnings.emplace_back("No gateway runs, so no volume is served. Start a gateway.");
   }
 }
 
@@ -131,7 +204,9 @@ ClusterStatus assess_health(const ClusterReports& reports) {
   assess_metadata_groups(reports, status);
   assess_storage(status);
   assess_redundancy(reports, status);
+  assess_racks(status);
   assess_nodes(reports, status);
+  add_warnings(status);
   return status;
 }
 

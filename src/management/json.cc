@@ -40,7 +40,8 @@ Json make_status_json(const ClusterStatus& status) {
           {"tolerated_data_failure_count", status.tolerated_data_failure_count},
           {"tolerated_write_failure_count", status.tolerated_write_failure_count},
           {"tolerated_metadata_failure_count", status.tolerated_metadata_failure_count},
-          {"problems", status.problems}};
+          {"problems", status.problems},
+          {"warnings", status.warnings}};
 }
 
 Json make_volume_json(const VolumeInfo& volume) {

@@ -21,6 +21,7 @@ std::string_view format_health(Health health);
 struct ClusterStatus {
   Health health = Health::kUnavailable;
   std::vector<std::string> problems;  // Sentences for operators. Empty if `health` is kOk.
+  std::vector<std::string> warnings;  // The same, for risks that do not lower `health`.
 
   // Sums over the storage nodes that are not retired.
   uint64_t raw_capacity_bytes = 0;
@@ -28,7 +29,9 @@ struct ClusterStatus {
 
   uint64_t degraded_chunk_count = 0;  // Chunks and segments with fewer than 11 usable fragments.
   uint64_t stored_bytes = 0;          // The data that maps reference, before coding.
+  uint64_t dead_bytes = 0;  // The part of `stored_bytes` that awaits relocation of its neighbors.
   uint64_t segment_count = 0;
+  uint64_t tail_entry_count = 0;
   uint64_t volume_count = 0;
   uint32_t shard_count = 0;
   bool is_metadata_available = false;  // Whether every group has a leader.

@@ -1,6 +1,6 @@
 #include "rpc/server.h"
 
-#include "base/counters.h"
+#include "base/duration_histogram.h"
 #include "base/log.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/server_connection.h"
@@ -14,7 +14,9 @@ const Counter kConnectionsRejected("rpc_connections_rejected");
 
 Task<Result<proto::GetCountersResponse>> get_counters(proto::GetCountersRequest /*request*/) {
   proto::GetCountersResponse response;
-  for (const auto& [name, value] : read_counters()) {
+  CounterValues values = read_counters();
+  DurationHistogram::erase_empty_buckets(values);
+  for (const auto& [name, value] : values) {
     proto::GetCountersResponse::Counter& counter = *response.add_counters();
     counter.set_name(name);
     counter.set_value(value);

@@ -9,6 +9,7 @@ void add_snapshot_commands(Command& program);
 void add_volume_content_commands(Command& group);
 void add_snapshot_content_commands(Command& group);
 void add_health_commands(Command& program);
+void add_top_command(Command& program);
 void add_node_commands(Command& program);
 void add_cluster_commands(Command& program);
 void add_bench_command(Command& program);
@@ -21,6 +22,7 @@ inline void add_all_commands(Command& program) {
   add_volume_commands(program);
   add_snapshot_commands(program);
   add_health_commands(program);
+  add_top_command(program);
   add_node_commands(program);
   add_cluster_commands(program);
   add_bench_command(program);

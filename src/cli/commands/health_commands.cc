@@ -18,9 +18,44 @@ Task<Result<ClusterStatus>> fetch_status(management::Context context) {
   co_return co_await management::get_status(context);
 }
 
-void print_problems(const std::vector<std::string>& problems) {
-  if (!problems.empty()) {
-    print_line(fmt::format("\nProblems:\n  {}", fmt::join(problems, "\n  ")));
+void print_sentences(std::string_view heading, const std::vector<std::string>& sentences) {
+  if (!sentences.empty()) {
+    print_line(fmt::format("\n{}:", heading));
+  }
+  for (const std::string& sentence : sentences) {
+    print_table({{"  - " + sentence}});
+  }
+}
+
+std::string_view describe_health(management::Health health) {
+  constexpr std::array kDescriptions{"ok: all nodes are up, and all data has full redundancy",
+                                     "degraded: serving, with a node down or with less redundancy",
+                                     "unavailable: some or all requests wait"};
+  return kDescriptions.at(std::to_underlying(health));
+}
+
+void print_figures(const ClusterStatus& status) {
+  const auto up_count = std::ranges::count(status.nodes, true, &management::NodeInfo::is_up);
+  std::vector<TableRow> rows = {{"Health:", std::string(describe_health(status.health))}};
+  // Without a leader the other figures are unknown, and 0 would be a wrong answer.
+  if (!status.nodes.empty()) {
+    rows.push_back({"Nodes:", fmt::format("{} of {} up", up_count, status.nodes.size())});
+    rows.push_back({"Volumes:", std::to_string(status.volume_count)});
+    rows.push_back({"Raw space:", fmt::format("{} of {} used", format_size(status.raw_used_bytes),
+                                              format_size(status.raw_capacity_bytes))});
+  }
+  if (status.is_metadata_available) {
+    rows.push_back({"To repair:", fmt::format("{} chunks", status.degraded_chunk_count)});
+  }
+  print_table(rows);
+  if (status.is_metadata_available) {
+    print_sentences(
+        "Further failures that can be survived",
+        {fmt::format("{} of the storage hosts, with all data readable",
+                     status.tolerated_data_failure_count),
+         fmt::format("{} of the storage hosts, with writes possible",
+                     status.tolerated_write_failure_count),
+         fmt::format("{} of the metadata nodes", status.tolerated_metadata_failure_count)});
   }
 }
 
@@ -31,18 +66,9 @@ Status run_status(const GlobalOptions& options) {
     print_json(management::make_status_json(status));
     return {};
   }
-  const auto up_count = std::ranges::count(status.nodes, true, &management::NodeInfo::is_up);
-  print_table({{"Health:", std::string(management::format_health(status.health))},
-               {"Nodes:", fmt::format("{} of {} up", up_count, status.nodes.size())},
-               {"Volumes:", std::to_string(status.volume_count)},
-               {"Raw space:", fmt::format("{} of {} used", format_size(status.raw_used_bytes),
-                                          format_size(status.raw_capacity_bytes))},
-               {"Degraded chunks:", std::to_string(status.degraded_chunk_count)},
-               {"Tolerated failures:", fmt::format("{} for data, {} for writes, {} for metadata",
-                                                   status.tolerated_data_failure_count,
-                                                   status.tolerated_write_failure_count,
-                                                   status.tolerated_metadata_failure_count)}});
-  print_problems(status.problems);
+  print_figures(status);
+  print_sentences("Problems", status.problems);
+  print_sentences("Warnings", status.warnings);
   return {};
 }
 
@@ -61,7 +87,7 @@ Status run_check(const GlobalOptions& options, const management::CheckOptions& c
                  {"Missing fragments:", std::to_string(report.missing_fragment_count)},
                  {"Corrupt fragments:", std::to_string(report.corrupt_fragment_count)},
                  {"Orphan fragments:", std::to_string(report.orphan_fragment_count)}});
-    print_problems(report.problems);
+    print_sentences("Problems", report.problems);
   }
   if (report.missing_fragment_count + report.corrupt_fragment_count > 0) {
     return make_error(ErrorCode::kCorrupt, "{} fragments are missing and {} are corrupt",

@@ -90,6 +90,8 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
       block_count += entry.segment.block_count;
     }
     statistics.set_stored_bytes(statistics.stored_bytes() + block_count * kBlockSize);
+    const uint64_t dead_count = chunks.get_stored_block_count() - chunks.get_live_block_count();
+    statistics.set_dead_bytes(statistics.dead_bytes() + dead_count * kBlockSize);
     if (has_degraded_objects) {
       count_degraded_objects(segments, chunks, unavailable_nodes, statistics);
     }

@@ -37,6 +37,8 @@ TEST(StageHistogramTest, ExtractsOnlyStagesWithDurations) {
   ASSERT_EQ(stages.size(), 1);
   EXPECT_EQ(stages.at("used").get_count(), 2);
   EXPECT_EQ(stages.at("used").sum, 400us);
+  EXPECT_EQ(stages.at("used").get_quantile(0.5), 128us);
+  EXPECT_EQ(stages.at("used").get_quantile(0.99), 512us);
   EXPECT_FALSE(values.contains("stage_unused_nanoseconds"));
 }
 

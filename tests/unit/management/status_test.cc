@@ -1,5 +1,6 @@
 #include "management/status.h"
 
+#include "management/health.h"
 #include "management/volumes.h"
 #include "unit/management/cluster_fixture.h"
 
@@ -39,6 +40,26 @@ TEST_F(StatusTest, DeadNodeOfAnyRoleDegrades) {
     get_process(name).restart();
     wait_until_nodes_up();
     EXPECT_EQ(run(get_status).health, Health::kOk);
+  }
+}
+
+TEST(HealthTest, NamesFailedRackAndRisks) {
+  ClusterReports reports;
+  for (uint32_t index = 0; index < 13; ++index) {
+    proto::StorageNodeInfo& node = *reports.membership.add_storage_nodes()->mutable_info();
+    node.set_id((index + 1) << 14);
+    node.set_name(fmt::format("storage-{}", index));
+    node.set_rack(fmt::format("rack-{}", index / 2));
+    node.set_state(proto::NODE_STATE_ACTIVE);
+    node.set_is_up(index >= 2);
+    node.mutable_space()->set_capacity_bytes(100);
+    node.mutable_space()->set_used_bytes(85);
+  }
+  const ClusterStatus status = assess_health(reports);
+  EXPECT_THAT(status.problems, testing::ElementsAre(HasSubstr("racks are down: rack-0."),
+                                                    HasSubstr("storage-0, storage-1. Start")));
+  for (const char* text : {"85% of the space", "one more storage host", "No worker"}) {
+    EXPECT_THAT(status.warnings, Contains(HasSubstr(text)));
   }
 }
 

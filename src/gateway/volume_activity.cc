@@ -1,0 +1,73 @@
+#include "gateway/volume_activity.h"
+
+#include <mutex>
+
+#include "base/hash_map.h"
+
+namespace caldera {
+namespace {
+
+struct Registry {
+  struct Entry {
+    uint64_t serial = 0;
+    std::string name;
+  };
+
+  std::mutex mutex;
+  HashMap<const VolumeActivity*, Entry> entries;
+  uint64_t last_serial = 0;
+};
+
+Registry& get_registry() {
+  static Registry registry;
+  return registry;
+}
+
+void increase_value(std::atomic<uint64_t>& value, uint64_t amount) {
+  value.store(value.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+void RequestTally::add_request(Duration duration, uint64_t byte_count) {
+  increase_value(count_, 1);
+  increase_value(byte_count_, byte_count);
+  increase_value(nanoseconds_, duration.count());
+}
+
+proto::VolumeActivity::Requests RequestTally::to_proto() const {
+  proto::VolumeActivity::Requests requests;
+  requests.set_count(count_.load(std::memory_order_relaxed));
+  requests.set_byte_count(byte_count_.load(std::memory_order_relaxed));
+  requests.set_nanoseconds(nanoseconds_.load(std::memory_order_relaxed));
+  return requests;
+}
+
+VolumeActivity::~VolumeActivity() {
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  registry.entries.erase(this);
+}
+
+void VolumeActivity::set_name(const std::string& name) {
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  registry.entries.try_emplace(this, ++registry.last_serial).first->second.name = name;
+}
+
+Task<Result<proto::VolumeActivity>> get_volume_activity(
+    proto::GetVolumeActivityRequest /*request*/) {
+  proto::VolumeActivity response;
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  for (const auto& [activity, entry] : registry.entries) {
+    proto::VolumeActivity::Volume& volume = *response.add_volumes();
+    volume.set_serial(entry.serial);
+    volume.set_name(entry.name);
+    *volume.mutable_reads() = activity->reads.to_proto();
+    *volume.mutable_writes() = activity->writes.to_proto();
+  }
+  co_return response;
+}
+
+}  // namespace caldera

@@ -1,0 +1,164 @@
+#include "management/activity.h"
+
+#include "base/duration_histogram.h"
+#include "base/hash_map.h"
+#include "management/node_counters.h"
+#include "protocol/activity_methods.h"
+#include "runtime/task_scope.h"
+
+namespace caldera::management {
+namespace {
+
+using Requests = proto::VolumeActivity::Requests;
+
+struct Sample {
+  CounterValues counters;
+  proto::VolumeActivity activity;
+};
+
+// The increases of all nodes during the interval.
+struct Measurement {
+  Duration interval;
+  ActivityReport report;
+  std::map<std::pair<NodeRole, std::string>, DurationTotals> stages;
+  uint64_t client_bytes_written = 0;
+  uint64_t disk_bytes_written = 0;
+};
+
+Task<Result<Sample>> fetch_sample(Context context, const NodeInfo& node) {
+  Sample sample;
+  CO_ASSIGN_OR_RETURN(sample.counters, co_await fetch_node_counters(context, node));
+  if (node.role == NodeRole::kGateway) {
+    CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
+    CO_ASSIGN_OR_RETURN(auto response, co_await context.cluster.get_rpc().call(
+                                           address, methods::kGetVolumeActivity, {}, {},
+                                           {.timeout = kStatisticsTimeout}));
+    sample.activity = std::move(response.body);
+  }
+  co_return sample;
+}
+
+// Returns false if a counter has decreased, because its process has restarted.
+bool subtract_counters(CounterValues& values, const CounterValues& earlier_values) {
+  for (const auto& [name, earlier_value] : earlier_values) {
+    uint64_t& value = values[name];
+    if (value < earlier_value) {
+      return false;
+    }
+    value -= earlier_value;
+  }
+  return true;
+}
+
+double compute_rate(uint64_t count, Duration interval) {
+  return static_cast<double>(count) / (interval / 1.0s);
+}
+
+Duration compute_mean(Duration sum, uint64_t count) { return sum / std::max<int64_t>(count, 1); }
+
+StageLatency summarize_stage(const DurationTotals& totals, Duration interval) {
+  return {compute_rate(totals.get_count(), interval), compute_mean(totals.sum, totals.get_count()),
+          totals.get_quantile(0.99)};
+}
+
+VolumeLoad::Requests summarize_requests(const Requests& earlier, const Requests& later,
+                                        Duration interval) {
+  const uint64_t count = later.count() - earlier.count();
+  return {compute_rate(count, interval),
+          compute_rate(later.byte_count() - earlier.byte_count(), interval),
+          compute_mean(Duration(later.nanoseconds() - earlier.nanoseconds()), count)};
+}
+
+double get_request_rate(const VolumeLoad& load) {
+  return load.reads.per_second + load.writes.per_second;
+}
+
+Duration get_highest_mean(const NodeLatency& latency) {
+  return std::max(latency.reads.mean, latency.writes.mean);
+}
+
+void add_volumes(const NodeInfo& gateway, const proto::VolumeActivity& earlier,
+                 const proto::VolumeActivity& later, Measurement& measurement) {
+  HashMap<uint64_t, proto::VolumeActivity::Volume> baselines;  // 0 for a newly opened volume.
+  for (const auto& volume : earlier.volumes()) {
+    baselines[volume.serial()] = volume;
+  }
+  for (const auto& volume : later.volumes()) {
+    const auto& baseline = baselines[volume.serial()];
+    VolumeLoad load{volume.name(), gateway.name,
+                    summarize_requests(baseline.reads(), volume.reads(), measurement.interval),
+                    summarize_requests(baseline.writes(), volume.writes(), measurement.interval)};
+    if (get_request_rate(load) > 0) {
+      measurement.report.volumes.push_back(std::move(load));
+    }
+  }
+}
+
+void add_counters(const NodeInfo& node, CounterValues increases, Measurement& measurement) {
+  std::map<std::string, DurationTotals> stages = StageHistogram::extract_stages(increases);
+  for (const auto& [stage, totals] : stages) {
+    measurement.stages[{node.role, stage}] += totals;
+  }
+  measurement.client_bytes_written += increases["nbd_write_bytes"];
+  if (node.role == NodeRole::kStorage) {
+    measurement.disk_bytes_written += increases["disk_bytes_written"];
+  }
+  const char* write_stage = node.role == NodeRole::kStorage ? "storage_append" : "log_write";
+  NodeLatency latency{node, summarize_stage(stages["storage_read"], measurement.interval),
+                      summarize_stage(stages[write_stage], measurement.interval)};
+  if (latency.reads.per_second + latency.writes.per_second > 0) {
+    measurement.report.nodes.push_back(std::move(latency));
+  }
+}
+
+Task<> measure_node(Context context, const NodeInfo& node, Measurement& measurement) {
+  if (const Result<Sample> earlier = co_await fetch_sample(context, node)) {
+    co_await sleep_for(measurement.interval);
+    Result<Sample> later = co_await fetch_sample(context, node);
+    if (later && subtract_counters(later->counters, earlier->counters)) {
+      add_volumes(node, earlier->activity, later->activity, measurement);
+      add_counters(node, std::move(later->counters), measurement);
+      co_return;
+    }
+  }
+  measurement.report.unresponsive_nodes.push_back(node.name);
+}
+
+template <typename Row>
+void keep_highest_rows(std::vector<Row>& rows, size_t max_count, auto get_value) {
+  std::ranges::sort(rows, std::greater(), get_value);
+  rows.resize(std::min(rows.size(), max_count));
+}
+
+}  // namespace
+
+Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions options) {
+  if (options.interval_seconds == 0 || options.interval_seconds > kMaxActivitySeconds) {
+    co_return make_error(ErrorCode::kInvalidArgument, "interval is {} seconds, expected 1 to {}",
+                         options.interval_seconds, kMaxActivitySeconds);
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<NodeInfo> nodes, co_await list_nodes(context));
+  Measurement measurement{.interval = std::chrono::seconds(options.interval_seconds)};
+  TaskScope tasks;
+  for (const NodeInfo& node : nodes) {
+    if (node.state != NodeState::kRetired) {
+      tasks.spawn(measure_node(context, node, measurement));
+    }
+  }
+  co_await tasks.join();
+
+  ActivityReport& report = measurement.report;
+  keep_highest_rows(report.volumes, options.max_row_count, get_request_rate);
+  keep_highest_rows(report.nodes, options.max_row_count, get_highest_mean);
+  std::ranges::sort(report.unresponsive_nodes);
+  for (const auto& [key, totals] : measurement.stages) {
+    report.stages[key] = summarize_stage(totals, measurement.interval);
+  }
+  if (measurement.client_bytes_written != 0) {
+    report.write_amplification = static_cast<double>(measurement.disk_bytes_written) /
+                                 static_cast<double>(measurement.client_bytes_written);
+  }
+  co_return std::move(report);
+}
+
+}  // namespace caldera::management

@@ -8,7 +8,8 @@ constexpr Duration kReconnectInterval = 100ms;
 }  // namespace
 
 Task<Status> Connection::connect(Instant deadline) {
-  auto client = co_await run_until_deadline(nbd::Client::connect(network_, uri_), deadline);
+  auto client =
+      co_await run_until_deadline(nbd::Client::connect(network_, uri_, start_tls_), deadline);
   if (!client || !*client) {
     co_return make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", uri_.address,
                          client ? client->error().message : "timeout");

@@ -11,8 +11,11 @@ namespace caldera::bench {
 class Connection {
  public:
   // With a `reconnect_timeout` of 0, the loss of the connection fails all requests.
-  Connection(Network& network, nbd::Uri uri, Duration reconnect_timeout)
-      : network_(network), uri_(std::move(uri)), reconnect_timeout_(reconnect_timeout) {}
+  Connection(Network& network, nbd::Uri uri, TlsStarter start_tls, Duration reconnect_timeout)
+      : network_(network),
+        uri_(std::move(uri)),
+        start_tls_(std::move(start_tls)),
+        reconnect_timeout_(reconnect_timeout) {}
 
   Task<Status> connect(Instant deadline);
 
@@ -30,6 +33,7 @@ class Connection {
 
   Network& network_;
   nbd::Uri uri_;
+  TlsStarter start_tls_;
   Duration reconnect_timeout_;
   std::shared_ptr<nbd::Client> client_;
   Semaphore reconnect_lock_{1};

@@ -30,8 +30,8 @@ LoadGenerator::LoadGenerator(Runtime runtime, Workload workload)
 
 Task<Status> LoadGenerator::add_volume(nbd::Uri uri, Verifier& verifier, double rate_share,
                                        std::string label) {
-  auto connection =
-      std::make_unique<Connection>(runtime_.network, std::move(uri), workload_.reconnect_timeout);
+  auto connection = std::make_unique<Connection>(runtime_.network, std::move(uri),
+                                                 workload_.start_tls, workload_.reconnect_timeout);
   if (const Status status = co_await connection->connect(get_time() + kConnectTimeout); !status) {
     co_return make_error(status.error().code, "{}: {}", label, status.error().message);
   }

@@ -6,6 +6,7 @@
 
 #include "nbd/wire.h"
 #include "runtime/clock.h"
+#include "runtime/tls_starter.h"
 
 namespace caldera::bench {
 
@@ -48,6 +49,7 @@ struct Workload {
   bool reads_back = false;          // Read every block last.
   Duration reconnect_timeout = 0s;  // 0: a lost connection is an error.
   size_t thread_count = 4;
+  TlsStarter start_tls;  // For nbds:// URIs.
 };
 
 // The mixed, skewed load of a VM host that docs/performance.md describes.

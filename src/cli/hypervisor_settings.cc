@@ -13,6 +13,9 @@ constexpr int kReconnectDelaySeconds = 86400;
 // QEMU retries its first connection for this long.
 constexpr int kOpenTimeoutSeconds = 60;
 
+// Where libvirt looks for ca-cert.pem by default.
+constexpr std::string_view kCertificateDirectory = "/etc/pki/qemu";
+
 std::string escape_qemu_value(std::string text) {
   boost::replace_all(text, ",", ",,");
   boost::replace_all(text, "'", R"('\'')");
@@ -56,11 +59,15 @@ Result<std::string> format_qemu_arguments(const std::vector<management::Attachme
   std::vector<std::string> lines;
   for (const management::Attachment& attachment : attachments) {
     ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachment.uri));
-    lines.push_back(
-        fmt::format("-blockdev 'driver=nbd,node-name=disk{0},{1},export={2},reconnect-delay={3},"
-                    "open-timeout={4},discard=unmap' -device virtio-blk-pci,drive=disk{0}",
-                    lines.size(), format_qemu_server(uri.address), uri.export_name,
-                    kReconnectDelaySeconds, kOpenTimeoutSeconds));
+    const std::string tls_object =
+        fmt::format("-object tls-creds-x509,id=tls{},endpoint=client,dir={} ", lines.size(),
+                    kCertificateDirectory);
+    const std::string tls_option = fmt::format(",tls-creds=tls{}", lines.size());
+    lines.push_back(fmt::format(
+        "{5}-blockdev 'driver=nbd,node-name=disk{0},{1}{6},export={2},reconnect-delay={3},"
+        "open-timeout={4},discard=unmap' -device virtio-blk-pci,drive=disk{0}",
+        lines.size(), format_qemu_server(uri.address), uri.export_name, kReconnectDelaySeconds,
+        kOpenTimeoutSeconds, uri.uses_tls ? tls_object : "", uri.uses_tls ? tls_option : ""));
   }
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
@@ -71,14 +78,15 @@ Result<std::string> format_libvirt_disks(const std::vector<management::Attachmen
     ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachment.uri));
     disks.push_back(fmt::format(R"(<disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap'/>
-  <source protocol='nbd' name='{}'>
+  <source protocol='nbd' name='{}'{}>
     {}
     <reconnect delay='{}'/>
   </source>
   <target dev='vd{}' bus='virtio'/>
 </disk>)",
-                                uri.export_name, format_libvirt_host(uri.address),
-                                kReconnectDelaySeconds, format_disk_letters(disks.size())));
+                                uri.export_name, uri.uses_tls ? " tls='yes'" : "",
+                                format_libvirt_host(uri.address), kReconnectDelaySeconds,
+                                format_disk_letters(disks.size())));
   }
   return fmt::format("{}", fmt::join(disks, "\n"));
 }

@@ -47,6 +47,7 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
   request.set_name(options_.name);
   request.set_rpc_address(options_.rpc_address);
   request.set_nbd_address(format_address(nbd_address));
+  request.set_requires_nbd_tls(options_.start_forwarding_tls != nullptr);
   request.set_group(options_.group.name);
   request.set_group_address(options_.group.address);
   while (true) {
@@ -66,7 +67,7 @@ Task<> Gateway::stop() {
 
 Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
   if (!options_.group.name.empty() &&
-      co_await forward_to_holder(client_network_, *stream, handshake,
+      co_await forward_to_holder(client_network_, options_.start_forwarding_tls, *stream, handshake,
                                  std::bind_front(&Gateway::open_device, this))) {
     co_return;
   }

@@ -7,6 +7,8 @@
 #include "base/log.h"
 #include "gateway/gateway.h"
 #include "gateway/nbd_acceptor.h"
+#include "gateway/volume_activity.h"
+#include "protocol/activity_methods.h"
 #include "rpc/server.h"
 #include "rpc/tls_network.h"
 #include "runtime/uring/event_loop.h"
@@ -99,7 +101,13 @@ Task<> pass_to_owner(std::span<GatewayThread> threads, std::unique_ptr<Stream> s
 
 }  // namespace
 
-Status run_gateway_process(const GatewayProcessOptions& options) {
+Status run_gateway_process(GatewayProcessOptions options) {
+  TlsStarter start_tls;
+  if (options.requires_nbd_tls) {
+    ASSIGN_OR_RETURN(start_tls, rpc::create_server_tls_starter(options.credentials));
+    ASSIGN_OR_RETURN(options.gateway.start_forwarding_tls,
+                     rpc::create_client_tls_starter(options.credentials));
+  }
   ASSIGN_OR_RETURN(const NodeLoop node, NodeLoop::create(options));
   std::vector<std::unique_ptr<Listener>> listeners;
   for (const Address& address : options.nbd_addresses) {
@@ -107,6 +115,7 @@ Status run_gateway_process(const GatewayProcessOptions& options) {
   }
   // The RPC address is bound last, so a listener on it implies the NBD listeners.
   rpc::Server counter_server(node.get_runtime());
+  counter_server.handle(methods::kGetVolumeActivity, get_volume_activity);
   RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
 
   std::vector<GatewayThread> threads(
@@ -118,8 +127,10 @@ Status run_gateway_process(const GatewayProcessOptions& options) {
   }
   TaskScope acceptors;
   for (std::unique_ptr<Listener>& listener : listeners) {
+    const bool is_local = listener->get_address().is_unix_socket();
     acceptors.spawn(accept_nbd_clients(std::move(listener),
-                                       std::bind_front(pass_to_owner, std::span(threads))));
+                                       std::bind_front(pass_to_owner, std::span(threads)),
+                                       is_local ? nullptr : start_tls));
   }
   log_info("gateway started: name={:?} nbd_address={} thread_count={}", options.gateway.name,
            options.advertised_nbd_address, threads.size());

@@ -15,10 +15,11 @@ struct GatewayProcessOptions {
   Address rpc_address;                 // Serves the counters.
   std::vector<Address> nbd_addresses;  // TCP addresses and Unix sockets.
   Address advertised_nbd_address;      // The address in URIs.
+  bool requires_nbd_tls = false;       // On the TCP addresses.
   size_t thread_count = 0;             // 0: derived from the number of cores.
 };
 
 // Runs a gateway on its own threads until SIGTERM or SIGINT, and then releases its volumes.
-Status run_gateway_process(const GatewayProcessOptions& options);
+Status run_gateway_process(GatewayProcessOptions options);
 
 }  // namespace caldera

@@ -29,24 +29,25 @@ Task<> wait_for_holder_change(nbd::DeviceOpener& open_device, const std::string&
 }
 
 // Returns null if `holder` does not answer.
-Task<std::unique_ptr<Stream>> connect_to_holder(Network& network, std::string holder,
+Task<std::unique_ptr<Stream>> connect_to_holder(Network& network, const TlsStarter& start_tls,
+                                                std::string holder,
                                                 const nbd::Handshake& handshake) {
   const Result<Address> address = parse_address(holder);
   if (!address) {
     co_return nullptr;
   }
-  auto stream = co_await run_until_deadline(nbd::replay_handshake(network, *address, handshake),
-                                            get_time() + kConnectTimeout);
+  auto stream = co_await run_until_deadline(
+      nbd::replay_handshake(network, *address, handshake, start_tls), get_time() + kConnectTimeout);
   co_return stream && *stream ? **std::move(stream) : nullptr;
 }
 
 }  // namespace
 
-Task<bool> forward_to_holder(Network& network, Stream& client, const nbd::Handshake& handshake,
-                             nbd::DeviceOpener open_device) {
+Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stream& client,
+                             const nbd::Handshake& handshake, nbd::DeviceOpener open_device) {
   const Instant deadline = get_time() + nbd::kDefaultHandshakeTimeout;
   while (const auto holder = co_await find_holder(open_device, handshake.export_name)) {
-    if (const auto server = co_await connect_to_holder(network, *holder, handshake)) {
+    if (const auto server = co_await connect_to_holder(network, start_tls, *holder, handshake)) {
       log_info("NBD connection forwarded: peer={} holder={}", client.get_peer_name(), *holder);
       TaskScope tasks;
       tasks.spawn(wait_for_holder_change(open_device, handshake.export_name, *holder));

@@ -10,8 +10,10 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 4096;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-Task<> greet_client(std::unique_ptr<Stream> stream, const ConnectionHandler& handler) {
-  if (auto handshake = co_await nbd::begin_handshake(*stream)) {
+Task<> greet_client(std::unique_ptr<Stream> stream, const ConnectionHandler& handler,
+                    const TlsStarter& start_tls) {
+  if (auto handshake = co_await (start_tls ? nbd::begin_tls_handshake(stream, start_tls)
+                                           : nbd::begin_handshake(*stream))) {
     co_await handler(std::move(stream), *std::move(handshake));
   } else {
     log_debug("NBD handshake ended: peer={}: {}", stream->get_peer_name(), handshake.error());
@@ -20,11 +22,12 @@ Task<> greet_client(std::unique_ptr<Stream> stream, const ConnectionHandler& han
 
 }  // namespace
 
-Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler handler) {
+Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler handler,
+                          TlsStarter start_tls) {
   TaskScope handshakes;
   while (true) {
     if (auto stream = co_await listener->accept()) {
-      handshakes.spawn(greet_client(*std::move(stream), handler));
+      handshakes.spawn(greet_client(*std::move(stream), handler, start_tls));
     } else {
       log_warning("NBD client not accepted: {}", stream.error());
       co_await sleep_for(kAcceptRetryDelay);

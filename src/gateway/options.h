@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "protocol/geometry.h"
 #include "runtime/clock.h"
-#include "runtime/network.h"
+#include "runtime/tls_starter.h"
 
 namespace caldera {
 
@@ -47,6 +47,8 @@ struct GatewayOptions {
   std::string rpc_address;  // Where the process serves its counters, if it does.
   std::vector<Address> metadata_addresses;
   GatewayGroupOptions group;
+  // Set if NBD over TCP requires TLS. It starts TLS on connections to other members of the group.
+  TlsStarter start_forwarding_tls;
 
   uint64_t write_buffer_size = 256 * kMiB;
   uint64_t read_cache_size = 32 * kMiB;

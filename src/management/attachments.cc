@@ -7,8 +7,13 @@
 namespace caldera::management {
 namespace {
 
+struct NbdEndpoint {
+  std::string address;
+  bool requires_tls = false;
+};
+
 struct Gateways {
-  std::map<std::string, std::string> addresses;  // By the name of a gateway or a gateway group.
+  std::map<std::string, NbdEndpoint> endpoints;  // By the name of a gateway or a gateway group.
   std::vector<std::string> running_names;
 };
 
@@ -22,23 +27,25 @@ Task<Result<Gateways>> load_gateways(Context context) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
   Gateways gateways;
   for (const NodeInfo& node : make_node_list(membership, {})) {
-    if (node.role == NodeRole::kGateway) {
-      gateways.addresses.emplace(node.name, node.address);
-      if (node.is_up) {
-        gateways.running_names.push_back(node.name);
-      }
+    if (node.role == NodeRole::kGateway && node.is_up) {
+      gateways.running_names.push_back(node.name);
     }
   }
   for (const proto::Membership::Service& service : membership.services()) {
-    if (const auto& member = service.registration(); !member.group().empty()) {
-      gateways.addresses.emplace(member.group(), member.group_address());
+    const proto::ServiceHeartbeatRequest& gateway = service.registration();
+    if (gateway.role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY) {
+      gateways.endpoints[gateway.name()] = {gateway.nbd_address(), gateway.requires_nbd_tls()};
+    }
+    if (!gateway.group().empty()) {
+      gateways.endpoints.try_emplace(gateway.group(), gateway.group_address(),
+                                     gateway.requires_nbd_tls());
     }
   }
   co_return gateways;
 }
 
 Status check_gateway_exists(const Gateways& gateways, const std::string& name) {
-  if (!gateways.addresses.contains(name)) {
+  if (!gateways.endpoints.contains(name)) {
     return make_error(ErrorCode::kNotFound, "gateway '{}' does not exist", name);
   }
   return {};
@@ -117,10 +124,12 @@ Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const 
   return attachments;
 }
 
-std::string format_uri(const std::string& address, const ExportName& name) {
+std::string format_uri(const NbdEndpoint& endpoint, const ExportName& name) {
+  const auto& [address, requires_tls] = endpoint;
   return address.starts_with('/')
              ? fmt::format("nbd+unix:///{}?socket={}", format_export_name(name), address)
-             : fmt::format("nbd://{}/{}", address, format_export_name(name));
+             : fmt::format("{}://{}/{}", requires_tls ? "nbds" : "nbd", address,
+                           format_export_name(name));
 }
 
 Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targets& targets,
@@ -144,8 +153,11 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
       [&](const proto::AttachResponse& response, int position, size_t index) -> Status {
         const auto& result = response.attachments(position);
         RETURN_IF_ERROR(check_item_status(targets[index], result.status()));
+        // The response to a repeated request names the gateway that the first attempt chose.
+        RETURN_IF_ERROR(check_gateway_exists(gateways, result.gateway()));
+        attachments[index].gateway = result.gateway();
         attachments[index].uri =
-            format_uri(gateways.addresses.at(attachments[index].gateway),
+            format_uri(gateways.endpoints.at(result.gateway()),
                        {targets[index].shard, AttachmentId(result.attachment()), result.secret()});
         return {};
       }));

@@ -79,11 +79,12 @@ Task<Status> upload_data(nbd::Client& client, uint64_t offset, Buffer data, uint
   co_return Status();
 }
 
-Task<Result<uint64_t>> upload_image(Context context, Network& network, Image& image,
-                                    std::string name) {
+Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarter start_tls,
+                                    Image& image, std::string name) {
   CO_ASSIGN_OR_RETURN(const auto attachments, co_await attach_volumes(context, {name}, {}));
   CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
-  CO_ASSIGN_OR_RETURN(const auto client, co_await nbd::Client::connect(network, uri));
+  CO_ASSIGN_OR_RETURN(const auto client,
+                      co_await nbd::Client::connect(network, uri, std::move(start_tls)));
   uint64_t byte_count = 0;
   uint64_t data_end = 0;
   TransferWindow window;
@@ -138,12 +139,13 @@ Task<Result<uint64_t>> export_snapshot(Context context, SnapshotName name, Image
 
 }  // namespace
 
-Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, Image& image,
-                                    std::string name) {
+Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
+                                    Image& image, std::string name) {
   const RenewableContext steps(context);
   CO_RETURN_IF_ERROR(co_await create_volumes(steps.renew(), {name},
                                              round_up(image.get_size(), kVolumeSizeAlignment)));
-  Result<uint64_t> byte_count = co_await upload_image(steps.renew(), nbd_network, image, name);
+  Result<uint64_t> byte_count =
+      co_await upload_image(steps.renew(), nbd_network, std::move(start_tls), image, name);
   const Status detached = co_await detach_volumes(steps.renew(), {name});
   if (byte_count) {
     CO_RETURN_IF_ERROR(detached);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "management/context.h"
+#include "runtime/tls_starter.h"
 
 namespace caldera::management {
 
@@ -32,11 +33,12 @@ class Image {
   virtual void report_progress(uint64_t offset) = 0;
 };
 
-// Creates the volume `name` from `image`, through a gateway that `nbd_network` reaches. Blocks of
+// Creates the volume `name` from `image`, through a gateway that `nbd_network` reaches, with
+// `start_tls` if it requires TLS. Blocks of
 // zeros use no space. The size is rounded up to kVolumeSizeAlignment. Returns the bytes written. A
 // failed import deletes the volume.
-Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, Image& image,
-                                    std::string name);
+Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
+                                    Image& image, std::string name);
 
 // Writes `source`, a VOLUME or VOLUME@SNAPSHOT, to the empty `image`, and skips unallocated ranges.
 // A volume is read through a temporary snapshot. Returns the bytes written.

@@ -1,6 +1,7 @@
 #include "nbd/client.h"
 
 #include "base/scope_exit.h"
+#include "nbd/client_negotiation.h"
 
 namespace caldera::nbd {
 namespace {
@@ -8,21 +9,11 @@ namespace {
 constexpr uint32_t kMaxOptionReplyLength = 2 * kMaxStringLength;
 
 Task<Result<ExportDescriptor>> negotiate(Stream& stream, const std::string& export_name) {
-  Greeting greeting;
-  CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(greeting)));
-  if (greeting.magic != kGreetingMagic || greeting.option_magic != kOptionMagic ||
-      (greeting.flags & kHandshakeFixedNewstyle) == 0) {
-    co_return make_error(ErrorCode::kUnsupported, "the server does not speak fixed newstyle NBD");
-  }
   std::string option;
   append_record(option, BigUint32(export_name.size()));
   option += export_name;
   append_record(option, BigUint16(0));
-  std::string output;
-  append_record(output, BigUint32(kHandshakeFixedNewstyle));
-  append_record(output, OptionHeader{.option = std::to_underlying(Option::kGo),
-                                     .length = static_cast<uint32_t>(option.size())});
-  stream.write(Buffer::copy_from(to_bytes(output + option)));
+  send_option(stream, Option::kGo, option);
 
   for (ExportDescriptor descriptor{};;) {
     OptionReplyHeader header;
@@ -61,8 +52,14 @@ std::unexpected<Error> make_reply_error(uint32_t number) {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri) {
-  CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(uri.address));
+Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri,
+                                                      TlsStarter start_tls) {
+  if (uri.uses_tls && !start_tls) {
+    co_return make_error(ErrorCode::kInvalidArgument, "an nbds:// URI needs credentials");
+  }
+  CO_ASSIGN_OR_RETURN(auto stream,
+                      co_await connect_to_server(network, uri.address, kHandshakeFixedNewstyle,
+                                                 uri.uses_tls ? std::move(start_tls) : nullptr));
   CO_ASSIGN_OR_RETURN(const ExportDescriptor descriptor,
                       co_await negotiate(*stream, uri.export_name));
   co_return std::make_unique<Client>(std::move(stream), descriptor);

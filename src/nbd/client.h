@@ -7,14 +7,17 @@
 #include "nbd/uri.h"
 #include "nbd/wire.h"
 #include "runtime/task_scope.h"
+#include "runtime/tls_starter.h"
 
 namespace caldera::nbd {
 
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.
 class Client {
  public:
-  // Fails with kNotFound and the server's message if it refuses the export.
-  static Task<Result<std::unique_ptr<Client>>> connect(Network& network, Uri uri);
+  // Fails with kNotFound and the server's message if it refuses the export. `start_tls` is
+  // required for a `uri` that uses TLS, and is otherwise ignored.
+  static Task<Result<std::unique_ptr<Client>>> connect(Network& network, Uri uri,
+                                                       TlsStarter start_tls = {});
 
   Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor);
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "nbd/client_negotiation.h"
 #include "runtime/task_scope.h"
 
 namespace caldera::nbd {
@@ -13,32 +14,6 @@ constexpr size_t kMaxRelayQueueSize = kMiB;
 void append_string(std::string& payload, std::string_view text) {
   append_record(payload, BigUint32(text.size()));
   payload.append(text);
-}
-
-void send_option(Stream& stream, Option option, std::string_view payload) {
-  std::string message;
-  append_record(message,
-                OptionHeader{.option = std::to_underlying(option), .length = payload.size()});
-  stream.write(Buffer::copy_from(to_bytes(message.append(payload))));
-}
-
-// Sends an option, and discards its replies.
-Task<Status> negotiate_option(Stream& stream, Option option, std::string payload) {
-  send_option(stream, option, payload);
-  while (true) {
-    OptionReplyHeader header;
-    CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));
-    if (header.magic != kOptionReplyMagic || (header.type & kOptionErrorBit) != 0 ||
-        header.length > 2 * kMaxStringLength) {
-      co_return make_error(ErrorCode::kUnsupported, "the server did not accept NBD option {}",
-                           std::to_underlying(option));
-    }
-    const Buffer body = Buffer::allocate(header.length);
-    CO_RETURN_IF_ERROR(co_await stream.read_exactly(body.get_bytes()));
-    if (header.type == std::to_underlying(OptionReply::kAck)) {
-      co_return Status();
-    }
-  }
 }
 
 std::string encode_contexts(const ContextSelection& contexts) {
@@ -87,16 +62,11 @@ Task<> copy_stream(Stream& source, Stream& destination) {
 }  // namespace
 
 Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address address,
-                                                       Handshake handshake) {
-  CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(address));
-  Greeting greeting;
-  CO_RETURN_IF_ERROR(co_await stream->read_exactly(get_writable_bytes(greeting)));
-  if (greeting.magic != kGreetingMagic || greeting.option_magic != kOptionMagic) {
-    co_return make_error(ErrorCode::kUnsupported, "{} is not an NBD server", address);
-  }
-  const BigUint32 flags =
+                                                       Handshake handshake, TlsStarter start_tls) {
+  const uint32_t flags =
       kHandshakeFixedNewstyle | (handshake.omits_export_padding ? kHandshakeNoZeroes : 0);
-  stream->write(Buffer::copy_from(get_record_bytes(flags)));
+  CO_ASSIGN_OR_RETURN(auto stream,
+                      co_await connect_to_server(network, address, flags, std::move(start_tls)));
   if (handshake.uses_structured_replies) {
     CO_RETURN_IF_ERROR(co_await negotiate_option(*stream, Option::kStructuredReply, {}));
     CO_RETURN_IF_ERROR(co_await negotiate_option(*stream, Option::kSetMetaContext,

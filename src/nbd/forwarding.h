@@ -4,14 +4,15 @@
 #include <memory>
 
 #include "nbd/handshake.h"
-#include "runtime/network.h"
+#include "runtime/tls_starter.h"
 
 namespace caldera::nbd {
 
 // Connects to `address`, and repeats the negotiation in `handshake` up to its pending option. The
-// first unread bytes of the result are the reply to that option. It has no timeout.
+// first unread bytes of the result are the reply to that option. It uses TLS if `start_tls`
+// is set, and has no timeout.
 Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address address,
-                                                       Handshake handshake);
+                                                       Handshake handshake, TlsStarter start_tls);
 
 // Copies bytes in both directions until either Stream ends.
 Task<> relay_streams(Stream& client, Stream& server);

@@ -22,6 +22,7 @@ struct Handshake {
   Option pending_option = Option::kGo;  // kInfo, kGo or kExportName.
   bool is_description_requested = false;
   bool omits_export_padding = false;
+  bool uses_tls = false;
   bool uses_structured_replies = false;
   ContextSelection contexts;
 

@@ -150,10 +150,44 @@ bool handle_option(Stream& stream, Option option, std::string_view payload, Hand
     case Option::kSetMetaContext:
       answer_meta_context(stream, option, payload, handshake);
       return false;
+    case Option::kStartTls:
+      handshake.uses_tls
+          ? send_reply(stream, option, OptionReply::kErrorInvalid, "TLS is already started")
+          : send_reply(stream, option, OptionReply::kErrorUnsupported, "this listener has no TLS");
+      return false;
     default:
       send_reply(stream, option, OptionReply::kErrorUnsupported);
       return false;
   }
+}
+
+struct ReceivedOption {
+  Option option;
+  std::string payload;
+};
+
+// Fails, after its acknowledgement, if the option is kAbort.
+Task<Result<ReceivedOption>> receive_option(Stream& stream) {
+  co_await stream.wait_writable(kMaxOptionLength);
+  OptionHeader header;
+  CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));
+  if (header.magic != kOptionMagic) {
+    co_return make_error(ErrorCode::kInvalidArgument, "NBD option has a wrong magic number");
+  }
+  const auto option = static_cast<Option>(header.option.value());
+  const uint32_t max_length = option == Option::kExportName ? kMaxStringLength : kMaxOptionLength;
+  if (header.length > max_length) {
+    co_return make_error(ErrorCode::kInvalidArgument, "NBD option {} has length {}, above {}",
+                         header.option.value(), header.length.value(), max_length);
+  }
+  const Buffer payload = Buffer::allocate(header.length);
+  CO_RETURN_IF_ERROR(co_await stream.read_exactly(payload.get_bytes()));
+  if (option == Option::kAbort) {
+    send_reply(stream, option, OptionReply::kAck);
+    co_await stream.wait_writable(0);
+    co_return make_error(ErrorCode::kUnavailable, "NBD client aborted the negotiation");
+  }
+  co_return ReceivedOption{option, std::string(to_string_view(payload.get_bytes()))};
 }
 
 uint16_t get_export_flags(const Handshake& handshake, const DeviceInfo& info) {
@@ -179,29 +213,29 @@ Task<Status> exchange_greeting(Stream& stream, Handshake& handshake) {
   co_return Status();
 }
 
+Task<Status> negotiate_until_tls(Stream& stream) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto received, co_await receive_option(stream));
+    const auto& [option, payload] = received;
+    if (option == Option::kExportName) {  // This option has no error reply.
+      co_return make_error(ErrorCode::kPermissionDenied, "NBD client named an export without TLS");
+    }
+    if (option != Option::kStartTls) {
+      send_reply(stream, option, OptionReply::kErrorTlsRequired, "this gateway requires TLS");
+    } else if (!payload.empty()) {
+      reject_payload(stream, option, payload);
+    } else {
+      send_reply(stream, option, OptionReply::kAck);
+      co_return Status();
+    }
+  }
+}
+
 Task<Status> negotiate_until_export(Stream& stream, Handshake& handshake) {
   while (true) {
-    co_await stream.wait_writable(kMaxOptionLength);
-    OptionHeader header;
-    CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));
-    if (header.magic != kOptionMagic) {
-      co_return make_error(ErrorCode::kInvalidArgument, "NBD option has a wrong magic number");
-    }
-    const auto option = static_cast<Option>(header.option.value());
-    const uint32_t max_length = option == Option::kExportName ? kMaxStringLength : kMaxOptionLength;
-    if (header.length > max_length) {
-      co_return make_error(ErrorCode::kInvalidArgument, "NBD option {} has length {}, above {}",
-                           header.option.value(), header.length.value(), max_length);
-    }
-    const Buffer payload = Buffer::allocate(header.length);
-    CO_RETURN_IF_ERROR(co_await stream.read_exactly(payload.get_bytes()));
-    if (option == Option::kAbort) {
-      send_reply(stream, option, OptionReply::kAck);
-      co_await stream.wait_writable(0);
-      co_return make_error(ErrorCode::kUnavailable, "NBD client aborted the negotiation");
-    }
-    if (handle_option(stream, option, to_string_view(payload.get_bytes()), handshake)) {
-      handshake.pending_option = option;
+    CO_ASSIGN_OR_RETURN(const auto received, co_await receive_option(stream));
+    if (handle_option(stream, received.option, received.payload, handshake)) {
+      handshake.pending_option = received.option;
       co_return Status();
     }
   }

@@ -10,6 +10,9 @@ namespace caldera::nbd {
 // Sends the greeting, and records the client's flags in `handshake`.
 Task<Status> exchange_greeting(Stream& stream, Handshake& handshake);
 
+// Refuses all options until STARTTLS, and acknowledges that one. The caller then starts TLS.
+Task<Status> negotiate_until_tls(Stream& stream);
+
 // Answers options until one names an export, and leaves that one pending in `handshake`.
 Task<Status> negotiate_until_export(Stream& stream, Handshake& handshake);
 

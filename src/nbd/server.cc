@@ -61,6 +61,17 @@ Task<Result<Handshake>> begin_handshake(Stream& stream, Duration timeout) {
   co_return handshake;
 }
 
+Task<Result<Handshake>> begin_tls_handshake(std::unique_ptr<Stream>& stream,
+                                            const TlsStarter& start_tls, Duration timeout) {
+  Handshake handshake{.uses_tls = true};
+  CO_RETURN_IF_ERROR(co_await run_handshake_step(exchange_greeting(*stream, handshake), timeout));
+  CO_RETURN_IF_ERROR(co_await run_handshake_step(negotiate_until_tls(*stream), timeout));
+  stream = start_tls(std::move(stream));
+  CO_RETURN_IF_ERROR(
+      co_await run_handshake_step(negotiate_until_export(*stream, handshake), timeout));
+  co_return handshake;
+}
+
 Task<Status> serve_connection(Stream& stream, Handshake handshake, DeviceOpener open_device,
                               ConnectionLimits limits) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,

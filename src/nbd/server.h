@@ -10,8 +10,8 @@
 #include "base/units.h"
 #include "nbd/block_device.h"
 #include "nbd/handshake.h"
-#include "runtime/network.h"
 #include "runtime/semaphore.h"
+#include "runtime/tls_starter.h"
 
 namespace caldera::nbd {
 
@@ -47,6 +47,12 @@ struct ConnectionLimits {
 // after `timeout`, kInvalidArgument on a protocol violation, and kUnavailable if the client leaves.
 Task<Result<Handshake>> begin_handshake(Stream& stream,
                                         Duration timeout = kDefaultHandshakeTimeout);
+
+// Like begin_handshake(), but requires STARTTLS first, and then replaces `stream` with the result
+// of `start_tls`. Also fails with kPermissionDenied.
+Task<Result<Handshake>> begin_tls_handshake(std::unique_ptr<Stream>& stream,
+                                            const TlsStarter& start_tls,
+                                            Duration timeout = kDefaultHandshakeTimeout);
 
 // Answers the pending option of `handshake`, finishes the negotiation, and serves requests until
 // the connection ends. Succeeds if the client ended it with DISC. Fails like begin_handshake(), or

@@ -7,7 +7,7 @@
 namespace caldera::nbd {
 
 Result<Uri> parse_uri(std::string_view text) {
-  static const std::regex kTcpPattern(R"(nbd://(\[[^\]]+\]|[^:/]+)(:\d+)?(?:/([^?]*))?)");
+  static const std::regex kTcpPattern(R"(nbds?://(\[[^\]]+\]|[^:/]+)(:\d+)?(?:/([^?]*))?)");
   static const std::regex kUnixPattern(R"(nbd\+unix:///([^?]*)\?socket=(/.+))");
   std::cmatch match;
   if (text.size() <= kMaxStringLength) {
@@ -17,11 +17,13 @@ Result<Uri> parse_uri(std::string_view text) {
     if (std::regex_match(text.begin(), text.end(), match, kTcpPattern)) {
       const std::string port = match[2].matched ? match[2] : fmt::format(":{}", kDefaultPort);
       ASSIGN_OR_RETURN(Address address, parse_address(match[1].str() + port));
-      return Uri{.address = std::move(address), .export_name = match[3]};
+      return Uri{.address = std::move(address),
+                 .export_name = match[3],
+                 .uses_tls = text.starts_with("nbds:")};
     }
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "expected nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=/PATH");
+                    "expected nbd[s]://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=/PATH");
 }
 
 }  // namespace caldera::nbd

@@ -39,6 +39,7 @@ enum class Option : uint32_t {
   kExportName = 1,
   kAbort = 2,
   kList = 3,
+  kStartTls = 5,
   kInfo = 6,
   kGo = 7,
   kStructuredReply = 8,
@@ -55,6 +56,7 @@ enum class OptionReply : uint32_t {
   kErrorUnsupported = kOptionErrorBit | 1,
   kErrorPolicy = kOptionErrorBit | 2,
   kErrorInvalid = kOptionErrorBit | 3,
+  kErrorTlsRequired = kOptionErrorBit | 5,
   kErrorUnknown = kOptionErrorBit | 6,
 };
 

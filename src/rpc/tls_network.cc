@@ -68,11 +68,8 @@ bool configure_context(SSL_CTX* context, const ParsedCredentials& credentials) {
                              credentials.authority_certificate.get()) == 1;
 }
 
-}  // namespace
-
-Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
-                                                       const Credentials& credentials,
-                                                       ClientCertificates client_certificates) {
+Result<std::shared_ptr<SSL_CTX>> create_context(const Credentials& credentials,
+                                                ClientCertificates client_certificates) {
   ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()),
                                    SSL_CTX_free);
@@ -88,6 +85,31 @@ Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
       return take_openssl_error(ErrorCode::kInvalidArgument, "configure ALPN");
     }
   }
+  return context;
+}
+
+TlsStarter make_starter(std::shared_ptr<SSL_CTX> context, TlsStream::Side side) {
+  return [context = std::move(context), side](std::unique_ptr<Stream> transport) {
+    return std::make_unique<TlsStream>(*context, side, std::move(transport));
+  };
+}
+
+}  // namespace
+
+Result<TlsStarter> create_server_tls_starter(const Credentials& credentials) {
+  ASSIGN_OR_RETURN(auto context, create_context(credentials, ClientCertificates::kNotRequested));
+  return make_starter(std::move(context), TlsStream::Side::kServer);
+}
+
+Result<TlsStarter> create_client_tls_starter(const Credentials& credentials) {
+  ASSIGN_OR_RETURN(auto context, create_context(credentials, ClientCertificates::kRequired));
+  return make_starter(std::move(context), TlsStream::Side::kClient);
+}
+
+Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
+                                                       const Credentials& credentials,
+                                                       ClientCertificates client_certificates) {
+  ASSIGN_OR_RETURN(auto context, create_context(credentials, client_certificates));
   return std::unique_ptr<TlsNetwork>(new TlsNetwork(transport, std::move(context)));
 }
 

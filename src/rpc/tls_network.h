@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "rpc/credentials.h"
-#include "runtime/network.h"
+#include "runtime/tls_starter.h"
 
 namespace caldera::rpc {
 
@@ -17,8 +17,7 @@ enum class ClientCertificates { kRequired, kNotRequested };
 // authority signed its certificate.
 //
 // connect() and accept() return before the handshake, which proceeds while the Stream is read. No
-// application data passes until it succeeds, and read_available() reports its failure. detach()
-// fails with kUnsupported.
+// application data passes until it succeeds, and read_available() reports its failure.
 class TlsNetwork final : public Network {
  public:
   // `transport` must outlive the result. Fails with kInvalidArgument for unusable `credentials`.
@@ -36,5 +35,11 @@ class TlsNetwork final : public Network {
   Network& transport_;
   std::shared_ptr<SSL_CTX> context_;
 };
+
+// For protocols that start TLS inside a connection. The server requests no certificate, and the
+// client accepts any server that the authority of `credentials` signed. Both fail with
+// kInvalidArgument for unusable `credentials`.
+Result<TlsStarter> create_server_tls_starter(const Credentials& credentials);
+Result<TlsStarter> create_client_tls_starter(const Credentials& credentials);
 
 }  // namespace caldera::rpc

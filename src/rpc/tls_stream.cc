@@ -33,6 +33,15 @@ TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transp
   advance_handshake();
 }
 
+TlsStream::TlsStream(SslPointer ssl, uint64_t record_count, std::unique_ptr<Stream> transport)
+    : transport_(std::move(transport)),
+      ssl_(std::move(ssl)),
+      is_established_(true),
+      record_count_(record_count),
+      flush_([this] { encrypt_output(); }) {
+  BIO_set_data(SSL_get_rbio(ssl_.get()), this);
+}
+
 const BIO_METHOD* TlsStream::get_bio_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* result = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "caldera stream");
@@ -98,8 +107,20 @@ Task<> TlsStream::wait_writable(size_t queued_bytes_limit) {
 }
 
 Task<Result<DetachedStream>> TlsStream::detach() {
-  co_return make_error(ErrorCode::kUnsupported, "the TLS connection to {} cannot be detached",
-                       get_peer_name());
+  if (!is_established_) {
+    co_return make_error(ErrorCode::kUnavailable, "the TLS handshake with {} is incomplete",
+                         get_peer_name());
+  }
+  co_await wait_writable(0);
+  if (failure_) {
+    co_return std::unexpected(*failure_);
+  }
+  CO_ASSIGN_OR_RETURN(DetachedStream transport, co_await transport_->detach());
+  // `ssl_` holds any input that was received and not yet read.
+  co_return [ssl = std::move(ssl_), record_count = record_count_,
+             transport = std::move(transport)](Network& network) mutable {
+    return std::unique_ptr<Stream>(new TlsStream(std::move(ssl), record_count, transport(network)));
+  };
 }
 
 size_t TlsStream::read_ciphertext(MutableByteSpan destination) {

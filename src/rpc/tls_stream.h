@@ -28,6 +28,11 @@ class TlsStream final : public Stream {
   std::string get_peer_name() const override { return transport_->get_peer_name(); }
 
  private:
+  using SslPointer = std::unique_ptr<SSL, OpensslDeleter<SSL_free>>;
+
+  // Continues the established connection `ssl`, which has sent `record_count` records.
+  TlsStream(SslPointer ssl, uint64_t record_count, std::unique_ptr<Stream> transport);
+
   // The BIO through which OpenSSL reaches `transport_`.
   static const BIO_METHOD* get_bio_method();
   size_t read_ciphertext(MutableByteSpan destination);
@@ -42,7 +47,7 @@ class TlsStream final : public Stream {
   void set_failure(Error error);
 
   std::unique_ptr<Stream> transport_;
-  std::unique_ptr<SSL, OpensslDeleter<SSL_free>> ssl_;
+  SslPointer ssl_;
   bool is_established_ = false;
   std::optional<Error> failure_;
 

@@ -5,6 +5,7 @@
 #include "bench/benchmark.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
+#include "cli/nbd_tls.h"
 #include "cli/size.h"
 #include "cli/terminal.h"
 #include "nbd/wire.h"
@@ -220,7 +221,7 @@ void print_phases(const Json& phases) {
 }
 
 Status run_bench(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const bench::Workload workload, parse_workload(arguments));
+  ASSIGN_OR_RETURN(bench::Workload workload, parse_workload(arguments));
   std::vector<nbd::Uri> uris;
   for (const std::string& text : arguments.uris) {
     const Result<nbd::Uri> uri = nbd::parse_uri(text);
@@ -230,6 +231,9 @@ Status run_bench(const GlobalOptions& options, const Arguments& arguments) {
     uris.push_back(*uri);
   }
   ASSIGN_OR_RETURN(auto verifiers, create_verifiers(arguments, workload.get_unit_size()));
+  if (std::ranges::any_of(uris, &nbd::Uri::uses_tls)) {
+    ASSIGN_OR_RETURN(workload.start_tls, load_nbd_tls_starter(options));
+  }
   if (workload.prefills || workload.write_fraction + workload.discard_fraction > 0) {
     RETURN_IF_ERROR(confirm_action(fmt::format("overwrite the data of {} exports", uris.size()),
                                    arguments.is_confirmed));

@@ -3,6 +3,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "cli/image_file.h"
+#include "cli/nbd_tls.h"
 #include "cli/size.h"
 #include "management/changes.h"
 
@@ -30,9 +31,11 @@ void print_transfer(const GlobalOptions& options, std::string_view verb, const s
 
 Status run_import(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(arguments.path));
+  ASSIGN_OR_RETURN(const TlsStarter start_tls, load_nbd_tls_starter(options));
   const Result<uint64_t> byte_count = run_with_cluster(
       options.get_timeout(), options, [&](management::Context context, EventLoop& loop) {
-        return management::import_image(context, loop.get_network(), image, arguments.name);
+        return management::import_image(context, loop.get_network(), start_tls, image,
+                                        arguments.name);
       });
   image.end_progress();
   RETURN_IF_ERROR(byte_count);

@@ -54,7 +54,7 @@ Status serve_metadata(const MetadataConfig& config) {
 Status serve_gateway(const GatewayConfig& config) {
   GatewayProcessOptions options = config.options;
   ASSIGN_OR_RETURN(options.credentials, rpc::load_credentials(config.node.access.credentials_path));
-  return run_gateway_process(options);
+  return run_gateway_process(std::move(options));
 }
 
 Status serve_worker(const WorkerConfig& config) {
@@ -75,6 +75,7 @@ Status run_node(const GlobalOptions& options) {
     ASSIGN_OR_RETURN(pid_file, acquire_pid_file(*node.pid_file));
   }
   set_log_level(node.log_level);
+  set_log_format(node.log_format);
   log_info("node starting: name={} version={} pid={}", node.name, CALDERA_VERSION, getpid());
   RETURN_IF_ERROR(serve(config));
   log_info("node stopped: name={}", node.name);

@@ -45,6 +45,16 @@ LogLevel read_log_level(TomlReader& reader) {
   return position->second;
 }
 
+// Returns whether `key` has the value `alternative`. An absent key has the value `standard`.
+bool has_alternative_value(TomlReader& reader, const std::string& key, std::string_view standard,
+                           std::string_view alternative) {
+  const std::string value = reader.contains(key) ? reader.get_text(key) : std::string(standard);
+  if (value != standard && value != alternative) {
+    reader.reject_value(key, fmt::format("{:?} or {:?}", standard, alternative));
+  }
+  return value == alternative;
+}
+
 GatewayGroupOptions read_gateway_group(TomlReader& reader) {
   GatewayGroupOptions group{
       .name = reader.get_text("group"),
@@ -73,6 +83,9 @@ NodeConfig read_node_config(TomlReader& reader) {
   }
   if (reader.contains("log_level")) {
     node.log_level = read_log_level(reader);
+  }
+  if (has_alternative_value(reader, "log_format", "text", "json")) {
+    node.log_format = LogFormat::kJson;
   }
   if (reader.contains("pid_file")) {
     node.pid_file = reader.get_path("pid_file");
@@ -168,6 +181,7 @@ GatewayConfig read_gateway_config(TomlReader& reader) {
   process.nbd_addresses = reader.contains("nbd_listen_addresses")
                               ? reader.get_addresses("nbd_listen_addresses")
                               : std::vector{process.advertised_nbd_address};
+  process.requires_nbd_tls = has_alternative_value(reader, "nbd_tls", "off", "required");
   if (reader.contains("thread_count")) {
     process.thread_count = reader.get_count("thread_count", 1, kMaxGatewayThreadCount);
   }

@@ -37,6 +37,7 @@ struct NodeConfig {
   Address listen_address;
   std::string source_host;  // Empty: the kernel chooses.
   LogLevel log_level = LogLevel::kInfo;
+  LogFormat log_format = LogFormat::kText;
   std::optional<std::filesystem::path> pid_file;
 };
 

@@ -156,12 +156,13 @@ Status LocalCluster::create_files() const {
   const std::filesystem::path credentials_directory = directory_ / "credentials";
   std::vector<std::filesystem::path> new_paths = {credentials_directory, get_client_config_path()};
   std::vector<std::string> names = {"client"};
-  std::vector<std::string> api_node_names;
-  std::vector<std::string> api_hosts;
+  // Clients of the API and of NBD over TLS verify the address of the server.
+  std::vector<std::string> server_names;
+  std::vector<std::string> server_hosts;
   for (const LocalNode& node : nodes_) {
-    if (node.role == NodeRole::kMetadata) {
-      api_node_names.push_back(node.name);
-      api_hosts.push_back(node.host);
+    if (node.role == NodeRole::kMetadata || node.role == NodeRole::kGateway) {
+      server_names.push_back(node.name);
+      server_hosts.push_back(node.host);
     } else {
       names.push_back(node.name);
     }
@@ -174,7 +175,7 @@ Status LocalCluster::create_files() const {
   }
 
   RETURN_IF_ERROR(create_credential_files(credentials_directory, names));
-  RETURN_IF_ERROR(create_credential_files(credentials_directory, api_node_names, api_hosts));
+  RETURN_IF_ERROR(create_credential_files(credentials_directory, server_names, server_hosts));
   RETURN_IF_ERROR(ensure_directory(directory_ / "config"));
   for (const LocalNode& node : nodes_) {
     RETURN_IF_ERROR(write_node_config(node));

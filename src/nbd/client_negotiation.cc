@@ -1,0 +1,50 @@
+#include "nbd/client_negotiation.h"
+
+namespace caldera::nbd {
+
+Task<Result<std::unique_ptr<Stream>>> connect_to_server(Network& network, Address address,
+                                                        uint32_t client_flags,
+                                                        TlsStarter start_tls) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(address));
+  Greeting greeting;
+  CO_RETURN_IF_ERROR(co_await stream->read_exactly(get_writable_bytes(greeting)));
+  if (greeting.magic != kGreetingMagic || greeting.option_magic != kOptionMagic ||
+      (greeting.flags & kHandshakeFixedNewstyle) == 0) {
+    co_return make_error(ErrorCode::kUnsupported, "{} does not speak fixed newstyle NBD", address);
+  }
+  stream->write(Buffer::copy_from(get_record_bytes(BigUint32(client_flags))));
+  if (!start_tls) {
+    co_return stream;
+  }
+  if (const Status status = co_await negotiate_option(*stream, Option::kStartTls, {}); !status) {
+    co_return make_error(status.error().code, "{} did not start TLS: {}", address, status.error());
+  }
+  co_return start_tls(std::move(stream));
+}
+
+void send_option(Stream& stream, Option option, std::string_view payload) {
+  std::string message;
+  append_record(message,
+                OptionHeader{.option = std::to_underlying(option), .length = payload.size()});
+  stream.write(Buffer::copy_from(to_bytes(message.append(payload))));
+}
+
+Task<Status> negotiate_option(Stream& stream, Option option, std::string payload) {
+  send_option(stream, option, payload);
+  while (true) {
+    OptionReplyHeader header;
+    CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));
+    if (header.magic != kOptionReplyMagic || (header.type & kOptionErrorBit) != 0 ||
+        header.length > 2 * kMaxStringLength) {
+      co_return make_error(ErrorCode::kUnsupported, "the server did not accept NBD option {}",
+                           std::to_underlying(option));
+    }
+    const Buffer body = Buffer::allocate(header.length);
+    CO_RETURN_IF_ERROR(co_await stream.read_exactly(body.get_bytes()));
+    if (header.type == std::to_underlying(OptionReply::kAck)) {
+      co_return Status();
+    }
+  }
+}
+
+}  // namespace caldera::nbd

@@ -1,0 +1,101 @@
+"""NBD over TLS, with standard clients."""
+
+import json
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import nbd
+import pytest
+
+from harness.client import assert_same_data, generate_data
+from harness.cluster import MIB, Cluster
+from harness.gateway_group import GROUP_NAME, run_gateway_group
+from harness.load import run_bench, run_tool
+from harness.waiting import wait_until
+
+VOLUME_SIZE = 8 * MIB
+
+
+@pytest.fixture
+def certificates(cluster: Cluster, scratch_directory: Path) -> Path:
+    """Makes the gateways require TLS, and returns the directory that clients need."""
+    names = cluster.get_node_names("gateway")
+    for name in names:
+        cluster.set_config_value(name, "nbd_tls", "required")
+    cluster.kill_nodes(*names)
+    cluster.start_nodes(*names)
+    cluster.run("volume", "create", "vm", "--size", VOLUME_SIZE)
+    for name in names:
+        wait_until(lambda: cluster.attach("vm", "--force", "--gateway", name).startswith("nbds:"),
+                   f"{name} has registered its setting")
+    shutil.copy(cluster.directory / "credentials/authority.crt", scratch_directory / "ca-cert.pem")
+    return scratch_directory
+
+
+def get_qemu_options(uri: str, certificates: Path) -> list[str]:
+    """Returns the credentials object and the image options. QEMU does not parse nbds:// URIs."""
+    parts = urlsplit(uri)
+    return [f"--object=tls-creds-x509,id=tls,endpoint=client,dir={certificates}",
+            f"driver=nbd,server.type=inet,server.host={parts.hostname},server.port={parts.port},"
+            f"export={parts.path[1:]},tls-creds=tls"]
+
+
+def assert_tools_copy_data(write_uri: str, read_uri: str, certificates: Path) -> None:
+    data = generate_data(VOLUME_SIZE, write_uri)
+    source, copy = certificates / "source.raw", certificates / "copy.raw"
+    source.write_bytes(data)
+    credentials, image = get_qemu_options(write_uri, certificates)
+    run_tool("qemu-img", "convert", credentials, "-n", "-f", "raw", "--target-image-opts", source,
+             image)
+    run_tool("nbdcopy", f"{read_uri}?tls-certificates={certificates}", copy)
+    assert_same_data(copy.read_bytes(), data)
+
+
+@pytest.mark.sanitized
+@pytest.mark.threaded
+def test_clients_use_tls(cluster: Cluster, certificates: Path) -> None:
+    uri = cluster.attach("vm")
+    info = json.loads(run_tool("nbdinfo", "--json", f"{uri}?tls-certificates={certificates}"))
+    assert (info["TLS"], info["exports"][0]["export-size"]) == (True, VOLUME_SIZE)
+    assert_tools_copy_data(uri, uri, certificates)
+
+    cluster.run("volume", "import", certificates / "source.raw", "imported")
+    cluster.run("volume", "export", "imported", certificates / "exported.raw")
+    assert_same_data((certificates / "exported.raw").read_bytes(),
+                     (certificates / "source.raw").read_bytes())
+    run_bench([uri], "--config", cluster.directory / "client.toml", "--writes=0.5", "--duration=1")
+
+    arguments = cluster.attach("vm", "--format=qemu").replace("/etc/pki/qemu", str(certificates))
+    monitor_output = run_tool("qemu-system-x86_64", "-S", "-nodefaults", "-display", "none",
+                              "-monitor", "stdio", *shlex.split(arguments),
+                              input="info block\nquit\n")
+    assert "disk0" in monitor_output
+    assert "tls='yes'" in cluster.attach("vm", "--format=libvirt")
+
+
+def test_plaintext_and_wrong_secret_are_refused(cluster: Cluster, certificates: Path) -> None:
+    uri = cluster.attach("vm")
+    for handshake_flags in (nbd.HANDSHAKE_FLAG_MASK, 0):  # GO, and EXPORT_NAME.
+        handle = nbd.NBD()
+        handle.set_handshake_flags(handshake_flags)
+        with pytest.raises(nbd.Error):
+            handle.connect_uri(uri.replace("nbds:", "nbd:"))
+    wrong_uri = uri[:-1] + "01"[uri[-1] == "0"]
+    assert subprocess.run(["nbdinfo", "--size", f"{wrong_uri}?tls-certificates={certificates}"],
+                          capture_output=True).returncode == 1
+
+
+@pytest.mark.sanitized
+@pytest.mark.threaded
+def test_group_forwards_tls(cluster: Cluster, certificates: Path) -> None:
+    with run_gateway_group(cluster):
+        parts = urlsplit(cluster.attach("vm", "--force", "--gateway", GROUP_NAME))
+        assert parts.scheme == "nbds"
+        first, second = (f"nbds://{cluster.get_nodes()[name]['host']}:10809{parts.path}"
+                         for name in cluster.get_node_names("gateway"))
+        assert_tools_copy_data(first, second, certificates)
+        assert_tools_copy_data(second, first, certificates)
+    assert "NBD connection forwarded" in cluster.read_logs()["gateway-1"]

@@ -11,6 +11,7 @@ import pytest
 from harness.api import ApiClient
 from harness.client import Client, assert_contents, generate_data
 from harness.cluster import MIB, Cluster, run_caldera
+from promises.faults import get_leader_names
 
 VOLUME = "/v1/volumes/vm"
 SNAPSHOT = f"{VOLUME}/snapshots/first"
@@ -61,6 +62,34 @@ def test_volume_lifecycle(cluster: Cluster) -> None:
     other_api.call("POST", "/v1/nodes/storage-3/drain")
     assert other_api.call("GET", "/v1/nodes?search=storage-3")["items"][0]["state"] != "active"
     assert_error(other_api, 409, "worker-0", "DELETE", "/v1/nodes/worker-0")
+
+
+@pytest.mark.sanitized
+def test_idempotency_key_holds_across_servers_and_leaders(cluster: Cluster) -> None:
+    def send_request(node_name: str, key: str, path: str, body: str) -> tuple[int, str]:
+        api = ApiClient(cluster, node_name=node_name)
+        response = api.send_request("POST", path, body, {"Authorization": f"Bearer {api.token}",
+                                                         "Idempotency-Key": key})
+        return response.status, response.text
+
+    leaders = get_leader_names(cluster)
+    other = next(name for name in cluster.get_node_names("metadata") if name not in leaders)
+    creation = '{"name": "vm", "size_bytes": 1048576}'
+    attach_request = ("attach", f"{VOLUME}/attach", '{"force": true}')
+    assert send_request(leaders[0], "create", "/v1/volumes", creation) == (204, "")
+    attachment = send_request(leaders[0], *attach_request)
+
+    cluster.kill_nodes(*leaders)
+    reordered_creation = '{"size_bytes": 1048576, "name": "vm"}'
+    assert send_request(other, "create", "/v1/volumes", reordered_creation) == (204, "")
+    assert send_request(other, *attach_request) == attachment
+    assert_contents(json.loads(attachment[1])["uri"], bytes(MIB))
+    for key, body, status, message in [
+            ("new", creation, 409, "already exists"), ("k" * 129, creation, 400, "idempotency key"),
+            ("create", creation.replace("vm", "other"), 409, "another request")]:
+        actual_status, text = send_request(other, key, "/v1/volumes", body)
+        assert actual_status == status and message in text
+    assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["vm"]
 
 
 def test_tokens_and_audit_log(cluster: Cluster) -> None:
@@ -115,6 +144,7 @@ def test_invalid_requests(cluster: Cluster) -> None:
     assert_error(api, 400, "name", "GET", "/v1/volumes/%ff%00")
     assert_error(api, 400, "force", "POST", f"{VOLUME}/attach?force=true")
     assert_error(api, 400, "at most", "PUT", f"{VOLUME}/limits", '{"iops": 4294967296}')
+    assert_error(api, 400, "interval", "GET", "/v1/top?interval_seconds=0")
     assert_error(api, 400, "role", "GET", "/v1/metrics?role=disk")
     assert_error(api, 404, "/v2/volumes", "GET", "/v2/volumes")
     assert_error(api, 413, "body", "POST", "/v1/volumes", bytes(MIB))
@@ -140,6 +170,7 @@ def test_paging_and_schemas(cluster: Cluster) -> None:
     schemas = document["components"]["schemas"]
     examples = {"SnapshotSet": api.call("POST", "/v1/snapshots", name="all"),
                 "Attachment": api.call("POST", "/v1/volumes/vm-0000/attach"),
+                "Activity": api.call("GET", "/v1/top?interval_seconds=1"),
                 "Status": api.call("GET", "/v1/status")}
     for name in ("Node", "Snapshot", "Volume"):
         examples[f"{name}Page"] = api.call("GET", f"/v1/{name.lower()}s?limit=20")

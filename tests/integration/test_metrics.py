@@ -1,13 +1,17 @@
-"""The Prometheus metrics and their rules."""
+"""The Prometheus metrics and their rules, `caldera top`, and the logs."""
 
+import json
 import re
 import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness.api import ApiClient
 from harness.client import Client, expect_nbd_error
 from harness.cluster import KIB, MIB, REPOSITORY_DIRECTORY, Cluster
+from harness.load import repeat_in_background
 from harness.waiting import wait_until
 
 PROMETHEUS_DIRECTORY = REPOSITORY_DIRECTORY / "deploy/prometheus"
@@ -34,6 +38,11 @@ def test_metrics_follow_requests_and_failures(cluster: Cluster) -> None:
         histogram = "caldera_nbd_request_duration_seconds"
         assert metrics[f'{histogram}_bucket{{{labels},le="+Inf"}}'] == request_count
         assert metrics[f"{histogram}_sum{{{labels}}}"] > 0
+    stages = set(re.findall(r'stage_duration_seconds_count.*role="(\w+)",stage="(\w+)"',
+                            "\n".join(metrics)))
+    assert stages >= {("gateway", "write_queue"), ("gateway", "journal_append"),
+                      ("gateway", "commit"), ("storage", "storage_append"),
+                      ("storage", "log_write"), ("metadata", "raft_commit")}
     for name, node in cluster.get_nodes().items():
         series = f'caldera_rpc_messages_sent_total{{node="{name}",role="{node["role"]}"}}'
         wait_until(lambda: api.get_metrics().get(series), series)
@@ -51,6 +60,48 @@ def test_metrics_follow_requests_and_failures(cluster: Cluster) -> None:
     assert "caldera_raw_used_bytes" not in api.get_metrics()
 
 
+@pytest.mark.threaded
+def test_top_ranks_volumes_and_names_a_paused_node(cluster: Cluster) -> None:
+    busy, quiet, _idle = (Client(cluster.create_attached_volume(name, MIB))
+                          for name in ("busy", "quiet", "idle"))
+
+    def send_requests() -> None:
+        for _ in range(5):
+            busy.write(0, b"x" * 8 * KIB)
+        quiet.read(0, 4 * KIB)
+
+    cluster.pause_nodes("worker-0")
+    with repeat_in_background(send_requests):
+        report = cluster.run_json("top", "--interval", 3, "--rows", 4)
+        assert "busy" in cluster.run("top", "--interval", 1).stdout
+
+    first, second = report["volumes"]
+    assert (first["name"], second["name"]) == ("busy", "quiet")
+    assert first["reads"]["per_second"] == second["writes"]["per_second"] == 0
+    assert first["writes"]["bytes_per_second"] == pytest.approx(
+        first["writes"]["per_second"] * 8 * KIB, abs=8 * KIB)
+    latencies = [max(node["reads"]["mean_ms"], node["writes"]["mean_ms"])
+                 for node in report["nodes"]]
+    assert len(latencies) == 4 and latencies == sorted(latencies, reverse=True)
+    assert "worker-0" in report["unresponsive_nodes"]
+    assert report["write_amplification"] > 1
+
+
+def test_json_logs(cluster: Cluster) -> None:
+    cluster.stop_all()
+    for name, node in cluster.get_nodes().items():
+        cluster.set_config_value(name, "log_format", "json")
+        cluster.set_config_value(name, "log_level", "debug")
+        Path(node["log_file"]).unlink()
+    cluster.start_all()
+    Client(cluster.create_attached_volume("vm", MIB))
+
+    records = [json.loads(line) for log in cluster.read_logs().values()
+               for line in log.splitlines()]
+    assert all(record.keys() >= {"time", "level", "event"} for record in records)
+    assert {record["name"] for record in records if record["event"] == "volume opened"} == {"vm"}
+
+
 def test_promtool_accepts_configuration_and_rules(scratch_directory: Path) -> None:
     shutil.copytree(PROMETHEUS_DIRECTORY, scratch_directory, dirs_exist_ok=True)
     for name in ("read-only.token", "authority.crt"):
@@ -60,5 +111,7 @@ def test_promtool_accepts_configuration_and_rules(scratch_directory: Path) -> No
 
 
 def test_each_alert_has_a_runbook_entry() -> None:
-    manual = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
-    assert re.findall(r"(?m)^### (Caldera\w+)$", manual) == re.findall(r"alert: (\w+)", RULES)
+    manual = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text()
+    alerts = re.findall(r"alert: (\w+)", RULES)
+    assert re.findall(r"(?m)^## (Caldera\w+)$", manual) == alerts
+    assert re.findall(r"runbook: docs/runbooks.md#(\w+)", RULES) == list(map(str.lower, alerts))

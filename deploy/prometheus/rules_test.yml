@@ -24,7 +24,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: caldera, node: storage-0, severity: warning}
-            exp_annotations: {summary: storage-0 is down.}
+            exp_annotations:
+              summary: storage-0 is down.
+              runbook: docs/runbooks.md#calderanodedown
 
   - name: only a repair without progress is stalled
     interval: 1m
@@ -36,4 +38,30 @@ tests:
         eval_time: 1h
         exp_alerts:
           - exp_labels: {job: caldera-constant, severity: warning}
-            exp_annotations: {summary: "7 chunks await repair, and the count does not fall."}
+            exp_annotations:
+              summary: 7 chunks await repair, and the count does not fall.
+              runbook: docs/runbooks.md#calderarepairstalled
+
+  - name: only a node far above the median is slow
+    interval: 1m
+    input_series:
+      - series: caldera_stage_duration_seconds_sum{job="caldera",node="a",stage="storage_append"}
+        values: 0+25x30
+      - series: caldera_stage_duration_seconds_count{job="caldera",node="a",stage="storage_append"}
+        values: 0+1000x30
+      - series: caldera_stage_duration_seconds_sum{job="caldera",node="b",stage="storage_append"}
+        values: 0+30x30
+      - series: caldera_stage_duration_seconds_count{job="caldera",node="b",stage="storage_append"}
+        values: 0+1000x30
+      - series: caldera_stage_duration_seconds_sum{job="caldera",node="c",stage="storage_append"}
+        values: 0+200x30
+      - series: caldera_stage_duration_seconds_count{job="caldera",node="c",stage="storage_append"}
+        values: 0+1000x30
+    alert_rule_test:
+      - alertname: CalderaNodeSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: caldera, node: c, stage: storage_append, severity: warning}
+            exp_annotations:
+              summary: c is much slower than the other storage nodes.
+              runbook: docs/runbooks.md#calderanodeslow

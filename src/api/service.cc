@@ -13,6 +13,9 @@ namespace {
 // An operation loads the view when it needs a shard that it does not know.
 constexpr Duration kViewRefreshInterval = 30s;
 
+// Clients without a token must not be able to fill the log.
+constexpr Duration kRefusalLogInterval = 10s;
+
 const Counter kRequests("api_requests");
 const Counter kUnauthorizedRequests("api_requests_unauthorized");
 
@@ -112,6 +115,10 @@ Task<HttpResponse> Service::handle_request(const HttpRequest& request) {
   const std::optional<AccessLevel> level = options_.tokens.authenticate(request.authorization);
   if (!level) {
     kUnauthorizedRequests.add();
+    if (get_time() >= next_refusal_log_time_) {
+      next_refusal_log_time_ = get_time() + kRefusalLogInterval;
+      log_warning("api request refused: peer={}", request.peer);
+    }
     co_return make_unauthorized_response();
   }
   if (is_read_only) {

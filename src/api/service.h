@@ -34,6 +34,7 @@ class Service {
   ServiceOptions options_;
   ClusterClient cluster_;
   Semaphore operation_slots_;
+  Instant next_refusal_log_time_ = Instant::min();
 };
 
 }  // namespace caldera::api

@@ -5,7 +5,7 @@
 
 #include "api/metric_writer.h"
 #include "base/request_counters.h"
-#include "management/node_counters.h"
+#include "management/statistics_client.h"
 #include "management/status.h"
 #include "protocol/geometry.h"
 
@@ -100,12 +100,12 @@ void add_request_metrics(MetricWriter& writer, const RequestTotals& totals,
                     totals.error_count);
 }
 
-Task<> collect_node_metrics(management::Context context, const NodeInfo& node,
+Task<> collect_node_metrics(management::StatisticsClient& client, const NodeInfo& node,
                             MetricWriter& writer) {
   const std::string labels = format_label("node", node.name) + "," +
                              format_label("role", management::format_node_role(node.role));
   add_node_metrics(writer, node, labels + "," + format_label("rack", node.rack));
-  Result<CounterValues> counters = co_await management::fetch_node_counters(context, node);
+  Result<CounterValues> counters = co_await client.fetch_counters(node);
   add_gauge(writer, "node_scraped", "Whether the node returned its counters.", counters.has_value(),
             labels);
   if (!counters) {
@@ -141,10 +141,11 @@ Task<Result<std::string>> collect_metrics(management::Context context,
   const ClusterStatus status = co_await management::get_status(context);
   MetricWriter writer;
   add_cluster_metrics(writer, status);
+  management::StatisticsClient client(context);
   TaskScope tasks;
   for (const NodeInfo& node : status.nodes) {
     if (is_selected(node.role) && node.state != management::NodeState::kRetired) {
-      tasks.spawn(collect_node_metrics(context, node, writer));
+      tasks.spawn(collect_node_metrics(client, node, writer));
     }
   }
   co_await tasks.join();

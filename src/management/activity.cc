@@ -2,8 +2,7 @@
 
 #include "base/duration_histogram.h"
 #include "base/hash_map.h"
-#include "management/node_counters.h"
-#include "protocol/activity_methods.h"
+#include "management/statistics_client.h"
 #include "runtime/task_scope.h"
 
 namespace caldera::management {
@@ -14,6 +13,7 @@ using Requests = proto::VolumeActivity::Requests;
 struct Sample {
   CounterValues counters;
   proto::VolumeActivity activity;
+  Instant time;
 };
 
 // The increases of all nodes during the interval.
@@ -25,16 +25,13 @@ struct Measurement {
   uint64_t disk_bytes_written = 0;
 };
 
-Task<Result<Sample>> fetch_sample(Context context, const NodeInfo& node) {
+Task<Result<Sample>> fetch_sample(StatisticsClient& client, const NodeInfo& node) {
   Sample sample;
-  CO_ASSIGN_OR_RETURN(sample.counters, co_await fetch_node_counters(context, node));
+  CO_ASSIGN_OR_RETURN(sample.counters, co_await client.fetch_counters(node));
   if (node.role == NodeRole::kGateway) {
-    CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
-    CO_ASSIGN_OR_RETURN(auto response, co_await context.cluster.get_rpc().call(
-                                           address, methods::kGetVolumeActivity, {}, {},
-                                           {.timeout = kStatisticsTimeout}));
-    sample.activity = std::move(response.body);
+    CO_ASSIGN_OR_RETURN(sample.activity, co_await client.fetch_volume_activity(node));
   }
+  sample.time = get_time();
   co_return sample;
 }
 
@@ -78,7 +75,7 @@ Duration get_highest_mean(const NodeLatency& latency) {
 }
 
 void add_volumes(const NodeInfo& gateway, const proto::VolumeActivity& earlier,
-                 const proto::VolumeActivity& later, Measurement& measurement) {
+                 const proto::VolumeActivity& later, Duration interval, ActivityReport& report) {
   HashMap<uint64_t, proto::VolumeActivity::Volume> baselines;  // 0 for a newly opened volume.
   for (const auto& volume : earlier.volumes()) {
     baselines[volume.serial()] = volume;
@@ -86,15 +83,16 @@ void add_volumes(const NodeInfo& gateway, const proto::VolumeActivity& earlier,
   for (const auto& volume : later.volumes()) {
     const auto& baseline = baselines[volume.serial()];
     VolumeLoad load{volume.name(), gateway.name,
-                    summarize_requests(baseline.reads(), volume.reads(), measurement.interval),
-                    summarize_requests(baseline.writes(), volume.writes(), measurement.interval)};
+                    summarize_requests(baseline.reads(), volume.reads(), interval),
+                    summarize_requests(baseline.writes(), volume.writes(), interval)};
     if (get_request_rate(load) > 0) {
-      measurement.report.volumes.push_back(std::move(load));
+      report.volumes.push_back(std::move(load));
     }
   }
 }
 
-void add_counters(const NodeInfo& node, CounterValues increases, Measurement& measurement) {
+void add_counters(const NodeInfo& node, CounterValues increases, Duration interval,
+                  Measurement& measurement) {
   std::map<std::string, DurationTotals> stages = StageHistogram::extract_stages(increases);
   for (const auto& [stage, totals] : stages) {
     measurement.stages[{node.role, stage}] += totals;
@@ -104,20 +102,21 @@ void add_counters(const NodeInfo& node, CounterValues increases, Measurement& me
     measurement.disk_bytes_written += increases["disk_bytes_written"];
   }
   const char* write_stage = node.role == NodeRole::kStorage ? "storage_append" : "log_write";
-  NodeLatency latency{node, summarize_stage(stages["storage_read"], measurement.interval),
-                      summarize_stage(stages[write_stage], measurement.interval)};
+  NodeLatency latency{node, summarize_stage(stages["storage_read"], interval),
+                      summarize_stage(stages[write_stage], interval)};
   if (latency.reads.per_second + latency.writes.per_second > 0) {
     measurement.report.nodes.push_back(std::move(latency));
   }
 }
 
-Task<> measure_node(Context context, const NodeInfo& node, Measurement& measurement) {
-  if (const Result<Sample> earlier = co_await fetch_sample(context, node)) {
+Task<> measure_node(StatisticsClient& client, const NodeInfo& node, Measurement& measurement) {
+  if (const Result<Sample> earlier = co_await fetch_sample(client, node)) {
     co_await sleep_for(measurement.interval);
-    Result<Sample> later = co_await fetch_sample(context, node);
+    Result<Sample> later = co_await fetch_sample(client, node);
     if (later && subtract_counters(later->counters, earlier->counters)) {
-      add_volumes(node, earlier->activity, later->activity, measurement);
-      add_counters(node, std::move(later->counters), measurement);
+      const Duration interval = later->time - earlier->time;
+      add_volumes(node, earlier->activity, later->activity, interval, measurement.report);
+      add_counters(node, std::move(later->counters), interval, measurement);
       co_return;
     }
   }
@@ -139,10 +138,11 @@ Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions o
   }
   CO_ASSIGN_OR_RETURN(const std::vector<NodeInfo> nodes, co_await list_nodes(context));
   Measurement measurement{.interval = std::chrono::seconds(options.interval_seconds)};
+  StatisticsClient client(context);
   TaskScope tasks;
   for (const NodeInfo& node : nodes) {
     if (node.state != NodeState::kRetired) {
-      tasks.spawn(measure_node(context, node, measurement));
+      tasks.spawn(measure_node(client, node, measurement));
     }
   }
   co_await tasks.join();

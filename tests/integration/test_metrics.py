@@ -73,7 +73,8 @@ def test_top_ranks_volumes_and_names_a_paused_node(cluster: Cluster) -> None:
     cluster.pause_nodes("worker-0")
     with repeat_in_background(send_requests):
         report = cluster.run_json("top", "--interval", 3, "--rows", 4)
-        assert "busy" in cluster.run("top", "--interval", 1).stdout
+        table = cluster.run("top", "--interval", 1).stdout
+    assert "busy" in table, table
 
     first, second = report["volumes"]
     assert (first["name"], second["name"]) == ("busy", "quiet")

@@ -1,0 +1,40 @@
+#include "management/statistics_client.h"
+
+#include "protocol/activity_methods.h"
+#include "rpc/builtin_methods.h"
+
+namespace caldera::management {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+
+}  // namespace
+
+template <typename Request, typename Response>
+Task<Result<Response>> StatisticsClient::call_node(const NodeInfo& node,
+                                                   rpc::Method<Request, Response> method) {
+  if (!node.is_up) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} is down", node.name);
+  }
+  CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
+  const Semaphore::Permit slot = co_await call_slots_.acquire();
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await rpc_.call(address, method, {}, {}, {.timeout = kCallTimeout}));
+  co_return std::move(response.body);
+}
+
+Task<Result<CounterValues>> StatisticsClient::fetch_counters(const NodeInfo& node) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await call_node(node, rpc::kGetCounters));
+  CounterValues values;
+  for (const auto& counter : response.counters()) {
+    values[counter.name()] = counter.value();
+  }
+  co_return values;
+}
+
+Task<Result<proto::VolumeActivity>> StatisticsClient::fetch_volume_activity(
+    const NodeInfo& gateway) {
+  return call_node(gateway, methods::kGetVolumeActivity);
+}
+
+}  // namespace caldera::management

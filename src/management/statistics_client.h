@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/counters.h"
+#include "management/nodes.h"
+#include "protocol/activity.pb.h"
+#include "runtime/semaphore.h"
+
+namespace caldera::management {
+
+// Fetches statistics from many nodes concurrently. A call fails at once if the cluster considers
+// its node down, and otherwise a second after it has started.
+class StatisticsClient {
+ public:
+  explicit StatisticsClient(Context context) : rpc_(context.cluster.get_rpc()) {}
+
+  Task<Result<CounterValues>> fetch_counters(const NodeInfo& node);
+  Task<Result<proto::VolumeActivity>> fetch_volume_activity(const NodeInfo& gateway);
+
+ private:
+  // The TLS handshakes with 1,000 nodes at once would outlast their timeouts.
+  static constexpr size_t kMaxConcurrentCallCount = 128;
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_node(const NodeInfo& node, rpc::Method<Request, Response> method);
+
+  rpc::Client& rpc_;
+  Semaphore call_slots_{kMaxConcurrentCallCount};
+};
+
+}  // namespace caldera::management

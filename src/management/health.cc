@@ -51,7 +51,7 @@ void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status
 
 std::string_view get_advice_for_down_nodes(NodeRole role) {
   constexpr std::array kAdvice{
-      "Start them, or replace their disks; until then, workers rebuild their fragments elsewhere",
+      "Start them, or drain and remove those that will not return",
       "Start them; a node that has just started needs no action",
       "Start them, or move their volumes with 'caldera volume attach --force'",
       "Start them, or forget them with 'caldera node remove'"};

@@ -46,6 +46,16 @@ Task<Response> lose_response(const RepeatableOperation& operation, Response& los
   co_return make_error(ErrorCode::kUnavailable, "crashed");
 }
 
+// Before the first attempt of "key" validates anything, a second one takes effect and crashes.
+Task<Response> run_after_other_attempt(const RepeatableOperation& operation,
+                                       Response& lost_response, Context context) {
+  if (!context.is_repeated()) {
+    std::ignore = co_await run_idempotently(
+        context, "key", "", std::bind_front(lose_response, operation, std::ref(lost_response)));
+  }
+  co_return co_await operation(context);
+}
+
 // Every operation that a plain retry would refuse or apply again, in an order in which all succeed.
 std::vector<RepeatableOperation> list_operations() {
   const SnapshotName snapshot{"vm", "first"};
@@ -118,13 +128,8 @@ TEST_F(IdempotencyTest, ConcurrentAttemptsAgree) {
 TEST_F(IdempotencyTest, FirstAttemptDoesNotReportTheEffectOfALaterOneAsConflict) {
   const RepeatableOperation create = bind_operation(create_volumes, {"vm"}, kGiB);
   Response lost_response;
-  const auto create_after_other_attempt = [&](Context context) -> Task<Response> {
-    if (!context.is_repeated()) {
-      std::ignore = co_await run_idempotently(
-          context, "key", "", std::bind_front(lose_response, create, std::ref(lost_response)));
-    }
-    co_return co_await create(context);
-  };
+  const RepeatableOperation create_after_other_attempt =
+      std::bind_front(run_after_other_attempt, create, std::ref(lost_response));
   EXPECT_EQ(run(run_idempotently, "key", "", create_after_other_attempt).value().status(), 200);
   EXPECT_EQ(lost_response.value().status(), 200);
 }

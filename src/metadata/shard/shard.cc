@@ -8,6 +8,9 @@
 namespace caldera {
 namespace {
 
+// In a large cluster few chunks are on a given node, and skipping one takes a few nanoseconds.
+constexpr size_t kScannedChunksPerItem = 8;
+
 // A larger range is left out of the response to a destage, and is loaded only if it is read.
 constexpr size_t kMaxReturnedChunkCount = 1024;
 
@@ -150,7 +153,8 @@ Task<Result<proto::ListReferencesResponse>> Shard::list_references(
   CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
   const Semaphore::Permit permit = co_await reference_scans_.acquire();
   co_await yield_to_loop();
-  co_return queries::list_references(get_state(), request, options_.page_size);
+  co_return queries::list_references(get_state(), request,
+                                     kScannedChunksPerItem * options_.page_size);
 }
 
 Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesRequest request) {

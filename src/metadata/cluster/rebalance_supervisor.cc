@@ -39,37 +39,40 @@ Task<Result<uint64_t>> count_exposed_chunks(const ClusterContext& context) {
   co_return chunk_count;
 }
 
-// Remembers the lowest value of a figure that progress reduces.
-struct Minimum {
-  void record_value(uint64_t new_value) {
-    if (new_value < value) {
-      *this = {new_value, get_time()};
+// Follows a figure that a rebalance reduces to 0.
+class Progress {
+ public:
+  explicit Progress(Duration stall_timeout) : stall_timeout_(stall_timeout) {}
+
+  // Returns whether `value` is 0, or has reached no new minimum within the timeout.
+  bool record_value(uint64_t value) {
+    if (value < min_value_) {
+      min_value_ = value;
+      min_value_time_ = get_time();
     }
+    return value == 0 || get_time() - min_value_time_ >= stall_timeout_;
   }
 
-  uint64_t value = UINT64_MAX;
-  Instant time = get_time();
+ private:
+  Duration stall_timeout_;
+  uint64_t min_value_ = UINT64_MAX;
+  Instant min_value_time_;
 };
 
 Task<Status> supervise_rebalance(const ClusterContext& context) {
-  Minimum min_imbalance;
-  Minimum min_exposure;
-  const auto is_stalled = [&] {
-    return get_time() - std::max(min_imbalance.time, min_exposure.time) >=
-           context.options.rebalance_stall_timeout;
-  };
+  Progress balance(context.options.rebalance_stall_timeout);
+  Progress exposure(context.options.rebalance_stall_timeout);
   while (is_rebalancing(context.get_state())) {
     CO_RETURN_IF_ERROR(
         co_await context.cluster.refresh_view(get_time() + context.options.node_timeout));
     const uint64_t imbalance_bytes = compute_imbalance_bytes(context.cluster);
-    min_imbalance.record_value(imbalance_bytes);
-    if (imbalance_bytes == 0 || is_stalled()) {
-      CO_ASSIGN_OR_RETURN(const uint64_t exposed_count, co_await count_exposed_chunks(context));
-      min_exposure.record_value(exposed_count);
+    std::optional<uint64_t> exposed_count;
+    if (balance.record_value(imbalance_bytes)) {
+      CO_ASSIGN_OR_RETURN(exposed_count, co_await count_exposed_chunks(context));
     }
-    if ((imbalance_bytes == 0 && min_exposure.value == 0) || is_stalled()) {
+    if (exposed_count && exposure.record_value(*exposed_count)) {
       log_info("rebalance ends: imbalance_bytes={} exposed_chunk_count={}", imbalance_bytes,
-               min_exposure.value);
+               *exposed_count);
       proto::ClusterCommand command;
       command.mutable_set_rebalance()->set_is_running(false);
       co_return co_await propose_cluster_command(context.group, std::move(command));

@@ -63,7 +63,7 @@ void assess_racks(ClusterStatus& status) {
   std::map<std::string, std::vector<bool>> liveness_by_rack;
   for (const NodeInfo& node : status.nodes) {
     if (node.role == NodeRole::kStorage && node.state != NodeState::kRetired) {
-      liveness_by_rack[node.rack].push_back(node.is_up);
+      liveness_by_rack[node.rack].push_back(node.is_up || node.maintenance_end_time);
     }
   }
   std::vector<std::string> names;
@@ -91,6 +91,12 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
   std::map<std::pair<std::string, std::string_view>, std::vector<std::string>> names_by_problem;
   for (const NodeInfo& node : status.nodes) {
     if (node.is_up || node.state == NodeState::kRetired) {
+      continue;
+    }
+    if (node.maintenance_end_time) {
+      names_by_problem[{"These storage nodes are down for maintenance",
+                        "Their repair is deferred until it ends"}]
+          .push_back(node.name);
       continue;
     }
     const bool is_flapping = node.role == NodeRole::kStorage && flapping_names.contains(node.name);

@@ -13,7 +13,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       log.NBD_connection_forwarded operation.atomic_snapshot operation.diff
       operation.limit operation.move operation.rename rpc.flatten.conflict rpc.flatten.ok
       operation.drain process.journal_hedges rpc.commit.session_closed rpc.compact.conflict
-      rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok)
+      rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok operation.cancel_drain)
   add_test(NAME cluster_simulation
            COMMAND cluster_simulation --seeds 1-500 --require ${required_counters})
 else()

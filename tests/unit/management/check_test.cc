@@ -4,6 +4,7 @@
 #include "management/attachments.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
+#include "management/rebalance.h"
 #include "management/status.h"
 #include "management/volumes.h"
 #include "protocol/export_name.h"
@@ -47,10 +48,10 @@ class CheckTest : public ClusterFixture {
     chunk = get_client_process().run(create_written_volume("vm")).value();
   }
 
-  Task<Result<WrittenChunk>> write_chunk() {
-    return io_->writer.write_chunk(*session,
-                                   {make_filled_buffer(kChunkBlockCount * kBlockSize, kDataByte)},
-                                   proto::SPACE_CLASS_USER);
+  Task<Result<WrittenChunk>> write_chunk(uint32_t block_count = kChunkBlockCount) {
+    return io_->writer.write_chunk(
+        *session, {make_filled_buffer(size_t{block_count} * kBlockSize, kDataByte)},
+        proto::SPACE_CLASS_USER);
   }
 
   // Creates a detached volume whose map references one new chunk.
@@ -211,6 +212,24 @@ TEST_F(CheckTest, DrainIsCancellableWhileOneShardHasNoReference) {
   EXPECT_EQ(run(list_drains).value().at(0).fragment_count, 1);
   ASSERT_THAT(run(cancel_drain, selection), is_success());
   EXPECT_THAT(run(list_drains).value(), testing::IsEmpty());
+}
+
+TEST_F(CheckTest, RebalanceWithoutAWorkerEndsAfterOneStallTimeout) {
+  get_process("storage-0").crash();
+  simulator.run_for(5s);
+  for (int count = 0; count < 2; ++count) {
+    get_client_process().create<WrittenChunk>(
+        get_client_process().run(write_chunk(kMaxChunkBlockCount)).value());
+  }
+  get_process("storage-0").restart();
+  simulator.run_for(5s);
+  ASSERT_THAT(run(set_rebalance_running, true), is_success());
+  simulator.run_for(110s);
+  EXPECT_TRUE(run(get_rebalance_status).value().is_running);
+  simulator.run_for(20s);
+  const RebalanceStatus status = run(get_rebalance_status).value();
+  EXPECT_FALSE(status.is_running);
+  EXPECT_GT(status.imbalance_bytes, 0);
 }
 
 TEST_F(CheckTest, StopMustLeaveEightFragments) {

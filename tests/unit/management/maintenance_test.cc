@@ -55,6 +55,12 @@ TEST_F(MaintenanceTest, NodeInMaintenanceCountsAsStoppedUntilItExpires) {
   EXPECT_THAT(list_stop_problems({"storage-0"}), IsEmpty());
 }
 
+TEST_F(MaintenanceTest, StatusExplainsANodeThatIsDownForMaintenance) {
+  ASSERT_THAT(run(start_maintenance, first, 1min), is_success());
+  crash_and_wait("storage-0");
+  EXPECT_THAT(run(get_status).problems, ElementsAre(HasSubstr("for maintenance: storage-0")));
+}
+
 TEST_F(MaintenanceTest, RejectsInvalidArguments) {
   EXPECT_THAT(run(start_maintenance, first, 0s),
               is_error(ErrorCode::kInvalidArgument, "0 seconds"));

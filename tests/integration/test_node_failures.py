@@ -193,20 +193,28 @@ def test_restart_of_a_storage_node_moves_almost_nothing(cluster):
     assert cluster.get_counter("network_bytes_sent", role="worker") - sent_bytes < 8 * MIB
 
 
-def test_lost_storage_node_is_rebuilt_while_hundreds_of_volumes_are_busy(cluster):
+def test_lost_storage_node_is_rebuilt_while_hundreds_of_volumes_are_busy(cluster, record_property):
     volume = create_populated_volume(cluster)
     names = [f"busy{index}" for index in range(200)]
     cluster.run("volume", "create", *names, "--size", "512K")
     uris = cluster.run("volume", "attach", *names).stdout.split()
+    figures = []
 
-    with repeat_in_background(
-            lambda: run_bench(uris, "--prefill", "--writes=0.5", "--rate=500", "--duration=10")):
+    def count_elections():
+        return sum(log.count("is_leader=true") for log in cluster.read_logs().values())
+
+    election_count = count_elections()
+    with repeat_in_background(lambda: figures.append(
+            run_bench(uris, "--prefill", "--writes=0.5", "--rate=500", "--duration=10"))):
         cluster.kill_nodes("storage-0")
         status = wait_until(lambda: (status := cluster.get_status())["health"] != "ok" and status,
                             "the node is down")
         assert status["degraded_chunk_count"] > 0
         wait_until(lambda: cluster.get_status()["degraded_chunk_count"] == 0, "repair completes")
 
+    record_property("write_p99_ms", max(run["writes"]["p99_ms"] for run in figures))
+    record_property("worker_bytes_sent", cluster.get_counter("network_bytes_sent", role="worker"))
+    record_property("election_count", count_elections() - election_count)
     assert_tolerates_three_more_failures(cluster, volume)
 
 

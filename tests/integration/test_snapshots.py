@@ -151,14 +151,19 @@ def test_snapshot_during_a_stalled_write_holds_written_values(cluster):
                      first + bytes(BLOCK_SIZE))
 
 
-def test_snapshot_of_all_volumes_applies_once_across_leader_changes(cluster):
+def test_snapshot_of_all_volumes_applies_once_across_leader_changes(cluster, record_property):
     names = [f"vm{index}" for index in range(100)]
     cluster.run("volume", "create", *names, "--size", "1M")
     volume = create_populated_volume(cluster, size="8M")
     metadata_nodes = cluster.get_node_names("metadata")
+    write_times = []
+
+    def write_block():
+        volume.modify(1)
+        write_times.append(time.monotonic())
 
     # Each node is paused once, so every leader holds requests whose replies come too late.
-    with repeat_in_background(lambda: volume.modify(1)), ThreadPoolExecutor() as executor:
+    with repeat_in_background(write_block), ThreadPoolExecutor() as executor:
         for index in range(3):
             paused_nodes = metadata_nodes[3 * index:3 * index + 3]
             command = executor.submit(cluster.run, "snapshot", "create", "--all", f"s{index}")
@@ -167,6 +172,8 @@ def test_snapshot_of_all_volumes_applies_once_across_leader_changes(cluster):
             cluster.resume_nodes(*paused_nodes)
             command.result()
 
+    record_property("longest_write_pause_seconds",
+                    max(end - start for start, end in zip(write_times, write_times[1:])))
     snapshots = [(entry["volume"], entry["name"]) for entry in cluster.run_json("snapshot", "list")]
     assert sorted(snapshots) == sorted(
         (name, f"s{index}") for name in [*names, "vm"] for index in range(3))

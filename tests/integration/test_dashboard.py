@@ -66,6 +66,7 @@ def test_dashboard(cluster: Cluster, browser: webdriver.Chrome) -> None:
         return "iB/s" in get_text(browser, "#throughput div.write")
 
     wait_until(shows_writes, "the throughput of writes appears")
+    wait_for_text(browser, "#stages", "Journal append")
 
     wait_for_text(browser, "#volume-note", "The first 50")
     browser.find_element(By.ID, "search").send_keys("data")

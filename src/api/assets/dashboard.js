@@ -4,7 +4,9 @@
 const REFRESH_INTERVAL_MS = 2000;
 const CHART_SAMPLE_COUNT = 60;
 const MAX_VOLUME_COUNT = 50;
+const MAX_PAGE_SIZE = 10000;
 const OPERATIONS = ["read", "write"];
+const WRITE_STAGES = {Queue: "write_queue", "Journal append": "journal_append", Commit: "commit"};
 
 const getElement = (id) => document.getElementById(id);
 
@@ -28,6 +30,7 @@ function formatSize(bytes) {
 }
 
 const formatCount = (count) => Math.round(count).toLocaleString("en");
+const formatDuration = (seconds) => `${(seconds * 1000).toFixed(2)} ms`;
 
 function showLogin(isShown) {
   getElement("login").hidden = !isShown;
@@ -76,14 +79,20 @@ function renderDefinitions(id, definitions) {
 
 function renderStatus(status, metrics) {
   Object.assign(getElement("health"), {textContent: status.health, className: status.health});
-  getElement("problems").replaceChildren(
-      ...status.problems.map((problem) => createElement("li", {}, problem)));
+  for (const id of ["problems", "warnings"]) {
+    getElement(id).replaceChildren(...status[id].map((text) => createElement("li", {}, text)));
+  }
 
   const formatMetric = (series, format = formatCount) =>
     metrics.has(series) ? format(metrics.get(series)) : "unknown";
   getElement("capacity").textContent = `${formatMetric("raw_used_bytes", formatSize)} of ` +
       formatMetric("raw_capacity_bytes", formatSize);
   getElement("capacity-meter").value = status.raw_used_bytes / (status.raw_capacity_bytes || 1);
+  getElement("volume-count").textContent = `${formatMetric("volumes")} in total`;
+  renderDefinitions("stored", {
+    "Before coding": formatMetric("stored_bytes", formatSize),
+    "Of that, to compact": formatMetric("dead_bytes", formatSize),
+  });
   renderDefinitions("tolerance", {
     "Storage hosts, for reads": formatMetric('tolerated_failures{kind="data"}'),
     "Storage hosts, for writes": formatMetric('tolerated_failures{kind="write"}'),
@@ -91,8 +100,8 @@ function renderStatus(status, metrics) {
   });
   renderDefinitions("backlogs", {
     "Chunks to repair": formatMetric("degraded_chunks"),
-    "Journal segments to destage": formatMetric("journal_segments"),
-    "Space to reclaim, estimated": formatMetric("unreferenced_bytes", formatSize),
+    "Segments to destage": formatMetric("journal_segments"),
+    "To reclaim, estimated": formatMetric("unreferenced_bytes", formatSize),
   });
 }
 
@@ -102,15 +111,19 @@ let previousScrape = null;
 function recordTraffic(metrics) {
   const scrape = {metrics, seconds: performance.now() / 1000};
   // A series that is new, or whose gateway has restarted, contributes nothing.
-  const getRate = (name, operation) => [...metrics]
-      .filter(([series]) => series.startsWith(`${name}{`) && series.endsWith(`"${operation}"}`))
+  const getRate = (name, lastLabel) => [...metrics]
+      .filter(([series]) => series.startsWith(`${name}{`) && series.endsWith(`"${lastLabel}"}`))
       .map(([series, value]) => value - (previousScrape.metrics.get(series) ?? value))
       .reduce((sum, increase) => sum + Math.max(increase, 0), 0) /
       (scrape.seconds - previousScrape.seconds);
+  const getMean = (histogram, lastLabel) =>
+    getRate(`${histogram}_sum`, lastLabel) / (getRate(`${histogram}_count`, lastLabel) || 1);
   if (previousScrape) {
+    renderDefinitions("stages", Object.fromEntries(Object.entries(WRITE_STAGES).map(
+        ([term, stage]) => [term, formatDuration(getMean("stage_duration_seconds", stage))])));
     trafficSamples.push(Object.fromEntries(OPERATIONS.map((operation) => {
       const operations = getRate("nbd_request_duration_seconds_count", operation);
-      const latency = getRate("nbd_request_duration_seconds_sum", operation) / (operations || 1);
+      const latency = getMean("nbd_request_duration_seconds", operation);
       return [operation, {operations, latency, throughput: getRate("nbd_bytes_total", operation)}];
     })));
     trafficSamples.splice(0, trafficSamples.length - CHART_SAMPLE_COUNT);
@@ -139,11 +152,11 @@ function renderChart(quantity, format) {
 function renderTraffic() {
   renderChart("operations", (rate) => `${formatCount(rate)} /s`);
   renderChart("throughput", (rate) => `${formatSize(rate)}/s`);
-  renderChart("latency", (seconds) => `${(seconds * 1000).toFixed(2)} ms`);
+  renderChart("latency", formatDuration);
 }
 
 function createNodeCell(node) {
-  const state = node.up ? node.state : "down";
+  const state = node.maintenance_until ? "maintenance" : node.up ? node.state : "down";
   const space = node.capacity_bytes
       ? `, ${formatSize(node.used_bytes)} of ${formatSize(node.capacity_bytes)}` : "";
   const cell =
@@ -159,11 +172,19 @@ function renderRacks(nodes) {
   const groups = new Map();
   nodes.sort((left, right) => (left.role === "storage") - (right.role === "storage") ||
       compareNames(getGroup(left), getGroup(right)) || compareNames(left.name, right.name));
-  for (const node of nodes.filter(({state}) => state !== "retired")) {
+  const shownNodes = nodes.filter(({state}) => state !== "retired");
+  for (const node of shownNodes) {
     groups.set(getGroup(node), [...groups.get(getGroup(node)) ?? [], createNodeCell(node)]);
   }
-  getElement("racks").replaceChildren(...[...groups].map(([name, cells]) =>
-    createElement("div", {className: "rack"}, name, createElement("div", {}, ...cells))));
+  getElement("racks").replaceChildren(...[...groups].map(([name, cells]) => {
+    const rack =
+        createElement("div", {className: "rack"}, name, createElement("div", {}, ...cells));
+    rack.classList.toggle("has-failure", rack.querySelector(".down") !== null);
+    return rack;
+  }));
+  const upCount = shownNodes.filter(({up}) => up).length;
+  getElement("node-note").textContent =
+      `${formatCount(upCount)} of ${formatCount(shownNodes.length)} up`;
 }
 
 function createSnapshotList(volume) {
@@ -187,7 +208,8 @@ async function refreshVolumes() {
     return;
   }
   getElement("volume-note").textContent =
-      `${page.next === null ? "" : "The first "}${page.items.length} matching "${search}"`;
+      `${page.next === null ? "" : "The first "}${page.items.length}` +
+      (search === "" ? "" : ` matching "${search}"`);
   getElement("volume-note").hidden = search === "" && page.next === null;
   getElement("volumes").replaceChildren(...page.items.map((volume) => createElement("tr", {}, ...[
     volume.name, formatSize(volume.size_bytes), formatSize(volume.stored_bytes),
@@ -206,7 +228,7 @@ async function refreshCluster() {
   renderTraffic();
   // Without a metadata leader, listings would wait until their timeout.
   if (metrics.has("volumes")) {
-    renderRacks(await fetchAllPages("nodes"));
+    renderRacks(await fetchAllPages("nodes", {limit: MAX_PAGE_SIZE}));
     if (listedVolumeCount !== status.volume_count) {
       await refreshVolumes();
       listedVolumeCount = status.volume_count;

@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
@@ -15,7 +17,9 @@ constexpr uint32_t kMaxRowCount = 100'000;
 std::string format_rate(double per_second) { return fmt::format("{:.1f}", per_second); }
 
 std::string format_milliseconds(Duration duration) {
-  return duration == Duration::zero() ? "-" : fmt::format("{:.2f}", duration / 1.0ms);
+  // fmt 9 prints "0.1" for a value that it rounds up to 0.10.
+  const double milliseconds = std::round(duration / 10.0us) / 100;
+  return duration == Duration::zero() ? "-" : fmt::format("{:.2f}", milliseconds);
 }
 
 void append_requests(TableRow& row, const management::VolumeLoad::Requests& requests) {

@@ -76,8 +76,8 @@ but not by 1,000 random seeds.
 
 - A member that holds the only current log and is cut off for the whole grace period, while an old
   disk takes part in the recovery, loses its entries. This is where safety depends on a clock.
-- A removed member is not told, and keeps its configuration. If it keeps running, it can give old
-  disks a majority of that configuration, so it must be stopped and its disk emptied.
+- A removed member keeps its configuration until its node sees the new layout and discards it. See
+  [metadata-layouts.md](metadata-layouts.md).
 - If a majority of the voters lose their disks, the group stays unavailable. There is no command to
   force it.
 - A new group waits until all of its initial members are running. If all of them are emptied, they

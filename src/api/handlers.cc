@@ -170,6 +170,51 @@ Task<Result<Json>> cancel_rebalance(Context context, const Json& /*arguments*/) 
   return run_without_content(management::set_rebalance_running(context, false));
 }
 
+Task<Result<Json>> list_metadata_nodes(Context context, const Json& arguments) {
+  return load_page(management::list_metadata_nodes(context), management::make_metadata_node_json,
+                   arguments);
+}
+
+Task<Result<Json>> list_metadata_groups(Context context, const Json& arguments) {
+  return load_page(management::list_metadata_groups(context), management::make_group_json,
+                   arguments);
+}
+
+Task<Result<Json>> move_metadata_replicas(Context context, const Json& arguments) {
+  return run_without_content(management::move_metadata_replicas(
+      context, get_text(arguments, "node"), find_text(arguments, "replacement")));
+}
+
+Task<Result<Json>> rebalance_metadata(Context context, const Json& arguments) {
+  uint32_t replica_count = 0;
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "replica_count", replica_count));
+  co_return co_await run_without_content(management::rebalance_metadata(context, replica_count));
+}
+
+Task<Result<Json>> add_shards(Context context, const Json& arguments) {
+  uint32_t shard_count = 0;
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "shard_count", shard_count));
+  co_return co_await run_without_content(management::add_shards(context, shard_count));
+}
+
+Task<Result<Json>> list_schedules(Context context, const Json& arguments) {
+  return load_page(management::list_schedules(context), management::make_schedule_json, arguments);
+}
+
+Task<Result<Json>> set_schedule(Context context, const Json& arguments) {
+  management::Schedule schedule{.name = get_text(arguments, "schedule"),
+                                .volume_prefix = arguments.value("volume_prefix", "")};
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "keep_count", schedule.keep_count));
+  CO_RETURN_IF_ERROR(
+      read_optional_integer(arguments, "interval_seconds", schedule.interval_seconds));
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "offset_seconds", schedule.offset_seconds));
+  co_return co_await run_without_content(management::set_schedule(context, schedule));
+}
+
+Task<Result<Json>> delete_schedule(Context context, const Json& arguments) {
+  return run_without_content(management::delete_schedule(context, get_text(arguments, "schedule")));
+}
+
 Task<Result<Json>> list_volumes(Context context, const Json& arguments) {
   return load_page(management::list_volumes(context), management::make_volume_json, arguments);
 }
@@ -239,8 +284,17 @@ Task<Result<Json>> create_snapshot(Context context, const Json& arguments) {
 
 Task<Result<Json>> create_snapshot_of_all_volumes(Context context, const Json& arguments) {
   const std::string name = get_text(arguments, "name");
+  const auto operation = arguments.value("resume", false)
+                             ? management::resume_snapshot_of_all_volumes
+                             : management::create_snapshot_of_all_volumes;
+  CO_ASSIGN_OR_RETURN(const uint64_t volume_count, co_await operation(context, name));
+  co_return management::make_snapshot_set_json(name, volume_count);
+}
+
+Task<Result<Json>> delete_snapshot_of_all_volumes(Context context, const Json& arguments) {
+  const std::string name = get_text(arguments, "snapshot");
   CO_ASSIGN_OR_RETURN(const uint64_t volume_count,
-                      co_await management::create_snapshot_of_all_volumes(context, name));
+                      co_await management::delete_snapshot_of_all_volumes(context, name));
   co_return management::make_snapshot_set_json(name, volume_count);
 }
 

@@ -24,6 +24,14 @@ constexpr Parameter kIops{"iops", kInteger, false, "0, the default, is unlimited
 constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0, the default, is unlimited"};
 constexpr Parameter kBurst{"burst_seconds", kInteger, false, "How long idle credit accumulates"};
 constexpr Parameter kDuration{"duration_seconds", kInteger, true, "From now, up to 7 days"};
+constexpr Parameter kResume{"resume", kBoolean, false, "Takes only the snapshots that are missing"};
+constexpr Parameter kReplacement{"replacement", kString, true, "A running metadata node"};
+constexpr Parameter kReplicaCount{"replica_count", kInteger, false, "Grows groups to 3, 5 or 7"};
+constexpr Parameter kShardCount{"shard_count", kInteger, true, "The number of shards afterwards"};
+constexpr Parameter kKeepCount{"keep_count", kInteger, true, "For each volume: 1 to 1024"};
+constexpr Parameter kPeriod{"interval_seconds", kInteger, false, "By default 86400"};
+constexpr Parameter kOffset{"offset_seconds", kInteger, false, "After midnight UTC on Monday"};
+constexpr Parameter kPrefix{"volume_prefix", kString, false, "Selects volumes by their names"};
 
 // clang-format off
 const std::vector<Route> kRoutes = {
@@ -110,6 +118,32 @@ const std::vector<Route> kRoutes = {
      "End the rebalance", {}, "",
      handlers::cancel_rebalance},
 
+    {"GET", "/v1/metadata/nodes", "list_metadata_nodes",
+     "List the metadata nodes", {kLimit, kAfter, kSearch}, "MetadataNodePage",
+     handlers::list_metadata_nodes},
+    {"GET", "/v1/metadata/groups", "list_metadata_groups",
+     "List the cluster group and the shards", {kLimit, kAfter, kSearch}, "GroupPage",
+     handlers::list_metadata_groups},
+    {"POST", "/v1/metadata/nodes/{node}/replace", "replace_metadata_node",
+     "Start to move all replicas of a node to another node", {kReplacement}, "",
+     handlers::move_metadata_replicas},
+    {"POST", "/v1/metadata/nodes/{node}/drain", "drain_metadata_node",
+     "Start to spread the replicas of a node over the others", {}, "",
+     handlers::move_metadata_replicas},
+    {"POST", "/v1/metadata/rebalance", "rebalance_metadata",
+     "Start to even out replicas and leaders", {kReplicaCount}, "", handlers::rebalance_metadata},
+    {"POST", "/v1/metadata/shards", "add_shards",
+     "Add shards", {kShardCount}, "", handlers::add_shards},
+
+    {"GET", "/v1/schedules", "list_schedules",
+     "List snapshot schedules", {kLimit, kAfter, kSearch}, "SchedulePage",
+     handlers::list_schedules},
+    {"PUT", "/v1/schedules/{schedule}", "set_schedule",
+     "Create a schedule, or replace its settings", {kKeepCount, kPeriod, kOffset, kPrefix}, "",
+     handlers::set_schedule},
+    {"DELETE", "/v1/schedules/{schedule}", "delete_schedule",
+     "Delete a schedule, and keep its snapshots", {}, "", handlers::delete_schedule},
+
     {"GET", "/v1/volumes", "list_volumes",
      "List volumes", {kLimit, kAfter, kSearch}, "VolumePage", handlers::list_volumes},
     {"POST", "/v1/volumes", "create_volume",
@@ -139,8 +173,11 @@ const std::vector<Route> kRoutes = {
      "List snapshots", {kVolume, kLimit, kAfter, kSearch}, "SnapshotPage",
      handlers::list_snapshots},
     {"POST", "/v1/snapshots", "create_snapshot_of_all_volumes",
-     "Take a snapshot of every volume", {kName}, "SnapshotSet",
+     "Take a snapshot of every volume", {kName, kResume}, "SnapshotSet",
      handlers::create_snapshot_of_all_volumes},
+    {"DELETE", "/v1/snapshots/{snapshot}", "delete_snapshot_of_all_volumes",
+     "Delete a snapshot of every volume that has it", {}, "SnapshotSet",
+     handlers::delete_snapshot_of_all_volumes},
     {"POST", "/v1/volumes/{volume}/snapshots", "create_snapshot",
      "Take a snapshot", {kName}, "", handlers::create_snapshot},
     {"DELETE", "/v1/volumes/{volume}/snapshots/{snapshot}", "delete_snapshot",

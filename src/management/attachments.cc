@@ -1,6 +1,7 @@
 #include "management/attachments.h"
 
 #include "management/membership.h"
+#include "management/shard_affinity.h"
 #include "management/targets.h"
 #include "protocol/export_name.h"
 
@@ -15,6 +16,7 @@ struct NbdEndpoint {
 struct Gateways {
   std::map<std::string, NbdEndpoint> endpoints;  // By the name of a gateway or a gateway group.
   std::vector<std::string> running_names;
+  size_t shard_count = 0;
 };
 
 // The attachment that a target already has.
@@ -25,7 +27,7 @@ struct ExistingAttachment {
 
 Task<Result<Gateways>> load_gateways(Context context) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
-  Gateways gateways;
+  Gateways gateways{.shard_count = membership.groups().size() - size_t{1}};
   for (const NodeInfo& node : make_node_list(membership, {})) {
     if (node.role == NodeRole::kGateway && node.is_up) {
       gateways.running_names.push_back(node.name);
@@ -85,8 +87,9 @@ Status check_compatible(const Target& target, const ExistingAttachment& existing
   return {};
 }
 
-// Gives each running gateway an equal run of consecutive targets, which tend to share a shard. The
-// first volume's identifier rotates the runs, so volumes attached one by one are spread too.
+// Where there are few gateways, each gets an equal run of consecutive targets, which tend to share
+// a shard. The first volume's identifier rotates the runs, so volumes attached one by one are
+// spread too. Where there are many, each shard's volumes take turns on the gateways of that shard.
 Result<std::string> select_running_gateway(const Gateways& gateways, const Targets& targets,
                                            size_t index, const std::string& fenced_gateway) {
   const std::vector<std::string>& names = gateways.running_names;
@@ -94,7 +97,11 @@ Result<std::string> select_running_gateway(const Gateways& gateways, const Targe
     return make_error(ErrorCode::kConflict, "cannot attach '{}': no gateway is running",
                       targets[index].name);
   }
-  const size_t position = targets.front().id.volume() + index * names.size() / targets.size();
+  const GatewayRange range =
+      get_shard_gateways(targets[index].shard, gateways.shard_count, names.size());
+  const size_t position = range.count == names.size()
+                              ? targets.front().id.volume() + index * names.size() / targets.size()
+                              : range.first_index + targets[index].id.volume() % range.count;
   // A gateway that is being fenced may have failed too recently to be reported down.
   const std::string& name = names[position % names.size()];
   return name != fenced_gateway ? name : names[(position + 1) % names.size()];

@@ -8,6 +8,24 @@ Json make_attachment_json(const Attachment& attachment) {
   return {{"name", attachment.name}, {"gateway", attachment.gateway}, {"uri", attachment.uri}};
 }
 
+Json make_group_json(const GroupInfo& group) {
+  return {{"name", group.name},
+          {"leader", to_json_or_null(group.leader)},
+          {"nodes", group.nodes},
+          {"leaving_nodes", group.leaving_nodes},
+          {"settled", group.is_settled}};
+}
+
+Json make_metadata_node_json(const MetadataNodeInfo& node) {
+  return {{"name", node.name},
+          {"up", node.is_up},
+          {"address", node.address},
+          {"host", node.host},
+          {"rack", node.rack},
+          {"replica_count", node.replica_count},
+          {"leader_count", node.leader_count}};
+}
+
 Json make_node_json(const NodeInfo& node) {
   return {{"name", node.name},
           {"role", format_node_role(node.role)},
@@ -19,6 +37,17 @@ Json make_node_json(const NodeInfo& node) {
           {"capacity_bytes", node.capacity_bytes},
           {"used_bytes", node.used_bytes},
           {"maintenance_until", to_json_or_null(node.maintenance_end_time.transform(format_time))}};
+}
+
+Json make_schedule_json(const ScheduleInfo& schedule) {
+  return {{"name", schedule.name},
+          {"interval_seconds", schedule.interval_seconds},
+          {"offset_seconds", schedule.offset_seconds},
+          {"keep_count", schedule.keep_count},
+          {"volume_prefix", schedule.volume_prefix},
+          {"next_run_at", format_time(schedule.next_run_time)},
+          {"last_run_at", to_json_or_null(schedule.last_run_time.transform(format_time))},
+          {"running", schedule.is_running}};
 }
 
 Json make_snapshot_json(const SnapshotInfo& snapshot) {

@@ -6,6 +6,8 @@
 #include <string>
 
 #include "management/attachments.h"
+#include "management/metadata_groups.h"
+#include "management/schedules.h"
 #include "management/snapshots.h"
 #include "management/status.h"
 #include "management/volumes.h"
@@ -15,7 +17,10 @@ namespace caldera::management {
 using Json = nlohmann::ordered_json;
 
 Json make_attachment_json(const Attachment& attachment);
+Json make_group_json(const GroupInfo& group);
+Json make_metadata_node_json(const MetadataNodeInfo& node);
 Json make_node_json(const NodeInfo& node);
+Json make_schedule_json(const ScheduleInfo& schedule);
 Json make_snapshot_json(const SnapshotInfo& snapshot);
 Json make_status_json(const ClusterStatus& status);
 Json make_volume_json(const VolumeInfo& volume);

@@ -6,6 +6,7 @@
 
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/group_layout.h"
 
 namespace caldera::management {
 namespace {
@@ -45,6 +46,20 @@ NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
                                   : WallTime(std::chrono::seconds(info.maintenance_end_time()))};
 }
 
+NodeInfo make_metadata_node(const std::string& address, bool is_up) {
+  return {.name = address,
+          .role = NodeRole::kMetadata,
+          .address = address,
+          .rpc_address = address,
+          .is_up = is_up};
+}
+
+bool has_any_replica(const proto::Membership& membership, const std::string& address) {
+  return std::ranges::any_of(membership.groups(), [&](const proto::ShardInfo& layout) {
+    return has_replica_at(layout, address);
+  });
+}
+
 }  // namespace
 
 Task<Result<proto::Membership>> load_membership(Context context, Instant first_answer_deadline) {
@@ -72,13 +87,8 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
   std::map<std::string, NodeInfo> metadata_nodes;  // By address.
   for (const proto::GroupHealth& group : groups) {
     for (const proto::GroupHealth::Voter& voter : group.voters()) {
-      const NodeInfo unregistered{.name = voter.address(),
-                                  .role = NodeRole::kMetadata,
-                                  .address = voter.address(),
-                                  .rpc_address = voter.address(),
-                                  .is_up = true};
-      metadata_nodes.try_emplace(voter.address(), unregistered).first->second.is_up &=
-          is_counted_in_quorums(voter);
+      metadata_nodes.try_emplace(voter.address(), make_metadata_node(voter.address(), true))
+          .first->second.is_up &= is_counted_in_quorums(voter);
     }
   }
   std::vector<NodeInfo> nodes;
@@ -96,11 +106,17 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                        .address = registration.nbd_address(),
                        .rpc_address = registration.rpc_address(),
                        .is_up = service.is_up()});
-    } else if (const auto position = metadata_nodes.find(registration.raft_address());
-               position != metadata_nodes.end()) {
-      position->second.name = registration.name();
-      position->second.host = registration.host();
-      position->second.rack = registration.rack();
+    } else if (const std::string& address = registration.raft_address();
+               service.is_up() || has_any_replica(membership, address)) {
+      NodeInfo& node =
+          metadata_nodes.try_emplace(address, make_metadata_node(address, service.is_up()))
+              .first->second;
+      // Several names may have used one address.
+      if (service.is_up() || node.name == address) {
+        node.name = registration.name();
+        node.host = registration.host();
+        node.rack = registration.rack();
+      }
     }
   }
   for (auto& [address, node] : metadata_nodes) {

@@ -20,8 +20,9 @@ inline bool is_counted_in_quorums(const proto::GroupHealth::Voter& voter) {
   return voter.is_reachable() && !voter.is_recovering();
 }
 
-// A metadata node is up if it counts in the quorums of each of `groups` that it belongs to. One
-// that has never registered is named by its address.
+// A metadata node is up if it counts in the quorums of each of `groups` that it belongs to, or
+// else if its heartbeats arrive. One that has never registered is named by its address, and one
+// that is down and has no replica is omitted.
 std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                                      std::span<const proto::GroupHealth> groups);
 

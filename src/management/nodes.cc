@@ -22,11 +22,4 @@ Task<Result<std::vector<NodeInfo>>> list_nodes(Context context) {
   co_return make_node_list(membership, {&cluster_group, 1});
 }
 
-Task<Status> add_shards(Context context, uint32_t shard_count) {
-  proto::AddShardsRequest request;
-  request.set_shard_count(shard_count);
-  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kAddShards, request));
-  co_return Status();
-}
-
 }  // namespace caldera::management

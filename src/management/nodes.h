@@ -40,7 +40,5 @@ struct NodeInfo {
 // Returns the registered nodes by role. A storage node's replaced disks are not listed.
 Task<Result<std::vector<NodeInfo>>> list_nodes(Context context);
 
-// Adds shards until there are at least `shard_count`.
-Task<Status> add_shards(Context context, uint32_t shard_count);
 
 }  // namespace caldera::management

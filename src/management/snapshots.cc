@@ -5,6 +5,7 @@
 #include <map>
 
 #include "management/targets.h"
+#include "protocol/snapshot_set_methods.h"
 
 namespace caldera::management {
 namespace {
@@ -33,36 +34,52 @@ Task<Status> check_snapshots_absent(Context context, const Targets& targets) {
       });
 }
 
-// Checks that no volume has a snapshot called `snapshot`.
-Task<Status> check_snapshot_name_unused(Context context, const std::string& snapshot) {
-  Targets targets;
+// Returns a volume that has the snapshot, and prefers one whose snapshot is attached.
+Task<Result<proto::FindSnapshotSetResponse>> find_snapshot_set(Context context,
+                                                               const std::string& snapshot) {
+  CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot));
+  proto::FindSnapshotSetRequest request;
+  request.set_name(snapshot);
+  proto::FindSnapshotSetResponse found;
   CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
-    return read_pages(context, shard, methods::kListVolumes, {}, [&, shard](const auto& page) {
-      for (const proto::VolumeInfo& volume : page.volumes()) {
-        if (volume.snapshot_count() != 0) {
-          Target& target =
-              targets.emplace_back(format_snapshot_name({volume.name(), snapshot}), shard);
-          target.id.set_volume(volume.volume());
-          target.id.set_snapshot(snapshot);
-        }
+    return read_pages(context, shard, methods::kFindSnapshotSet, request, [&](const auto& page) {
+      if (found.volume().empty() || !page.gateway().empty()) {
+        found = page;
       }
     });
   }));
-  co_return co_await check_snapshots_absent(context, targets);
+  co_return found;
 }
 
-Task<Status> create_snapshot_in_shard(Context context, ShardId shard,
-                                      proto::CreateSnapshotsRequest request,
-                                      uint64_t& volume_count) {
+struct SnapshotSetCounts {
+  uint64_t created_count = 0;
+  uint64_t existing_count = 0;
+};
+
+Task<Status> create_set_in_shard(Context context, ShardId shard,
+                                 proto::CreateSnapshotSetRequest request,
+                                 SnapshotSetCounts& counts) {
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call_shard(context, shard, methods::kCreateSnapshots, request));
-  volume_count += response.created_count();
-  if (response.existing_count() != 0) {
-    co_return make_error(ErrorCode::kAlreadyExists,
-                         "{} volumes got a snapshot '{}' from a concurrent operation",
-                         response.existing_count(), request.all_volumes_snapshot());
-  }
+                      co_await call_shard(context, shard, methods::kCreateSnapshotSet, request));
+  counts.created_count += response.created_count();
+  counts.existing_count += response.existing_count();
   co_return Status();
+}
+
+Task<Result<SnapshotSetCounts>> create_snapshot_set(Context context, const std::string& snapshot) {
+  proto::CreateSnapshotSetRequest request;
+  request.set_name(snapshot);
+  request.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
+  SnapshotSetCounts counts;
+  const Status status = co_await run_for_each_shard(
+      context, [&](ShardId shard) { return create_set_in_shard(context, shard, request, counts); });
+  if (!status) {
+    co_return make_error(
+        status.error().code,
+        "snapshot '{}' may be incomplete; repeat the request with 'resume' to finish it: {}",
+        snapshot, status.error());
+  }
+  co_return counts;
 }
 
 Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volume,
@@ -113,17 +130,54 @@ Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> 
 }
 
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot) {
-  CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot));
-  if (!context.is_repeated()) {
-    CO_RETURN_IF_ERROR(co_await check_snapshot_name_unused(context, snapshot));
+  CO_ASSIGN_OR_RETURN(const auto found, co_await find_snapshot_set(context, snapshot));
+  if (!found.volume().empty() && !context.is_repeated()) {
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "snapshot '{}' already exists; with 'resume', only the missing ones are taken",
+        format_snapshot_name({found.volume(), snapshot}));
   }
-  proto::CreateSnapshotsRequest request = make_create_request();
-  request.set_all_volumes_snapshot(snapshot);
-  uint64_t volume_count = 0;
+  CO_ASSIGN_OR_RETURN(const SnapshotSetCounts counts,
+                      co_await create_snapshot_set(context, snapshot));
+  if (counts.existing_count != 0) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "{} volumes got a snapshot '{}' from a concurrent operation",
+                         counts.existing_count, snapshot);
+  }
+  co_return counts.created_count;
+}
+
+Task<Result<uint64_t>> resume_snapshot_of_all_volumes(Context context, std::string snapshot) {
+  CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot));
+  CO_ASSIGN_OR_RETURN(const SnapshotSetCounts counts,
+                      co_await create_snapshot_set(context, snapshot));
+  co_return counts.created_count + counts.existing_count;
+}
+
+Task<Result<uint64_t>> delete_snapshot_of_all_volumes(Context context, std::string snapshot) {
+  CO_ASSIGN_OR_RETURN(const auto found, co_await find_snapshot_set(context, snapshot));
+  if (found.volume().empty() && !context.is_repeated()) {
+    co_return make_error(ErrorCode::kNotFound, "no volume has a snapshot '{}'", snapshot);
+  }
+  CO_RETURN_IF_ERROR(
+      check_detached(format_snapshot_name({found.volume(), snapshot}), found.gateway()));
+  proto::DeleteSnapshotSetRequest request;
+  request.set_name(snapshot);
+  uint64_t deleted_count = 0;
+  uint64_t attached_count = 0;
   CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
-    return create_snapshot_in_shard(context, shard, request, volume_count);
+    return read_pages(context, shard, methods::kDeleteSnapshotSet, request, [&](const auto& page) {
+      deleted_count += page.deleted_count();
+      attached_count += page.attached_count();
+    });
   }));
-  co_return volume_count;
+  if (attached_count != 0) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "a concurrent operation attached {} snapshots '{}', which were not deleted", attached_count,
+        snapshot);
+  }
+  co_return deleted_count;
 }
 
 Task<Result<std::vector<SnapshotInfo>>> list_snapshots(Context context,

@@ -23,9 +23,16 @@ Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names);
 // Takes all snapshots at one instant, or none. kConflict: the volumes are in different shards.
 Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> names);
 
-// Takes the snapshot `snapshot` of every volume, and returns the number of volumes.
-// kAlreadyExists: some volume has a snapshot of that name.
+// Takes the snapshot `snapshot` of every volume, and returns the number of volumes. Those of one
+// shard are taken at one instant. kAlreadyExists: some volume has a snapshot of that name.
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot);
+
+// The same, but volumes that have the snapshot keep it. It finishes an attempt that timed out.
+Task<Result<uint64_t>> resume_snapshot_of_all_volumes(Context context, std::string snapshot);
+
+// Deletes the snapshot `snapshot` of every volume that has it, and returns the number of those.
+// kNotFound: none has it. kConflict: one is attached.
+Task<Result<uint64_t>> delete_snapshot_of_all_volumes(Context context, std::string snapshot);
 
 // Returns the snapshots of `volume`, or of all volumes, sorted by volume name and then by age.
 Task<Result<std::vector<SnapshotInfo>>> list_snapshots(Context context,

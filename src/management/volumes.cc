@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/hash_map.h"
+#include "management/nodes.h"
+#include "management/shard_affinity.h"
 #include "management/targets.h"
 #include "protocol/cluster_management_methods.h"
 
@@ -61,6 +63,36 @@ Task<Status> check_volumes_absent(Context context, std::span<const std::string> 
   co_return Status();
 }
 
+Task<Result<proto::ChangeVolumesRequest>> make_request_for_gateway(Context context,
+                                                                   std::string gateway) {
+  CO_ASSIGN_OR_RETURN(std::vector<NodeInfo> nodes, co_await list_nodes(context));
+  std::erase_if(nodes, [](const NodeInfo& node) { return node.role != NodeRole::kGateway; });
+  const auto position = std::ranges::find(nodes, gateway, &NodeInfo::name);
+  if (position == nodes.end()) {
+    co_return make_error(ErrorCode::kNotFound, "gateway '{}' does not exist", gateway);
+  }
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  proto::ChangeVolumesRequest request;
+  request.set_shard(select_gateway_shard(position - nodes.begin(), nodes.size(),
+                                         context.cluster.get_shards().size(),
+                                         context.cluster.get_runtime().random())
+                        .value);
+  co_return request;
+}
+
+Task<Status> create_empty_volumes(Context context, std::span<const std::string> names,
+                                  uint64_t size_bytes,
+                                  Task<Result<proto::ChangeVolumesRequest>> make_request) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
+  if (!context.is_repeated()) {
+    CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+  }
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_request);
+  request.mutable_create()->set_size_bytes(size_bytes);
+  co_return co_await change_volumes(context, names, std::move(request));
+}
+
 // Checks the snapshots of `volumes`, which belong to `shard`.
 Task<Status> check_snapshots_detached(Context context, ShardId shard, HashSet<uint64_t> volumes) {
   proto::ListSnapshotsRequest request;
@@ -109,14 +141,14 @@ Task<Status> clone_volume(Context context, SnapshotName source, std::string name
 Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::string> names,
                                           uint64_t size_bytes,
                                           std::optional<std::string> neighbor) {
-  CO_RETURN_IF_ERROR(validate_volume_names(names));
-  CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
-  if (!context.is_repeated()) {
-    CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
-  }
-  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(neighbor)));
-  request.mutable_create()->set_size_bytes(size_bytes);
-  co_return co_await change_volumes(context, names, std::move(request));
+  co_return co_await create_empty_volumes(context, names, size_bytes,
+                                          make_creation_request(context, std::move(neighbor)));
+}
+
+Task<Status> create_volumes_for_gateway(Context context, std::vector<std::string> names,
+                                        uint64_t size_bytes, std::string gateway) {
+  co_return co_await create_empty_volumes(context, names, size_bytes,
+                                          make_request_for_gateway(context, std::move(gateway)));
 }
 
 Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,

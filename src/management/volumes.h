@@ -47,6 +47,10 @@ Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,
                                          std::vector<std::string> names,
                                          std::optional<std::string> neighbor);
 
+// Creates volumes in a shard that is paired with `gateway`, at which they are to be attached.
+Task<Status> create_volumes_for_gateway(Context context, std::vector<std::string> names,
+                                        uint64_t size_bytes, std::string gateway);
+
 // Deletes volumes with their snapshots. Clones keep their data. kConflict: a volume or one of its
 // snapshots is attached.
 Task<Status> delete_volumes(Context context, std::vector<std::string> names);

@@ -4,22 +4,21 @@
 
 #include "base/log.h"
 #include "metadata/cluster/cluster_service.h"
+#include "metadata/cluster/replica_supervisor.h"
 #include "metadata/shard/shard_server.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "rpc/server.h"
-#include "runtime/future.h"
 
 namespace caldera {
 namespace {
 
 constexpr raft::GroupId kClusterGroupId = 0;
+constexpr Duration kHandoverTimeout = 1s;
 
 Status validate_options(const MetadataOptions& options) {
-  if (std::ranges::count(options.initial_members, options.address) != 1) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "address {} does not occur exactly once in the metadata addresses {}",
-                      options.address, fmt::join(options.initial_members, ", "));
+  if (options.initial_members.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "metadata_addresses is empty");
   }
   return validate_shard_count(options.initial_shard_count);
 }
@@ -45,34 +44,58 @@ class MetadataNode {
         options_(std::move(options)),
         cluster_(runtime, {.metadata_addresses = options_.initial_members,
                            .refresh_interval = options_.cluster.heartbeat_interval}),
+        supervisor_(cluster_, options_.address, options_.cluster.leader_return_delay,
+                    {.find_group = std::bind_front(&MetadataNode::find_group, this),
+                     .open_shard =
+                         [this](ShardId shard, std::vector<Address> members) {
+                           return shard_server_->open_shard(shard, std::move(members));
+                         }}),
         server_(runtime) {}
 
-  Task<Status> run(Disk& disk) {
+  Task<Status> run(Disk& disk, Future<Status> termination) {
+    TaskScope tasks;
+    tasks.spawn(report_exit(serve(disk)));
+    tasks.spawn(report_exit(hand_over_after(std::move(termination))));
+    co_return co_await exit_status_.wait();
+  }
+
+ private:
+  Task<Status> serve(Disk& disk) {
     CO_RETURN_IF_ERROR(co_await open_groups(disk));
     server_.handle(methods::kGetGroupHealth, [this](proto::GetGroupHealthRequest request) {
       return get_group_health(ShardId(request.shard()));
     });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
-    log_info("metadata node started: name={} address={}", options_.name, options_.address);
+    log_info("metadata node started: name={} address={} is_in_metadata_addresses={}", options_.name,
+             options_.address, is_initial_member());
     TaskScope tasks;
     tasks.spawn(send_heartbeats());
-    tasks.spawn(report_failure(follow_shard_list()));
-    tasks.spawn(report_failure(wait_for_disk_failure()));
-    co_return co_await failure_.wait();
+    tasks.spawn(report_exit(supervisor_.run()));
+    co_return std::unexpected(co_await host_->wait_for_failure());
   }
 
- private:
+  bool is_initial_member() const {
+    return std::ranges::count(options_.initial_members, options_.address) != 0;
+  }
+
   Task<Status> open_groups(Disk& disk) {
     options_.raft.address = options_.address;
+    options_.raft.wait_until_replicated = nullptr;
+    if (options_.initial_members != std::vector{options_.address}) {
+      options_.raft.wait_until_replicated = [this] {
+        return wait_until_groups_available(cluster_, options_.address);
+      };
+    }
     CO_ASSIGN_OR_RETURN(host_, co_await raft::Host::open(runtime_, disk, server_, options_.raft));
-    CO_ASSIGN_OR_RETURN(cluster_group_, host_->open_group(kClusterGroupId, cluster_machine_,
-                                                          options_.initial_members));
+    CO_ASSIGN_OR_RETURN(
+        cluster_group_,
+        host_->open_group(kClusterGroupId, cluster_machine_,
+                          is_initial_member() ? options_.initial_members : std::vector<Address>()));
     cluster_service_.emplace(
         ClusterContext{*cluster_group_, cluster_machine_, cluster_, options_.cluster}, server_,
         options_.initial_shard_count);
     shard_server_.emplace(
-        server_, *host_, cluster_, [this] { return cluster_machine_.get_state().cluster_uuid; },
-        options_.shard);
+        server_, *host_, cluster_, [this] { return get_cluster_uuid(); }, options_.shard);
     // These recover without waiting for the cluster group.
     for (const raft::GroupId group : host_->list_stored_groups()) {
       CO_RETURN_IF_ERROR(co_await shard_server_->open_shard(ShardId(group), {}));
@@ -80,28 +103,30 @@ class MetadataNode {
     co_return Status();
   }
 
-  // Opens each shard of the cluster state that has a replica on this node.
-  Task<Status> follow_shard_list() {
-    for (size_t index = 0;; ++index) {
-      while (index >= cluster_machine_.get_state().shards.size()) {
-        co_await cluster_machine_.wait_for_change();
-      }
-      const proto::ShardInfo& shard = cluster_machine_.get_state().shards[index];
-      std::vector<Address> members;
-      for (const std::string& address : shard.replica_addresses()) {
-        CO_ASSIGN_OR_RETURN(members.emplace_back(), parse_address(address));
-      }
-      if (std::ranges::count(members, options_.address) != 0) {
-        CO_RETURN_IF_ERROR(co_await shard_server_->open_shard(ShardId(shard.id()), members));
-      }
+  // A node outside the cluster group has only the view.
+  const std::string& get_cluster_uuid() const {
+    const ClusterState& state = cluster_machine_.get_state();
+    return state.is_bootstrapped() ? state.cluster_uuid : cluster_.get_cluster_uuid();
+  }
+
+  raft::Group* find_group(ShardId id) {
+    if (id.value == kClusterGroupId) {
+      return cluster_group_.get();
     }
+    return shard_server_ ? shard_server_->find_group(id) : nullptr;
   }
 
-  Task<Status> wait_for_disk_failure() {
-    co_return std::unexpected(co_await host_->wait_for_failure());
+  Task<Status> hand_over_after(Future<Status> termination) {
+    const Status status = co_await termination.wait();
+    TaskScope handover;
+    handover.spawn(supervisor_.transfer_all_leadership());
+    if (!handover.empty()) {
+      co_await handover.wait_for_next(get_time() + kHandoverTimeout);
+    }
+    co_return status;
   }
 
-  Task<> report_failure(Task<Status> task) { failure_.set_value(co_await task); }
+  Task<> report_exit(Task<Status> task) { exit_status_.set_value(co_await task); }
 
   Task<> send_heartbeats() {
     proto::ServiceHeartbeatRequest request;
@@ -121,8 +146,7 @@ class MetadataNode {
   }
 
   Task<Result<proto::GroupHealth>> get_group_health(ShardId shard) {
-    raft::Group* const group =
-        shard.value == kClusterGroupId ? cluster_group_.get() : shard_server_->find_group(shard);
+    raft::Group* const group = find_group(shard);
     if (group == nullptr) {
       co_return make_error(ErrorCode::kNotLeader, "shard {} is not open", shard);
     }
@@ -132,8 +156,9 @@ class MetadataNode {
 
   Runtime runtime_;
   MetadataOptions options_;
-  Future<Status> failure_;
+  Future<Status> exit_status_;
   ClusterClient cluster_;
+  ReplicaSupervisor supervisor_;
   ClusterStateMachine cluster_machine_;
   std::unique_ptr<raft::Host> host_;
   std::unique_ptr<raft::Group> cluster_group_;
@@ -144,10 +169,11 @@ class MetadataNode {
 
 }  // namespace
 
-Task<Status> run_metadata_node(Runtime runtime, Disk& disk, MetadataOptions options) {
+Task<Status> run_metadata_node(Runtime runtime, Disk& disk, MetadataOptions options,
+                               Future<Status> termination) {
   CO_RETURN_IF_ERROR(validate_options(options));
   MetadataNode node(runtime, std::move(options));
-  co_return co_await node.run(disk);
+  co_return co_await node.run(disk, std::move(termination));
 }
 
 }  // namespace caldera

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/group_layout.h"
 
 namespace caldera {
 
@@ -61,14 +62,26 @@ Task<Status> ClusterClient::discover_node(NodeId node, Instant deadline) {
   co_return Status();
 }
 
-Status ClusterClient::apply_view(const proto::ClusterView& view) {
-  for (const proto::ShardInfo& shard : view.shards()) {
-    std::vector<Address> replicas;
-    for (const std::string& text : shard.replica_addresses()) {
-      ASSIGN_OR_RETURN(replicas.emplace_back(), parse_address(text));
+Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
+  cluster_uuid_ = view.cluster_uuid();
+  group_layouts_.assign(1, view.cluster_group());
+  group_layouts_.insert(group_layouts_.end(), view.shards().begin(), view.shards().end());
+  for (const proto::ShardInfo& layout : group_layouts_) {
+    ASSIGN_OR_RETURN(std::vector<Address> replicas, parse_addresses(layout.replica_addresses()));
+    if (replicas.empty()) {
+      continue;
     }
-    const auto [position, is_new] = shards_.try_emplace(ShardId(shard.id()), rpc_, replicas);
-    position->second.set_replicas(std::move(replicas));
+    GroupClient& group =
+        layout.id() == 0 ? cluster_group_
+                         : shards_.try_emplace(ShardId(layout.id()), rpc_, replicas).first->second;
+    group.set_replicas(std::move(replicas));
+  }
+  return {};
+}
+
+Status ClusterClient::apply_view(const proto::ClusterView& view) {
+  if (!view.shards().empty()) {  // A delta omits unchanged layouts.
+    RETURN_IF_ERROR(apply_group_layouts(view));
   }
   if (!view.is_delta()) {
     storage_nodes_.clear();

@@ -21,7 +21,7 @@ struct StorageNode {
 };
 
 struct ClusterClientOptions {
-  std::vector<Address> metadata_addresses;  // The replicas of the cluster group.
+  std::vector<Address> metadata_addresses;  // Used until the first view is loaded.
   bool tracks_storage_nodes = true;
   Duration refresh_interval = 1s;
 };
@@ -39,7 +39,14 @@ class ClusterClient {
   // Loads a view that is at least as new as this call.
   Task<Status> refresh_view(Instant deadline = Instant::max());
 
+  // Resumes when the next view has been loaded, or at `deadline`.
+  WaitQueue::Awaiter wait_for_view(Instant deadline) { return view_changed_.wait_until(deadline); }
+
   std::vector<ShardId> get_shards() const;
+
+  // Both are empty before the first view. The cluster group's layout precedes those of the shards.
+  const std::vector<proto::ShardInfo>& get_group_layouts() const { return group_layouts_; }
+  const std::string& get_cluster_uuid() const { return cluster_uuid_; }
 
   // References are valid until the next suspension.
   const HashMap<NodeId, StorageNode>& get_storage_nodes() const { return storage_nodes_; }
@@ -75,6 +82,7 @@ class ClusterClient {
  private:
   Task<Result<GroupClient*>> find_shard(ShardId shard, Instant deadline);
   Task<Status> discover_node(NodeId node, Instant deadline);
+  Status apply_group_layouts(const proto::ClusterView& view);
   Status apply_view(const proto::ClusterView& view);
   Task<> run_refresh_loop();
 
@@ -83,6 +91,8 @@ class ClusterClient {
   rpc::Client rpc_;
   GroupClient cluster_group_;
   std::map<ShardId, GroupClient> shards_;
+  std::vector<proto::ShardInfo> group_layouts_;
+  std::string cluster_uuid_;
   HashMap<NodeId, StorageNode> storage_nodes_;
   uint64_t view_count_ = 0;
   uint64_t started_refresh_count_ = 0;

@@ -22,7 +22,10 @@ inline constexpr rpc::Method<proto::SetMaintenanceRequest, proto::Empty> kSetMai
     321, "set_maintenance"};
 inline constexpr rpc::Method<proto::SetRebalanceRequest, proto::Empty> kSetRebalance{
     322, "set_rebalance"};
-inline constexpr rpc::Method<proto::AddShardsRequest, proto::Empty> kAddShards{309, "add_shards"};
+inline constexpr rpc::Method<proto::SetGroupLayoutsRequest, proto::Empty> kSetGroupLayouts{
+    309, "set_group_layouts"};
+inline constexpr rpc::Method<proto::SettleGroupRequest, proto::Empty> kSettleGroup{340,
+                                                                                   "settle_group"};
 inline constexpr rpc::Method<proto::GetGroupHealthRequest, proto::GroupHealth> kGetGroupHealth{
     310, "get_group_health"};
 

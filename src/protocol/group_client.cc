@@ -31,6 +31,18 @@ rpc::CallOptions GroupClient::Retry::get_call_options() const {
           .lane = options.lane};
 }
 
+void GroupClient::select_next_replica(const Error& error) {
+  const Result<Address> hint = parse_address(error.detail);
+  if (!hint || *hint == replicas_[leader_index_]) {
+    leader_index_ = (leader_index_ + 1) % replicas_.size();
+    return;
+  }
+  leader_index_ = std::ranges::find(replicas_, *hint) - replicas_.begin();
+  if (leader_index_ == replicas_.size()) {
+    replicas_.push_back(*hint);
+  }
+}
+
 Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Error error) {
   const bool is_unknown =
       error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
@@ -43,9 +55,7 @@ Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Er
   }
   // A concurrent call may already have found a better replica.
   if (!is_overloaded && replicas_[leader_index_] == failed_replica) {
-    const auto hint = std::ranges::find(replicas_, error.detail, format_address);
-    const bool has_hint = hint != replicas_.end() && *hint != failed_replica;
-    leader_index_ = has_hint ? hint - replicas_.begin() : (leader_index_ + 1) % replicas_.size();
+    select_next_replica(error);
   }
   if (error.code == ErrorCode::kTimeout && ++retry.timeout_count >= kEqualTimeoutCount &&
       retry.options.attempt_timeout < kMaxAttemptTimeout) {

@@ -22,12 +22,16 @@ struct RetryOptions {
 // replaced within a few of them.
 inline constexpr Duration kDataPathAttemptTimeout = 150ms;
 
-// Sends requests to the leader of one Raft group.
+// Sends requests to the leader of one Raft group. A replica may name a leader that is not among
+// the known replicas, so one current address is enough to find the group.
 class GroupClient {
  public:
   GroupClient(rpc::Client& rpc, std::vector<Address> replicas);
 
   void set_replicas(std::vector<Address> replicas);
+
+  // Returns the replica that the next call tries first.
+  const Address& get_presumed_leader() const { return replicas_[leader_index_]; }
 
   // Repeats `request`, which must be idempotent, while it fails with kNotLeader, kOverloaded,
   // kUnavailable or kTimeout. Fails with kUnavailable at the deadline. The first attempt starts
@@ -56,6 +60,8 @@ class GroupClient {
 
   // Chooses the next replica and waits, or returns the error that ends the call.
   Task<Status> prepare_retry(Retry& retry, Address failed_replica, Error error);
+
+  void select_next_replica(const Error& error);
 
   rpc::Client& rpc_;
   std::vector<Address> replicas_;

@@ -34,6 +34,12 @@ struct GroupStatus {
   std::vector<MemberStatus> members;
 };
 
+// The voters that a group is to have. A target supersedes those with a lower version.
+struct MembershipTarget {
+  uint64_t version = 0;
+  std::vector<Address> voters;  // A leader that leaves prefers the first as its successor.
+};
+
 // This process's replica of one Raft group. It must outlive the Tasks that it returns.
 //
 // Every Task fails with kNotLeader if the operation certainly had no effect; Error::detail then
@@ -77,17 +83,18 @@ class Group {
   // recovering, and with kTimeout if it does not take over.
   virtual Task<Status> transfer_leadership(Address target) = 0;
 
-  // Membership changes complete when they are applied, and succeed if they are already in effect.
-  // They fail with kBusy while another one is uncommitted.
+  // Succeeds if exactly the voters of `target` are the committed members. Otherwise it starts the
+  // next change that is possible, if any, and fails with kBusy: call it again, on whichever replica
+  // leads. New members join as learners, and their processes must open the group too. A voter
+  // leaves only after all new ones vote. Fails with kConflict if `target` is superseded.
+  virtual Status advance_membership(const MembershipTarget& target) = 0;
 
-  // The process at `address` must open the group too.
-  virtual Task<Status> add_learner(Address address) = 0;
+  // Soon empties this replica and its state machine, unless it leads or knows a target above
+  // `target_version`. The group must have committed the removal of this replica by that version.
+  virtual void discard_replica(uint64_t target_version) = 0;
 
-  // Fails with kBusy until the learner has caught up.
-  virtual Task<Status> promote_learner(Address address) = 0;
-
-  // Fails with kConflict for the leader itself: transfer leadership first.
-  virtual Task<Status> remove_member(Address address) = 0;
+  // Sets the address, or none, that kNotLeader errors name while this replica is empty.
+  virtual void set_leader_hint(std::string leader) = 0;
 };
 
 }  // namespace caldera::raft

@@ -19,14 +19,6 @@ Result<std::vector<std::string>> format_members(const std::vector<Address>& addr
   return members;
 }
 
-Status restore_state_machine(StateMachine& state_machine, const std::vector<std::string>& pieces) {
-  const std::unique_ptr<CheckpointRestorer> restorer = state_machine.begin_restore();
-  for (const std::string& piece : pieces) {
-    RETURN_IF_ERROR(restorer->add_piece(piece));
-  }
-  return restorer->finish();
-}
-
 class SharedLogHost final : public Host {
  public:
   SharedLogHost(Runtime runtime, std::unique_ptr<Store> store, rpc::Server& server,
@@ -55,11 +47,13 @@ class SharedLogHost final : public Host {
       return make_error(ErrorCode::kCorrupt,
                         "the Raft log was damaged, and group {} has no other replica", id);
     }
+    std::vector<std::string> initial_pieces = read_all_pieces(*state_machine.capture_checkpoint());
     if (stored.state.log.get_prefix_index() > 0) {
       RETURN_IF_ERROR(restore_state_machine(state_machine, stored.pieces));
     }
     return std::make_unique<HostedGroup>(context_, id, state_machine, members,
-                                         std::exchange(stored, StoredGroup()).state);
+                                         std::exchange(stored, StoredGroup()).state,
+                                         std::move(initial_pieces));
   }
 
   std::vector<GroupId> list_stored_groups() const override { return store_->list_stored_groups(); }
@@ -76,8 +70,9 @@ class SharedLogHost final : public Host {
 
 Task<Result<std::unique_ptr<Host>>> Host::open(Runtime runtime, Disk& disk, rpc::Server& server,
                                                HostOptions options) {
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<Store> store,
-                      co_await Store::open(disk, runtime.random, options.store));
+  CO_ASSIGN_OR_RETURN(
+      std::unique_ptr<Store> store,
+      co_await Store::open(disk, runtime.random, options.store, options.wait_until_replicated));
   co_return std::make_unique<SharedLogHost>(runtime, std::move(store), server, options);
 }
 

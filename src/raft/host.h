@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -22,14 +23,19 @@ struct HostOptions {
   ReplicaOptions replica;
 
   StoreOptions store;
+
+  // Called when the disk is damaged. It must resume only once the groups on it work without this
+  // process, because the disk is then formatted. If it is absent, open() fails with kCorrupt.
+  std::function<Task<>()> wait_until_replicated;
 };
 
 // Runs all Raft groups of one process, on one thread, with one log on one Disk.
 class Host {
  public:
   // Recovers the groups on `disk`, and registers the Raft methods with `server`. A blank disk is
-  // formatted. So is a damaged one, whose replicas then rejoin their groups as empty ones. `disk`
-  // and `server` must outlive the Host, and `server` must not dispatch requests after it.
+  // formatted. So is a damaged one, after `wait_until_replicated`, and its replicas then rejoin
+  // their groups as empty ones. `disk` and `server` must outlive the Host, and `server` must not
+  // dispatch requests after it.
   static Task<Result<std::unique_ptr<Host>>> open(Runtime runtime, Disk& disk, rpc::Server& server,
                                                   HostOptions options);
 

@@ -12,7 +12,8 @@ constexpr uint64_t kMaxApplyCount = 1024;
 }  // namespace
 
 HostedGroup::HostedGroup(const HostContext& context, GroupId id, StateMachine& state_machine,
-                         const std::vector<std::string>& initial_members, DurableState state)
+                         const std::vector<std::string>& initial_members, DurableState state,
+                         std::vector<std::string> initial_pieces)
     : context_(context),
       id_(id),
       state_machine_(state_machine),
@@ -20,6 +21,7 @@ HostedGroup::HostedGroup(const HostContext& context, GroupId id, StateMachine& s
                get_time()),
       applied_index_(replica_.get_state().log.get_prefix_index()),
       receiver_(state_machine),
+      initial_pieces_(std::move(initial_pieces)),
       process_output_([this] { process_output(); }),
       timer_([this] { process_output_.schedule_last(); }) {
   context_.store.attach_client(id_, *this);
@@ -175,9 +177,34 @@ void HostedGroup::install_checkpoint(ReceivedCheckpoint checkpoint) {
   }
 }
 
+bool HostedGroup::may_discard(uint64_t target_version) const {
+  const Log& log = replica_.get_state().log;
+  return replica_.get_leadership() == nullptr && !log.empty() &&
+         log.get_configuration().target_version() <= target_version;
+}
+
+void HostedGroup::discard_replica(uint64_t target_version) {
+  if (may_discard(target_version) && !std::exchange(discard_version_, target_version)) {
+    context_.store.request_checkpoint();
+  }
+}
+
+void HostedGroup::discard_state(uint64_t removal_version) {
+  log_info("raft_replica_discarded: group={} index={}", id_, applied_index_);
+  replica_.discard_state(removal_version);
+  is_suspended_ = true;
+  applied_index_ = 0;
+  if (Status status = restore_state_machine(state_machine_, initial_pieces_); !status) {
+    context_.store.fail(std::move(status).error());
+  }
+}
+
 GroupCapture HostedGroup::capture_group() {
+  const std::optional<uint64_t> discard_version = std::exchange(discard_version_, std::nullopt);
   if (received_checkpoint_) {
     install_checkpoint(*std::exchange(received_checkpoint_, std::nullopt));
+  } else if (discard_version && may_discard(*discard_version)) {
+    discard_state(*discard_version);
   }
   const ReplicaState& state = replica_.get_state();
   return {.hard_state = state.hard_state,

@@ -24,9 +24,11 @@ struct HostContext {
 // methods of Group are in hosted_group_requests.cc.
 class HostedGroup final : public Group, private StoreClient, private TransportClient {
  public:
-  // `state_machine` holds the state at the prefix index of `state`.
+  // `state_machine` holds the state at the prefix index of `state`. `initial_pieces` are the
+  // checkpoint of its initial state.
   HostedGroup(const HostContext& context, GroupId id, StateMachine& state_machine,
-              const std::vector<std::string>& initial_members, DurableState state);
+              const std::vector<std::string>& initial_members, DurableState state,
+              std::vector<std::string> initial_pieces);
   ~HostedGroup() override;
 
   Task<Result<std::string>> propose(std::string command) override;
@@ -39,9 +41,9 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   bool can_answer() const override;
   GroupStatus get_status() const override;
   Task<Status> transfer_leadership(Address target) override;
-  Task<Status> add_learner(Address address) override;
-  Task<Status> promote_learner(Address address) override;
-  Task<Status> remove_member(Address address) override;
+  Status advance_membership(const MembershipTarget& target) override;
+  void discard_replica(uint64_t target_version) override;
+  void set_leader_hint(std::string leader) override { leader_hint_ = std::move(leader); }
 
  private:
   struct Proposal : ListHook {
@@ -64,10 +66,11 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void start_checkpoint_transfers(Instant now);
   Task<> transfer_checkpoint(std::string address);
   void install_checkpoint(ReceivedCheckpoint checkpoint);
+  bool may_discard(uint64_t target_version) const;
+  void discard_state(uint64_t removal_version);
 
   bool is_leader_in(uint64_t term) const { return is_leader() && get_term() == term; }
   Error make_unknown_outcome_error() const;
-  Task<Status> change_membership(std::function<Result<uint64_t>(Leadership&)> change);
 
   HostContext context_;
   GroupId id_;
@@ -85,6 +88,11 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   std::optional<ReceivedCheckpoint> received_checkpoint_;
   Future<Status> installation_;
   bool is_suspended_ = false;
+
+  // A discard takes effect in the same way.
+  std::optional<uint64_t> discard_version_;
+  std::vector<std::string> initial_pieces_;
+  std::string leader_hint_;
 
   std::set<std::string> transfer_targets_;
   Callback process_output_;

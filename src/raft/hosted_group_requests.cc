@@ -19,7 +19,8 @@ bool HostedGroup::can_answer() const {
 }
 
 Error HostedGroup::make_not_leader_error() const {
-  const std::string& leader = replica_.get_leader_address();
+  const std::string& leader =
+      replica_.get_state().log.empty() ? leader_hint_ : replica_.get_leader_address();
   return {ErrorCode::kNotLeader,
           fmt::format("{} does not lead group {}: term={} leader={}", context_.address, id_,
                       get_term(), leader.empty() ? "unknown" : leader),
@@ -83,38 +84,14 @@ Task<Status> HostedGroup::transfer_leadership(Address target) {
   co_return Status();
 }
 
-Task<Status> HostedGroup::change_membership(std::function<Result<uint64_t>(Leadership&)> change) {
+Status HostedGroup::advance_membership(const MembershipTarget& target) {
   if (!is_leader()) {
-    co_return std::unexpected(make_not_leader_error());
+    return std::unexpected(make_not_leader_error());
   }
-  const uint64_t term = get_term();
-  CO_ASSIGN_OR_RETURN(const uint64_t index, change(*replica_.get_leadership()));
+  std::vector<std::string> voters;
+  std::ranges::transform(target.voters, std::back_inserter(voters), format_address);
   process_output_.schedule_last();
-  while (is_leader_in(term)) {
-    if (applied_index_ >= index) {
-      co_return Status();
-    }
-    co_await output_processed_.wait();
-  }
-  co_return std::unexpected(make_unknown_outcome_error());
-}
-
-Task<Status> HostedGroup::add_learner(Address address) {
-  return change_membership([member = format_address(address)](Leadership& leadership) {
-    return leadership.add_learner(member);
-  });
-}
-
-Task<Status> HostedGroup::promote_learner(Address address) {
-  return change_membership([member = format_address(address)](Leadership& leadership) {
-    return leadership.promote_learner(member, get_time());
-  });
-}
-
-Task<Status> HostedGroup::remove_member(Address address) {
-  return change_membership([member = format_address(address)](Leadership& leadership) {
-    return leadership.remove_member(member);
-  });
+  return replica_.get_leadership()->advance_membership(target.version, voters, get_time());
 }
 
 GroupStatus HostedGroup::get_status() const {

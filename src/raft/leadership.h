@@ -28,6 +28,10 @@ class Leadership {
   Result<uint64_t> promote_learner(const std::string& address, Instant now);
   Result<uint64_t> remove_member(const std::string& address);
 
+  // See Group::advance_membership().
+  Status advance_membership(uint64_t target_version, const std::vector<std::string>& voters,
+                            Instant now);
+
   Status start_transfer(const std::string& target, Instant now);
   bool is_transferring() const { return transfer_.has_value(); }
 
@@ -72,6 +76,7 @@ class Leadership {
   Status check_not_transferring() const;
   Status check_configuration_settled() const;
   Result<uint64_t> set_member(const proto::Member& member);
+  Status remove_leaving_voter(const std::vector<std::string>& voters, Instant now);
   uint64_t append_configuration(const proto::Configuration& configuration);
   void update_followers();
   void replace_lost_members(Instant now);

@@ -2,6 +2,14 @@
 #include "raft/leadership.h"
 
 namespace caldera::raft {
+namespace {
+
+Status report_pending_change(const Result<uint64_t>& index) {
+  RETURN_IF_ERROR(index);
+  return make_error(ErrorCode::kBusy, "the configuration at index {} is uncommitted", *index);
+}
+
+}  // namespace
 
 Status Leadership::check_not_transferring() const {
   if (!transfer_) {
@@ -60,6 +68,70 @@ Result<uint64_t> Leadership::remove_member(const std::string& address) {
   auto& members = *configuration.mutable_members();
   members.erase(std::ranges::find(members, address, &proto::Member::address));
   return append_configuration(configuration);
+}
+
+// The version enters the log before any change for it, so a later leader that still has an older
+// target cannot undo one.
+Status Leadership::advance_membership(uint64_t target_version,
+                                      const std::vector<std::string>& voters, Instant now) {
+  RETURN_IF_ERROR(check_configuration_settled());
+  proto::Configuration configuration = state_.log.get_configuration();
+  if (target_version < configuration.target_version()) {
+    return make_error(ErrorCode::kConflict, "target_version {} is superseded by {}", target_version,
+                      configuration.target_version());
+  }
+  if (target_version > configuration.target_version()) {
+    configuration.set_target_version(target_version);
+    return report_pending_change(append_configuration(configuration));
+  }
+  for (const proto::Member& member : configuration.members()) {
+    if (!is_voter(member) && std::ranges::count(voters, member.address()) == 0) {
+      return report_pending_change(remove_member(member.address()));
+    }
+  }
+  Status promotion;
+  for (const std::string& address : voters) {
+    const proto::Member* const member = find_member(configuration, address);
+    if (member == nullptr) {
+      return report_pending_change(add_learner(address));
+    }
+    if (!is_voter(*member)) {
+      const Result<uint64_t> index = promote_learner(address, now);
+      promotion = report_pending_change(index);
+      if (index) {
+        return promotion;
+      }
+    }
+  }
+  RETURN_IF_ERROR(promotion);
+  return count_voters(configuration) == voters.size() ? Status()
+                                                      : remove_leaving_voter(voters, now);
+}
+
+// Failed voters leave first, and the leader last.
+Status Leadership::remove_leaving_voter(const std::vector<std::string>& voters, Instant now) {
+  const FollowerProgress* leaving = nullptr;
+  size_t working_count = 1;
+  for (const FollowerProgress& follower : followers_) {
+    const bool is_working = follower.is_caught_up(state_, now);
+    working_count += is_working ? 1 : 0;
+    if (std::ranges::count(voters, follower.member.address()) == 0 &&
+        (leaving == nullptr || !is_working)) {
+      leaving = &follower;
+    }
+  }
+  if (leaving == nullptr) {
+    std::ignore = std::ranges::any_of(
+        voters, [&](const std::string& voter) { return start_transfer(voter, now).has_value(); });
+    return make_error(ErrorCode::kBusy, "leader {} must hand over before it leaves",
+                      state_.address);
+  }
+  working_count -= leaving->is_caught_up(state_, now) ? 1 : 0;
+  if (working_count <= followers_.size() / 2) {
+    return make_error(ErrorCode::kBusy, "only {} of {} voters would work without {}", working_count,
+                      followers_.size(), leaving->member.address());
+  }
+  return report_pending_change(remove_member(std::string(leaving->member.address())));
 }
 
 Result<uint64_t> Leadership::set_member(const proto::Member& member) {

@@ -168,6 +168,20 @@ bool Replica::install_checkpoint(uint64_t term, const proto::LogPrefix& prefix) 
   return true;
 }
 
+void Replica::discard_state(uint64_t removal_version) {
+  CALDERA_ASSERT(!leadership_);
+  state_.boot_nonce = draw_identifier(random_);
+  state_.hard_state.set_replica_id(draw_identifier(random_));
+  state_.hard_state.set_was_damaged(true);
+  state_.hard_state.set_removal_version(removal_version);
+  state_.log = Log();
+  state_.commit_index = written_index_ = replicated_index_ = 0;
+  state_.is_recovering = true;
+  leader_address_.clear();
+  phase_ = Phase::kNone;
+  election_.reset();
+}
+
 void Replica::discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now) {
   Log& log = state_.log;
   uint64_t retained_bytes_limit = state_.options.max_retained_bytes;

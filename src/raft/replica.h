@@ -66,6 +66,11 @@ class Replica {
   // log: the driver must then restore it, and store it before the next Write.
   bool install_checkpoint(uint64_t term, const proto::LogPrefix& prefix);
 
+  // Makes this an empty replica with a new identity, which refuses candidates up to
+  // `removal_version`. Requires that it does not lead. The driver must store the new state before
+  // the next Write.
+  void discard_state(uint64_t removal_version);
+
   // Frees the applied entries that are written, except those kept for lagging followers.
   void discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now);
 

@@ -94,6 +94,7 @@ void Replica::start_round(Phase phase, Instant now) {
   request.set_is_pre_vote(phase == Phase::kPreVote);
   request.set_last_index(state_.log.get_last_index());
   request.set_last_term(state_.log.get_last_term());
+  request.set_target_version(electorate->target_version());
   for (const proto::Member& member : electorate->members()) {
     if (member.address() != state_.address) {
       deferred_messages_.emplace_back(envelope).peer = member.address();
@@ -114,7 +115,11 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   if (phase_ == Phase::kPreVote && candidate_rank > get_own_rank(state_.boot_nonce)) {
     phase_ = Phase::kNone;  // Yielding this round avoids a split vote.
   }
-  const bool is_log_current = candidate_rank >= get_own_rank(0) &&
+  // Old disks and removed members could otherwise revive a configuration that this replica has
+  // left.
+  const uint64_t removal_version = state_.hard_state.removal_version();
+  const bool is_outdated = removal_version != 0 && request.target_version() <= removal_version;
+  const bool is_log_current = !is_outdated && candidate_rank >= get_own_rank(0) &&
                               (request.last_index() > 0 || !state_.hard_state.was_damaged());
   const bool is_granted =
       is_log_current && (request.is_pre_vote() ? !has_live_leader(now)
@@ -129,7 +134,7 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_nonce(candidate_nonce);
-  response.set_is_eligible(find_electorate() != nullptr);
+  response.set_is_eligible(is_outdated || find_electorate() != nullptr);
   if (request.is_pre_vote() && envelope.peer == state_.address) {
     handle_vote_response(reply, now);
   } else {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -53,5 +54,22 @@ class StateMachine {
 
   virtual std::unique_ptr<CheckpointRestorer> begin_restore() = 0;
 };
+
+inline std::vector<std::string> read_all_pieces(Checkpoint& checkpoint) {
+  std::vector<std::string> pieces;
+  while (std::optional<std::string> piece = checkpoint.read_piece()) {
+    pieces.push_back(*std::move(piece));
+  }
+  return pieces;
+}
+
+inline Status restore_state_machine(StateMachine& state_machine,
+                                    const std::vector<std::string>& pieces) {
+  const std::unique_ptr<CheckpointRestorer> restorer = state_machine.begin_restore();
+  for (const std::string& piece : pieces) {
+    RETURN_IF_ERROR(restorer->add_piece(piece));
+  }
+  return restorer->finish();
+}
 
 }  // namespace caldera::raft

@@ -35,8 +35,8 @@ GroupCapture capture_stored_group(const DurableState& state) {
           .entries = state.log.get_entries(prefix_index + 1)};
 }
 
-// Returns the checkpoint that replaces a damaged log. Without the cluster group no shard is opened,
-// so its `was_damaged` keeps all groups from forming again.
+// Returns the checkpoint that replaces a damaged log. Its `was_damaged` keeps the cluster group
+// from forming again, and the cluster group records which shards have formed.
 wal::Checkpoint make_damage_checkpoint() {
   proto::CheckpointHeader header;
   header.set_version(kFormatVersion);
@@ -60,13 +60,16 @@ wal::LogPosition get_next_checkpoint_position(const wal::Checkpoint& checkpoint,
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, StoreOptions options) {
+Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, StoreOptions options,
+                                                 std::function<Task<>()> wait_until_replicated) {
   const wal::LogOptions log_options{.owner = wal::Owner::kMetadataServer,
                                     .zone_size = options.log_zone_size,
                                     .growth_step = options.disk_growth_step};
   auto recovered = co_await recover(co_await wal::Log::open(disk, random, log_options), options);
-  if (has_error(recovered, ErrorCode::kCorrupt)) {
-    log_error("raft_log_damaged: action=rejoin_as_empty error={}", recovered.error());
+  if (has_error(recovered, ErrorCode::kCorrupt) && wait_until_replicated) {
+    log_error("raft_log_damaged: action=wait_for_other_replicas error={}", recovered.error());
+    co_await wait_until_replicated();
+    log_warning("raft_log_formatted: action=rejoin_as_empty");
     recovered = co_await recover(
         co_await wal::Log::format(disk, random, log_options, make_damage_checkpoint()), options);
   }

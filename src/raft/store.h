@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -45,9 +46,9 @@ class StoreClient {
 // Each checkpoint covers every group, so an idle group pins no part of the log.
 class Store {
  public:
-  // Formats `disk` if it is blank or damaged.
-  static Task<Result<std::unique_ptr<Store>>> open(Disk& disk, Random& random,
-                                                   StoreOptions options);
+  // Formats `disk` if it is blank, or if it is damaged: see HostOptions::wait_until_replicated.
+  static Task<Result<std::unique_ptr<Store>>> open(Disk& disk, Random& random, StoreOptions options,
+                                                   std::function<Task<>()> wait_until_replicated);
 
   std::vector<GroupId> list_stored_groups() const;
 

@@ -37,13 +37,15 @@ Task<Status> run_gateway(Runtime runtime, GatewayOptions options,
 
 Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOptions options)
     : configuration_(std::move(configuration)), simulator_(seed, options) {
-  add_nodes(NodeRole::kMetadata, configuration_.metadata_node_count);
+  add_nodes(NodeRole::kMetadata,
+            configuration_.metadata_node_count + configuration_.spare_metadata_node_count);
   add_nodes(NodeRole::kStorage, configuration_.storage_node_count);
   add_nodes(NodeRole::kGateway, configuration_.gateway_count);
   add_nodes(NodeRole::kWorker, configuration_.worker_count);
   for (const Node* node : get_nodes(NodeRole::kMetadata)) {
     metadata_addresses_.push_back(node->process.get_address());
   }
+  metadata_addresses_.resize(configuration_.metadata_node_count);
   for (Node& node : nodes_) {
     Network& network = networks_.emplace_back(node.process.get_runtime().network, monitor_);
     node.process.start([this, &node, &network](Runtime runtime) {
@@ -124,7 +126,7 @@ Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
     options.rack = node.rack;
     options.address = node.process.get_address();
     options.initial_members = metadata_addresses_;
-    return run_metadata_node(runtime, *node.disk, std::move(options));
+    return run_metadata_node(runtime, *node.disk, std::move(options), node.termination = {});
   }
   const auto complete_options = [&](auto options) {
     options.name = node.get_name();

@@ -22,6 +22,7 @@ struct ClusterConfiguration {
   uint32_t storage_node_count = 14;
   uint32_t rack_count = 14;
   uint32_t metadata_node_count = 3;
+  uint32_t spare_metadata_node_count = 0;  // These start without replicas.
   uint32_t gateway_count = 2;
   uint32_t worker_count = 1;
   SimulatedDiskOptions disk;
@@ -44,6 +45,7 @@ struct Node {
   bool may_exit = false;          // Otherwise an exit of the role is a violation.
   bool has_lost_data = false;
   WaitQueue termination_requested;  // A gateway then releases its volumes and exits.
+  Future<Status> termination;       // A metadata node then hands over its groups and exits.
 };
 
 // The production code of every role, with one simulated host for each node and one for all clients.

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "management/membership.h"
+#include "protocol/group_layout.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_choice.h"
 
@@ -119,16 +120,18 @@ void FaultInjector::monitor_recovery(Node& node) {
   }
 }
 
-// Returns the node's share of the budget once it counts in the quorums of every group again.
+// Returns the node's share of the budget once it counts in the quorums of each of its groups again.
 Task<> FaultInjector::wait_for_metadata_recovery(Node& node) {
   const std::string address = format_address(node.process.get_address());
   const auto is_recovered = [&](const proto::GroupHealth::Voter& voter) {
     return voter.address() == address && management::is_counted_in_quorums(voter);
   };
   co_await sleep_for(kRecoveryPollInterval);
-  for (uint32_t group = 0; group <= cluster_.get_configuration().metadata.initial_shard_count;) {
-    const auto health = co_await load_group_health(cluster_.make_context(), ShardId(group));
-    if (health && std::ranges::any_of(health->voters(), is_recovered)) {
+  const management::Context context = cluster_.make_context();
+  for (uint32_t group = 0; group < context.cluster.get_group_layouts().size();) {
+    const auto health = co_await load_group_health(context, ShardId(group));
+    if (!has_replica_at(context.cluster.get_group_layouts()[group], address) ||
+        (health && std::ranges::any_of(health->voters(), is_recovered))) {
       ++group;
     } else {
       co_await sleep_for(kRecoveryPollInterval);

@@ -35,6 +35,9 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"old_disk", &FaultInjector::restore_old_disk},
       {"power_loss_with_old_disks", &FaultInjector::restore_old_disks_in_power_loss},
       {"empty_disk", &FaultInjector::erase_disk},
+      {"metadata_termination", &FaultInjector::terminate_metadata_node},
+      {"metadata_move", &FaultInjector::move_metadata_replicas},
+      {"metadata_rebalance", &FaultInjector::rebalance_metadata},
   };
   return kTypes;
 }
@@ -65,6 +68,7 @@ void FaultInjector::run_for(Duration duration) {
     actions_.extract(actions_.begin()).mapped()();
   }
   recovery_monitors_.cancel_all();
+  metadata_changes_.cancel_all();
 }
 
 void FaultInjector::inject_random_fault() {

@@ -55,6 +55,7 @@ class FaultInjector {
   bool shift_wall_clock();
   bool crash_node();
   bool terminate_gateway();
+  bool terminate_metadata_node();
   bool cut_node_power();
   bool cut_gateway_and_storage_power();
   bool cut_metadata_power();
@@ -67,6 +68,12 @@ class FaultInjector {
   bool restore_old_disk();
   bool restore_old_disks_in_power_loss();
   bool erase_disk();
+
+  // Changes by an operator, which run during the other faults.
+  bool move_metadata_replicas();
+  bool rebalance_metadata();
+  bool start_metadata_change(Task<Status> change);
+  Task<> record_metadata_change(Task<Status> change);
 
   // Calls `begin` now and `end` after `duration`, unless the budget forbids impairing `nodes`.
   bool impair_nodes(const NodeList& nodes, Duration duration, const Action& begin, Action end);
@@ -97,6 +104,7 @@ class FaultInjector {
   std::set<std::string> controlled_processes_;
   std::map<std::pair<std::string, std::string>, uint32_t> link_block_counts_;
   TaskScope recovery_monitors_;
+  TaskScope metadata_changes_;
 };
 
 }  // namespace caldera::simulation

@@ -34,6 +34,19 @@ bool FaultInjector::terminate_gateway() {
   return control_process(node, draw_duration(), begin, end);
 }
 
+bool FaultInjector::terminate_metadata_node() {
+  Node& node = draw_node(NodeRole::kMetadata);
+  const auto begin = [&] {
+    node.may_exit = true;
+    node.termination.set_value({});
+  };
+  const auto end = [&] {
+    node.may_exit = false;
+    node.process.restart();
+  };
+  return control_process(node, draw_duration(), begin, end);
+}
+
 bool FaultInjector::cut_node_power() { return cut_power({&draw_node()}); }
 
 bool FaultInjector::cut_gateway_and_storage_power() {

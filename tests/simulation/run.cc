@@ -1,6 +1,7 @@
 #include "simulation/run.h"
 
 #include "management/check.h"
+#include "management/metadata_groups.h"
 #include "management/status.h"
 #include "simulation/random_choice.h"
 #include "simulation/scenario.h"
@@ -45,6 +46,7 @@ class Run {
     cluster_.get_client().execute([&] { workload_.start(); });
     FaultInjector(cluster_, scenario_.faults).run_for(scenario_.round_duration);
     return run_step("completion of operations", workload_.stop()) &&
+           run_step("metadata changes", wait_until_groups_settled(cluster_.make_context())) &&
            run_step("progress of writes", workload_.verify_progress()) &&
            run_step("return to full redundancy", wait_until(&Run::check_redundancy)) &&
            verify_content();

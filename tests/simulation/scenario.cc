@@ -9,6 +9,7 @@ void draw_topology(SeededRandom& random, ClusterConfiguration& cluster) {
   cluster.storage_node_count = draw_one_of(random, {11, 12, 12, 13, 14, 14, 16});
   cluster.rack_count = draw_one_of<uint32_t>(random, {1, 4, 5, cluster.storage_node_count});
   cluster.metadata_node_count = draw_one_of(random, {3, 3, 3, 5, 5, 7});
+  cluster.spare_metadata_node_count = draw_one_of(random, {0, 1, 3});
   cluster.gateway_count = draw_between(random, 2, 3);
   cluster.worker_count = draw_between(random, 1, 2);
   cluster.disk.size = draw_one_of(random, {4, 16, 256}) * kMiB;
@@ -31,6 +32,7 @@ void draw_storage_options(SeededRandom& random, StorageOptions& options) {
 void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
   options.initial_shard_count = draw_one_of(random, {1, 1, 2, 3});
   options.cluster.max_shard_imbalance = draw_one_of(random, {1, 256});
+  options.cluster.leader_return_delay = draw_one_of<Duration>(random, {1s, 30s});
 
   raft::ReplicaOptions& replica = options.raft.replica;
   replica.heartbeat_interval = 200ms;

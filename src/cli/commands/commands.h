@@ -6,12 +6,14 @@ namespace caldera::cli {
 
 void add_volume_commands(Command& program);
 void add_snapshot_commands(Command& program);
+void add_schedule_commands(Command& program);
 void add_volume_content_commands(Command& group);
 void add_snapshot_content_commands(Command& group);
 void add_health_commands(Command& program);
 void add_top_command(Command& program);
 void add_node_commands(Command& program);
 void add_cluster_commands(Command& program);
+void add_metadata_commands(Command& program);
 void add_bench_command(Command& program);
 void add_dev_commands(Command& program);
 void add_run_commands(Command& program);
@@ -21,10 +23,12 @@ void add_credentials_commands(Command& program);
 inline void add_all_commands(Command& program) {
   add_volume_commands(program);
   add_snapshot_commands(program);
+  add_schedule_commands(program);
   add_health_commands(program);
   add_top_command(program);
   add_node_commands(program);
   add_cluster_commands(program);
+  add_metadata_commands(program);
   add_bench_command(program);
   add_dev_commands(program);
   add_run_commands(program);

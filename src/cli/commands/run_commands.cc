@@ -28,7 +28,28 @@ Result<SecureLoop> create_loop(const NodeConfig& node) {
   return SecureLoop::create(node.access.credentials_path, node.source_host);
 }
 
-template <typename Config, Task<Status> (*run_role)(Runtime, Disk&, decltype(Config::options))>
+Task<Status> serve_storage_until_signal(const SecureLoop& secure, Disk& disk,
+                                        StorageOptions options) {
+  return serve_until_signal(*secure.loop,
+                            run_storage_node(secure.get_runtime(), disk, std::move(options)));
+}
+
+Task<> report_signal(EventLoop& loop, Future<Status> termination) {
+  co_await loop.wait_for_termination_signal();
+  termination.set_value({});
+}
+
+// On SIGTERM or SIGINT, the node first hands its groups to other leaders.
+Task<Status> serve_metadata_until_signal(const SecureLoop& secure, Disk& disk,
+                                         MetadataOptions options) {
+  const Future<Status> termination;
+  TaskScope scope;
+  scope.spawn(report_signal(*secure.loop, termination));
+  co_return co_await run_metadata_node(secure.get_runtime(), disk, std::move(options), termination);
+}
+
+template <typename Config,
+          Task<Status> (*serve)(const SecureLoop&, Disk&, decltype(Config::options))>
 Status serve_disk_role(const Config& config) {
   ASSIGN_OR_RETURN(const SecureLoop secure, create_loop(config.node));
   if (config.disk.create_size > 0) {
@@ -39,8 +60,7 @@ Status serve_disk_role(const Config& config) {
   if (config.disk.create_size == 0) {
     RETURN_IF_ERROR(secure.loop->run(check_device_holds_no_other_data(*disk, config.disk.path)));
   }
-  return secure.loop->run(
-      serve_until_signal(*secure.loop, run_role(secure.get_runtime(), *disk, config.options)));
+  return secure.loop->run(serve(secure, *disk, config.options));
 }
 
 Status serve_metadata(const MetadataConfig& config) {
@@ -48,7 +68,7 @@ Status serve_metadata(const MetadataConfig& config) {
   if (config.api) {
     RETURN_IF_ERROR(api_thread.start(config.node, *config.api));
   }
-  return serve_disk_role<MetadataConfig, run_metadata_node>(config);
+  return serve_disk_role<MetadataConfig, serve_metadata_until_signal>(config);
 }
 
 Status serve_gateway(const GatewayConfig& config) {
@@ -88,7 +108,7 @@ void add_run_commands(Command& program) {
   Command group = program.add_group("run", "Run one node in the foreground, until SIGTERM");
   group.add_command(
       "storage", "Store fragments on one disk",
-      run_node<read_storage_config, serve_disk_role<StorageConfig, run_storage_node>>);
+      run_node<read_storage_config, serve_disk_role<StorageConfig, serve_storage_until_signal>>);
   group.add_command("metadata", "Replicate the volumes and their block maps",
                     run_node<read_metadata_config, serve_metadata>);
   group.add_command("gateway", "Serve volumes over NBD",

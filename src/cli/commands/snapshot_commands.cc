@@ -18,6 +18,7 @@ struct Arguments {
   management::AttachOptions attach;
   bool includes_all_volumes = false;
   bool is_atomic = false;
+  bool is_resumed = false;
   bool is_confirmed = false;
 };
 
@@ -35,17 +36,19 @@ TableRow make_snapshot_row(const SnapshotInfo& snapshot) {
           management::format_time(snapshot.created_at)};
 }
 
-Status run_create_all(const GlobalOptions& options, const std::vector<std::string>& names) {
+// Runs `operation` on the one snapshot name in `names`, and prints how many volumes it affected.
+Status run_on_all_volumes(const GlobalOptions& options, const std::vector<std::string>& names,
+                          std::string_view verb,
+                          Task<Result<uint64_t>> (*operation)(management::Context, std::string)) {
   if (names.size() != 1) {
     return make_error(ErrorCode::kInvalidArgument, "--all takes one snapshot name, but got the {}",
                       describe_names("name", names));
   }
-  ASSIGN_OR_RETURN(const uint64_t volume_count,
-                   run_operation(options, management::create_snapshot_of_all_volumes, names[0]));
+  ASSIGN_OR_RETURN(const uint64_t volume_count, run_operation(options, operation, names[0]));
   if (options.prints_json) {
     print_json(management::make_snapshot_set_json(names[0], volume_count));
   } else {
-    print_line(fmt::format("Created snapshot {} of {} volumes", names[0], volume_count));
+    print_line(fmt::format("{} snapshot {} of {} volumes", verb, names[0], volume_count));
   }
   return {};
 }
@@ -56,7 +59,12 @@ Status run_create(const GlobalOptions& options, const Arguments& arguments) {
                       "--all is atomic only within each shard, so it excludes --atomic");
   }
   if (arguments.includes_all_volumes) {
-    return run_create_all(options, arguments.names);
+    return run_on_all_volumes(options, arguments.names, "Created",
+                              arguments.is_resumed ? management::resume_snapshot_of_all_volumes
+                                                   : management::create_snapshot_of_all_volumes);
+  }
+  if (arguments.is_resumed) {
+    return make_error(ErrorCode::kInvalidArgument, "--resume requires --all");
   }
   ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
   RETURN_IF_ERROR(run_operation(
@@ -101,6 +109,13 @@ Status run_rollback(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_delete(const GlobalOptions& options, const Arguments& arguments) {
+  if (arguments.includes_all_volumes) {
+    RETURN_IF_ERROR(confirm_action(
+        fmt::format("delete {} of every volume", describe_names("snapshot", arguments.names)),
+        arguments.is_confirmed));
+    return run_on_all_volumes(options, arguments.names, "Deleted",
+                              management::delete_snapshot_of_all_volumes);
+  }
   ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
   RETURN_IF_ERROR(confirm_action("delete " + describe_names("snapshot", arguments.names),
                                  arguments.is_confirmed));
@@ -119,6 +134,7 @@ void add_snapshot_commands(Command& program) {
   group.add_command("create", "Take snapshots", run_create, arguments)
       .add_text_list("NAME", arguments.names, names_description + ", or one SNAPSHOT with --all")
       .add_flag("--all", arguments.includes_all_volumes, "Take a snapshot of every volume")
+      .add_flag("--resume", arguments.is_resumed, "With --all: take only those that are missing")
       .add_flag("--atomic", arguments.is_atomic, "Take all snapshots at one instant, or fail");
   group.add_command("attach", "Attach snapshots, and print read-only URIs", run_attach, arguments)
       .add_text_list("NAME", arguments.names, names_description)
@@ -131,7 +147,8 @@ void add_snapshot_commands(Command& program) {
       .add_text("NAME", arguments.name, "The snapshot, as VOLUME@SNAPSHOT")
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
   group.add_command("delete", "Delete snapshots; clones keep their data", run_delete, arguments)
-      .add_text_list("NAME", arguments.names, names_description)
+      .add_text_list("NAME", arguments.names, names_description + ", or one SNAPSHOT with --all")
+      .add_flag("--all", arguments.includes_all_volumes, "Delete that snapshot of every volume")
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
   add_snapshot_content_commands(group);
 }

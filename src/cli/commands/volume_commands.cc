@@ -50,8 +50,16 @@ TableRow make_volume_row(const VolumeInfo& volume) {
 }
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::create_volumes_with_neighbor, arguments.names,
-                                arguments.size_bytes, arguments.neighbor));
+  const std::optional<std::string>& gateway = arguments.attach.gateway;
+  if (gateway && arguments.neighbor) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--for-gateway and --shard-of exclude each other");
+  }
+  RETURN_IF_ERROR(gateway
+                      ? run_operation(options, management::create_volumes_for_gateway,
+                                      arguments.names, arguments.size_bytes, *gateway)
+                      : run_operation(options, management::create_volumes_with_neighbor,
+                                      arguments.names, arguments.size_bytes, arguments.neighbor));
   print_change(options, "Created", "volume", arguments.names);
   return {};
 }
@@ -177,6 +185,8 @@ void add_volume_commands(Command& program) {
       .add_text_list("NAME", arguments.names, "The new volumes")
       .add_size("--size", arguments.size_bytes, "The size of each, such as 512M, 10G or 1.5T",
                 Presence::kRequired)
+      .add_optional_text("--for-gateway", arguments.attach.gateway,
+                         "Use a shard that is paired with this gateway")
       .add_optional_text("--shard-of", arguments.neighbor, neighbor_description);
   group.add_command("attach", "Attach volumes, and print their NBD URIs", run_attach, arguments)
       .add_text_list("NAME", arguments.names, "The volumes")

@@ -155,9 +155,6 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
   read_placement(reader, config.node, config.options);
   config.options.address = config.node.address;
   config.options.initial_members = config.node.access.metadata_addresses;
-  if (std::ranges::count(config.options.initial_members, config.node.address) == 0) {
-    reader.reject_value("address", "one of metadata_addresses");
-  }
   config.disk = {.path = reader.get_path("data_dir") / kDiskFileName,
                  .create_size = kInitialMetadataDiskSize};
   if (reader.contains("shard_count")) {

@@ -27,6 +27,9 @@ struct ClusterOptions {
   // A rebalance ends if it has made no progress for this long.
   Duration rebalance_stall_timeout = 2min;
 
+  // A group's leader hands over to the preferred one after that has worked for this long.
+  Duration leader_return_delay = 30s;
+
   // New volumes go to one shard until it has this many more than the emptiest shard.
   uint32_t max_shard_imbalance = 256;
 };

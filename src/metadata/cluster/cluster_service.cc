@@ -5,9 +5,11 @@
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
 #include "metadata/cluster/rebalance_supervisor.h"
+#include "metadata/cluster/schedule_executor.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/idempotency_methods.h"
+#include "protocol/snapshot_set_methods.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -41,7 +43,11 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kSetMaintenance, &ClusterService::set_maintenance);
   add_handler(methods::kSetRebalance, &ClusterService::set_rebalance);
   add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes);
-  add_handler(methods::kAddShards, &ClusterService::add_shards);
+  add_handler(methods::kSetGroupLayouts, &ClusterService::set_group_layouts);
+  add_handler(methods::kSettleGroup, &ClusterService::settle_group);
+  add_handler(methods::kSetSchedule, &ClusterService::set_schedule);
+  add_handler(methods::kDeleteSchedule, &ClusterService::delete_schedule);
+  add_handler(methods::kListSchedules, &ClusterService::list_schedules);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
   add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
@@ -77,6 +83,7 @@ Task<> ClusterService::lead_term() {
   TaskScope tasks;
   tasks.spawn(supervise_rebalances(context_));
   tasks.spawn(execute_volume_operations(context_));
+  tasks.spawn(execute_snapshot_schedules(context_));
   tasks.spawn(retire_nodes_in_shards(context_));
   while (true) {
     co_await sleep_for(context_.options.liveness_interval);
@@ -89,17 +96,11 @@ Task<Status> ClusterService::bootstrap_cluster() {
   context_.cluster.get_runtime().random.generate_secret(uuid);
   Command command;
   command.mutable_bootstrap()->set_cluster_uuid(std::string(to_string_view(uuid)));
-  *command.mutable_bootstrap()->mutable_shards() = make_add_shards_command(initial_shard_count_);
-  return propose_cluster_command(context_.group, std::move(command));
-}
-
-Command::AddShards ClusterService::make_add_shards_command(uint32_t shard_count) const {
-  Command::AddShards command;
-  command.set_shard_count(shard_count);
+  command.mutable_bootstrap()->set_shard_count(initial_shard_count_);
   for (const raft::MemberStatus& member : context_.group.get_status().members) {
-    command.add_replica_addresses(format_address(member.address));
+    command.mutable_bootstrap()->add_replica_addresses(format_address(member.address));
   }
-  return command;
+  return propose_cluster_command(context_.group, std::move(command));
 }
 
 Result<MembershipMonitor*> ClusterService::get_monitor() {
@@ -127,10 +128,12 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
     proto::GetClusterViewRequest request) {
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
   proto::ClusterView view;
-  // The shards change only with the replicated state.
+  // The layouts change only with the replicated state.
   if (!monitor->is_synchronized_in(request.known_version())) {
     const auto& shards = context_.get_state().shards;
     view.mutable_shards()->Add(shards.begin(), shards.end());
+    *view.mutable_cluster_group() = context_.get_state().cluster_group;
+    view.set_cluster_uuid(context_.get_state().cluster_uuid);
   }
   monitor->fill_view(request, view);
   co_return view;
@@ -187,6 +190,9 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
   proto::Membership membership = monitor->make_membership();
   membership.set_volume_count(context_.get_state().directory.get_volumes().size());
+  const ClusterState& state = context_.get_state();
+  *membership.add_groups() = state.cluster_group;
+  membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
   co_return membership;
 }
 
@@ -232,9 +238,10 @@ Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesReques
   co_return co_await propose_command(std::move(command));
 }
 
-Task<Result<proto::Empty>> ClusterService::add_shards(proto::AddShardsRequest request) {
+Task<Result<proto::Empty>> ClusterService::set_group_layouts(
+    proto::SetGroupLayoutsRequest request) {
   Command command;
-  *command.mutable_add_shards() = make_add_shards_command(request.shard_count());
+  *command.mutable_set_group_layouts() = std::move(request);
   return propose_command(std::move(command));
 }
 
@@ -248,6 +255,32 @@ Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
     co_return make_error(ErrorCode::kBusy, "idempotency key {:?} was evicted", request.key());
   }
   co_return *record;
+}
+
+Task<Result<proto::Empty>> ClusterService::settle_group(proto::SettleGroupRequest request) {
+  Command command;
+  *command.mutable_settle_group() = std::move(request);
+  return propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::set_schedule(proto::SnapshotSchedule::Settings request) {
+  CO_ASSIGN_OR_RETURN(Command command, make_set_schedule_command(request));
+  co_return co_await propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::delete_schedule(proto::DeleteScheduleRequest request) {
+  Command command;
+  *command.mutable_delete_schedule() = std::move(request);
+  return propose_command(std::move(command));
+}
+
+Task<Result<proto::ScheduleList>> ClusterService::list_schedules(proto::Empty /*request*/) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  proto::ScheduleList list;
+  for (const auto& [name, schedule] : context_.get_state().schedules.get_schedules()) {
+    *list.add_schedules() = schedule;
+  }
+  co_return list;
 }
 
 Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(

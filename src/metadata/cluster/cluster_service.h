@@ -19,7 +19,6 @@ class ClusterService {
   Task<> follow_leadership();
   Task<> lead_term();
   Task<Status> bootstrap_cluster();
-  proto::ClusterCommand::AddShards make_add_shards_command(uint32_t shard_count) const;
 
   // Returns the monitor of this term, up to date with the applied state, or kNotLeader. The pointer
   // is valid until the next suspension.
@@ -41,8 +40,12 @@ class ClusterService {
   Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);
   Task<Result<proto::Empty>> set_rebalance(proto::SetRebalanceRequest request);
   Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
-  Task<Result<proto::Empty>> add_shards(proto::AddShardsRequest request);
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);
+  Task<Result<proto::Empty>> set_group_layouts(proto::SetGroupLayoutsRequest request);
+  Task<Result<proto::Empty>> settle_group(proto::SettleGroupRequest request);
+  Task<Result<proto::Empty>> set_schedule(proto::SnapshotSchedule::Settings request);
+  Task<Result<proto::Empty>> delete_schedule(proto::DeleteScheduleRequest request);
+  Task<Result<proto::ScheduleList>> list_schedules(proto::Empty request);
   Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
   Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);
 

@@ -1,23 +1,16 @@
 #include "metadata/cluster/cluster_state.h"
 
+#include "metadata/cluster/group_layouts.h"
+
 namespace caldera {
 namespace {
 
 using Command = proto::ClusterCommand;
 
-Status add_shards(ClusterState& state, const Command::AddShards& command) {
-  RETURN_IF_ERROR(validate_shard_count(command.shard_count()));
-  while (state.shards.size() < command.shard_count()) {
-    proto::ShardInfo& shard = state.shards.emplace_back();
-    shard.set_id(state.shards.size());
-    *shard.mutable_replica_addresses() = command.replica_addresses();
-  }
-  return {};
-}
-
 Status bootstrap_cluster(ClusterState& state, const Command::Bootstrap& command) {
   if (!state.is_bootstrapped()) {
-    RETURN_IF_ERROR(add_shards(state, command.shards()));
+    RETURN_IF_ERROR(validate_shard_count(command.shard_count()));
+    create_initial_layouts(state, command);
     state.cluster_uuid = command.cluster_uuid();
   }
   return {};
@@ -40,8 +33,22 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
   switch (command.command_case()) {
     case Command::kBootstrap:
       return bootstrap_cluster(*this, command.bootstrap());
-    case Command::kAddShards:
-      return add_shards(*this, command.add_shards());
+    case Command::kSetGroupLayouts:
+      return set_group_layouts(*this, command.set_group_layouts());
+    case Command::kSettleGroup:
+      settle_group(*this, command.settle_group());
+      return {};
+    case Command::kSetSchedule:
+      return schedules.set_schedule(index, command.set_schedule());
+    case Command::kDeleteSchedule:
+      schedules.delete_schedule(command.delete_schedule().name());
+      return {};
+    case Command::kAdvanceSchedule:
+      schedules.advance_schedule(index, command.advance_schedule());
+      return {};
+    case Command::kFinishScheduleRun:
+      schedules.finish_run(command.finish_schedule_run());
+      return {};
     case Command::kRegisterStorageNode:
       return nodes.register_storage_node(command.register_storage_node());
     case Command::kRegisterService:

@@ -5,6 +5,7 @@
 
 #include "metadata/cluster/idempotency_table.h"
 #include "metadata/cluster/node_registry.h"
+#include "metadata/cluster/schedule_table.h"
 #include "metadata/cluster/volume_directory.h"
 
 namespace caldera {
@@ -18,7 +19,9 @@ Status validate_shard_count(uint32_t shard_count);
 struct ClusterState {
   std::string cluster_uuid;              // Empty before the bootstrap.
   std::vector<proto::ShardInfo> shards;  // Element I is shard I + 1.
+  proto::ShardInfo cluster_group;
   NodeRegistry nodes;
+  ScheduleTable schedules;
   VolumeDirectory directory;
   IdempotencyTable idempotency_keys;
 

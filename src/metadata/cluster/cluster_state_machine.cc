@@ -45,6 +45,10 @@ class ClusterCheckpoint final : public raft::Checkpoint {
     header.set_format_version(kClusterFormatVersion);
     header.set_cluster_uuid(state_->cluster_uuid);
     header.mutable_shards()->Add(state_->shards.begin(), state_->shards.end());
+    *header.mutable_cluster_group() = state_->cluster_group;
+    for (const auto& [name, schedule] : state_->schedules.get_schedules()) {
+      *header.add_schedules() = schedule;
+    }
     state_->directory.save_header(header);
   }
 
@@ -127,6 +131,10 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     }
     state_->cluster_uuid = header.cluster_uuid();
     state_->shards.assign(header.shards().begin(), header.shards().end());
+    state_->cluster_group = header.cluster_group();
+    for (const proto::SnapshotSchedule& schedule : header.schedules()) {
+      state_->schedules.restore_schedule(schedule);
+    }
     has_header_ = true;
     return {};
   }

@@ -8,6 +8,9 @@ namespace {
 namespace records = proto::shard_log;
 
 void restore_globals(ShardState& state, const records::Globals& record) {
+  for (const proto::ScheduleRun& run : record.schedule_runs()) {
+    state.schedule_runs[run.schedule()] = run.run();
+  }
   state.applied_index = record.applied_index();
   state.last_identifier = record.last_identifier();
   state.creation_watermark = VolumeId(record.creation_watermark());
@@ -124,7 +127,8 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
                                 .version = Version(snapshot.version()),
                                 .size_bytes = snapshot.size_bytes(),
                                 .created_at_ms = snapshot.created_at_ms(),
-                                .attachment = AttachmentId(snapshot.attachment())});
+                                .attachment = AttachmentId(snapshot.attachment()),
+                                .schedule = snapshot.schedule()});
   }
 }
 

@@ -14,6 +14,11 @@ constexpr size_t kPieceSize = 64 * kKiB;
 CheckpointRecord make_globals_record(const ShardTables& tables) {
   CheckpointRecord record;
   proto::shard_log::Globals& output = *record.mutable_globals();
+  for (const auto& [schedule, run] : tables.schedule_runs) {
+    proto::ScheduleRun& element = *output.add_schedule_runs();
+    element.set_schedule(schedule);
+    element.set_run(run);
+  }
   output.set_applied_index(tables.applied_index);
   output.set_last_identifier(tables.last_identifier);
   output.set_creation_watermark(tables.creation_watermark.value);
@@ -104,6 +109,7 @@ CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
     element.set_size_bytes(snapshot.size_bytes);
     element.set_created_at_ms(snapshot.created_at_ms);
     element.set_attachment(snapshot.attachment.value);
+    element.set_schedule(snapshot.schedule);
   }
   return record;
 }

@@ -79,6 +79,10 @@ Result<proto::CreateSnapshotsResponse> create_snapshots(
     ShardState& state, const proto::CreateSnapshotsRequest& request);
 Result<proto::BatchResponse> delete_snapshots(ShardState& state,
                                               const proto::TargetsRequest& request);
+Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
+    ShardState& state, const proto::CreateSnapshotSetRequest& request);
+Result<proto::DeleteSnapshotSetResponse> delete_snapshot_set(
+    ShardState& state, const proto::DeleteSnapshotSetRequest& request);
 Result<proto::PinSnapshotsResponse> pin_snapshots(ShardState& state,
                                                   const proto::PinSnapshotsRequest& request);
 Result<proto::Empty> unpin_snapshots(ShardState& state,
@@ -121,6 +125,8 @@ inline constexpr Command kFlattenVolumes{26, flatten_volumes};
 inline constexpr Command kFlatten{27, advance_flattening};
 inline constexpr Command kMoveAttachments{28, move_attachments};
 inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
+inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
+inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 
 inline constexpr std::tuple kAllCommands{
     kOpenSession,     kAdvanceWatermark, kCloseSession,    kAttach,          kDetach,
@@ -128,6 +134,6 @@ inline constexpr std::tuple kAllCommands{
     kCompact,         kRepair,           kMarkMissing,     kRetireNodes,     kCreateVolumes,
     kDeleteVolumes,   kResizeVolumes,    kRenameVolumes,   kRollbackVolumes, kCreateSnapshots,
     kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots,  kConfirmUnpins,   kSetVolumeLimits,
-    kFlattenVolumes,  kFlatten,          kMoveAttachments, kDropUnusedRanges};
+    kFlattenVolumes,  kFlatten,          kMoveAttachments, kDropUnusedRanges, kCreateSnapshotSet, kDeleteSnapshotSet};
 
 }  // namespace caldera::commands

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/shard/shard_state.h"
+#include "protocol/snapshot_set.pb.h"
 
 namespace caldera::queries {
 
@@ -29,6 +30,8 @@ Result<proto::ListVolumesResponse> list_volumes(const ShardState& state,
 Result<proto::ListSnapshotsResponse> list_snapshots(const ShardState& state,
                                                     const proto::ListSnapshotsRequest& request,
                                                     size_t page_size);
+Result<proto::FindSnapshotSetResponse> find_snapshot_set(
+    const ShardState& state, const proto::FindSnapshotSetRequest& request, size_t page_size);
 
 // Calls `visit_item(key, value)`, which returns an item count, for the keys above `start_after`
 // until the counts reach `page_size`. Returns the last visited key, or 0 if no key is left.

@@ -29,6 +29,8 @@ struct ShardOptions {
 
   // The approximate number of items in a page of a listing.
   size_t page_size = 8192;
+  // The volumes whose snapshots one log entry deletes. Commits wait while it is applied.
+  uint32_t snapshot_deletion_page_size = 512;
   // Deletions are collected for this long, and then sent in one batch for each node.
   Duration deletion_interval = 50ms;
   // Further unreferenced fragments are left to the sweeps of their nodes.

@@ -6,6 +6,7 @@
 #include "metadata/shard/shard.h"
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
+#include "protocol/snapshot_set_methods.h"
 #include "protocol/volume_methods.h"
 #include "rpc/server.h"
 
@@ -133,6 +134,13 @@ void ShardServer::register_management_methods() {
   route_command(methods::kFlattenVolumes, commands::kFlattenVolumes);
   route_command(methods::kCreateSnapshots, commands::kCreateSnapshots);
   route_command(methods::kDeleteSnapshots, commands::kDeleteSnapshots);
+  route_command(methods::kCreateSnapshotSet, commands::kCreateSnapshotSet);
+  route_method(methods::kDeleteSnapshotSet,
+               [this](Shard& shard, proto::DeleteSnapshotSetRequest request) {
+                 request.set_page_size(options_.snapshot_deletion_page_size);
+                 return shard.get_replica().propose(commands::kDeleteSnapshotSet, request);
+               });
+  route_query(methods::kFindSnapshotSet, queries::find_snapshot_set);
   route_query(methods::kGetSnapshots, queries::get_snapshots);
   route_query(methods::kListSnapshots, queries::list_snapshots);
   route_command(methods::kPinSnapshots, commands::kPinSnapshots);

@@ -23,6 +23,7 @@ struct SnapshotState {
   uint64_t size_bytes = 0;
   int64_t created_at_ms = 0;
   AttachmentId attachment;  // 0 if detached.
+  uint64_t schedule = 0;    // The schedule that took it, if any.
 };
 
 struct VolumeState {
@@ -104,6 +105,7 @@ struct ShardTables {
   std::set<VolumeId> volume_tombstones;
   std::set<VolumeId> pin_tombstones;
   std::set<NodeId> retired_nodes;
+  std::map<uint64_t, uint64_t> schedule_runs;  // The newest run of each snapshot schedule.
   std::deque<std::shared_ptr<const CachedResponse>> responses;  // Oldest first.
 };
 

@@ -1,5 +1,8 @@
+#include <ranges>
+
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
+#include "metadata/shard/queries.h"
 
 namespace caldera::commands {
 namespace {
@@ -17,18 +20,14 @@ Status check_new_snapshot(const ShardState& state, VolumeId id, const std::strin
   return {};
 }
 
-Status create_snapshot(ShardState& state, VolumeId id, const std::string& name,
-                       int64_t created_at_ms) {
-  RETURN_IF_ERROR(check_new_snapshot(state, id, name));
+// `snapshot` holds the name, the creation time and the schedule.
+void add_snapshot(ShardState& state, VolumeId id, SnapshotState snapshot) {
   VolumeState& volume = state.volumes.get_mutable(id);
-  const Version version = state.maps.get(volume.map).version;
-  retain_version(state, volume.map, version);
-  volume.snapshots.push_back({.name = name,
-                              .map = volume.map,
-                              .version = version,
-                              .size_bytes = volume.size_bytes,
-                              .created_at_ms = created_at_ms});
-  return {};
+  snapshot.map = volume.map;
+  snapshot.version = state.maps.get(volume.map).version;
+  snapshot.size_bytes = volume.size_bytes;
+  retain_version(state, snapshot.map, snapshot.version);
+  volume.snapshots.push_back(std::move(snapshot));
 }
 
 Status delete_snapshot(ShardState& state, const proto::Target& target) {
@@ -38,6 +37,26 @@ Status delete_snapshot(ShardState& state, const proto::Target& target) {
   std::erase_if(state.volumes.get_mutable(VolumeId(target.volume())).snapshots,
                 [&](const SnapshotState& other) { return other.name == target.snapshot(); });
   return {};
+}
+
+// Appends the snapshots of `volume` that `request` selects to `targets`.
+void select_snapshots(VolumeId id, const VolumeState& volume,
+                      const proto::DeleteSnapshotSetRequest& request,
+                      std::vector<proto::Target>& targets) {
+  const auto& expired = request.expired();
+  uint32_t newer_count = 0;
+  for (const SnapshotState& snapshot : std::views::reverse(volume.snapshots)) {
+    if (request.has_expired()
+            ? snapshot.schedule == expired.run().schedule() && ++newer_count > expired.keep_count()
+            : snapshot.name == request.name()) {
+      targets.push_back(to_proto(AttachmentTarget{id, snapshot.name}));
+    }
+  }
+}
+
+bool is_newest_run(const ShardState& state, const proto::ScheduleRun& run) {
+  const auto position = state.schedule_runs.find(run.schedule());
+  return position != state.schedule_runs.end() && position->second == run.run();
 }
 
 Result<const PinState*> pin_snapshot(ShardState& state,
@@ -65,23 +84,65 @@ Result<proto::CreateSnapshotsResponse> create_snapshots(
     }
   }
   proto::CreateSnapshotsResponse response;
-  uint64_t created_count = 0;
   for (const proto::Target& target : request.targets()) {
-    const Status status = create_snapshot(state, VolumeId(target.volume()), target.snapshot(),
-                                          request.created_at_ms());
-    created_count += status ? 1 : 0;
+    const VolumeId id(target.volume());
+    const Status status = check_new_snapshot(state, id, target.snapshot());
+    if (status) {
+      add_snapshot(state, id,
+                   {.name = target.snapshot(), .created_at_ms = request.created_at_ms()});
+    }
     *response.add_statuses() = to_item_status(status);
   }
-  if (!request.all_volumes_snapshot().empty()) {
-    uint64_t existing_count = 0;
-    for (const auto& [id, volume] : state.volumes) {
-      const Status status =
-          create_snapshot(state, id, request.all_volumes_snapshot(), request.created_at_ms());
-      ++(status ? created_count : existing_count);
-    }
-    response.set_existing_count(existing_count);
+  return response;
+}
+
+Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
+    ShardState& state, const proto::CreateSnapshotSetRequest& request) {
+  if (request.name().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the name of the snapshot set is empty");
   }
-  response.set_created_count(created_count);
+  proto::CreateSnapshotSetResponse response;
+  if (request.has_run()) {
+    uint64_t& newest_run = state.schedule_runs[request.run().schedule()];
+    if (request.run().run() <= newest_run) {
+      return response;
+    }
+    newest_run = request.run().run();
+  }
+  const SnapshotState snapshot{.name = request.name(),
+                               .created_at_ms = request.created_at_ms(),
+                               .schedule = request.run().schedule()};
+  for (const auto& [id, volume] : state.volumes) {
+    if (!volume->name.starts_with(request.volume_prefix())) {
+      continue;
+    }
+    if (volume->find_snapshot(request.name()) != nullptr) {
+      response.set_existing_count(response.existing_count() + 1);
+    } else {
+      add_snapshot(state, id, snapshot);
+      response.set_created_count(response.created_count() + 1);
+    }
+  }
+  return response;
+}
+
+Result<proto::DeleteSnapshotSetResponse> delete_snapshot_set(
+    ShardState& state, const proto::DeleteSnapshotSetRequest& request) {
+  proto::DeleteSnapshotSetResponse response;
+  if (request.has_expired() && !is_newest_run(state, request.expired().run())) {
+    return response;
+  }
+  std::vector<proto::Target> targets;
+  response.set_next_start_after(
+      queries::visit_page(state.volumes, VolumeId(request.start_after()), request.page_size(),
+                          [&](VolumeId id, const VolumeState& volume) {
+                            select_snapshots(id, volume, request, targets);
+                            return 1;
+                          }));
+  for (const proto::Target& target : targets) {
+    response.set_deleted_count(response.deleted_count() + (delete_snapshot(state, target) ? 1 : 0));
+  }
+  response.set_attached_count(targets.size() - response.deleted_count());
   return response;
 }
 

@@ -126,4 +126,23 @@ Result<proto::ListSnapshotsResponse> list_snapshots(const ShardState& state,
   return response;
 }
 
+Result<proto::FindSnapshotSetResponse> find_snapshot_set(
+    const ShardState& state, const proto::FindSnapshotSetRequest& request, size_t page_size) {
+  proto::FindSnapshotSetResponse response;
+  const auto examine_volume = [&](VolumeId /*id*/, const VolumeState& volume) {
+    if (const SnapshotState* const snapshot = volume.find_snapshot(request.name())) {
+      if (snapshot->attachment != AttachmentId()) {
+        response.set_volume(volume.name);
+        response.set_gateway(state.attachments.get(snapshot->attachment).gateway);
+      } else if (response.volume().empty()) {
+        response.set_volume(volume.name);
+      }
+    }
+    return 1 + volume.snapshots.size();
+  };
+  response.set_next_start_after(
+      visit_page(state.volumes, VolumeId(request.start_after()), page_size, examine_volume));
+  return response;
+}
+
 }  // namespace caldera::queries

@@ -95,11 +95,10 @@ TEST_F(ConfigTest, MisspelledKeyIsReportedBeforeTheMissingOne) {
               HasSubstr("unknown key \"datadir\""));
 }
 
-TEST_F(ConfigTest, MetadataNodeMustBeAMember) {
-  EXPECT_THAT(load_config(read_metadata_config, {{"data_dir", "'d'"}, {"address", "'c:1'"}})
-                  .error()
-                  .message,
-              HasSubstr("expected one of metadata_addresses"));
+TEST_F(ConfigTest, MetadataNodeThatJoinsNeedNotBeListed) {
+  const auto config =
+      load_config(read_metadata_config, {{"data_dir", "'d'"}, {"address", "'c:1'"}});
+  EXPECT_EQ(config.value().options.initial_members.size(), 2);
 }
 
 TEST_F(ConfigTest, SyntaxErrorNamesTheLine) {

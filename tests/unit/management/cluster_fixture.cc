@@ -52,22 +52,36 @@ Process& ClusterFixture::add_process(const std::string& name) {
   return process;
 }
 
+void ClusterFixture::start_metadata_node(const std::string& name, const std::string& host,
+                                         const std::string& rack) {
+  Process& process = processes_.contains(name) ? get_process(name) : add_process(name);
+  const MetadataOptions options{.name = name,
+                                .host = host,
+                                .rack = rack,
+                                .address = process.get_address(),
+                                .initial_members = metadata_addresses_,
+                                .initial_shard_count = kShardCount,
+                                .raft = {.store = {.checkpoint_interval_bytes = 256 * kKiB}},
+                                .cluster = {.max_shard_imbalance = max_shard_imbalance_},
+                                .shard = {.page_size = 500}};
+  start_role(process, [this, options](Runtime runtime) {
+    return run_metadata_node(runtime, get_disk(options.name), options,
+                             terminations_[options.name] = {});
+  });
+}
+
+void ClusterFixture::terminate_metadata_node(const std::string& name) {
+  get_process(name).execute([&] { terminations_.at(name).set_value({}); });
+}
+
 void ClusterFixture::start_cluster(int storage_node_count, uint32_t max_shard_imbalance) {
   std::vector<Address>& members = metadata_addresses_;
   for (const std::string& name : make_names("metadata-", kMetadataNodeCount)) {
     members.push_back(add_process(name).get_address());
   }
+  max_shard_imbalance_ = max_shard_imbalance;
   for (const Address& address : members) {
-    const MetadataOptions options{.name = address.host,
-                                  .address = address,
-                                  .initial_members = members,
-                                  .initial_shard_count = kShardCount,
-                                  .raft = {.store = {.checkpoint_interval_bytes = 256 * kKiB}},
-                                  .cluster = {.max_shard_imbalance = max_shard_imbalance},
-                                  .shard = {.page_size = 500}};
-    start_role(get_process(address.host), [this, options](Runtime runtime) {
-      return run_metadata_node(runtime, get_disk(options.name), options);
-    });
+    start_metadata_node(address.host);
   }
   for (const std::string& name : make_names("storage-", storage_node_count)) {
     Process& process = add_process(name);

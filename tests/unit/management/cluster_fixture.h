@@ -9,6 +9,7 @@
 
 #include "management/context.h"
 #include "protocol/volume.pb.h"
+#include "runtime/future.h"
 #include "support/simulator.h"
 
 namespace caldera::management {
@@ -40,6 +41,13 @@ class ClusterFixture : public testing::Test {
   // Returns once all nodes are up.
   void start_cluster(int storage_node_count = 0, uint32_t max_shard_imbalance = 256);
 
+  // Starts a node with the configuration of the first ones. Empty strings stand for `name`.
+  void start_metadata_node(const std::string& name, const std::string& host = "",
+                           const std::string& rack = "");
+
+  // Does what SIGTERM does.
+  void terminate_metadata_node(const std::string& name);
+
   Process& get_process(const std::string& name) { return *processes_.at(name); }
   SimulatedDisk& get_disk(const std::string& name) { return *disks_.at(name); }
 
@@ -70,6 +78,8 @@ class ClusterFixture : public testing::Test {
 
   Process& client_process_ = simulator.add_process("client");
   std::vector<Address> metadata_addresses_;
+  uint32_t max_shard_imbalance_ = 0;
+  std::map<std::string, Future<Status>> terminations_;
   std::map<std::string, Process*> processes_;
   std::map<std::string, SimulatedDisk*> disks_;
 };

@@ -1,4 +1,5 @@
 #include "management/attachments.h"
+#include "management/metadata_groups.h"
 #include "management/nodes.h"
 #include "management/snapshots.h"
 #include "management/targets.h"

@@ -49,8 +49,8 @@ Request make_delete(const std::string& request_id, const std::vector<std::string
 Command make_bootstrap(const std::string& uuid, uint32_t shard_count) {
   Command command;
   command.mutable_bootstrap()->set_cluster_uuid(uuid);
-  command.mutable_bootstrap()->mutable_shards()->set_shard_count(shard_count);
-  command.mutable_bootstrap()->mutable_shards()->add_replica_addresses("m:1");
+  command.mutable_bootstrap()->set_shard_count(shard_count);
+  command.mutable_bootstrap()->add_replica_addresses("m:1");
   return command;
 }
 
@@ -280,11 +280,12 @@ TEST_F(ClusterStateTest, RestoresCapturedStateDespiteLaterCommands) {
 TEST_F(ClusterStateTest, MatchesGoldenBytes) {
   using namespace std::string_literals;
   EXPECT_EQ(encode_cluster_command(make_bootstrap("id", 2)),
-            "\x08\x01\x12\x0d\x0a\x02id\x12\x07\x08\x02\x12\x03m:1"s);
+            "\x08\x01\x12\x0b\x0a\x02id\x10\x02\x1a\x03m:1"s);
   ASSERT_TRUE(run_operation(make_create("r", {"v"})));
   EXPECT_THAT(read_pieces(*machine->capture_checkpoint()),
-              testing::ElementsAre("\x0a\x1c\x08\x01\x12\x02id\x1a\x07\x08\x01\x12\x03m:1"
-                                   "\x1a\x07\x08\x02\x12\x03m:1\x20\x01\x28\x01"s,
+              testing::ElementsAre("\x0a\x2c\x08\x01\x12\x02id\x1a\x09\x08\x01\x12\x03m:1\x18\x01"
+                                   "\x1a\x09\x08\x02\x12\x03m:1\x18\x01\x20\x01\x28\x01"
+"\xa2\x01\x09\x12\x03m:1\x18\x01\x28\x01"s,
                                    "\x22\x09\x0a\x01v\x12\x04\x08\x01\x10\x01"s,
                                    "\x32\x05\x0a\x01r\x12\x00"s));
 }

@@ -3,6 +3,7 @@
 #include "protocol/cluster_methods.h"
 #include "protocol/session.h"
 #include "protocol/shard_methods.h"
+#include "protocol/snapshot_set_methods.h"
 #include "protocol/storage_methods.h"
 #include "protocol/volume_methods.h"
 #include "raft/host.h"
@@ -285,9 +286,9 @@ TEST_P(ShardServiceTest, AdvisesDestagingAboveTheTailBudget) {
 
 TEST_P(ShardServiceTest, DeletedCloneReleasesItsPinInAnotherShard) {
   call_shard(methods::kCreateVolumes, make_create_request(2), kOtherShard);
-  proto::CreateSnapshotsRequest snapshot;
-  snapshot.set_all_volumes_snapshot("base");
-  call_shard(methods::kCreateSnapshots, snapshot, kOtherShard);
+  proto::CreateSnapshotSetRequest snapshot;
+  snapshot.set_name("base");
+  call_shard(methods::kCreateSnapshotSet, snapshot, kOtherShard);
   proto::PinSnapshotsRequest pin;
   *pin.add_items()->mutable_snapshot() = make_targets_request(2, "base").targets(0);
   pin.mutable_items(0)->set_clone(3);

@@ -86,12 +86,12 @@ TEST_F(ShardVolumeTest, RepeatedSnapshotRequestReturnsItsFirstResponse) {
   create_volume(1);
   create_volume(2);
   create_snapshot(2, "midnight");
-  proto::CreateSnapshotsRequest request;
+  proto::CreateSnapshotSetRequest request;
   request.set_request_id("request-1");
-  request.set_all_volumes_snapshot("midnight");
+  request.set_name("midnight");
   request.set_created_at_ms(1234);
   for (int attempt = 0; attempt < 2; ++attempt) {
-    const auto response = apply_command(commands::kCreateSnapshots, request);
+    const auto response = apply_command(commands::kCreateSnapshotSet, request);
     EXPECT_EQ(response->created_count(), 1);
     EXPECT_EQ(response->existing_count(), 1);
   }
@@ -145,6 +145,33 @@ TEST_F(ShardVolumeTest, CheckpointKeepsTheChainDepthAndTheDestinationOfAMove) {
   EXPECT_EQ(get_map(writer).holder, SessionId());
   EXPECT_EQ(get_state().attachments.get(writer.hold.attachment).destination_address,
             "member:10809");
+}
+
+TEST_F(ShardVolumeTest, LateRequestsOfAScheduleRunHaveNoEffectAfterACheckpoint) {
+  create_volume(1);
+  create_snapshot(1, "manual");
+  const auto take_run = [&](uint64_t run) {
+    proto::CreateSnapshotSetRequest request;
+    request.set_name(fmt::format("run-{}", run));
+    request.mutable_run()->set_schedule(7);
+    request.mutable_run()->set_run(run);
+    return apply_command(commands::kCreateSnapshotSet, request)->created_count();
+  };
+  const auto expire_snapshots = [&](uint64_t run) {
+    proto::DeleteSnapshotSetRequest request;
+    request.mutable_expired()->mutable_run()->set_schedule(7);
+    request.mutable_expired()->mutable_run()->set_run(run);
+    request.mutable_expired()->set_keep_count(1);
+    return apply_command(commands::kDeleteSnapshotSet, request)->deleted_count();
+  };
+  EXPECT_EQ(take_run(10) + take_run(11) + take_run(12), 3);
+  ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
+  EXPECT_EQ(expire_snapshots(11), 0);
+  EXPECT_EQ(expire_snapshots(12), 2);
+  EXPECT_EQ(take_run(10) + take_run(12), 0);
+  EXPECT_THAT(get_state().volumes.get(VolumeId(1)).snapshots,
+              testing::ElementsAre(testing::Field(&SnapshotState::name, "manual"),
+                                   testing::Field(&SnapshotState::name, "run-12")));
 }
 
 TEST_F(ShardVolumeTest, RollbackStartsAnEmptyMapAndKeepsSnapshots) {

@@ -69,7 +69,8 @@ struct Node {
                               .replica = {.max_retained_bytes = 4 * kKiB},
                               .store = {.checkpoint_interval_bytes = 256 * kKiB,
                                         .log_zone_size = 64 * kKiB,
-                                        .disk_growth_step = 0}};
+                                        .disk_growth_step = 0},
+                              .wait_until_replicated = []() -> Task<> { co_return; }};
     host = (co_await Host::open(runtime, disk, server, options)).value();
     stored_groups = host->list_stored_groups();
     for (GroupId id = 0; id < kGroupCount; ++id) {
@@ -156,6 +157,33 @@ class HostCluster {
       })) << "node "
           << index << " group " << id;
     }
+  }
+
+  MembershipTarget make_target(uint64_t version, const std::vector<size_t>& indexes) const {
+    MembershipTarget target{.version = version};
+    for (const size_t index : indexes) {
+      target.voters.push_back(get_address(index));
+    }
+    return target;
+  }
+
+  Status advance_membership(const MembershipTarget& target) {
+    const size_t leader = wait_for_leader();
+    return processes[leader]->execute(
+        [&] { return find_group(leader)->advance_membership(target); });
+  }
+
+  void reach_target(const MembershipTarget& target) {
+    for (int attempt = 0; !advance_membership(target); ++attempt) {
+      ASSERT_LT(attempt, 200);
+      simulator.run_for(50ms);
+    }
+  }
+
+  void discard_replica(size_t index, uint64_t target_version) {
+    simulator.run_for(2s);
+    processes[index]->execute([&] { find_group(index)->discard_replica(target_version); });
+    simulator.run_for(1s);
   }
 
   // Corrupts every page but the superblocks.
@@ -353,22 +381,59 @@ TEST(RaftHost, FailedDiskIsReportedAndAcknowledgesNothing) {
   cluster.processes[0]->crash();
 }
 
-TEST(RaftHost, LeaderMovesToANewMember) {
+TEST(RaftHost, LeaderMovesToANewMemberAndDiscardsItsReplica) {
   HostCluster cluster(3, 1);
   cluster.commit_commands(50);
-  const size_t leader = cluster.wait_for_leader();
-  Process& process = *cluster.processes[leader];
-  Group& group = *cluster.find_group(leader);
-  ASSERT_TRUE(process.run(group.add_learner(cluster.get_address(3))));
-  cluster.simulator.run_for(2s);
-  ASSERT_TRUE(process.run(group.promote_learner(cluster.get_address(3))));
-  ASSERT_TRUE(process.run(group.transfer_leadership(cluster.get_address(3))));
-  ASSERT_EQ(cluster.wait_for_leader(), 3);
-  ASSERT_TRUE(
-      cluster.processes[3]->run(cluster.find_group(3)->remove_member(cluster.get_address(leader))));
-  cluster.simulator.run_for(2s);
-  cluster.commit_commands(1);
+  const size_t old_leader = cluster.wait_for_leader();
+  const MembershipTarget target =
+      cluster.make_target(2, {3, (old_leader + 1) % 3, (old_leader + 2) % 3});
+  cluster.reach_target(target);
+  EXPECT_EQ(cluster.wait_for_leader(), 3);
   EXPECT_EQ(cluster.count_voters(), 3);
+  EXPECT_TRUE(has_error(cluster.advance_membership(cluster.make_target(1, {0, 1, 2})),
+                        ErrorCode::kConflict));
+
+  cluster.discard_replica(old_leader, 1);
+  EXPECT_EQ(cluster.get_node(old_leader).states[1].commands.size(), 50);
+  cluster.discard_replica(old_leader, 2);
+  EXPECT_TRUE(cluster.get_node(old_leader).states[1].commands.empty());
+  cluster.processes[old_leader]->restart();
+  cluster.commit_commands(50);
+  EXPECT_EQ(cluster.get_node(old_leader).stored_groups, std::vector<GroupId>{0});
+
+  cluster.reach_target(cluster.make_target(3, {0, 1, 2}));
+  cluster.expect_convergence(old_leader);
+}
+
+TEST(RaftHost, WorkingVoterStaysWhileTheOthersWouldHaveNoQuorum) {
+  HostCluster cluster(5);
+  cluster.commit_commands(1);
+  cluster.processes[3]->crash();
+  cluster.processes[4]->crash();
+  const MembershipTarget target = cluster.make_target(1, {0, 1, 3, 4});
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    cluster.simulator.run_for(2s);
+    EXPECT_TRUE(has_error(cluster.advance_membership(target), ErrorCode::kBusy));
+  }
+  cluster.commit_commands(1);
+  cluster.processes[3]->restart();
+  cluster.reach_target(target);
+}
+
+TEST(RaftHost, RemovedMemberAndOldDiskDoNotReviveTheirConfiguration) {
+  HostCluster cluster(3, 3);
+  cluster.commit_commands(5);
+  const SimulatedDisk::Image old_image = cluster.disks[1]->save_image();
+  cluster.processes[0]->crash();
+  cluster.reach_target(cluster.make_target(1, {3, 4, 5}));
+  cluster.discard_replica(2, 1);
+  for (const size_t index : {1, 3, 4, 5}) {
+    cluster.processes[index]->crash();
+  }
+  cluster.disks[1]->restore_image(old_image);
+  cluster.processes[0]->restart();
+  cluster.processes[1]->restart();
+  EXPECT_FALSE(cluster.simulator.run_until([&] { return cluster.find_leader().has_value(); }, 30s));
 }
 
 // Proposes unique commands in batches whenever `node` leads, and records the acknowledged ones.

@@ -1,0 +1,108 @@
+#include "cli/cluster_operation.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/reports.h"
+#include "management/metadata_groups.h"
+
+namespace caldera::cli {
+namespace {
+
+using management::GroupInfo;
+using management::MetadataNodeInfo;
+
+// A new replica receives the whole state of its group.
+constexpr Duration kMoveTimeout = 1h;
+
+struct Arguments {
+  std::string name;
+  std::string replacement;
+  uint32_t voter_count = 0;
+  uint32_t shard_count = 0;
+  bool waits_until_settled = false;
+};
+
+TableRow make_node_row(const MetadataNodeInfo& node) {
+  return {node.name, node.is_up ? "up" : "down",         node.address,
+          node.rack, std::to_string(node.replica_count), std::to_string(node.leader_count)};
+}
+
+TableRow make_group_row(const GroupInfo& group) {
+  return {group.name, group.is_settled ? "settled" : "changing", group.leader.value_or("-"),
+          fmt::to_string(fmt::join(group.nodes, ",")),
+          group.leaving_nodes.empty() ? "-" : fmt::to_string(fmt::join(group.leaving_nodes, ","))};
+}
+
+Status run_list(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const auto nodes, run_operation(options, management::list_metadata_nodes));
+  print_list(options, nodes, {"NAME", "STATUS", "ADDRESS", "RACK", "REPLICAS", "LEADERS"},
+             make_node_row, management::make_metadata_node_json);
+  return {};
+}
+
+Status run_groups(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const auto groups, run_operation(options, management::list_metadata_groups));
+  print_list(options, groups, {"GROUP", "STATE", "LEADER", "NODES", "LEAVING"}, make_group_row,
+             management::make_group_json);
+  return {};
+}
+
+Status report_change(const GlobalOptions& options, const Arguments& arguments) {
+  if (arguments.waits_until_settled) {
+    print_notice("Waiting until every group has its new replicas");
+    RETURN_IF_ERROR(run_operation_for(options.get_timeout(kMoveTimeout), options,
+                                      management::wait_until_groups_settled));
+  }
+  return run_groups(options);
+}
+
+Status run_replace(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(run_operation(options, management::move_metadata_replicas, arguments.name,
+                                arguments.replacement));
+  return report_change(options, arguments);
+}
+
+Status run_drain(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      run_operation(options, management::move_metadata_replicas, arguments.name, std::nullopt));
+  return report_change(options, arguments);
+}
+
+Status run_rebalance(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(run_operation(options, management::rebalance_metadata, arguments.voter_count));
+  return report_change(options, arguments);
+}
+
+Status run_add_shards(const GlobalOptions& options, const Arguments& arguments) {
+  if (arguments.shard_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "--total is required");
+  }
+  RETURN_IF_ERROR(run_operation(options, management::add_shards, arguments.shard_count));
+  return report_change(options, arguments);
+}
+
+}  // namespace
+
+void add_metadata_commands(Command& program) {
+  Command group = program.add_group("metadata", "Move metadata replicas, and add shards");
+  Arguments& arguments = group.make_arguments<Arguments>();
+  const auto add_change = [&](const std::string& name, const std::string& description,
+                              auto action) {
+    return group.add_command(name, description, action, arguments)
+        .add_flag("--wait", arguments.waits_until_settled, "Return when the groups have finished");
+  };
+
+  group.add_command("list", "List the metadata nodes", run_list);
+  group.add_command("groups", "List the cluster group and the shards", run_groups);
+  add_change("replace", "Move all replicas of a node to another node", run_replace)
+      .add_text("NODE", arguments.name, "The old node, running or not")
+      .add_text("NEW_NODE", arguments.replacement, "The new node, which must be running");
+  add_change("drain", "Spread the replicas of a node over the others", run_drain)
+      .add_text("NODE", arguments.name, "The metadata node, running or not");
+  add_change("rebalance", "Even out replicas and leaders over all nodes", run_rebalance)
+      .add_count("--replicas", arguments.voter_count, "First grow each group to 3, 5 or 7 replicas",
+                 3, management::kFullVoterCount);
+  add_change("add-shards", "Add shards for new volumes", run_add_shards)
+      .add_count("--total", arguments.shard_count, "The number of shards afterwards", 1,
+                 management::kMaxShardCount);
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,211 @@
+#include "management/layout_planner.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+namespace caldera::management {
+namespace {
+
+std::string format_group(size_t group) {
+  return group == 0 ? "the cluster group" : fmt::format("shard {}", group);
+}
+
+LayoutPlanner::Voters remove_voter(LayoutPlanner::Voters voters, const std::string& address) {
+  std::erase(voters, address);
+  return voters;
+}
+
+}  // namespace
+
+LayoutPlanner::LayoutPlanner(const std::vector<MetadataNode>& nodes, std::vector<Voters> groups)
+    : groups_(std::move(groups)) {
+  for (const MetadataNode& node : nodes) {
+    nodes_.emplace(node.address, node);
+  }
+}
+
+size_t LayoutPlanner::count_in_rack(const Voters& voters, const std::string& rack) const {
+  return std::ranges::count_if(
+      voters, [&](const std::string& voter) { return nodes_.at(voter).rack == rack; });
+}
+
+// The most voters in one rack: a minority, or as many as `voters` already has in one.
+size_t LayoutPlanner::get_rack_limit(const Voters& voters, size_t voter_count) const {
+  size_t limit = std::max<size_t>((voter_count - 1) / 2, 1);
+  for (const std::string& voter : voters) {
+    limit = std::max(limit, count_in_rack(voters, nodes_.at(voter).rack));
+  }
+  return limit;
+}
+
+std::map<std::string, size_t> LayoutPlanner::count_replicas() const {
+  std::map<std::string, size_t> counts;
+  for (const auto& [address, node] : nodes_) {
+    counts[address] = 0;
+  }
+  for (const Voters& voters : groups_) {
+    for (const std::string& voter : voters) {
+      ++counts[voter];
+    }
+  }
+  return counts;
+}
+
+Status LayoutPlanner::check_candidate(size_t group, const Voters& voters,
+                                      const std::string& address, size_t voter_count,
+                                      size_t rack_limit) const {
+  const MetadataNode& node = nodes_.at(address);
+  if (!node.is_up) {
+    return make_error(ErrorCode::kConflict, "metadata node '{}' is down", node.name);
+  }
+  for (const std::string& voter : voters) {
+    if (const MetadataNode& other = nodes_.at(voter); other.host == node.host) {
+      return make_error(ErrorCode::kConflict,
+                        "host '{}' of '{}' already has a replica of {}, on '{}'", node.host,
+                        node.name, format_group(group), other.name);
+    }
+  }
+  if (voter_count < kFullVoterCount && node.is_on_storage_host) {
+    return make_error(
+        ErrorCode::kConflict,
+        "host '{}' of '{}' runs a storage node, which needs groups of {} replicas, and {} has {}",
+        node.host, node.name, kFullVoterCount, format_group(group), voter_count);
+  }
+  if (count_in_rack(voters, node.rack) >= rack_limit) {
+    return make_error(ErrorCode::kConflict,
+                      "with '{}', rack '{}' would have {} of the {} replicas of {}, and its loss "
+                      "would stop the group",
+                      node.name, node.rack, rack_limit + 1, voter_count, format_group(group));
+  }
+  return {};
+}
+
+Result<std::string> LayoutPlanner::select_node(size_t group, const Voters& voters,
+                                               size_t voter_count, size_t rack_limit,
+                                               const std::string& excluded_address) const {
+  std::optional<std::tuple<size_t, size_t, std::string>> best;
+  std::string reason = "start another metadata node";
+  for (const auto& [address, replica_count] : count_replicas()) {
+    if (address == excluded_address || std::ranges::count(voters, address) != 0) {
+      continue;
+    }
+    if (const Status status = check_candidate(group, voters, address, voter_count, rack_limit);
+        !status) {
+      reason = status.error().message;
+      continue;
+    }
+    const std::tuple rank(replica_count, count_in_rack(voters, nodes_.at(address).rack), address);
+    best = std::min(best.value_or(rank), rank);
+  }
+  if (!best) {
+    return make_error(ErrorCode::kConflict, "no node can take replica {} of {} of {}: {}",
+                      voters.size() + 1, voter_count, format_group(group), reason);
+  }
+  return std::get<std::string>(*best);
+}
+
+Status LayoutPlanner::move_replicas(const std::string& source,
+                                    const std::optional<std::string>& destination) {
+  for (size_t group = 0; group < groups_.size(); ++group) {
+    Voters& voters = groups_[group];
+    const auto position = std::ranges::find(voters, source);
+    if (position == voters.end()) {
+      continue;
+    }
+    const size_t rack_limit = get_rack_limit(voters, voters.size());
+    const Voters others = remove_voter(voters, source);
+    if (destination) {
+      RETURN_IF_ERROR(check_candidate(group, others, *destination, voters.size(), rack_limit));
+      *position = *destination;
+    } else {
+      ASSIGN_OR_RETURN(*position, select_node(group, others, voters.size(), rack_limit, source));
+    }
+  }
+  return {};
+}
+
+// A cluster whose groups already depend on one rack may get more groups like them.
+Status LayoutPlanner::fill_group(size_t group, size_t voter_count) {
+  const Voters& model = groups_.front();
+  const size_t model_limit = get_rack_limit(model, model.size());
+  const size_t rack_limit = 2 * model_limit < model.size()
+                                ? get_rack_limit(groups_[group], voter_count)
+                                : model_limit + voter_count - std::min(voter_count, model.size());
+  while (groups_[group].size() < voter_count) {
+    ASSIGN_OR_RETURN(std::string address,
+                     select_node(group, groups_[group], voter_count, rack_limit));
+    groups_[group].push_back(std::move(address));
+  }
+  return {};
+}
+
+Status LayoutPlanner::add_shards(uint32_t shard_count) {
+  while (groups_.size() <= shard_count) {
+    groups_.emplace_back();
+    RETURN_IF_ERROR(fill_group(groups_.size() - 1, groups_.front().size()));
+  }
+  return {};
+}
+
+Status LayoutPlanner::grow_groups(uint32_t voter_count) {
+  for (size_t group = 0; group < groups_.size(); ++group) {
+    RETURN_IF_ERROR(fill_group(group, voter_count));
+  }
+  return {};
+}
+
+// The cluster group stays where it is, because configuration files list its nodes.
+bool LayoutPlanner::move_one_replica() {
+  const std::map<std::string, size_t> counts = count_replicas();
+  size_t best_difference = 1;
+  std::pair<std::string*, std::string> best_move;
+  for (size_t group = 1; group < groups_.size(); ++group) {
+    Voters& voters = groups_[group];
+    const size_t rack_limit = get_rack_limit(voters, voters.size());
+    for (std::string& source : voters) {
+      for (const auto& [destination, count] : counts) {
+        if (counts.at(source) > count + best_difference &&
+            check_candidate(group, remove_voter(voters, source), destination, voters.size(),
+                            rack_limit)) {
+          best_difference = counts.at(source) - count;
+          best_move = {&source, destination};
+        }
+      }
+    }
+  }
+  if (best_move.first != nullptr) {
+    *best_move.first = best_move.second;
+  }
+  return best_move.first != nullptr;
+}
+
+void LayoutPlanner::balance_replicas() {
+  while (move_one_replica()) {
+  }
+}
+
+bool LayoutPlanner::move_one_leader() {
+  std::map<std::string, size_t> counts;  // By host.
+  for (const Voters& voters : groups_) {
+    ++counts[nodes_.at(voters.front()).host];
+  }
+  const auto get_count = [&](const std::string& address) {
+    return counts[nodes_.at(address).host];
+  };
+  for (Voters& voters : std::views::reverse(groups_)) {
+    const auto candidate = std::ranges::min_element(voters, {}, get_count);
+    if (get_count(voters.front()) > get_count(*candidate) + 1) {
+      std::ranges::rotate(voters, candidate);
+      return true;
+    }
+  }
+  return false;
+}
+
+void LayoutPlanner::balance_leaders() {
+  while (move_one_leader()) {
+  }
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,223 @@
+#include "management/metadata_groups.h"
+
+#include <set>
+
+#include "management/membership.h"
+#include "management/requests.h"
+#include "protocol/cluster_management_methods.h"
+#include "protocol/group_layout.h"
+
+namespace caldera::management {
+namespace {
+
+constexpr Duration kLeaderTimeout = 2s;
+constexpr Duration kSettlePollInterval = 100ms;
+
+MetadataNode make_metadata_node(const proto::ServiceHeartbeatRequest& registration, bool is_up) {
+  const std::string& address = registration.raft_address();
+  const std::string host = registration.host().empty()
+                               ? parse_address(address).value_or(Address()).host
+                               : registration.host();
+  return {.name = registration.name().empty() ? address : registration.name(),
+          .address = address,
+          .host = host,
+          .rack = registration.rack().empty() ? host : registration.rack(),
+          .is_up = is_up};
+}
+
+// Returns one node for each address that is up or has a replica.
+std::vector<MetadataNode> make_metadata_nodes(const proto::Membership& membership) {
+  std::map<std::string, MetadataNode> nodes;
+  for (const proto::ShardInfo& layout : membership.groups()) {
+    for (const std::string& address : layout.replica_addresses()) {
+      proto::ServiceHeartbeatRequest unregistered;
+      unregistered.set_raft_address(address);
+      nodes.emplace(address, make_metadata_node(unregistered, false));
+    }
+  }
+  for (const proto::Membership::Service& service : membership.services()) {
+    const auto& registration = service.registration();
+    const auto known = nodes.find(registration.raft_address());
+    if (registration.role() == proto::ServiceHeartbeatRequest::ROLE_METADATA &&
+        (service.is_up() || (known != nodes.end() && !known->second.is_up))) {
+      nodes[registration.raft_address()] = make_metadata_node(registration, service.is_up());
+    }
+  }
+  std::set<std::string> storage_hosts;
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    if (node.info().state() != proto::NODE_STATE_RETIRED) {
+      storage_hosts.insert(node.host());
+    }
+  }
+  std::vector<MetadataNode> list;
+  for (auto& [address, node] : nodes) {
+    node.is_on_storage_host = storage_hosts.contains(node.host);
+    list.push_back(std::move(node));
+  }
+  std::ranges::sort(list, {}, [](const MetadataNode& node) {
+    return std::pair(node.name.size(), std::string_view(node.name));
+  });
+  return list;
+}
+
+Result<std::string> find_address(const std::vector<MetadataNode>& nodes, const std::string& name) {
+  const auto node = std::ranges::find(nodes, name, &MetadataNode::name);
+  if (node == nodes.end()) {
+    return make_error(ErrorCode::kNotFound,
+                      "no metadata node called '{}' is running or has replicas", name);
+  }
+  return node->address;
+}
+
+std::string format_group_name(uint32_t id) {
+  return id == 0 ? "cluster" : fmt::format("shard-{}", id);
+}
+
+Task<std::vector<GroupInfo>> describe_groups(Context context, const proto::Membership& membership) {
+  std::map<std::string, std::string> names;  // By address.
+  for (const MetadataNode& node : make_metadata_nodes(membership)) {
+    names.emplace(node.address, node.name);
+  }
+  context.deadline = std::min(context.deadline, get_time() + kLeaderTimeout);
+  std::vector<Task<Result<proto::GroupHealth>>> calls;
+  for (const proto::ShardInfo& layout : membership.groups()) {
+    calls.push_back(load_group_health(context, ShardId(layout.id())));
+  }
+  const auto healths = co_await wait_for_all(std::move(calls));
+  std::vector<GroupInfo> groups;
+  for (const proto::ShardInfo& layout : membership.groups()) {
+    GroupInfo& group = groups.emplace_back(format_group_name(layout.id()));
+    group.is_settled = layout.is_settled();
+    const size_t voter_count = get_voter_addresses(layout).size();
+    for (const std::string& address : layout.replica_addresses()) {
+      (group.nodes.size() < voter_count ? group.nodes : group.leaving_nodes)
+          .push_back(names.at(address));
+    }
+    if (const auto& health = healths[layout.id()];
+        health && names.contains(health->leader_address())) {
+      group.leader = names.at(health->leader_address());
+    }
+  }
+  co_return groups;
+}
+
+// Records the layouts that `plan(planner, nodes)` changes. A shard that has not formed keeps its
+// preferred leader, which is the replica that forms it.
+template <typename Function>
+Task<Status> change_layouts(Context context, Function plan) {
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  const std::vector<MetadataNode> nodes = make_metadata_nodes(membership);
+  std::vector<LayoutPlanner::Voters> groups;
+  std::ranges::transform(membership.groups(), std::back_inserter(groups), get_voter_addresses);
+  LayoutPlanner planner(nodes, groups);
+  CO_RETURN_IF_ERROR(plan(planner, nodes));
+  planner.balance_leaders();
+  proto::SetGroupLayoutsRequest request;
+  for (int id = 0; std::cmp_less(id, planner.get_groups().size()); ++id) {
+    const LayoutPlanner::Voters& voters = planner.get_groups()[id];
+    const bool is_new = id >= membership.groups_size();
+    if (!is_new &&
+        (is_formed(membership.groups(id)) ? voters == groups[id]
+                                          : std::ranges::is_permutation(voters, groups[id]))) {
+      continue;
+    }
+    proto::ShardInfo& layout = *request.add_groups();
+    layout.set_id(id);
+    layout.set_layout_version(is_new ? 1 : membership.groups(id).layout_version() + 1);
+    layout.mutable_replica_addresses()->Add(voters.begin(), voters.end());
+  }
+  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetGroupLayouts, request));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<std::vector<GroupInfo>>> list_metadata_groups(Context context) {
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  co_return co_await describe_groups(context, membership);
+}
+
+Task<Result<std::vector<MetadataNodeInfo>>> list_metadata_nodes(Context context) {
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  const std::vector<GroupInfo> groups = co_await describe_groups(context, membership);
+  std::vector<MetadataNodeInfo> nodes;
+  for (const MetadataNode& node : make_metadata_nodes(membership)) {
+    MetadataNodeInfo& info = nodes.emplace_back(node);
+    info.replica_count = std::ranges::count_if(membership.groups(), [&](const auto& layout) {
+      return has_replica_at(layout, node.address);
+    });
+    info.leader_count = std::ranges::count(groups, std::optional(node.name), &GroupInfo::leader);
+  }
+  co_return nodes;
+}
+
+Task<Status> move_metadata_replicas(Context context, std::string name,
+                                    std::optional<std::string> replacement) {
+  if (replacement == name) {
+    co_return make_error(ErrorCode::kInvalidArgument, "metadata node '{}' cannot replace itself",
+                         name);
+  }
+  co_return co_await change_layouts(
+      context, [&](LayoutPlanner& planner, const auto& nodes) -> Status {
+        ASSIGN_OR_RETURN(const std::string source, find_address(nodes, name));
+        std::optional<std::string> destination;
+        if (replacement) {
+          ASSIGN_OR_RETURN(destination, find_address(nodes, *replacement));
+        }
+        return planner.move_replicas(source, destination);
+      });
+}
+
+Task<Status> rebalance_metadata(Context context, uint32_t voter_count) {
+  if (voter_count != 0 && voter_count != 3 && voter_count != 5 && voter_count != kFullVoterCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the replica count is {}, expected 3, 5 or 7",
+                         voter_count);
+  }
+  co_return co_await change_layouts(context, [&](LayoutPlanner& planner, const auto&) -> Status {
+    if (const size_t count = planner.get_groups().front().size();
+        voter_count != 0 && voter_count < count) {
+      return make_error(ErrorCode::kConflict, "groups of {} replicas cannot shrink to {}", count,
+                        voter_count);
+    }
+    RETURN_IF_ERROR(planner.grow_groups(voter_count));
+    planner.balance_replicas();
+    return {};
+  });
+}
+
+Task<Status> add_shards(Context context, uint32_t shard_count) {
+  if (shard_count == 0 || shard_count > kMaxShardCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the shard count is {}, expected 1 to {}",
+                         shard_count, kMaxShardCount);
+  }
+  co_return co_await change_layouts(context, [&](LayoutPlanner& planner, const auto&) -> Status {
+    if (const size_t count = planner.get_groups().size() - 1; shard_count < count) {
+      return make_error(ErrorCode::kConflict, "the cluster has {} shards, and cannot shrink to {}",
+                        count, shard_count);
+    }
+    return planner.add_shards(shard_count);
+  });
+}
+
+Task<Status> wait_until_groups_settled(Context context) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+    std::vector<std::string> unsettled_names;
+    for (const proto::ShardInfo& layout : context.cluster.get_group_layouts()) {
+      if (!layout.is_settled()) {
+        unsettled_names.push_back(format_group_name(layout.id()));
+      }
+    }
+    if (unsettled_names.empty()) {
+      co_return Status();
+    }
+    if (get_time() + 2 * kSettlePollInterval >= context.deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "these groups are still changing their replicas: {}",
+                           fmt::join(unsettled_names, ", "));
+    }
+    co_await sleep_for(kSettlePollInterval);
+  }
+}
+
+}  // namespace caldera::management

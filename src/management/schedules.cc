@@ -1,0 +1,82 @@
+#include "management/schedules.h"
+
+#include "management/names.h"
+#include "management/requests.h"
+#include "protocol/snapshot_set_methods.h"
+
+namespace caldera::management {
+namespace {
+
+constexpr uint32_t kSecondsPerDay = 86'400;
+constexpr uint32_t kMaxIntervalSeconds = 366 * kSecondsPerDay;
+constexpr uint32_t kFirstMonday = 4 * kSecondsPerDay;  // The Unix epoch was on a Thursday.
+constexpr size_t kMaxScheduleNameLength =
+    kMaxNameLength - std::string_view("-YYYYMMDDTHHMMSSZ").size();
+
+Status validate_range(std::string_view parameter, uint64_t value, uint64_t minimum,
+                      uint64_t maximum) {
+  if (value < minimum || value > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected {} to {}", parameter, value,
+                      minimum, maximum);
+  }
+  return {};
+}
+
+Status validate_schedule(const Schedule& schedule) {
+  RETURN_IF_ERROR(validate_name("schedule", schedule.name));
+  RETURN_IF_ERROR(validate_range("the length of the schedule name", schedule.name.size(), 1,
+                                 kMaxScheduleNameLength));
+  RETURN_IF_ERROR(
+      validate_range("the interval in seconds", schedule.interval_seconds, 1, kMaxIntervalSeconds));
+  RETURN_IF_ERROR(validate_range("the offset in seconds", schedule.offset_seconds, 0,
+                                 schedule.interval_seconds - 1));
+  RETURN_IF_ERROR(
+      validate_range("the number of snapshots to keep", schedule.keep_count, 1, kMaxKeepCount));
+  return schedule.volume_prefix.empty() ? Status()
+                                        : validate_name("volume prefix", schedule.volume_prefix);
+}
+
+ScheduleInfo make_schedule_info(const proto::SnapshotSchedule& message) {
+  const proto::SnapshotSchedule::Settings& settings = message.settings();
+  return {{settings.name(), settings.interval_seconds(), settings.offset_seconds() - kFirstMonday,
+           settings.keep_count(), settings.volume_prefix()},
+          WallTime(message.next_time() * 1s),
+          message.last_run().run() == 0 ? std::nullopt
+                                        : std::optional(WallTime(message.last_run_time() * 1s)),
+          message.is_running()};
+}
+
+}  // namespace
+
+Task<Status> set_schedule(Context context, Schedule schedule) {
+  CO_RETURN_IF_ERROR(validate_schedule(schedule));
+  proto::SnapshotSchedule::Settings request;
+  request.set_name(schedule.name);
+  request.set_interval_seconds(schedule.interval_seconds);
+  request.set_offset_seconds(kFirstMonday + schedule.offset_seconds);
+  request.set_keep_count(schedule.keep_count);
+  request.set_volume_prefix(schedule.volume_prefix);
+  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetSchedule, request));
+  co_return Status();
+}
+
+Task<Status> delete_schedule(Context context, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto schedules, co_await list_schedules(context));
+  if (std::ranges::count(schedules, name, &ScheduleInfo::name) == 0 && !context.is_repeated()) {
+    co_return make_error(ErrorCode::kNotFound, "schedule '{}' does not exist", name);
+  }
+  proto::DeleteScheduleRequest request;
+  request.set_name(name);
+  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kDeleteSchedule, request));
+  co_return Status();
+}
+
+Task<Result<std::vector<ScheduleInfo>>> list_schedules(Context context) {
+  CO_ASSIGN_OR_RETURN(const auto list,
+                      co_await call_cluster_group(context, methods::kListSchedules, {}));
+  std::vector<ScheduleInfo> schedules;
+  std::ranges::transform(list.schedules(), std::back_inserter(schedules), make_schedule_info);
+  co_return schedules;
+}
+
+}  // namespace caldera::management

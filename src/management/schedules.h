@@ -1,0 +1,41 @@
+// Snapshot schedules, which the cluster runs by itself.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "management/context.h"
+
+namespace caldera::management {
+
+inline constexpr uint32_t kMaxKeepCount = 1024;
+
+struct Schedule {
+  std::string name;  // Its snapshots are called NAME-YYYYMMDDTHHMMSSZ.
+  // Runs are due `offset_seconds` after midnight UTC of a Monday, and at every multiple of
+  // `interval_seconds` from there.
+  uint32_t interval_seconds = 86'400;
+  uint32_t offset_seconds = 0;
+  uint32_t keep_count = 0;    // For each volume. A snapshot that is attached expires later.
+  std::string volume_prefix;  // Selects the volumes whose names start with it.
+};
+
+struct ScheduleInfo : Schedule {
+  WallTime next_run_time;
+  std::optional<WallTime> last_run_time;
+  bool is_running = false;
+};
+
+// Creates a schedule, or replaces the settings of the one with that name. The snapshots that it has
+// taken then count toward the new `keep_count`.
+Task<Status> set_schedule(Context context, Schedule schedule);
+
+// Its snapshots stay, and no longer expire.
+Task<Status> delete_schedule(Context context, std::string name);
+
+// Sorted by name.
+Task<Result<std::vector<ScheduleInfo>>> list_schedules(Context context);
+
+}  // namespace caldera::management

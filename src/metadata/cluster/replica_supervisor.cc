@@ -1,0 +1,148 @@
+#include "metadata/cluster/replica_supervisor.h"
+
+#include "base/log.h"
+#include "protocol/cluster_management_methods.h"
+#include "protocol/group_layout.h"
+
+namespace caldera {
+namespace {
+
+constexpr Duration kChangeInterval = 50ms;
+constexpr Duration kIdleInterval = 1s;
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kAvailabilityTimeout = 10s;
+
+bool is_working_voter(const raft::GroupStatus& status, const Address& address) {
+  const auto member = std::ranges::find(status.members, address, &raft::MemberStatus::address);
+  return member != status.members.end() && member->is_voter && member->is_reachable &&
+         !member->is_recovering;
+}
+
+// The groups' layouts differ in their order, so their leaders go to different successors.
+Task<> transfer_to_first_working_voter(raft::Group& group, std::vector<std::string> voters) {
+  for (const Address& voter : parse_addresses(voters).value_or(std::vector<Address>())) {
+    if (group.is_leader()) {
+      std::ignore = co_await group.transfer_leadership(voter);
+    }
+  }
+}
+
+Task<Status> check_groups_available(ClusterClient& cluster, const std::string& address) {
+  const RetryOptions retry{.deadline = get_time() + kAvailabilityTimeout};
+  CO_RETURN_IF_ERROR(co_await cluster.refresh_view(retry.deadline));
+  for (const proto::ShardInfo& layout : std::vector(cluster.get_group_layouts())) {
+    if (layout.id() == 0 || !has_replica_at(layout, address) || !is_formed(layout)) {
+      continue;
+    }
+    if (!co_await cluster.call_shard(ShardId(layout.id()), methods::kGetGroupHealth, {}, retry)) {
+      co_return make_error(ErrorCode::kUnavailable, "shard {} has no quorum", layout.id());
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> ReplicaSupervisor::run() {
+  while (true) {
+    const uint64_t view_count = cluster_.get_view_count();
+    bool is_changing = false;
+    for (const proto::ShardInfo& layout : std::vector(cluster_.get_group_layouts())) {
+      CO_RETURN_IF_ERROR(co_await follow_layout(layout));
+      is_changing |= !layout.is_settled();
+    }
+    if (view_count == cluster_.get_view_count()) {
+      co_await cluster_.wait_for_view(get_time() + (is_changing ? kChangeInterval : kIdleInterval));
+    }
+  }
+}
+
+Task<Status> ReplicaSupervisor::follow_layout(const proto::ShardInfo& layout) {
+  const ShardId id(layout.id());
+  raft::Group* const group = groups_.find_group(id);
+  if (group == nullptr || !group->is_leader()) {
+    preferred_leader_times_.erase(id);
+  }
+  const bool is_member = has_replica_at(layout, format_address(address_));
+  if (id == ShardId() && group != nullptr) {
+    // Clients that only know this node are redirected. A member gives no such hint, because a stale
+    // one could keep them from trying the other members.
+    group->set_leader_hint(
+        is_member ? "" : format_address(cluster_.get_cluster_group().get_presumed_leader()));
+  }
+  if (!is_member) {
+    if (group != nullptr) {
+      group->discard_replica(layout.layout_version());
+    }
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<Address> voters, parse_addresses(get_voter_addresses(layout)));
+  if (group == nullptr) {
+    co_return co_await groups_.open_shard(id, is_formed(layout) ? std::vector<Address>() : voters);
+  }
+  if (group->is_leader() && layout.is_settled()) {
+    co_await return_leadership(*group, id, voters.front());
+  } else if (group->is_leader()) {
+    co_await settle_group(*group, id, {layout.layout_version(), std::move(voters)});
+  }
+  co_return Status();
+}
+
+// Whatever fails here is repeated, because the layout stays unsettled.
+Task<> ReplicaSupervisor::settle_group(raft::Group& group, ShardId id,
+                                       raft::MembershipTarget target) {
+  if (!group.advance_membership(target) ||
+      (target.voters.front() != address_ &&
+       co_await group.transfer_leadership(target.voters.front()))) {
+    co_return;
+  }
+  proto::SettleGroupRequest request;
+  request.set_id(id.value);
+  request.set_layout_version(target.version);
+  const Instant deadline = get_time() + kCallTimeout;
+  if (co_await cluster_.get_cluster_group().call(methods::kSettleGroup, request,
+                                                 {.deadline = deadline})) {
+    log_info("group settled: group={} layout_version={} voters={}", id, target.version,
+             fmt::join(target.voters, ","));
+    std::ignore = co_await cluster_.refresh_view(deadline);
+  }
+}
+
+Task<> ReplicaSupervisor::return_leadership(raft::Group& group, ShardId id,
+                                            Address preferred_leader) {
+  if (preferred_leader == address_ || !is_working_voter(group.get_status(), preferred_leader)) {
+    preferred_leader_times_.erase(id);
+    co_return;
+  }
+  const Instant start_time = preferred_leader_times_.try_emplace(id, get_time()).first->second;
+  if (get_time() - start_time >= leader_return_delay_) {
+    preferred_leader_times_.erase(id);
+    if (co_await group.transfer_leadership(preferred_leader)) {
+      log_info("leadership returned: group={} leader={}", id, preferred_leader);
+    }
+  }
+}
+
+Task<> ReplicaSupervisor::transfer_all_leadership() {
+  TaskScope transfers;
+  for (const proto::ShardInfo& layout : cluster_.get_group_layouts()) {
+    if (raft::Group* const group = groups_.find_group(ShardId(layout.id()))) {
+      transfers.spawn(transfer_to_first_working_voter(*group, get_voter_addresses(layout)));
+    }
+  }
+  co_await transfers.join();
+}
+
+Task<> wait_until_groups_available(ClusterClient& cluster, Address address) {
+  while (true) {
+    const Status status = co_await check_groups_available(cluster, format_address(address));
+    if (status) {
+      co_return;
+    }
+    log_error("the damaged disk is kept, because it may hold the last copy of a group: error={}",
+              status.error());
+    co_await sleep_for(kIdleInterval);
+  }
+}
+
+}  // namespace caldera

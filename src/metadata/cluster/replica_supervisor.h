@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/cluster_client.h"
+#include "raft/group.h"
+
+namespace caldera {
+
+// Makes the replicas of one metadata process follow the layouts in the cluster view. It opens the
+// replicas that arrive and discards those that have left. Where this process leads, it also changes
+// the members, and hands over to the preferred leader.
+//
+// A stale view is harmless, because each group's log records the newest layout version.
+class ReplicaSupervisor {
+ public:
+  struct Groups {
+    // Returns nullptr if this process has not opened the group. Group 0 is always open.
+    std::function<raft::Group*(ShardId)> find_group;
+    std::function<Task<Status>(ShardId, std::vector<Address> initial_members)> open_shard;
+  };
+
+  ReplicaSupervisor(ClusterClient& cluster, Address address, Duration leader_return_delay,
+                    Groups groups)
+      : cluster_(cluster),
+        address_(std::move(address)),
+        leader_return_delay_(leader_return_delay),
+        groups_(std::move(groups)) {}
+
+  // Runs until it is cancelled, or a replica cannot be opened.
+  Task<Status> run();
+
+  // Hands each group that this process leads to another voter, if one takes it.
+  Task<> transfer_all_leadership();
+
+ private:
+  Task<Status> follow_layout(const proto::ShardInfo& layout);
+  Task<> settle_group(raft::Group& group, ShardId id, raft::MembershipTarget target);
+  Task<> return_leadership(raft::Group& group, ShardId id, Address preferred_leader);
+
+  ClusterClient& cluster_;
+  Address address_;
+  Duration leader_return_delay_;
+  Groups groups_;
+  // For each group that this process leads in place of its preferred leader: since when that works.
+  std::map<ShardId, Instant> preferred_leader_times_;
+};
+
+// Resumes once each group that has a replica at `address` has a quorum. No process may listen
+// there.
+Task<> wait_until_groups_available(ClusterClient& cluster, Address address);
+
+}  // namespace caldera

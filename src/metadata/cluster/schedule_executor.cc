@@ -1,0 +1,134 @@
+#include "metadata/cluster/schedule_executor.h"
+
+#include <fmt/chrono.h>
+
+#include <map>
+
+#include "base/log.h"
+#include "protocol/snapshot_set_methods.h"
+
+namespace caldera {
+namespace {
+
+using Command = proto::ClusterCommand;
+using Schedule = proto::SnapshotSchedule;
+
+constexpr Duration kRetryDelay = 500ms;
+
+// Leaders' clocks may differ by this much without repeating a run. A due time that is further ahead
+// came from a wrong clock, and would otherwise suspend the schedule until then.
+constexpr int64_t kMaxClockSkewSeconds = 3600;
+
+int64_t get_wall_seconds() { return get_wall_time().time_since_epoch() / 1s; }
+
+std::string format_snapshot_name(const Schedule& schedule) {
+  return fmt::format("{}-{:%Y%m%dT%H%M%SZ}", schedule.settings().name(),
+                     fmt::gmtime(static_cast<std::time_t>(schedule.last_run_time())));
+}
+
+// Older snapshots expire only after the new one exists.
+Task<Status> run_in_shard(ClusterClient& cluster, ShardId shard, const Schedule& schedule) {
+  proto::CreateSnapshotSetRequest creation;
+  creation.set_name(format_snapshot_name(schedule));
+  creation.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
+  creation.set_volume_prefix(schedule.settings().volume_prefix());
+  *creation.mutable_run() = schedule.last_run();
+  CO_RETURN_IF_ERROR(co_await cluster.call_shard(shard, methods::kCreateSnapshotSet, creation));
+  proto::DeleteSnapshotSetRequest deletion;
+  *deletion.mutable_expired()->mutable_run() = schedule.last_run();
+  deletion.mutable_expired()->set_keep_count(schedule.settings().keep_count());
+  do {
+    CO_ASSIGN_OR_RETURN(const auto page,
+                        co_await cluster.call_shard(shard, methods::kDeleteSnapshotSet, deletion));
+    deletion.set_start_after(page.next_start_after());
+  } while (deletion.start_after() != 0);
+  co_return Status();
+}
+
+Task<Status> attempt_run(const ClusterContext& context, const Schedule& schedule) {
+  std::vector<Task<Status>> tasks;
+  for (const proto::ShardInfo& shard : context.get_state().shards) {
+    tasks.push_back(run_in_shard(context.cluster, ShardId(shard.id()), schedule));
+  }
+  for (const Status& status : co_await wait_for_all(std::move(tasks))) {
+    CO_RETURN_IF_ERROR(status);
+  }
+  log_info("scheduled snapshots taken: name={}", format_snapshot_name(schedule));
+  Command command;
+  *command.mutable_finish_schedule_run() = schedule.last_run();
+  co_return co_await propose_cluster_command(context.group, std::move(command));
+}
+
+Task<> execute_run(const ClusterContext& context, Schedule schedule) {
+  while (true) {
+    const Status status = co_await attempt_run(context, schedule);
+    if (status) {
+      co_return;
+    }
+    log_warning("scheduled snapshots will be retried: name={} error={}",
+                format_snapshot_name(schedule), status.error());
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+// Cancels the runs that are superseded, or whose schedule was deleted.
+Task<> execute_runs(const ClusterContext& context) {
+  std::map<uint64_t, TaskScope> runs;
+  while (true) {
+    std::map<uint64_t, Schedule> unfinished;
+    for (const auto& [name, schedule] : context.get_state().schedules.get_schedules()) {
+      if (schedule.is_running()) {
+        unfinished.emplace(schedule.last_run().run(), schedule);
+      }
+    }
+    std::erase_if(runs, [&](const auto& entry) { return !unfinished.contains(entry.first); });
+    for (const auto& [run, schedule] : unfinished) {
+      if (!runs.contains(run)) {
+        runs[run].spawn(execute_run(context, schedule));
+      }
+    }
+    co_await context.machine.wait_for_change();
+  }
+}
+
+std::vector<Command> list_due_commands(const ScheduleTable& schedules) {
+  const int64_t now = get_wall_seconds();
+  std::vector<Command> commands;
+  for (const auto& [name, schedule] : schedules.get_schedules()) {
+    const int64_t next_time = get_next_due_time(schedule.settings(), now);
+    const bool is_due = now >= schedule.next_time();
+    if (is_due || schedule.next_time() >
+                      next_time + schedule.settings().interval_seconds() + kMaxClockSkewSeconds) {
+      Command::AdvanceSchedule& advance = *commands.emplace_back().mutable_advance_schedule();
+      advance.set_name(name);
+      advance.set_previous_time(schedule.next_time());
+      advance.set_next_time(next_time);
+      advance.set_starts_run(is_due);
+    }
+  }
+  return commands;
+}
+
+}  // namespace
+
+Task<> execute_snapshot_schedules(ClusterContext context) {
+  TaskScope tasks;
+  tasks.spawn(execute_runs(context));
+  while (true) {
+    for (Command& command : list_due_commands(context.get_state().schedules)) {
+      // After a failure the schedule is still due.
+      std::ignore = co_await propose_cluster_command(context.group, std::move(command));
+    }
+    co_await sleep_for(1s - get_wall_time().time_since_epoch() % 1s);
+  }
+}
+
+Result<Command> make_set_schedule_command(const Schedule::Settings& settings) {
+  RETURN_IF_ERROR(validate_schedule(settings));
+  Command command;
+  *command.mutable_set_schedule()->mutable_settings() = settings;
+  command.mutable_set_schedule()->set_next_time(get_next_due_time(settings, get_wall_seconds()));
+  return command;
+}
+
+}  // namespace caldera

@@ -1,0 +1,74 @@
+#include "metadata/cluster/schedule_table.h"
+
+namespace caldera {
+namespace {
+
+constexpr size_t kMaxTextLength = 255;
+
+}  // namespace
+
+int64_t get_next_due_time(const proto::SnapshotSchedule::Settings& settings, int64_t time) {
+  const int64_t interval = settings.interval_seconds();
+  const int64_t elapsed = ((time - settings.offset_seconds()) % interval + interval) % interval;
+  return time - elapsed + interval;
+}
+
+// Keeps the state usable and bounded. The management module applies the rules for operators.
+Status validate_schedule(const proto::SnapshotSchedule::Settings& settings) {
+  if (settings.name().empty() || settings.name().size() > kMaxTextLength ||
+      settings.volume_prefix().size() > kMaxTextLength || settings.interval_seconds() == 0 ||
+      settings.keep_count() == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the schedule is invalid: name_length={} prefix_length={} "
+                      "interval_seconds={} keep_count={}",
+                      settings.name().size(), settings.volume_prefix().size(),
+                      settings.interval_seconds(), settings.keep_count());
+  }
+  return {};
+}
+
+Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule& command) {
+  const proto::SnapshotSchedule::Settings& settings = command.settings();
+  RETURN_IF_ERROR(validate_schedule(settings));
+  if (schedules_.size() >= kMaxScheduleCount && !schedules_.contains(settings.name())) {
+    return make_error(ErrorCode::kNoSpace, "cannot add schedule '{}': the limit is {} schedules",
+                      settings.name(), kMaxScheduleCount);
+  }
+  const auto [position, is_new] = schedules_.try_emplace(settings.name());
+  proto::SnapshotSchedule& schedule = position->second;
+  if (is_new) {
+    schedule.mutable_last_run()->set_schedule(index);
+  }
+  // A change of anything else must not skip a run that is due.
+  if (schedule.settings().interval_seconds() != settings.interval_seconds() ||
+      schedule.settings().offset_seconds() != settings.offset_seconds()) {
+    schedule.set_next_time(command.next_time());
+  }
+  *schedule.mutable_settings() = settings;
+  return {};
+}
+
+void ScheduleTable::advance_schedule(uint64_t index,
+                                     const proto::ClusterCommand::AdvanceSchedule& command) {
+  const auto position = schedules_.find(command.name());
+  if (position == schedules_.end() || position->second.next_time() != command.previous_time()) {
+    return;
+  }
+  proto::SnapshotSchedule& schedule = position->second;
+  schedule.set_next_time(command.next_time());
+  if (command.starts_run()) {
+    schedule.mutable_last_run()->set_run(index);
+    schedule.set_last_run_time(command.next_time() - schedule.settings().interval_seconds());
+    schedule.set_is_running(true);
+  }
+}
+
+void ScheduleTable::finish_run(const proto::ScheduleRun& run) {
+  for (auto& [name, schedule] : schedules_) {
+    if (schedule.last_run().run() == run.run()) {
+      schedule.set_is_running(false);
+    }
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,110 @@
+"""Moving metadata replicas, adding shards, and snapshot schedules."""
+
+import contextlib
+import json
+import signal
+import subprocess
+from collections.abc import Iterator
+
+from harness.api import ApiClient
+from harness.cluster import BINARY, Cluster, run_caldera
+from harness.load import create_populated_volume, repeat_in_background
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+
+@contextlib.contextmanager
+def run_metadata_node(cluster: Cluster, name: str, index: int) -> Iterator[None]:
+    """Runs a node that knows only the address of metadata-6. `index` selects its own address."""
+    known_host = cluster.get_nodes()["metadata-6"]["host"]
+    host = f"{known_host.rpartition('.')[0]}.{100 + index}"
+    run_caldera("credentials", "create", name, "--dir", cluster.directory / "credentials")
+    config = {"name": name, "address": f"{host}:7400", "source_host": host, "data_dir": name,
+              "credentials": f"credentials/{name}.pem", "metadata_addresses": [f"{known_host}:7400"]}
+    path = cluster.directory / f"{name}.toml"
+    path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+    with (open(cluster.directory / f"logs/{name}.log", "w") as log,
+          subprocess.Popen([BINARY, "run", "metadata", "--config", path], stderr=log) as process):
+        try:
+            wait_until(lambda: name in get_metadata_nodes(cluster), f"{name} registers")
+            yield
+        finally:
+            process.terminate()
+            process.wait(TIMEOUT_SECONDS)
+
+
+def get_metadata_nodes(cluster: Cluster) -> dict[str, dict]:
+    return {node["name"]: node for node in cluster.run_json("metadata", "list")}
+
+
+def test_replicas_move_to_new_nodes_under_load(cluster):
+    volume = create_populated_volume(cluster)
+    with (run_metadata_node(cluster, "new-0", 0), run_metadata_node(cluster, "new-1", 1),
+          run_metadata_node(cluster, "new-2", 2), repeat_in_background(lambda: volume.modify(20))):
+        refusal = cluster.run("metadata", "replace", "metadata-0", "metadata-1", expected_status=1)
+        assert "already has a replica" in refusal.stderr
+
+        cluster.kill_nodes("metadata-0")
+        cluster.run("metadata", "replace", "metadata-0", "new-0", "--wait")
+        api = ApiClient(cluster, node_name="metadata-2")
+        api.call("POST", "/v1/metadata/nodes/metadata-1/replace", replacement="new-1")
+        wait_until(lambda: all(group["settled"] for group in
+                               api.call("GET", "/v1/metadata/groups")["items"]), "groups settle")
+        cluster.kill_nodes("metadata-1")
+        wait_until(lambda: "metadata-1" not in get_metadata_nodes(cluster), "metadata-1 is gone")
+        cluster.wait_until_healthy()
+
+        cluster.run("metadata", "add-shards", "--total", 7, "--wait")
+        cluster.run("metadata", "rebalance", "--wait")
+        assert [node["replica_count"] for node in get_metadata_nodes(cluster).values()] == [7] * 8
+        added = create_populated_volume(cluster, "added", "1M")
+
+        # Only two of the configured addresses still work, and the new nodes are in every quorum.
+        cluster.kill_nodes("metadata-2", "metadata-3", "metadata-4", "storage-0")
+        cluster.start_nodes("storage-0")
+        added.modify(20)
+        added.verify()
+        cluster.start_nodes("metadata-2", "metadata-3", "metadata-4")
+        cluster.wait_until_healthy()
+    volume.verify()
+
+
+def test_terminated_leader_hands_over_before_it_exits(cluster):
+    volume = create_populated_volume(cluster)
+    leaders = [group["leader"] for group in cluster.run_json("metadata", "groups")]
+    with repeat_in_background(lambda: volume.modify(20)):
+        cluster.send_signal([leaders[1]], signal.SIGTERM)
+        wait_until(lambda: leaders[1] in cluster.get_stopped_node_names(), "the leader exits")
+    changes = [line for line in cluster.read_logs()[leaders[1]].splitlines()
+               if "raft_leadership_changed: group=1 " in line]
+    assert changes[-1].endswith("is_leader=false")
+    volume.verify()
+
+
+def test_schedule_takes_each_snapshot_once_and_expires_it(cluster):
+    cluster.run("volume", "create", "a", "--size", "1M", "--for-gateway", "gateway-0")
+    cluster.run("volume", "create", "b", "--size", "1M", "--for-gateway", "gateway-1")
+    assert {volume["shard"] for volume in cluster.run_json("volume", "list")} == {1, 2}
+    assert "1x" in cluster.run("schedule", "set", "s", "--keep", 1, "--every", "1x",
+                               expected_status=2).stderr
+
+    def list_names(volume: str) -> list[str]:
+        return [snapshot["name"] for snapshot in cluster.run_json("snapshot", "list", volume)]
+
+    cluster.run("schedule", "set", "often", "--every", "1s", "--keep", 1000)
+    wait_until(lambda: list_names("a"), "the first run")
+    leader = cluster.run_json("metadata", "groups")[0]["leader"]
+    cluster.kill_nodes(leader)
+    count = len(list_names("a"))
+    wait_until(lambda: len(list_names("a")) >= count + 2, "the next leader runs the schedule")
+    assert list_names("a") == sorted(set(list_names("a")))
+
+    api = ApiClient(cluster, node_name="metadata-5" if leader == "metadata-6" else "metadata-6")
+    api.call("PUT", "/v1/schedules/often", interval_seconds=1, keep_count=2)
+    wait_until(lambda: len(list_names("a")) == len(list_names("b")) == 2, "old snapshots expire")
+    assert api.call("GET", "/v1/schedules")["items"][0]["last_run_at"]
+    cluster.run("schedule", "delete", "often", "--yes")
+    assert cluster.run_json("schedule", "list") == []
+
+    cluster.run("snapshot", "create", "a@all")
+    assert cluster.run_json("snapshot", "create", "--all", "all", "--resume")["volume_count"] == 2
+    assert api.call("DELETE", "/v1/snapshots/all")["volume_count"] == 2

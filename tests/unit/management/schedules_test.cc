@@ -1,0 +1,124 @@
+#include "management/schedules.h"
+
+#include "management/attachments.h"
+#include "management/snapshots.h"
+#include "management/volumes.h"
+#include "unit/management/cluster_fixture.h"
+
+namespace caldera::management {
+namespace {
+
+using testing::SizeIs;
+
+class SchedulesTest : public ClusterFixture {
+ protected:
+  // The volumes alternate between the shards.
+  void SetUp() override {
+    start_cluster(0, 1);
+    ASSERT_THAT(run(create_volumes, {"db0", "db1", "web"}, kGiB), is_success());
+  }
+
+  std::vector<std::string> list_names(const std::string& volume) {
+    std::vector<std::string> names;
+    for (const SnapshotInfo& snapshot : run(list_snapshots, volume).value()) {
+      names.push_back(snapshot.name);
+    }
+    return names;
+  }
+
+  ScheduleInfo get_schedule() { return run(list_schedules).value().at(0); }
+
+  // Runs the simulation until `delay` after the next run is due on the leader's clock.
+  void run_until_due(Duration delay) {
+    const WallTime due_time = get_schedule().next_run_time;
+    simulator.run_for(due_time - find_leader(ShardId()).get_clock().get_wall_time() + delay);
+  }
+
+  void shift_wall_clocks(Duration shift) {
+    for (const std::string& name : make_names("metadata-", kMetadataNodeCount)) {
+      get_process(name).get_clock().shift_wall_time(shift);
+    }
+  }
+};
+
+TEST_F(SchedulesTest, RunsOnceWhicheverLeaderCrashesDuringIt) {
+  ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 20, .keep_count = 1000}),
+              is_success());
+  size_t run_count = 0;
+  for (Duration delay = 0s; delay < 12ms && !HasFailure(); delay += 500us) {
+    for (const ShardId group : {ShardId(), ShardId(1)}) {
+      Process& leader = find_leader(group);
+      run_until_due(delay);
+      leader.crash();
+      simulator.run_for(4s);
+      leader.restart();
+      wait_until_nodes_up();
+      EXPECT_THAT(list_names("db0"), SizeIs(++run_count));
+      EXPECT_EQ(list_names("db1"), list_names("db0"));
+      EXPECT_FALSE(get_schedule().is_running);
+    }
+  }
+}
+
+TEST_F(SchedulesTest, RetentionSparesOtherAndAttachedSnapshots) {
+  const std::string manual = "s-20000101T000000Z";
+  ASSERT_THAT(run(create_snapshots, {{"db0", manual}}), is_success());
+  ASSERT_THAT(run(set_schedule,
+                  {.name = "s", .interval_seconds = 10, .keep_count = 2, .volume_prefix = "db"}),
+              is_success());
+  run_until_due(1s);
+  const std::string attached = list_names("db0").at(1);
+  ASSERT_THAT(run(attach_snapshots, {{"db0", attached}}, {}), is_success());
+  simulator.run_for(50s);
+  const std::vector<std::string> newest = list_names("db1");
+  ASSERT_THAT(newest, SizeIs(2));
+  EXPECT_THAT(list_names("db0"), testing::ElementsAre(manual, attached, newest[0], newest[1]));
+  EXPECT_THAT(list_names("web"), SizeIs(0));
+
+  ASSERT_THAT(run(detach_snapshots, {{"db0", attached}}), is_success());
+  ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 10, .keep_count = 1}),
+              is_success());
+  run_until_due(1s);
+  ASSERT_THAT(run(delete_schedule, "s"), is_success());
+  const std::string last = list_names("web").at(0);
+  simulator.run_for(30s);
+  EXPECT_THAT(list_names("db0"), testing::ElementsAre(manual, last));
+}
+
+TEST_F(SchedulesTest, ClockThatJumpsAheadAndBackCausesOneExtraRun) {
+  ASSERT_THAT(run(set_schedule, {.name = "nightly", .keep_count = 7}), is_success());
+  const WallTime midnight = get_schedule().next_run_time;
+  EXPECT_EQ(midnight.time_since_epoch() % 24h, 0s);
+  for (const Duration shift : {Duration(2400h), Duration(-2400h)}) {
+    shift_wall_clocks(shift);
+    simulator.run_for(5s);
+    EXPECT_THAT(list_names("web"), SizeIs(1));
+  }
+  EXPECT_EQ(get_schedule().next_run_time, midnight);
+}
+
+TEST_F(SchedulesTest, InvalidScheduleIsRefused) {
+  EXPECT_THAT(run(set_schedule, {.name = "s"}), is_error(ErrorCode::kInvalidArgument, "keep is 0"));
+  EXPECT_THAT(run(set_schedule, {.name = "a@b", .keep_count = 1}),
+              is_error(ErrorCode::kInvalidArgument, "a@b"));
+  EXPECT_THAT(run(set_schedule, {.name = "s", .offset_seconds = 86'400, .keep_count = 1}),
+              is_error(ErrorCode::kInvalidArgument, "offset"));
+  EXPECT_THAT(run(delete_schedule, "s"), is_error(ErrorCode::kNotFound, "'s'"));
+}
+
+TEST_F(SchedulesTest, SnapshotOfAllVolumesIsResumedAndDeleted) {
+  ASSERT_THAT(run(create_snapshots, {{"db1", "s"}}), is_success());
+  EXPECT_THAT(run(create_snapshot_of_all_volumes, "s"),
+              is_error(ErrorCode::kAlreadyExists, "resume"));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(run(resume_snapshot_of_all_volumes, "s").value(), 3);
+  }
+  ASSERT_THAT(run(attach_snapshots, {{"web", "s"}}, {}), is_success());
+  EXPECT_THAT(run(delete_snapshot_of_all_volumes, "s"), is_error(ErrorCode::kConflict, "web@s"));
+  ASSERT_THAT(run(detach_snapshots, {{"web", "s"}}), is_success());
+  EXPECT_EQ(run(delete_snapshot_of_all_volumes, "s").value(), 3);
+  EXPECT_THAT(run(delete_snapshot_of_all_volumes, "s"), is_error(ErrorCode::kNotFound, "'s'"));
+}
+
+}  // namespace
+}  // namespace caldera::management

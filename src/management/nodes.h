@@ -40,5 +40,4 @@ struct NodeInfo {
 // Returns the registered nodes by role. A storage node's replaced disks are not listed.
 Task<Result<std::vector<NodeInfo>>> list_nodes(Context context);
 
-
 }  // namespace caldera::management

@@ -19,7 +19,8 @@ def run_metadata_node(cluster: Cluster, name: str, index: int) -> Iterator[None]
     host = f"{known_host.rpartition('.')[0]}.{100 + index}"
     run_caldera("credentials", "create", name, "--dir", cluster.directory / "credentials")
     config = {"name": name, "address": f"{host}:7400", "source_host": host, "data_dir": name,
-              "credentials": f"credentials/{name}.pem", "metadata_addresses": [f"{known_host}:7400"]}
+              "credentials": f"credentials/{name}.pem",
+              "metadata_addresses": [f"{known_host}:7400"]}
     path = cluster.directory / f"{name}.toml"
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
     with (open(cluster.directory / f"logs/{name}.log", "w") as log,

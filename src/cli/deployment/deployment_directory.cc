@@ -108,16 +108,18 @@ Status write_client_config(const path& directory, const Inventory& inventory) {
                           {"credentials", fmt::format("{}.pem", kClientName)}});
 }
 
+// Metadata nodes that are all new would form a second cluster.
 Status check_metadata_addresses(const path& directory, const Inventory& inventory) {
   ASSIGN_OR_RETURN(const ClusterAccess access,
                    load_toml_file(directory / kClientFileName, read_cluster_access));
   std::vector<std::string> addresses;
   std::ranges::transform(access.metadata_addresses, std::back_inserter(addresses), format_address);
-  if (addresses != inventory.metadata_addresses) {
-    return make_error(ErrorCode::kConflict,
-                      "the inventory has the metadata nodes [{}], but the cluster in {} has [{}]",
-                      fmt::join(inventory.metadata_addresses, ", "), directory.string(),
-                      fmt::join(addresses, ", "));
+  if (std::ranges::find_first_of(addresses, inventory.metadata_addresses) == addresses.end()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the inventory has the metadata nodes [{}], but the cluster in {} has [{}]: one must stay",
+        fmt::join(inventory.metadata_addresses, ", "), directory.string(),
+        fmt::join(addresses, ", "));
   }
   return {};
 }
@@ -151,7 +153,9 @@ Result<std::vector<NodeFiles>> update_deployment(const path& directory,
                       directory.string());
   }
   RETURN_IF_ERROR(check_metadata_addresses(directory, inventory));
-  return write_node_files(directory, inventory, true);
+  ASSIGN_OR_RETURN(auto changes, write_node_files(directory, inventory, true));
+  RETURN_IF_ERROR(write_client_config(directory, inventory));
+  return changes;
 }
 
 }  // namespace caldera::cli

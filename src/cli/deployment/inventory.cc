@@ -7,6 +7,7 @@
 
 #include "cli/config/node_config.h"
 #include "cli/files.h"
+#include "management/layout_planner.h"
 #include "nbd/wire.h"
 
 namespace caldera::cli {
@@ -214,7 +215,8 @@ Result<Inventory> load_inventory(const std::filesystem::path& path) {
             node, fmt::format("address {} of host {}", *address, node.address.host)));
       }
     }
-    if (node.role == NodeRole::kMetadata) {
+    if (node.role == NodeRole::kMetadata &&
+        inventory.metadata_addresses.size() < management::kFullVoterCount) {
       inventory.metadata_addresses.push_back(format_address(node.address));
     }
     inventory.nodes.push_back(std::move(node));

@@ -31,7 +31,7 @@ struct InventoryNode {
 
 struct Inventory {
   std::vector<InventoryNode> nodes;
-  std::vector<std::string> metadata_addresses;
+  std::vector<std::string> metadata_addresses;  // Of the first 7, which form a new cluster.
 };
 
 // Fails with kInvalidArgument, and names the line, if a node's configuration would be invalid, or

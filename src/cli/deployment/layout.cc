@@ -3,15 +3,14 @@
 #include <algorithm>
 #include <map>
 
+#include "management/layout_planner.h"
 #include "protocol/rack_spread.h"
 
 namespace caldera::cli {
 namespace {
 
+using management::kFullVoterCount;
 using management::NodeRole;
-
-// The fewest voters that survive the failure of any three machines.
-constexpr size_t kFullVoterCount = 2 * kParityFragmentCount + 1;
 
 class LayoutChecker {
  public:
@@ -20,7 +19,7 @@ class LayoutChecker {
       if (node.role == NodeRole::kStorage) {
         storage_.add_host(node.rack, node.host);
         storage_nodes_by_host_.emplace(node.host, &node);
-      } else if (node.role == NodeRole::kMetadata) {
+      } else if (node.role == NodeRole::kMetadata && voters_.size() < kFullVoterCount) {
         voters_.push_back(&node);
       }
     }

@@ -129,11 +129,12 @@ inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 
 inline constexpr std::tuple kAllCommands{
-    kOpenSession,     kAdvanceWatermark, kCloseSession,    kAttach,          kDetach,
-    kOpenAttachment,  kReleaseHold,      kExpireHolds,     kCommit,          kDestage,
-    kCompact,         kRepair,           kMarkMissing,     kRetireNodes,     kCreateVolumes,
-    kDeleteVolumes,   kResizeVolumes,    kRenameVolumes,   kRollbackVolumes, kCreateSnapshots,
-    kDeleteSnapshots, kPinSnapshots,     kUnpinSnapshots,  kConfirmUnpins,   kSetVolumeLimits,
-    kFlattenVolumes,  kFlatten,          kMoveAttachments, kDropUnusedRanges, kCreateSnapshotSet, kDeleteSnapshotSet};
+    kOpenSession,      kAdvanceWatermark, kCloseSession,    kAttach,           kDetach,
+    kOpenAttachment,   kReleaseHold,      kExpireHolds,     kCommit,           kDestage,
+    kCompact,          kRepair,           kMarkMissing,     kRetireNodes,      kCreateVolumes,
+    kDeleteVolumes,    kResizeVolumes,    kRenameVolumes,   kRollbackVolumes,  kCreateSnapshots,
+    kDeleteSnapshots,  kPinSnapshots,     kUnpinSnapshots,  kConfirmUnpins,    kSetVolumeLimits,
+    kFlattenVolumes,   kFlatten,          kMoveAttachments, kDropUnusedRanges, kCreateSnapshotSet,
+    kDeleteSnapshotSet};
 
 }  // namespace caldera::commands

@@ -128,5 +128,18 @@ TEST_F(DeploymentTest, JoinWritesOnlyNewAndChangedNodes) {
   EXPECT_EQ(std::filesystem::status(new_path).permissions(), std::filesystem::perms(0600));
 }
 
+TEST_F(DeploymentTest, JoinAddsAndReplacesMetadataNodesButNotAllOfThem) {
+  const auto join = [&](const std::string& text) {
+    return update_deployment(directory, parse_inventory(text).value());
+  };
+  ASSERT_TRUE(create_deployment(directory, parse_inventory(make_inventory()).value()));
+  EXPECT_THAT(describe_layout(make_inventory(14, 5, 8)), IsEmpty());
+  EXPECT_EQ(join(make_inventory(14, 5, 8)).value().size(), 1);
+  EXPECT_TRUE(
+      join(boost::replace_first_copy(make_inventory(), "m0 metadata h0", "m9 metadata h9")));
+  EXPECT_TRUE(has_error(join(boost::replace_all_copy(make_inventory(), ":7401", ":7402")),
+                        ErrorCode::kConflict));
+}
+
 }  // namespace
 }  // namespace caldera::cli

@@ -15,9 +15,11 @@ namespace {
 class Benchmark {
  public:
   Benchmark(const std::vector<nbd::Uri>& uris, std::span<Verifier> verifiers,
-            const Workload& workload, const ProgressHandler& report_progress)
+            const Workload& workload, const ProgressHandler& report_progress,
+            std::span<History> histories)
       : uris_(uris),
         verifiers_(verifiers),
+        histories_(histories),
         workload_(workload),
         report_progress_(report_progress),
         thread_count_(std::min(workload.thread_count, uris.size())),
@@ -69,9 +71,9 @@ class Benchmark {
     ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
     LoadGenerator generator({loop->get_network(), loop->get_random()}, workload_);
     for (size_t index = thread_index; index < uris_.size(); index += thread_count_) {
-      RETURN_IF_ERROR(loop->run(generator.add_volume(uris_[index], verifiers_[index],
-                                                     get_weight(index) / total_weight_,
-                                                     fmt::format("URI {}", index + 1))));
+      RETURN_IF_ERROR(loop->run(generator.add_volume(
+          uris_[index], verifiers_[index], get_weight(index) / total_weight_,
+          fmt::format("URI {}", index + 1), histories_.empty() ? nullptr : &histories_[index])));
     }
     if (workload_.prefills) {
       RETURN_IF_ERROR(begin_step(thread_index, "prefill"));
@@ -99,6 +101,7 @@ class Benchmark {
 
   const std::vector<nbd::Uri>& uris_;
   std::span<Verifier> verifiers_;
+  std::span<History> histories_;
   const Workload& workload_;
   const ProgressHandler& report_progress_;
   size_t thread_count_;
@@ -115,8 +118,9 @@ class Benchmark {
 Result<std::vector<PhaseStatistics>> run_benchmark(const std::vector<nbd::Uri>& uris,
                                                    std::span<Verifier> verifiers,
                                                    const Workload& workload,
-                                                   const ProgressHandler& report_progress) {
-  return Benchmark(uris, verifiers, workload, report_progress).run();
+                                                   const ProgressHandler& report_progress,
+                                                   std::span<History> histories) {
+  return Benchmark(uris, verifiers, workload, report_progress, histories).run();
 }
 
 }  // namespace caldera::bench

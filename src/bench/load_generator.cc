@@ -29,7 +29,7 @@ LoadGenerator::LoadGenerator(Runtime runtime, Workload workload)
       size_indexes_(create_distribution(workload_.sizes, &RequestSize::weight)) {}
 
 Task<Status> LoadGenerator::add_volume(nbd::Uri uri, Verifier& verifier, double rate_share,
-                                       std::string label) {
+                                       std::string label, History* history) {
   auto connection = std::make_unique<Connection>(runtime_.network, std::move(uri),
                                                  workload_.start_tls, workload_.reconnect_timeout);
   if (const Status status = co_await connection->connect(get_time() + kConnectTimeout); !status) {
@@ -46,7 +46,8 @@ Task<Status> LoadGenerator::add_volume(nbd::Uri uri, Verifier& verifier, double 
                       .label = std::move(label),
                       .rate_share = rate_share,
                       .units = {size / unit_size_, workload_.block_skew},
-                      .verifier = verifier});
+                      .verifier = verifier,
+                      .history = history});
   co_return Status();
 }
 
@@ -88,9 +89,9 @@ Task<> LoadGenerator::transfer_remaining_blocks(Volume& volume, nbd::Command com
     const uint64_t offset = volume.next_offset;
     const uint32_t length = std::min<uint64_t>(kTransferRequestSize, volume.size - offset);
     volume.next_offset += length;
-    record_status(
-        volume, co_await (command == nbd::Command::kRead ? read(volume, offset, length, get_time())
-                                                         : write(volume, command, offset, length)));
+    record_status(volume, co_await (command == nbd::Command::kRead
+                                        ? read(volume, offset, length, get_time())
+                                        : write(volume, command, offset, length, get_time())));
   }
 }
 
@@ -141,7 +142,7 @@ Task<> LoadGenerator::run_operation(Volume& volume, Instant send_time) {
   }
   const auto command =
       choice < workload_.write_fraction ? nbd::Command::kWrite : nbd::Command::kWriteZeroes;
-  record_status(volume, co_await write(volume, command, offset, length));
+  record_status(volume, co_await write(volume, command, offset, length, send_time));
   record(&Latencies::writes, statistics_.written_bytes, length, send_time);
   if (workload_.flush_interval != 0 && ++volume.write_count % workload_.flush_interval == 0) {
     record_status(volume, co_await flush(volume));
@@ -162,11 +163,23 @@ Task<Status> LoadGenerator::read(Volume& volume, uint64_t offset, uint32_t lengt
 }
 
 Task<Status> LoadGenerator::write(Volume& volume, nbd::Command command, uint64_t offset,
-                                  uint32_t length) {
+                                  uint32_t length, Instant send_time) const {
   Buffer data = Buffer::allocate(command == nbd::Command::kWrite ? length : 0);
   const Verifier::Write write = volume.verifier.begin_write(offset, length, data.get_bytes());
-  CO_RETURN_IF_ERROR(co_await volume.connection->call(command, offset, length, std::move(data)));
+  const Instant start_time = get_time();
+  CO_RETURN_IF_ERROR(co_await volume.connection->call(command, offset, length, data));
   volume.verifier.end_write(write);
+  for (uint32_t end = unit_size_; volume.history != nullptr && end <= length; end += unit_size_) {
+    volume.history->records.push_back(
+        {.export_index = volume.history->export_index,
+         .unit_index = static_cast<uint32_t>((offset + end) / unit_size_ - 1),
+         .last_word = data.empty()
+                          ? 0
+                          : load_record<uint64_t>(data.get_bytes().subspan(end - sizeof(uint64_t))),
+         .intended_time = send_time.time_since_epoch() / 1ns,
+         .send_time = start_time.time_since_epoch() / 1ns,
+         .reply_time = get_time().time_since_epoch() / 1ns});
+  }
   co_return Status();
 }
 

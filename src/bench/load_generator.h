@@ -4,6 +4,7 @@
 #include <random>
 
 #include "bench/connection.h"
+#include "bench/history.h"
 #include "bench/statistics.h"
 #include "bench/verifier.h"
 #include "bench/workload.h"
@@ -18,7 +19,8 @@ class LoadGenerator {
   LoadGenerator(Runtime runtime, Workload workload);
 
   // `rate_share` is the volume's part of an open loop's total rate. `label` names it in errors.
-  Task<Status> add_volume(nbd::Uri uri, Verifier& verifier, double rate_share, std::string label);
+  Task<Status> add_volume(nbd::Uri uri, Verifier& verifier, double rate_share, std::string label,
+                          History* history = nullptr);
 
   // Writes, or reads and verifies, every block of every volume.
   Task<Status> transfer_all_blocks(nbd::Command command);
@@ -34,6 +36,7 @@ class LoadGenerator {
     double rate_share;
     ScatteredZipf units;
     Verifier& verifier;
+    History* history;  // Null unless writes are recorded.
     uint64_t next_offset = 0;
     uint64_t write_count = 0;
   };
@@ -43,7 +46,8 @@ class LoadGenerator {
   Task<> run_closed_loop(Volume& volume);
   Task<> run_operation(Volume& volume, Instant send_time);
   Task<Status> read(Volume& volume, uint64_t offset, uint32_t length, Instant send_time);
-  static Task<Status> write(Volume& volume, nbd::Command command, uint64_t offset, uint32_t length);
+  Task<Status> write(Volume& volume, nbd::Command command, uint64_t offset, uint32_t length,
+                     Instant send_time) const;
   static Task<Status> flush(Volume& volume);
   void record(Histogram Latencies::* kind, uint64_t& byte_count, uint32_t length,
               Instant send_time);

@@ -35,6 +35,7 @@ struct Arguments {
   OptionalText duration_seconds;
   OptionalText reconnect_seconds;
   OptionalText state_path;
+  OptionalText history_path;
   uint32_t thread_count = bench::Workload().thread_count;
   bool is_sequential = false;
   bool prefills = false;
@@ -167,6 +168,14 @@ Status save_verifiers(const std::string& path, std::span<const bench::Verifier> 
   return write_file(path, state);
 }
 
+Status save_histories(const std::string& path, std::span<const bench::History> histories) {
+  std::string contents;
+  for (const bench::History& history : histories) {
+    contents += to_string_view(std::as_bytes(std::span(history.records)));
+  }
+  return write_file(path, contents);
+}
+
 Json describe_latencies(const Histogram& latencies) {
   const auto get_milliseconds = [&](double fraction) {
     const uint64_t microseconds = latencies.get_quantile(fraction) / 1000;
@@ -242,10 +251,18 @@ Status run_bench(const GlobalOptions& options, const Arguments& arguments) {
       std::filesystem::remove(*arguments.state_path, error);
     }
   }
-  ASSIGN_OR_RETURN(const auto statistics,
-                   bench::run_benchmark(uris, verifiers, workload, [](std::string_view step) {
-                     print_notice(fmt::format("step: {}", step));
-                   }));
+  std::vector<bench::History> histories;
+  while (arguments.history_path && histories.size() < uris.size()) {
+    histories.push_back({.export_index = static_cast<uint32_t>(histories.size())});
+  }
+  ASSIGN_OR_RETURN(
+      const auto statistics,
+      bench::run_benchmark(
+          uris, verifiers, workload,
+          [](std::string_view step) { print_notice(fmt::format("step: {}", step)); }, histories));
+  if (arguments.history_path) {
+    RETURN_IF_ERROR(save_histories(*arguments.history_path, histories));
+  }
   if (arguments.state_path) {
     RETURN_IF_ERROR(save_verifiers(*arguments.state_path, verifiers));
   }
@@ -284,6 +301,8 @@ void add_bench_command(Command& program) {
       .add_optional_text(
           "--state", arguments.state_path,
           "A file through which the next run on the same exports verifies their data")
+      .add_optional_text("--history", arguments.history_path,
+                         "A file that receives the times of every write")
       .add_count("--threads", arguments.thread_count, "Load generator threads", 1, 256)
       .add_flag("--yes", arguments.is_confirmed, "Overwrite the exports without confirmation");
 }

@@ -88,8 +88,9 @@ Task<Result<Names>> cancel_drain(Context context, NodeSelection selection) {
   CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
   CO_ASSIGN_OR_RETURN(auto nodes, select_nodes(all_nodes, selection, kStorageRole));
   // In a host or a rack, the nodes that have finished must not keep the others draining.
-  if (selection.names.empty()) {
-    std::erase_if(nodes, [](const NodeInfo& node) { return node.state == NodeState::kRetired; });
+  const auto is_retired = [](const NodeInfo& node) { return node.state == NodeState::kRetired; };
+  if (selection.names.empty() && !std::ranges::all_of(nodes, is_retired)) {
+    std::erase_if(nodes, is_retired);
   }
   co_return co_await change_nodes(context, methods::kCancelDrain, list_node_names(nodes));
 }

@@ -27,7 +27,10 @@ Result<std::vector<NodeInfo>> select_nodes(std::span<const NodeInfo> nodes,
   }
   std::vector<std::string_view> role_names;
   std::ranges::transform(roles, std::back_inserter(role_names), format_node_role);
-  return make_error(ErrorCode::kNotFound, "no {} node {} {:?}", fmt::join(role_names, " or "),
+  const std::string noun = roles.size() == kAllRoles.size()
+                               ? "node"
+                               : fmt::format("{} node", fmt::join(role_names, " or "));
+  return make_error(ErrorCode::kNotFound, "no {} {} {:?}", noun,
                     selection.host ? "is on host" : (selection.rack ? "is in rack" : "is called"),
                     names.empty() ? selection.host.value_or(selection.rack.value_or(""))
                                   : *missing_names.begin());

@@ -22,7 +22,7 @@ class FileSet {
     files_.push_back({std::move(file_path), std::move(contents), mode});
   }
 
-  // One sync for all files is hundreds of times faster than one for each.
+  // Syncs once for all files, of which there can be thousands.
   Status write_files(const path& directory) const {
     for (const File& file : files_) {
       RETURN_IF_ERROR(ensure_directory(file.file_path.parent_path()));

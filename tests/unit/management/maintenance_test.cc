@@ -90,7 +90,8 @@ TEST_F(MaintenanceTest, StorageNodeIsRemovedOnlyWhenDrainedAndStopped) {
   EXPECT_THAT(run(remove_nodes, first), is_error(ErrorCode::kConflict, "drain it first"));
   ASSERT_THAT(run(start_drain, {.host = "storage-0"}), is_success());
   ASSERT_THAT(run(wait_until_drained, first.names, nullptr), is_success());
-  EXPECT_THAT(run(cancel_drain, first), is_error(ErrorCode::kConflict, "already drained"));
+  EXPECT_THAT(run(cancel_drain, {.host = "storage-0"}),
+              is_error(ErrorCode::kConflict, "already drained"));
   EXPECT_THAT(run(remove_nodes, first), is_error(ErrorCode::kConflict, "running"));
   crash_and_wait("storage-0");
   EXPECT_EQ(run(get_status).health, Health::kOk);

@@ -1,0 +1,73 @@
+# Maintenance
+
+## Problem
+
+An operator could drain one node and nothing else. A drain could not be undone, new nodes got only new
+writes, a reboot of more than 30 s started a rebuild, and nothing said whether a node could stop. The
+options below were reasoned, and only the chosen ones were built and measured.
+
+## Rebalancing
+
+The cluster view shows a node's space seconds late, and every shard plans by itself.
+
+| Option | Verdict |
+|---|---|
+| Move while the view shows a difference | Overshoots: a worker copies 128 MiB/s, and the view lags by about 2 s. |
+| A plan of byte quotas, fixed at the start | A new shard leader does not know what was already moved. |
+| Each shard balances its own bytes | Placement balances only the sum, so this moves data on a balanced cluster. |
+| The view, plus the shard's moves of the last 4 s, times the shard count | Chosen. It has no durable state, and an error makes it slower but never reverses a move. |
+
+It runs only on command, because it competes with guests and mixes copysets. A move is a repair job
+with a destination, so it needs no new edit in the shard.
+
+On one loaded machine, 2 empty nodes joined 14 of 256 MiB that were 40% full. The rebalance ended
+after 52 s and 537 jobs, with every node between 33.3% and 35.2%. A drain of 3 nodes of the same
+cluster took 2.5 s for 1.6 times the bytes. The likely cause of the difference is the estimate: one of
+the 4 shards held all data, so each 4 s could move only a quarter of what was left. That bound is far
+above a worker's rate when terabytes must move, which was not measured.
+
+Two mistakes showed in that trial:
+
+- A new node of twice the size could not reach the average, because it holds at most one fragment of
+  each chunk. The rebalance must therefore end without progress, which it does after 2 minutes. The
+  first version took 4: it counted its first sample of exposed chunks as progress.
+- The first design balanced only space. Writing the manual showed that with 4 racks, all data written
+  during one rack's maintenance has 4 fragments in another, permanently. A rebalance now spreads such
+  chunks, and `safe-to-stop` warns of them.
+
+## Cancelling a drain
+
+Each shard used to retire a draining node as soon as it had no reference to it, which an empty shard
+does at once. After a cancellation, that shard would reject writes to an active node. Undoing a
+retirement would need ordering against delayed requests of an old leader. Instead, the cluster group
+first sees that no shard references the node, and logs `begin_retirement`. A cancellation fails after
+that entry, and no shard retires the node before it.
+
+## Maintenance mode
+
+The expiry uses the leader's wall clock, because only the time of repair depends on it. Repair skips
+the fragments on nodes in maintenance, but counts them as unavailable, so another failure in the same
+chunk is repaired sooner.
+
+Two operators could each pass the check and together stop too much. The log entry therefore names the
+nodes that its check assumed to be in maintenance, and fails if there are others.
+
+## Restarts
+
+Health is not enough for a rolling restart: a stopped node counts as up for 3 s, so a script that waits
+for `ok` can stop every node within that time. `node wait` calls the node itself. `safe-to-stop` asks
+each shard for its worst chunk without the nodes, so it can allow more than 3 nodes of one rack.
+
+## Devices and versions
+
+The log formatted any disk whose first 128 KiB were zero, except for the second page, which a torn
+format may have left in any state. That page is where md RAID 1.2 has its signature, and version 1.0
+has it at the end. A `device` must now be zero in its first and last 4 MiB.
+
+ALPN negotiates the protocol version, because it costs no round trip and no code on the data path.
+Only version 1 exists, so only the selection and the refusal are tested.
+
+## Writing 4,009 nodes' files
+
+`cluster init` takes 7 s, of which 6 s are user CPU time, with one `syncfs` for all files. A `join`
+that changes nothing takes 0.13 s.

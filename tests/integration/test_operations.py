@@ -59,6 +59,26 @@ def test_operator_adds_drains_and_restarts_nodes_under_load(scratch_directory: P
         cluster.wait_until_consistent()
 
 
+def test_metadata_node_is_replaced_through_the_inventory(scratch_directory: Path) -> None:
+    with run_deployment(scratch_directory) as cluster:
+        for role, count in {"metadata": 3, "storage": 11, "gateway": 1, "worker": 1}.items():
+            cluster.append_nodes(role, count)
+        cluster.deploy_inventory("init")
+        volume = create_populated_volume(cluster, size="8M")
+        cluster.stop_nodes("metadata-0")
+        cluster.inventory_path.write_text(cluster.inventory_path.read_text().partition("\n")[2])
+        cluster.append_nodes("metadata", 1)
+        cluster.deploy_inventory("join")
+        cluster.run("metadata", "replace", "metadata-0", "metadata-3", "--wait")
+
+        names = list(cluster.processes)
+        cluster.stop_nodes(*reversed(names))
+        cluster.start_nodes(*names)
+        cluster.run("cluster", "wait", cluster.inventory_path)
+        cluster.run("node", "safe-to-stop", "metadata-3", "--wait")
+        volume.verify()
+
+
 def test_rack_maintenance_and_drain(start_cluster) -> None:
     cluster = start_cluster(storage_nodes=15, racks=5, workers=1)
     api = ApiClient(cluster, node_name="metadata-1")

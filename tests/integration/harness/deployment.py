@@ -43,12 +43,13 @@ class Deployment(Cluster):
                       rack, file=inventory)
 
     def deploy_inventory(self, command: str) -> None:
-        """Runs `cluster init` or `cluster join`, and starts the nodes that it lists."""
+        """Runs `cluster init` or `cluster join`, and starts the new nodes."""
         result = run_caldera("cluster", command, self.inventory_path, "--dir", self.directory,
                              "--json")
         for node in json.loads(result.stdout):
             self.config_paths[node["name"]] = node["config"]
-            self.start_nodes(node["name"])
+            if node["new"]:
+                self.start_nodes(node["name"])
         self.run("cluster", "wait", self.inventory_path)
 
     def start_nodes(self, *names: str) -> None:

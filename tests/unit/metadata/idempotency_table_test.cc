@@ -62,7 +62,7 @@ TEST(IdempotencyTableTest, CheckpointKeepsRecordsAndEvictionOrder) {
   ClusterStateMachine original;
   proto::ClusterCommand bootstrap;
   bootstrap.mutable_bootstrap()->set_cluster_uuid("id");
-  bootstrap.mutable_bootstrap()->mutable_shards()->set_shard_count(1);
+  bootstrap.mutable_bootstrap()->set_shard_count(1);
   original.apply(++index, encode_cluster_command(bootstrap));
   for (size_t number = 0; number <= IdempotencyTable::kMaxRecordCount; ++number) {
     add_key(original, number);

@@ -190,11 +190,12 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /
 }  // namespace
 
 const char* load_gcm_provider() {
-  static const bool is_loaded =
-      OSSL_PROVIDER_add_builtin(nullptr, "caldera", initialize_provider) == 1 &&
-      OSSL_PROVIDER_load(nullptr, "default") != nullptr &&
-      OSSL_PROVIDER_load(nullptr, "caldera") != nullptr;
-  CALDERA_ASSERT(is_loaded);
+  static const bool is_added =
+      OSSL_PROVIDER_add_builtin(nullptr, "caldera", initialize_provider) == 1;
+  // Threads may use the providers until the process exits, so these references are never released.
+  static const OSSL_PROVIDER* const default_provider = OSSL_PROVIDER_load(nullptr, "default");
+  static const OSSL_PROVIDER* const gcm_provider = OSSL_PROVIDER_load(nullptr, "caldera");
+  CALDERA_ASSERT(is_added && default_provider != nullptr && gcm_provider != nullptr);
   return "?provider=caldera";
 }
 

@@ -49,7 +49,7 @@ class SharedLogHost final : public Host {
     }
     std::vector<std::string> initial_pieces = read_all_pieces(*state_machine.capture_checkpoint());
     if (stored.state.log.get_prefix_index() > 0) {
-      RETURN_IF_ERROR(restore_state_machine(state_machine, stored.pieces));
+      RETURN_IF_ERROR(restore_state_machine(state_machine, std::move(stored.pieces)));
     }
     return std::make_unique<HostedGroup>(context_, id, state_machine, members,
                                          std::exchange(stored, StoredGroup()).state,

@@ -63,11 +63,11 @@ inline std::vector<std::string> read_all_pieces(Checkpoint& checkpoint) {
   return pieces;
 }
 
-inline Status restore_state_machine(StateMachine& state_machine,
-                                    const std::vector<std::string>& pieces) {
+// Frees each piece after its use, so that the new state reuses its memory.
+inline Status restore_state_machine(StateMachine& state_machine, std::vector<std::string> pieces) {
   const std::unique_ptr<CheckpointRestorer> restorer = state_machine.begin_restore();
-  for (const std::string& piece : pieces) {
-    RETURN_IF_ERROR(restorer->add_piece(piece));
+  for (std::string& piece : pieces) {
+    RETURN_IF_ERROR(restorer->add_piece(std::string(std::move(piece))));
   }
   return restorer->finish();
 }

@@ -73,7 +73,8 @@ def prepare_volumes(cluster: Cluster, arguments: argparse.Namespace) -> list[str
     path = arguments.state_directory / f"{arguments.gateway}.uris"
     if not path.exists():
         names = [f"{arguments.gateway}-volume{index}" for index in range(arguments.volumes)]
-        cluster.run("volume", "create", *names, "--size", arguments.volume_size, COMMAND_TIMEOUT)
+        cluster.run("volume", "create", *names, "--size", arguments.volume_size,
+                    "--for-gateway", arguments.gateway, COMMAND_TIMEOUT)
         uris = cluster.run("volume", "attach", *names, "--gateway", arguments.gateway,
                            COMMAND_TIMEOUT)
         path.touch(mode=0o600)

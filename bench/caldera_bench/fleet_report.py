@@ -60,15 +60,15 @@ def summarize_usage(hosts: Sequence[list[Figures]], start_time: float, end_time:
 
 
 def summarize_phase(phases: Sequence[Figures], hosts: Sequence[list[Figures]]) -> Figures:
-    """The rate is over the time from the first generator's start to the last one's end."""
+    """The rate is the sum of the generators' own. They all ran for `common_seconds`."""
     start_times = [phase["start_time"] for phase in phases]
     end_times = [phase["start_time"] + phase["seconds"] for phase in phases]
-    seconds = max(end_times) - min(start_times)
-    rate = sum(phase["reads"]["count"] + phase["writes"]["count"] for phase in phases) / seconds
+    rate = sum(phase["operations_per_second"] for phase in phases)
     return {
         "target_rate": sum(phase["target_rate"] or 0 for phase in phases),
         "operations_per_second": rate,
-        "seconds": seconds,
+        "seconds": max(end_times) - min(start_times),
+        "common_seconds": min(end_times) - max(start_times),
         "unverified_read_count": sum(phase["unverified_read_count"] for phase in phases),
         "writes": summarize_latencies(phases, "writes"),
         "reads": summarize_latencies(phases, "reads"),

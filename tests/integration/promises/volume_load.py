@@ -92,8 +92,9 @@ class VolumeLoad:
         self._retained_snapshots: list[Snapshot] = []
         self._external_snapshots: list[Snapshot] = []
         self._connect_locks = [threading.Lock()]
-        self._uris = [
-            cluster.create_attached_volume(name, BLOCK_COUNT * BLOCK_SIZE, "--gateway", gateway)]
+        cluster.run("volume", "create", name, "--size", BLOCK_COUNT * BLOCK_SIZE,
+                    "--for-gateway", gateway)
+        self._uris = [cluster.attach(name, "--gateway", gateway)]
 
     def start(self, gateways: list[str]) -> None:
         self._start_thread(lambda: self._send_requests(0))

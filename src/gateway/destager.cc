@@ -27,6 +27,11 @@ constexpr Duration kTimerInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kMinScanInterval = 1ms;
 
+// A scan yields one candidate for this many volumes, so its cost for each destage is constant.
+constexpr size_t kEntriesPerCandidate = 64;
+// Many volumes have small tails, whose destages are bound by latency.
+constexpr size_t kEntriesPerExtraDestage = 256;
+
 const Tail& get_tail(const Hold& hold) { return hold.view->get_tail(); }
 
 }  // namespace
@@ -50,7 +55,7 @@ bool Destager::has_room(const Hold& hold) const {
 void Destager::check_budgets(const Hold& hold) {
   const bool is_tight = get_pressure(context_.head_usage) >= kStartPressure ||
                         get_tail(hold).get_usage().entry_count >= options_.max_tail_entry_count / 2;
-  if (is_tight && destages_.size() < options_.max_concurrency && !start_callback_.is_pending()) {
+  if (is_tight && destages_.size() < get_max_concurrency() && !start_callback_.is_pending()) {
     start_callback_.schedule_at(next_pressure_scan_time_);
   }
 }
@@ -97,26 +102,60 @@ double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instan
   return static_cast<double>(age.count()) * static_cast<double>(size);
 }
 
+size_t Destager::get_max_concurrency() const {
+  return options_.max_concurrency + entries_.size() / kEntriesPerExtraDestage;
+}
+
+void Destager::rank_entries(bool is_under_pressure, Instant now) {
+  if (std::erase_if(entries_, [](const Entry& entry) {
+        return entry.hold->is_ended && !entry.is_running;
+      }) != 0) {
+    rankings_ = {};
+  }
+  Ranking& ranking = rankings_[is_under_pressure ? 1 : 0];
+  auto& candidates = ranking.candidates;
+  for (Entry& entry : entries_) {
+    if (const double priority = get_priority(entry, is_under_pressure, now); priority > 0) {
+      candidates.emplace_back(priority, &entry);
+    }
+  }
+  const size_t extra_count = entries_.size() / kEntriesPerCandidate;
+  // The next scan is postponed only if this one has found every candidate.
+  if (candidates.size() <= extra_count) {
+    ranking.next_scan_time = now + kMinScanInterval * extra_count;
+  }
+  const auto end = candidates.begin() + std::min(candidates.size(), extra_count + 1);
+  std::ranges::partial_sort(candidates, end, std::greater(), &std::pair<double, Entry*>::first);
+  candidates.erase(end, candidates.end());
+  std::ranges::reverse(candidates);
+}
+
+Destager::Entry* Destager::take_best_entry(bool is_under_pressure, Instant now) {
+  Ranking& ranking = rankings_[is_under_pressure ? 1 : 0];
+  for (bool may_scan = now >= ranking.next_scan_time;;) {
+    if (ranking.candidates.empty() && std::exchange(may_scan, false)) {
+      rank_entries(is_under_pressure, now);
+    }
+    if (ranking.candidates.empty()) {
+      return nullptr;
+    }
+    Entry* const entry = ranking.candidates.back().second;
+    ranking.candidates.pop_back();
+    if (get_priority(*entry, is_under_pressure, now) > 0) {
+      return entry;
+    }
+  }
+}
+
 void Destager::start_destages() {
   const Instant now = get_time();
   next_pressure_scan_time_ = now + kMinScanInterval;
-  std::erase_if(entries_,
-                [](const Entry& entry) { return entry.hold->is_ended && !entry.is_running; });
-  while (destages_.size() < options_.max_concurrency) {
+  while (destages_.size() < get_max_concurrency()) {
     // Each further concurrent destage needs more pressure.
     const double threshold = kStartPressure + (1 - kStartPressure) *
                                                   static_cast<double>(destages_.size()) /
-                                                  static_cast<double>(options_.max_concurrency);
-    const bool is_under_pressure = get_pressure(context_.head_usage) >= threshold;
-    Entry* best = nullptr;
-    double best_priority = 0;
-    for (Entry& entry : entries_) {
-      if (const double priority = get_priority(entry, is_under_pressure, now);
-          priority > best_priority) {
-        best = &entry;
-        best_priority = priority;
-      }
-    }
+                                                  static_cast<double>(get_max_concurrency());
+    Entry* const best = take_best_entry(get_pressure(context_.head_usage) >= threshold, now);
     if (best == nullptr) {
       return;
     }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <memory>
+#include <vector>
 
 #include "gateway/hold.h"
 #include "gateway/options.h"
@@ -40,10 +42,19 @@ class Destager {
     Instant retry_time;
   };
 
+  // The result of a scan of all entries. With thousands of them, it serves many destages.
+  struct Ranking {
+    std::vector<std::pair<double, Entry*>> candidates;  // The highest priority last.
+    Instant next_scan_time;
+  };
+
   // Returns the used share of the tighter budget.
   double get_pressure(const TailUsage& usage) const;
   bool is_due(const Hold& hold, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
+  size_t get_max_concurrency() const;
+  void rank_entries(bool is_under_pressure, Instant now);
+  Entry* take_best_entry(bool is_under_pressure, Instant now);
   void start_destages();
   Task<> run_destage(Entry& entry);
   Task<> run_timer();
@@ -55,6 +66,7 @@ class Destager {
   std::list<Entry> entries_;
   bool is_out_of_space_ = false;
   Instant next_pressure_scan_time_;
+  std::array<Ranking, 2> rankings_;  // Without and with pressure.
   WaitQueue destage_finished_;
   Callback start_callback_{[this] { start_destages(); }};
   TaskScope destages_;

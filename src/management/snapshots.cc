@@ -6,6 +6,7 @@
 
 #include "management/targets.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/staggered_calls.h"
 
 namespace caldera::management {
 namespace {
@@ -51,6 +52,16 @@ Task<Result<proto::FindSnapshotSetResponse>> find_snapshot_set(Context context,
   co_return found;
 }
 
+// As run_for_each_shard(), for tasks that delay commits.
+template <typename Function>
+Task<Status> run_in_shards_staggered(Context context, Function make_task) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  std::vector<Task<Status>> tasks;
+  std::ranges::transform(context.cluster.get_shards(), std::back_inserter(tasks),
+                         std::ref(make_task));
+  co_return co_await run_staggered(std::move(tasks));
+}
+
 struct SnapshotSetCounts {
   uint64_t created_count = 0;
   uint64_t existing_count = 0;
@@ -71,7 +82,7 @@ Task<Result<SnapshotSetCounts>> create_snapshot_set(Context context, const std::
   request.set_name(snapshot);
   request.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
   SnapshotSetCounts counts;
-  const Status status = co_await run_for_each_shard(
+  const Status status = co_await run_in_shards_staggered(
       context, [&](ShardId shard) { return create_set_in_shard(context, shard, request, counts); });
   if (!status) {
     co_return make_error(
@@ -165,7 +176,7 @@ Task<Result<uint64_t>> delete_snapshot_of_all_volumes(Context context, std::stri
   request.set_name(snapshot);
   uint64_t deleted_count = 0;
   uint64_t attached_count = 0;
-  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+  CO_RETURN_IF_ERROR(co_await run_in_shards_staggered(context, [&](ShardId shard) {
     return read_pages(context, shard, methods::kDeleteSnapshotSet, request, [&](const auto& page) {
       deleted_count += page.deleted_count();
       attached_count += page.attached_count();

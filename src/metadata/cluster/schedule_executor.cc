@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/staggered_calls.h"
 
 namespace caldera {
 namespace {
@@ -50,9 +51,7 @@ Task<Status> attempt_run(const ClusterContext& context, const Schedule& schedule
   for (const proto::ShardInfo& shard : context.get_state().shards) {
     tasks.push_back(run_in_shard(context.cluster, ShardId(shard.id()), schedule));
   }
-  for (const Status& status : co_await wait_for_all(std::move(tasks))) {
-    CO_RETURN_IF_ERROR(status);
-  }
+  CO_RETURN_IF_ERROR(co_await run_staggered(std::move(tasks)));
   log_info("scheduled snapshots taken: name={}", format_snapshot_name(schedule));
   Command command;
   *command.mutable_finish_schedule_run() = schedule.last_run();

@@ -13,6 +13,8 @@ namespace caldera::management {
 
 // The most items in one request. It bounds how long a request delays the commits of a shard.
 inline constexpr size_t kMaxBatchSize = 2048;
+// The same for creations, deletions and attachments, whose items cost several times as much.
+inline constexpr size_t kMaxVolumeBatchSize = 512;
 
 template <typename T>
 std::vector<std::span<const T>> split_into_batches(std::span<const T> items,

@@ -65,7 +65,9 @@ template <typename Request, typename Response, typename AddItem, typename ReadIt
 Task<Status> call_one_shard(Context context, ShardId shard, std::span<const size_t> indexes,
                             rpc::Method<Request, Response> method, const Request& prototype,
                             AddItem& add_item, ReadItem& read_item) {
-  for (const auto batch : split_into_batches(indexes)) {
+  constexpr bool kIsAttach = std::is_same_v<Request, proto::AttachRequest>;
+  for (const auto batch :
+       split_into_batches(indexes, kIsAttach ? kMaxVolumeBatchSize : kMaxBatchSize)) {
     Request request = prototype;
     for (const size_t index : batch) {
       add_item(request, index);

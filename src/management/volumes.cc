@@ -32,7 +32,7 @@ VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
 // Applies the change in `prototype` to `names`, as one cluster operation for each batch.
 Task<Status> change_volumes(Context context, std::span<const std::string> names,
                             proto::ChangeVolumesRequest prototype) {
-  for (const auto batch : split_into_batches(names)) {
+  for (const auto batch : split_into_batches(names, kMaxVolumeBatchSize)) {
     proto::ChangeVolumesRequest request = prototype;
     request.set_request_id(assign_request_id(context, ShardId(), methods::kChangeVolumes.id));
     request.mutable_names()->Add(batch.begin(), batch.end());

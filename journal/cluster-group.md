@@ -39,7 +39,7 @@ every node down. Damping of a flapping node is off while it would leave fewer th
 
 A poll returns only the nodes that changed since the caller's last one. Space changes with every
 heartbeat under load, so it is published only after a change of 1/256 of the capacity, or 1/32 of
-the available bytes. The cost at 1,000 nodes has not been measured.
+the available bytes. [many-nodes.md](many-nodes.md) adds a limit for large clusters.
 
 A replaced disk that comes back gets a new node identifier. Keeping its retired identifier would
 leave that node name unusable for good.

@@ -25,7 +25,8 @@ Copysets have 16 nodes, and an average node is in 4. Every process derives them 
 stride scheduling on capacity, with ties broken by an explicit hash. A cluster of up to 16 nodes is
 one copyset.
 
-A write takes the emptier of two random copysets, and in it the nodes with the most free bytes. A
+A thread writes to four copysets at a time ([why](many-nodes.md)), each the emptier of two random
+ones. A write takes one of them, and in it the nodes with the most free bytes. A
 jitter of 10% of the free bytes spreads the load, and shrinks as the disks fill. Free space comes from
 write responses, which are newer than the view. If the copyset cannot supply 11 healthy hosts within
 the rack limit, the following are given up in order: the copyset, the rack limit, the avoidance of
@@ -59,7 +60,7 @@ build, a loaded AMD EPYC virtual machine, three runs).
 
 ## Limits
 
-- Deriving the copysets of 1,000 nodes blocks the event loop for 22 to 26 ms. It happens once for
-  each change of membership or capacity.
+- Deriving the copysets blocks the event loop for 2 ms with 1,000 nodes, and for 15 ms with 7,200. It
+  happens once for each change of membership or capacity.
 - Such a change reshuffles the copysets, and existing stripes stay where they are. The number of node
   combinations in use grows with each change, until compaction has rewritten the old chunks.

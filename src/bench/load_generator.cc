@@ -168,6 +168,7 @@ Task<Status> LoadGenerator::write(Volume& volume, nbd::Command command, uint64_t
   const Verifier::Write write = volume.verifier.begin_write(offset, length, data.get_bytes());
   const Instant start_time = get_time();
   CO_RETURN_IF_ERROR(co_await volume.connection->call(command, offset, length, data));
+  const Instant reply_time = get_time();
   volume.verifier.end_write(write);
   for (uint32_t end = unit_size_; volume.history != nullptr && end <= length; end += unit_size_) {
     volume.history->records.push_back(
@@ -178,7 +179,7 @@ Task<Status> LoadGenerator::write(Volume& volume, nbd::Command command, uint64_t
                           : load_record<uint64_t>(data.get_bytes().subspan(end - sizeof(uint64_t))),
          .intended_time = send_time.time_since_epoch() / 1ns,
          .send_time = start_time.time_since_epoch() / 1ns,
-         .reply_time = get_time().time_since_epoch() / 1ns});
+         .reply_time = reply_time.time_since_epoch() / 1ns});
   }
   co_return Status();
 }

@@ -226,6 +226,10 @@ Task<Result<Json>> get_volume(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> create_volume(Context context, const Json& arguments) {
+  if (const auto gateway = find_text(arguments, "for_gateway")) {
+    return run_without_content(management::create_volumes_for_gateway(
+        context, {get_text(arguments, "name")}, arguments.at("size_bytes"), *gateway));
+  }
   return run_without_content(management::create_volumes(context, {get_text(arguments, "name")},
                                                         arguments.at("size_bytes")));
 }

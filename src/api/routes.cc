@@ -24,6 +24,7 @@ constexpr Parameter kIops{"iops", kInteger, false, "0, the default, is unlimited
 constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0, the default, is unlimited"};
 constexpr Parameter kBurst{"burst_seconds", kInteger, false, "How long idle credit accumulates"};
 constexpr Parameter kDuration{"duration_seconds", kInteger, true, "From now, up to 7 days"};
+constexpr Parameter kForGateway{"for_gateway", kString, false, "Uses a shard paired with it"};
 constexpr Parameter kResume{"resume", kBoolean, false, "Takes only the snapshots that are missing"};
 constexpr Parameter kReplacement{"replacement", kString, true, "A running metadata node"};
 constexpr Parameter kReplicaCount{"replica_count", kInteger, false, "Grows groups to 3, 5 or 7"};
@@ -147,7 +148,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/volumes", "list_volumes",
      "List volumes", {kLimit, kAfter, kSearch}, "VolumePage", handlers::list_volumes},
     {"POST", "/v1/volumes", "create_volume",
-     "Create an empty volume", {kName, kSize}, "", handlers::create_volume},
+     "Create an empty volume", {kName, kSize, kForGateway}, "", handlers::create_volume},
     {"GET", "/v1/volumes/{volume}", "get_volume",
      "Describe a volume", {}, "Volume", handlers::get_volume},
     {"DELETE", "/v1/volumes/{volume}", "delete_volume",

@@ -7,7 +7,7 @@ import subprocess
 from collections.abc import Iterator
 
 from harness.api import ApiClient
-from harness.cluster import BINARY, Cluster, run_caldera
+from harness.cluster import BINARY, MIB, Cluster, run_caldera
 from harness.load import create_populated_volume, repeat_in_background
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -83,7 +83,8 @@ def test_terminated_leader_hands_over_before_it_exits(cluster):
 
 def test_schedule_takes_each_snapshot_once_and_expires_it(cluster):
     cluster.run("volume", "create", "a", "--size", "1M", "--for-gateway", "gateway-0")
-    cluster.run("volume", "create", "b", "--size", "1M", "--for-gateway", "gateway-1")
+    ApiClient(cluster).call("POST", "/v1/volumes", name="b", size_bytes=MIB,
+                            for_gateway="gateway-1")
     assert {volume["shard"] for volume in cluster.run_json("volume", "list")} == {1, 2}
     assert "1x" in cluster.run("schedule", "set", "s", "--keep", 1, "--every", "1x",
                                expected_status=2).stderr

@@ -14,7 +14,7 @@ def test_every_snapshot_shows_one_instant_of_its_request(scratch_directory):
     figures = json.loads(run_tool(
         REPOSITORY_DIRECTORY / "bench/midnight", f"--binary={BINARY}",
         f"--directory={scratch_directory}", "--volumes=400", "--gateways=2", "--shards=4",
-        "--disk-size=96M", "--write-buffer=16M", "--rate=500", "--threads=1",
+        "--disk-size=96M", "--write-buffer=4M", "--rate=500", "--threads=1",
         "--step-seconds=1", "--margin-seconds=20", "--json"))
     assert figures["checked_snapshot_count"] == 800
     assert figures["violations"] == []

@@ -152,7 +152,7 @@ void apply_plan(ShardState& state, MapState& map, Version last_version, DestageP
   remove_segments(state, map, last_version);
   state.tail_entry_count -= prefix.size();
   // A new vector, so that an idle map does not keep the capacity of its longest tail.
-  map.tail = std::vector(map.tail.begin() + prefix.size(), map.tail.end());
+  map.tail = AppendOnlyVector(std::vector(map.tail.begin() + prefix.size(), map.tail.end()));
   map.destaged_version = last_version;
 }
 

@@ -159,7 +159,7 @@ TEST_F(JobSchedulerTest, CoalescesFullyLiveChunksOnlyAboveTheChunkLimit) {
 
 TEST_F(JobSchedulerTest, DestagesOnlyMapsWithoutAHolder) {
   add_run(1);
-  get_map().tail.resize(1);
+  get_map().tail.push_back({});
   get_map().holder = SessionId(2);
   EXPECT_FALSE(poll_job());
   EXPECT_FALSE(poll_job(options.destage_delay));

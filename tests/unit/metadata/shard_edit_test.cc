@@ -42,7 +42,8 @@ TEST_F(ShardEditTest, DestageUnreferencesOnlySegmentsWithoutLaterEntries) {
   EXPECT_TRUE(is_garbage({writer.session, 1}));
   EXPECT_FALSE(is_garbage({writer.session, 2}));
   EXPECT_FALSE(is_garbage({writer.session, 3}));
-  EXPECT_EQ(get_map(writer).tail.at(0).version, Version(3));
+  ASSERT_FALSE(get_map(writer).tail.empty());
+  EXPECT_EQ(get_map(writer).tail[0].version, Version(3));
   EXPECT_EQ(get_state().tail_entry_count, 1);
   expect_rejection(commands::kDestage, request, ErrorCode::kConflict);
 }

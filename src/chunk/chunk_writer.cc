@@ -66,6 +66,10 @@ class ChunkWriter::Upload {
       if (!fragments_[index].empty()) {
         stores.spawn(store_fragment(index));
       }
+      // Encrypting and sending all fragments at once would delay clients by milliseconds.
+      if (!is_foreground()) {
+        co_await yield_to_loop();
+      }
     }
     while (!stores.empty() && status_) {
       co_await stores.wait_for_next();

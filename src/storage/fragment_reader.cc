@@ -90,7 +90,8 @@ Task<Result<BufferChain>> FragmentReader::read_fragment(FragmentId id,
   if (const ChunkFragment* chunk = state_.index.find_chunk(id)) {
     return read_chunk(id, *chunk, ranges, priority);
   }
-  return read_segment(id, ranges, priority);
+  // A segment is read in the background in order to destage it.
+  return read_segment(id, ranges, std::min(priority, IoPriority::kDestage));
 }
 
 Task<Result<BufferChain>> FragmentReader::read_chunk(FragmentId id, ChunkFragment chunk,
@@ -235,8 +236,7 @@ FragmentReader::Transfer FragmentReader::plan_transfer(std::span<const Range> ra
 
 Task<Result<Buffer>> FragmentReader::run_transfer(Range range, IoPriority priority,
                                                   const ReadFunction& read) {
-  const Semaphore::Permit permit = co_await state_.pacer.admit_transfer(priority, range.length);
-  co_return co_await read(range);
+  return state_.pacer.run_transfer(priority, range.length, read(range));
 }
 
 }  // namespace caldera::storage

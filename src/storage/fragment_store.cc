@@ -19,6 +19,17 @@ Task<Result<std::unique_ptr<FragmentStore>>> recover_store(LogResult opened, Sto
   co_return std::make_unique<FragmentStore>(std::move(state));
 }
 
+IoPriority get_write_priority(proto::SpaceClass space_class) {
+  switch (space_class) {
+    case proto::SPACE_CLASS_USER:
+      return IoPriority::kForeground;
+    case proto::SPACE_CLASS_DESTAGE:
+      return IoPriority::kDestage;
+    default:
+      return IoPriority::kBackground;
+  }
+}
+
 template <typename T>
 bool indicates_damage(const Result<T>& result) {
   return has_error(result, ErrorCode::kCorrupt) || has_error(result, ErrorCode::kIo);
@@ -96,7 +107,11 @@ Status FragmentStore::validate_extents(std::span<const AppendExtent> extents, By
 
 Status FragmentStore::check_space(proto::SpaceClass space_class, uint64_t size) {
   cleaner_.notify_change();
-  const uint64_t available_bytes = state_->get_space_state().get_available_bytes(space_class);
+  const SpaceState space = state_->get_space_state();
+  state_->pacer.record_free_space(
+      static_cast<double>(space.get_available_bytes(proto::SPACE_CLASS_USER)) /
+      static_cast<double>(space.capacity_bytes));
+  const uint64_t available_bytes = space.get_available_bytes(space_class);
   if (size > available_bytes) {
     return make_error(ErrorCode::kNoSpace,
                       "node {} is full: space_class={} requested_bytes={} available_bytes={}",
@@ -128,9 +143,8 @@ Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::Spa
   const uint32_t length = rows.size();
   CO_RETURN_IF_ERROR(check_space(space_class, round_up(length, wal::kPageSize)));
   CO_ASSIGN_OR_RETURN(const auto allocation, state_->log->get_space().allocate(length));
-  const IoPriority priority =
-      space_class == proto::SPACE_CLASS_USER ? IoPriority::kForeground : IoPriority::kBackground;
-  if (Status status = co_await write_rows(allocation->get_extents(), std::move(rows), priority);
+  if (Status status = co_await write_rows(allocation->get_extents(), std::move(rows),
+                                          get_write_priority(space_class));
       !status) {
     state_->log->fail_log(status.error());
     co_return status;
@@ -167,10 +181,10 @@ Task<Status> FragmentStore::write_rows(const wal::ExtentList& extents, Buffer ro
 Task<Status> FragmentStore::write_piece(const wal::ExtentList& extents, uint64_t offset,
                                         BufferChain pages, IoPriority priority,
                                         Disk::Durability durability) {
-  const Semaphore::Permit permit =
-      co_await state_->pacer.admit_transfer(priority, get_total_size(pages));
-  co_return co_await wal::write_extents(state_->log->get_space().get_disk(), extents, offset,
-                                        std::move(pages), durability);
+  const uint64_t size = get_total_size(pages);
+  return state_->pacer.run_transfer(priority, size,
+                                    wal::write_extents(state_->log->get_space().get_disk(), extents,
+                                                       offset, std::move(pages), durability));
 }
 
 // Resumes once the indexed fragment `id` is durable, if it is the expected one.

@@ -1,31 +1,89 @@
 #pragma once
 
+#include <algorithm>
+
 #include "runtime/semaphore.h"
 
 namespace caldera::storage {
 
-enum class IoPriority { kForeground, kBackground };
+enum class IoPriority {
+  kForeground,  // A client waits for it.
+  kDestage,     // Clients wait for it once a write buffer is full.
+  kBackground,
+};
 
-// Bounds the background bytes that a foreground request can find ahead of it in the disk's queue.
+// Keeps the disk's queue short while there is foreground I/O. Each lower priority then has a small
+// window, and pauses in proportion to the time that its transfers took, so it slows down further
+// when the disk does. See journal/background-io.md.
 class IoPacer {
  public:
-  explicit IoPacer(uint64_t window_bytes) : window_(window_bytes) {}
+  IoPacer(uint64_t window_bytes, uint64_t contended_window_bytes)
+      : contended_window_bytes_(contended_window_bytes),
+        contended_cost_factor_(window_bytes / contended_window_bytes),
+        destage_{Semaphore(window_bytes)},
+        background_{Semaphore(window_bytes)} {}
 
   void record_foreground_io() { last_foreground_time_ = get_time(); }
 
-  // Resumes when a transfer of `size` bytes may start. Hold the result until it completes.
-  Task<Semaphore::Permit> admit_transfer(IoPriority priority, uint64_t size) {
+  // The pauses vanish as the share of free space falls, because reclamation is then urgent.
+  void record_free_space(double free_fraction) {
+    slack_ = std::clamp(
+        (free_fraction - kUrgentFreeFraction) / (kAmpleFreeFraction - kUrgentFreeFraction), 0.0,
+        1.0);
+  }
+
+  // Runs `transfer`, which moves `size` bytes, once `priority` allows it.
+  template <typename T>
+  Task<T> run_transfer(IoPriority priority, uint64_t size, Task<T> transfer) {
     if (priority == IoPriority::kForeground) {
-      co_return Semaphore::Permit();
+      co_return co_await transfer;
     }
-    const bool is_contended = get_time() < last_foreground_time_ + kContentionPeriod;
-    co_return co_await window_.acquire(is_contended ? 2 * size : size);
+    Queue& queue = priority == IoPriority::kDestage ? destage_ : background_;
+    const Semaphore::Permit permit =
+        co_await queue.window.acquire(is_contended() ? contended_cost_factor_ * size : size);
+    if (get_time() < queue.pause_end_time) {
+      co_await sleep_until(queue.pause_end_time);
+    }
+    const Instant start_time = get_time();
+    T result = co_await transfer;
+    if (is_contended()) {
+      queue.pause_end_time = std::max(queue.pause_end_time, get_time()) +
+                             compute_pause(priority, size, get_time() - start_time);
+    }
+    co_return result;
   }
 
  private:
-  static constexpr Duration kContentionPeriod = 100ms;
+  struct Queue {
+    Semaphore window;
+    Instant pause_end_time = Instant::min();
+  };
 
-  Semaphore window_;
+  static constexpr Duration kContentionPeriod = 100ms;
+  static constexpr double kUrgentFreeFraction = 0.03;
+  static constexpr double kAmpleFreeFraction = 0.1;
+  static constexpr double kDestagePauseFactor = 3;
+  static constexpr double kBackgroundPauseFactor = 11;
+  static constexpr Duration kMaxPause = 20ms;
+
+  bool is_contended() const { return get_time() < last_foreground_time_ + kContentionPeriod; }
+
+  // Transfers that share the window also share one pause.
+  Duration compute_pause(IoPriority priority, uint64_t size, Duration transfer_time) const {
+    const double factor =
+        priority == IoPriority::kDestage ? kDestagePauseFactor : kBackgroundPauseFactor;
+    const double window_share =
+        std::min(static_cast<double>(size) / static_cast<double>(contended_window_bytes_), 1.0);
+    return std::chrono::duration_cast<Duration>(
+        std::min<std::chrono::duration<double>>(transfer_time * factor * slack_, kMaxPause) *
+        window_share);
+  }
+
+  uint64_t contended_window_bytes_;
+  uint64_t contended_cost_factor_;
+  Queue destage_;
+  Queue background_;
+  double slack_ = 1;
   Instant last_foreground_time_ = Instant::min();
 };
 

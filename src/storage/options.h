@@ -13,11 +13,12 @@ struct StoreOptions {
   // Appends fail with kBusy while more log bytes than this are not yet durable.
   uint64_t max_log_backlog_bytes = 64 * kMiB;
   // Transfers are split at this size, a multiple of 4096.
-  uint32_t max_transfer_size = 512 * kKiB;
+  uint32_t max_transfer_size = 128 * kKiB;
   // Ranges at most this far apart are read together.
   uint32_t max_read_gap = 16 * kKiB;
-  // The bytes of background I/O in flight. Halved while there is foreground I/O.
+  // The bytes in flight for each lower priority, without and with foreground I/O.
   uint64_t background_window_bytes = 4 * kMiB;
+  uint64_t contended_window_bytes = 128 * kKiB;
   uint32_t checkpoint_part_size = 256 * kKiB;
   // The minimum time between two decisions of the log cleaner.
   Duration cleaning_interval = 20ms;

@@ -6,7 +6,7 @@ StoreState::StoreState(std::unique_ptr<wal::Log> opened_log, const StoreOptions&
     : options(store_options),
       log(std::move(opened_log)),
       index(log->get_zones().get_zone_size()),
-      pacer(options.background_window_bytes) {}
+      pacer(options.background_window_bytes, options.contended_window_bytes) {}
 
 SpaceState StoreState::get_space_state() const {
   const uint64_t checkpoint_size = get_checkpoint_size(index);

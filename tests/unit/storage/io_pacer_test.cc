@@ -1,0 +1,60 @@
+#include "storage/io_pacer.h"
+
+#include "store_harness.h"
+
+namespace caldera::storage {
+namespace {
+
+constexpr uint64_t kTransferSize = 128 * kKiB;
+constexpr Duration kTransferTime = 1ms;
+constexpr int kTransferCount = 8;
+
+Task<bool> simulate_transfer() {
+  co_await sleep_for(kTransferTime);
+  co_return true;
+}
+
+// Returns the virtual time that kTransferCount concurrent transfers take.
+Task<Duration> time_transfers(IoPacer& pacer, IoPriority priority, bool is_contended) {
+  if (is_contended) {
+    pacer.record_foreground_io();
+  }
+  const Instant start_time = get_time();
+  std::vector<Task<bool>> transfers;
+  transfers.reserve(kTransferCount);
+  for (int index = 0; index < kTransferCount; ++index) {
+    transfers.push_back(pacer.run_transfer(priority, kTransferSize, simulate_transfer()));
+  }
+  co_await wait_for_all(std::move(transfers));
+  co_return get_time() - start_time;
+}
+
+class IoPacerTest : public testing::Test, public StoreHarness {
+ protected:
+  int64_t count_transfer_times(IoPriority priority, bool is_contended) {
+    return process.run(time_transfers(pacer, priority, is_contended)) / kTransferTime;
+  }
+
+  IoPacer pacer{4 * kMiB, kTransferSize};
+};
+
+TEST_F(IoPacerTest, DelaysNothingWithoutForegroundIo) {
+  EXPECT_EQ(count_transfer_times(IoPriority::kBackground, false), 1);
+}
+
+TEST_F(IoPacerTest, NeverDelaysForegroundIo) {
+  EXPECT_EQ(count_transfer_times(IoPriority::kForeground, true), 1);
+}
+
+TEST_F(IoPacerTest, PausesBackgroundIoLongerThanDestaging) {
+  EXPECT_EQ(count_transfer_times(IoPriority::kDestage, true), 1 + 4 * (kTransferCount - 1));
+  EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), 1 + 12 * (kTransferCount - 1));
+}
+
+TEST_F(IoPacerTest, DoesNotPauseOnAFullDisk) {
+  pacer.record_free_space(0.01);
+  EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), kTransferCount);
+}
+
+}  // namespace
+}  // namespace caldera::storage

@@ -27,9 +27,7 @@ class LruCache {
 
   void insert(const Key& key, Value value, size_t weight = 1) {
     erase(key);
-    while (!entries_.empty() && total_weight_ + weight > capacity_) {
-      erase(entries_.back().key);
-    }
+    make_room(weight);
     entries_.push_front({key, std::move(value), weight});
     index_.emplace(key, entries_.begin());
     total_weight_ += weight;
@@ -43,6 +41,11 @@ class LruCache {
     }
   }
 
+  void set_capacity(size_t capacity) {
+    capacity_ = capacity;
+    make_room(0);
+  }
+
   size_t size() const { return index_.size(); }
 
  private:
@@ -51,6 +54,12 @@ class LruCache {
     Value value;
     size_t weight;
   };
+
+  void make_room(size_t weight) {
+    while (!entries_.empty() && total_weight_ + weight > capacity_) {
+      erase(entries_.back().key);
+    }
+  }
 
   size_t capacity_;
   size_t total_weight_ = 0;

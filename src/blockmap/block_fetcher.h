@@ -20,6 +20,8 @@ class BlockFetcher {
   Task<Result<BufferChain>> fetch_blocks(std::span<const Location> locations,
                                          ReadPriority priority);
 
+  void set_cache_size(size_t size_bytes) { cache_.set_capacity(size_bytes / kBlockSize); }
+
  private:
   struct CacheKey {
     ObjectId chunk;

@@ -15,13 +15,16 @@ const StageHistogram kDestageStage("destage");
 // Destaging starts at this share of a budget, and writes wait at the whole budget.
 constexpr double kStartPressure = 0.85;
 
-// Below this share of free space, the journal budget shrinks in proportion.
-constexpr double kAmpleSpaceFraction = 0.1;
+// Below these shares of free space, the journal's target size and its limit shrink in proportion.
+// The target shrinks first, so that writes do not wait when the free space drops suddenly.
+constexpr double kTargetSpaceFraction = 0.3;
+constexpr double kLimitSpaceFraction = 0.1;
 constexpr double kMinJournalBudgetFraction = 0.05;
 
 // Zero and chunk entries cost little memory, but delay the reclamation of what they replace.
 constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
 
+constexpr size_t kMinPrefixEntryCount = 1024;
 constexpr size_t kMaxPrefixEntryCount = 16 * 1024;
 constexpr Duration kTimerInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
@@ -39,7 +42,8 @@ const Tail& get_tail(const Hold& hold) { return hold.view->get_tail(); }
 Destager::Destager(MapContext& context, const GatewayOptions& options)
     : context_(context),
       options_(options.destage),
-      buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)) {
+      buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)),
+      read_cache_size_(options.read_cache_size) {
   timer_.spawn(run_timer());
 }
 
@@ -48,12 +52,13 @@ void Destager::add_hold(std::shared_ptr<Hold> hold) { entries_.push_back({std::m
 bool Destager::has_room(const Hold& hold) const {
   const TailUsage& usage = get_tail(hold).get_usage();
   return usage.entry_count < options_.max_tail_entry_count &&
-         (get_pressure(context_.head_usage) < 1 ||
-          get_pressure(usage) * static_cast<double>(entries_.size()) < 1 - kStartPressure);
+         (get_pressure(context_.head_usage, max_entry_count_) < 1 ||
+          get_pressure(usage, max_entry_count_) * static_cast<double>(entries_.size()) <
+              1 - kStartPressure);
 }
 
 void Destager::check_budgets(const Hold& hold) {
-  const bool is_tight = get_pressure(context_.head_usage) >= kStartPressure ||
+  const bool is_tight = get_destage_pressure() >= kStartPressure ||
                         get_tail(hold).get_usage().entry_count >= options_.max_tail_entry_count / 2;
   if (is_tight && destages_.size() < get_max_concurrency() && !start_callback_.is_pending()) {
     start_callback_.schedule_at(next_pressure_scan_time_);
@@ -67,10 +72,14 @@ void Destager::request_all() {
   start_callback_.schedule_last();
 }
 
-double Destager::get_pressure(const TailUsage& usage) const {
+double Destager::get_pressure(const TailUsage& usage, double entry_budget) const {
   return std::max(
       static_cast<double>(usage.buffered_block_count) / static_cast<double>(buffer_block_budget_),
-      static_cast<double>(usage.entry_count) / journal_entry_budget_);
+      static_cast<double>(usage.entry_count) / entry_budget);
+}
+
+double Destager::get_destage_pressure() const {
+  return get_pressure(context_.head_usage, target_entry_count_);
 }
 
 bool Destager::is_due(const Hold& hold, Instant now) const {
@@ -98,7 +107,7 @@ double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instan
     return 0;
   }
   const Duration age = now - tail.get_items().front().append_time + 1ns;
-  const uint64_t size = std::min<uint64_t>(tail.get_usage().entry_count, options_.max_block_count);
+  const uint64_t size = std::min<uint64_t>(tail.get_usage().entry_count, kMinPrefixEntryCount);
   return static_cast<double>(age.count()) * static_cast<double>(size);
 }
 
@@ -155,7 +164,7 @@ void Destager::start_destages() {
     const double threshold = kStartPressure + (1 - kStartPressure) *
                                                   static_cast<double>(destages_.size()) /
                                                   static_cast<double>(get_max_concurrency());
-    Entry* const best = take_best_entry(get_pressure(context_.head_usage) >= threshold, now);
+    Entry* const best = take_best_entry(get_destage_pressure() >= threshold, now);
     if (best == nullptr) {
       return;
     }
@@ -163,12 +172,19 @@ void Destager::start_destages() {
   }
 }
 
+// Pressure takes only the older half of a tail, because the newer half still absorbs overwrites.
+size_t Destager::choose_prefix_entry_count(const Hold& hold) const {
+  return is_due(hold, get_time()) ? kMaxPrefixEntryCount
+                                  : std::clamp(get_tail(hold).get_items().size() / 2,
+                                               kMinPrefixEntryCount, kMaxPrefixEntryCount);
+}
+
 Task<> Destager::run_destage(Entry& entry) {
   entry.is_running = true;
   const Instant start_time = get_time();
   Hold& hold = *entry.hold;
-  const Version last_version =
-      choose_destage_prefix(get_tail(hold), kMaxPrefixEntryCount, options_.max_block_count);
+  const Version last_version = choose_destage_prefix(
+      get_tail(hold), choose_prefix_entry_count(hold), options_.max_block_count);
   co_await hold.segments.seal_segments();
   const Status status =
       co_await destage_prefix(*hold.view, hold.session->get_session(), last_version);
@@ -185,13 +201,25 @@ Task<> Destager::run_destage(Entry& entry) {
   start_callback_.schedule_last();
 }
 
+void Destager::update_budgets() {
+  const double free_fraction = context_.io.nodes.get_free_space_fraction();
+  const auto scale_budget = [&](double full_budget_fraction) {
+    return static_cast<double>(buffer_block_budget_ * options_.journal_to_buffer_ratio) *
+           std::clamp(free_fraction / full_budget_fraction, kMinJournalBudgetFraction, 1.0);
+  };
+  target_entry_count_ = scale_budget(kTargetSpaceFraction);
+  max_entry_count_ = scale_budget(kLimitSpaceFraction);
+
+  // The read cache borrows what the write buffer leaves unused.
+  const uint64_t used_count =
+      std::min(buffer_block_budget_, context_.head_usage.buffered_block_count);
+  context_.blocks.set_cache_size(read_cache_size_ +
+                                 (buffer_block_budget_ - used_count) * kBlockSize);
+}
+
 Task<> Destager::run_timer() {
   while (true) {
-    const double space_factor =
-        std::clamp(context_.io.nodes.get_free_space_fraction() / kAmpleSpaceFraction,
-                   kMinJournalBudgetFraction, 1.0);
-    journal_entry_budget_ =
-        static_cast<double>(buffer_block_budget_ * options_.journal_to_buffer_ratio) * space_factor;
+    update_budgets();
     start_destages();
     destage_finished_.notify_all();
     co_await sleep_for(kTimerInterval);

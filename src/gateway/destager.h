@@ -48,8 +48,11 @@ class Destager {
     Instant next_scan_time;
   };
 
-  // Returns the used share of the tighter budget.
-  double get_pressure(const TailUsage& usage) const;
+  // Returns the used share of the write buffer or of `entry_budget`, whichever is greater.
+  double get_pressure(const TailUsage& usage, double entry_budget) const;
+  double get_destage_pressure() const;
+  size_t choose_prefix_entry_count(const Hold& hold) const;
+  void update_budgets();
   bool is_due(const Hold& hold, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
   size_t get_max_concurrency() const;
@@ -62,7 +65,9 @@ class Destager {
   MapContext& context_;
   DestageOptions options_;
   uint64_t buffer_block_budget_;
-  double journal_entry_budget_ = 0;
+  uint64_t read_cache_size_;
+  double target_entry_count_ = 0;  // Destaging keeps the journal below this.
+  double max_entry_count_ = 0;     // Writes wait at this.
   std::list<Entry> entries_;
   bool is_out_of_space_ = false;
   Instant next_pressure_scan_time_;

@@ -46,22 +46,40 @@ bool has_live_hold(JournalBatch& batch) {
 
 }  // namespace
 
-JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options)
-    : io_(io), committer_(committer), options_(options), hedge_credit_(kMaxHedgeCredit) {}
+JournalWriter::JournalWriter(ObjectIo& io, Gate& gate, Committer& committer, JournalOptions options)
+    : io_(io),
+      gate_(gate),
+      committer_(committer),
+      options_(options),
+      hedge_credit_(kMaxHedgeCredit) {
+  starter_.spawn(start_batches());
+}
 
 void JournalWriter::submit(PendingWrite& write) {
   write.submit_time = get_time();
   waiting_.push_back(&write);
-  start_callback_.schedule_last();
+  waiting_block_count_ += write.block_count;
+  write_submitted_.notify_all();
 }
 
-void JournalWriter::start_batches() {
-  while (!waiting_.empty() && batches_.size() < options_.max_batches_in_flight) {
+Task<> JournalWriter::start_batches() {
+  while (true) {
+    while (waiting_.empty()) {
+      co_await write_submitted_.wait();
+    }
+    if (!gate_.is_open() && waiting_block_count_ < options_.max_batch_block_count) {
+      co_await gate_.wait();
+    }
+    while (batches_.size() >= options_.max_batches_in_flight) {
+      co_await batches_.wait_for_next();
+    }
+    co_await finish_ready_work();
     std::vector<PendingWrite*> writes;
     for (uint32_t block_count = 0;
          !waiting_.empty() && block_count < options_.max_batch_block_count; waiting_.pop_front()) {
       writes.push_back(waiting_.front());
       block_count += writes.back()->block_count;
+      waiting_block_count_ -= writes.back()->block_count;
     }
     batches_.spawn(run_batch(std::move(writes)));
   }
@@ -84,7 +102,6 @@ Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
                         : PendingWrite::Outcome::kNotApplied);
     }
   }
-  start_callback_.schedule_last();
 }
 
 // Returns where each group is stored. Fails with kNoSpace, or with kFenced if no hold is left.
@@ -131,6 +148,7 @@ Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& att
   attempt.groups.reserve(batch.get_groups().size());
   std::array<proto::AppendRequest, kFragmentCount> requests;
   for (proto::AppendRequest& request : requests) {
+    request.set_is_paced(!gate_.is_open());
     request.mutable_extents()->reserve(batch.get_groups().size() * sizeof(AppendExtent));
   }
   for (const JournalBatch::Group& group : batch.get_groups()) {

@@ -8,6 +8,8 @@
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_view.h"
 #include "protocol/cluster_client.h"
+#include "protocol/shard.pb.h"
+#include "runtime/gatherer.h"
 
 namespace caldera {
 
@@ -44,6 +46,7 @@ class ShardServer {
  private:
   void register_data_methods();
   void register_management_methods();
+  Task<Result<proto::CommitResponse>> commit_entries(Shard& shard, proto::CommitRequest request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(Shard& shard,
                                                         proto::FindGarbageRequest request);
 
@@ -64,6 +67,7 @@ class ShardServer {
   ClusterClient& cluster_;
   std::function<std::string()> get_cluster_uuid_;
   ShardOptions options_;
+  Gatherer commits_{200us};
   std::map<ShardId, std::unique_ptr<Shard>> shards_;
   std::map<ShardId, JobService> job_services_;
 };

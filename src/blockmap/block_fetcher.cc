@@ -18,8 +18,8 @@ constexpr size_t kMaxSharedReadBlockCount = 256;
 
 }  // namespace
 
-BlockFetcher::BlockFetcher(BlockReader& reader, Gate& gate, size_t cache_size_bytes)
-    : reader_(reader), gate_(gate), cache_(cache_size_bytes / kBlockSize) {}
+BlockFetcher::BlockFetcher(BlockReader& reader, size_t cache_size_bytes)
+    : reader_(reader), cache_(cache_size_bytes / kBlockSize) {}
 
 Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> locations,
                                                      ReadPriority priority) {
@@ -40,9 +40,6 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
   }
   if (misses.empty()) {
     co_return blocks;
-  }
-  if (priority == ReadPriority::kForeground && !gate_.is_open()) {
-    co_await gate_.wait();
   }
 
   const CacheKey first_key = misses.front().get_key();

@@ -6,7 +6,6 @@
 #include "base/lru_cache.h"
 #include "blockmap/location.h"
 #include "chunk/block_reader.h"
-#include "runtime/gate.h"
 
 namespace caldera {
 
@@ -14,8 +13,7 @@ namespace caldera {
 // blocks that clones share, or from the storage nodes with one read for each object.
 class BlockFetcher {
  public:
-  // Foreground reads from storage nodes pass `gate`.
-  BlockFetcher(BlockReader& reader, Gate& gate, size_t cache_size_bytes);
+  BlockFetcher(BlockReader& reader, size_t cache_size_bytes);
 
   // Returns one Buffer for each block of `locations`, in order. No block of an object may occur
   // twice. Fails as BlockReader does.
@@ -52,7 +50,6 @@ class BlockFetcher {
   Task<Result<std::vector<Buffer>>> read_chunk(std::span<const Miss> misses, ReadPriority priority);
 
   BlockReader& reader_;
-  Gate& gate_;
   LruCache<CacheKey, Buffer> cache_;
   // The first missing block of each read of inherited data in progress. A read that misses the same
   // block waits for that read, and then tries the cache again.

@@ -28,11 +28,10 @@ struct MapContext {
   MapContext(ObjectIo& object_io, size_t map_cache_size, size_t block_cache_size)
       : io(object_io),
         runs(io.reader, map_cache_size / 8),
-        blocks(io.reader, gate, block_cache_size),
+        blocks(io.reader, block_cache_size),
         ranges(map_cache_size - map_cache_size / 8) {}
 
   ObjectIo& io;
-  Gate gate;  // Batches the thread's foreground requests to storage nodes.
   RunReader runs;
   BlockFetcher blocks;
   LruCache<RangeKey, CachedRange> ranges;

@@ -165,8 +165,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
   const Instant start_time = get_time();
   const uint64_t turn = queue.sent_count++;
   Session& session = queue.session->get_session();
-  proto::CommitRequest request = build_request(items);
-  request.set_is_paced(!gate_.is_open());
+  const proto::CommitRequest request = build_request(items);
   bool may_be_applied = false;
   auto response = co_await send_commit(session, request, may_be_applied);
   while (queue.resolved_count != turn) {

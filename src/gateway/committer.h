@@ -12,8 +12,6 @@ namespace caldera {
 // for all volumes of a shard, and applies the outcomes to the volumes' views in version order.
 class Committer {
  public:
-  explicit Committer(const Gate& gate) : gate_(gate) {}
-
   // Finishes each write with kApplied, or with kNotApplied or kUnknown after ending its hold.
   void submit(StoredWrites stored);
 
@@ -30,7 +28,6 @@ class Committer {
   void send_waiting_commits();
   Task<> run_commit(Queue& queue, std::vector<StoredWrites> items);
 
-  const Gate& gate_;
   std::map<std::pair<ShardId, SessionId>, Queue> queues_;
   Callback send_callback_{[this] { send_waiting_commits(); }};
   TaskScope commits_;

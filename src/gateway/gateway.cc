@@ -30,7 +30,6 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
       sessions_(cluster_, options_.name),
       write_path_(maps_, options_),
-      pacer_(maps_.gate, options_.pacing),
       request_memory_(kRequestMemorySize) {}
 
 void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
@@ -88,7 +87,7 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
   const std::string key = format_export_name(name);
   std::shared_ptr<OpenVolume> open_volume = volumes_[key].lock();
   if (!open_volume) {
-    const VolumeContext context{options_, maps_, sessions_, write_path_, pacer_};
+    const VolumeContext context{options_, maps_, sessions_, write_path_};
     volumes_[key] = open_volume = std::make_shared<OpenVolume>(context, std::move(name));
     volume_tasks_.spawn(run_volume(key, open_volume));
   }

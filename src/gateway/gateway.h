@@ -43,7 +43,6 @@ class Gateway {
   MapContext maps_;
   SessionTable sessions_;
   WritePath write_path_;
-  Pacer pacer_;
   Semaphore request_memory_;
   HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By canonical export name.
   TaskScope volume_tasks_;

@@ -46,40 +46,22 @@ bool has_live_hold(JournalBatch& batch) {
 
 }  // namespace
 
-JournalWriter::JournalWriter(ObjectIo& io, Gate& gate, Committer& committer, JournalOptions options)
-    : io_(io),
-      gate_(gate),
-      committer_(committer),
-      options_(options),
-      hedge_credit_(kMaxHedgeCredit) {
-  starter_.spawn(start_batches());
-}
+JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options)
+    : io_(io), committer_(committer), options_(options), hedge_credit_(kMaxHedgeCredit) {}
 
 void JournalWriter::submit(PendingWrite& write) {
   write.submit_time = get_time();
   waiting_.push_back(&write);
-  waiting_block_count_ += write.block_count;
-  write_submitted_.notify_all();
+  start_callback_.schedule_last();
 }
 
-Task<> JournalWriter::start_batches() {
-  while (true) {
-    while (waiting_.empty()) {
-      co_await write_submitted_.wait();
-    }
-    if (!gate_.is_open() && waiting_block_count_ < options_.max_batch_block_count) {
-      co_await gate_.wait();
-    }
-    while (batches_.size() >= options_.max_batches_in_flight) {
-      co_await batches_.wait_for_next();
-    }
-    co_await finish_ready_work();
+void JournalWriter::start_batches() {
+  while (!waiting_.empty() && batches_.size() < options_.max_batches_in_flight) {
     std::vector<PendingWrite*> writes;
     for (uint32_t block_count = 0;
          !waiting_.empty() && block_count < options_.max_batch_block_count; waiting_.pop_front()) {
       writes.push_back(waiting_.front());
       block_count += writes.back()->block_count;
-      waiting_block_count_ -= writes.back()->block_count;
     }
     batches_.spawn(run_batch(std::move(writes)));
   }
@@ -102,6 +84,7 @@ Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
                         : PendingWrite::Outcome::kNotApplied);
     }
   }
+  start_callback_.schedule_last();
 }
 
 // Returns where each group is stored. Fails with kNoSpace, or with kFenced if no hold is left.
@@ -148,7 +131,6 @@ Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& att
   attempt.groups.reserve(batch.get_groups().size());
   std::array<proto::AppendRequest, kFragmentCount> requests;
   for (proto::AppendRequest& request : requests) {
-    request.set_is_paced(!gate_.is_open());
     request.mutable_extents()->reserve(batch.get_groups().size() * sizeof(AppendExtent));
   }
   for (const JournalBatch::Group& group : batch.get_groups()) {

@@ -17,7 +17,7 @@ namespace caldera {
 // first complete attempt is committed, and the others are garbage.
 class JournalWriter {
  public:
-  JournalWriter(ObjectIo& io, Gate& gate, Committer& committer, JournalOptions options);
+  JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options);
 
   void submit(PendingWrite& write);
 
@@ -31,7 +31,7 @@ class JournalWriter {
     bool has_failed = false;
   };
 
-  Task<> start_batches();
+  void start_batches();
   Task<> run_batch(std::vector<PendingWrite*> writes);
   Task<Result<std::vector<StoredWrites>>> store_batch(JournalBatch& batch);
   Status start_attempt(JournalBatch& batch, std::list<Attempt>& attempts, TaskScope& appends);
@@ -44,11 +44,9 @@ class JournalWriter {
   Duration get_hedge_delay() const;
 
   ObjectIo& io_;
-  Gate& gate_;
   Committer& committer_;
   JournalOptions options_;
   std::deque<PendingWrite*> waiting_;
-  uint64_t waiting_block_count_ = 0;
 
   std::shared_ptr<const Placement> placement_;  // Of all open segments.
   int64_t placement_budget_bytes_ = 0;          // What each node may still get from it.
@@ -57,9 +55,8 @@ class JournalWriter {
   Duration mean_latency_ = 1ms;
   double hedge_credit_ = 0;
 
-  WaitQueue write_submitted_;
+  Callback start_callback_{[this] { start_batches(); }};
   TaskScope batches_;
-  TaskScope starter_;
 };
 
 }  // namespace caldera

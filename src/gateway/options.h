@@ -18,13 +18,6 @@ struct JournalOptions {
   Duration min_hedge_delay = 15ms;
 };
 
-struct PacingOptions {
-  // Pacing starts when this many requests are in progress. One QEMU disk has at most 16.
-  uint32_t min_request_count = 24;
-  Duration tick_interval = 250us;
-  Duration batch_interval = 2ms;
-};
-
 struct DestageOptions {
   // The most journal blocks that one destage writes.
   uint32_t max_block_count = 2048;
@@ -68,7 +61,6 @@ struct GatewayOptions {
   // How long a volume stays open without a connection.
   Duration idle_volume_timeout = 30s;
 
-  PacingOptions pacing;
   JournalOptions journal;
   DestageOptions destage;
 };

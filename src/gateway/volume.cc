@@ -74,7 +74,6 @@ Task<Result<LocationList>> Volume::find_locations(uint64_t first_block, uint64_t
 }
 
 Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buffer data) {
-  const auto request = context_.pacer.track_request();
   for (uint64_t block = first_block; block < end_block;) {
     Result<std::shared_ptr<Hold>> hold = co_await wait_for_hold();
     if (!hold) {
@@ -178,7 +177,6 @@ Task<Result<std::shared_ptr<Hold>>> Volume::wait_for_hold() {
 template <typename T>
 Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
                                   uint64_t first_block, uint64_t end_block) {
-  const auto request = context_.pacer.track_request();
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<Hold> hold, co_await wait_for_hold());
     if (!hold->session->get_session().has_lease()) {

@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 
-#include "gateway/pacer.h"
 #include "gateway/shard_session.h"
 #include "gateway/write_path.h"
 #include "protocol/export_name.h"
@@ -16,7 +15,6 @@ struct VolumeContext {
   MapContext& maps;
   SessionTable& sessions;
   WritePath& write_path;
-  Pacer& pacer;
 };
 
 // An attached volume or snapshot, in units of whole blocks. It keeps a hold on its attachment, and

@@ -24,8 +24,7 @@ WritePath::WritePath(MapContext& context, const GatewayOptions& options)
     : nodes_(context.io.nodes),
       direct_write_block_count_(options.direct_write_block_count),
       no_space_timeout_(options.no_space_timeout),
-      committer_(context.gate),
-      journal_(context.io, context.gate, committer_, options.journal),
+      journal_(context.io, committer_, options.journal),
       direct_writer_(context.io.writer, committer_),
       destager_(context, options) {}
 

@@ -72,11 +72,6 @@ class Scheduler {
   // Schedules `runnable` at `deadline`. It stays in its current queue until then.
   void schedule_at(Runnable& runnable, Instant deadline);
 
-  // Allows the loop to leave I/O completions unhandled until `time`, or until its next timer, so
-  // that one wakeup handles many.
-  void defer_input_until(Instant time) { input_deadline_ = time; }
-  Instant get_input_deadline() const { return input_deadline_; }
-
   // Runs expired timers and queued work until none is left.
   void run_ready();
 
@@ -92,7 +87,6 @@ class Scheduler {
   };
 
   const Clock& clock_;
-  Instant input_deadline_ = Instant::min();
   IntrusiveList<Runnable> ready_;
   IntrusiveList<Runnable> last_;
   IntrusiveList<Runnable> after_poll_;

@@ -48,21 +48,11 @@ class [[nodiscard]] YieldAwaiter final : public Waiter {
   }
 };
 
-class [[nodiscard]] ReadyWorkAwaiter final : public Waiter {
- public:
-  void await_suspend(std::coroutine_handle<> handle) {
-    record_suspension(handle).schedule_last(*this);
-  }
-};
-
 inline SleepAwaiter sleep_until(Instant deadline) { return SleepAwaiter(deadline); }
 inline SleepAwaiter sleep_for(Duration duration) { return SleepAwaiter(get_time() + duration); }
 
 // Lets the loop poll for I/O. Long computations await this every few hundred microseconds.
 inline YieldAwaiter yield_to_loop() { return {}; }
-
-// Resumes after all other work that is ready, before the loop polls for I/O.
-inline ReadyWorkAwaiter finish_ready_work() { return {}; }
 
 // A condition variable for coroutines: `while (!condition) co_await queue.wait();`
 class WaitQueue {

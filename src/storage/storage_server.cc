@@ -47,7 +47,6 @@ StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_append(
   CO_ASSIGN_OR_RETURN(const auto extents,
                       parse_request_records<AppendExtent>(request.body.extents()));
   const Instant start_time = get_time();
-  co_await appends_.wait_for_others(request.body.is_paced());
   CO_RETURN_IF_ERROR(co_await store_.append_extents(extents, std::move(request.payload)));
   kAppendStage.add(get_time() - start_time);
   co_return make_write_reply();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "rpc/server.h"
-#include "runtime/gatherer.h"
 #include "storage/fragment_store.h"
 
 namespace caldera::storage {
@@ -29,7 +28,6 @@ class StorageServer {
   rpc::Reply<proto::WriteResponse> make_write_reply() const;
 
   FragmentStore& store_;
-  Gatherer appends_{400us};
   rpc::Server server_;
 };
 

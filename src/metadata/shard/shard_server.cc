@@ -97,7 +97,7 @@ void ShardServer::register_data_methods() {
   route_command(methods::kCloseSession, commands::kCloseSession);
   route_method(methods::kOpenAttachment, &Shard::open_attachment);
   route_command(methods::kReleaseHold, commands::kReleaseHold);
-  route_method(methods::kCommit, std::bind_front(&ShardServer::commit_entries, this));
+  route_command(methods::kCommit, commands::kCommit);
   route_query(methods::kLoadMap, queries::load_map);
   route_query(methods::kLoadMapHeader, queries::load_map_header);
   route_query(methods::kLoadRange, queries::load_range);
@@ -120,12 +120,6 @@ Task<Result<proto::FindGarbageResponse>> ShardServer::find_garbage(
                       co_await shard.find_garbage(std::move(request)));
   response.set_cluster_uuid(get_cluster_uuid_());
   co_return response;
-}
-
-Task<Result<proto::CommitResponse>> ShardServer::commit_entries(Shard& shard,
-                                                                proto::CommitRequest request) {
-  co_await commits_.wait_for_others(request.is_paced());
-  co_return co_await shard.get_replica().propose(commands::kCommit, request);
 }
 
 void ShardServer::register_management_methods() {

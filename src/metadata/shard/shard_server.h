@@ -8,8 +8,6 @@
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_view.h"
 #include "protocol/cluster_client.h"
-#include "protocol/shard.pb.h"
-#include "runtime/gatherer.h"
 
 namespace caldera {
 
@@ -46,7 +44,6 @@ class ShardServer {
  private:
   void register_data_methods();
   void register_management_methods();
-  Task<Result<proto::CommitResponse>> commit_entries(Shard& shard, proto::CommitRequest request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(Shard& shard,
                                                         proto::FindGarbageRequest request);
 
@@ -67,7 +64,6 @@ class ShardServer {
   ClusterClient& cluster_;
   std::function<std::string()> get_cluster_uuid_;
   ShardOptions options_;
-  Gatherer commits_{200us};
   std::map<ShardId, std::unique_ptr<Shard>> shards_;
   std::map<ShardId, JobService> job_services_;
 };

@@ -174,16 +174,11 @@ void EventLoop::run_until_finished(Task<> task) {
   scheduler.run_ready();
   while (!scope.empty()) {
     std::optional<Duration> timeout;
-    const Instant now = state_->clock.get_time();
-    const bool is_deferred = now < scheduler.get_input_deadline();
-    std::optional<Instant> deadline = scheduler.get_next_deadline();
-    if (is_deferred) {
-      deadline = std::min(deadline.value_or(Instant::max()), scheduler.get_input_deadline());
-    }
-    if (deadline) {
+    if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
+      const Instant now = state_->clock.get_time();
       timeout = std::max(*deadline, now) - now;
     }
-    state_->ring->poll(timeout, is_deferred);
+    state_->ring->poll(timeout);
     scheduler.run_ready();
   }
   // Submits the last output, and closes the sockets that `task` has released.

@@ -105,7 +105,7 @@ void Ring::run_before_submit(Runnable& runnable) {
   }
 }
 
-void Ring::poll(std::optional<Duration> timeout, bool is_deferred) {
+void Ring::poll(std::optional<Duration> timeout) {
   kLoopIterations.add();
   while (!before_submit_.empty()) {
     Runnable& runnable = before_submit_.front();
@@ -117,8 +117,7 @@ void Ring::poll(std::optional<Duration> timeout, bool is_deferred) {
   } else if (timeout) {
     __kernel_timespec limit{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
     io_uring_cqe* first = nullptr;
-    const unsigned count = is_deferred ? kCompletionQueueSize : 1;
-    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first, count, &limit, nullptr));
+    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first, 1, &limit, nullptr));
   } else {
     check_enter_result(io_uring_submit_and_wait(&ring_, 1));
   }

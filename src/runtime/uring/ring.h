@@ -56,9 +56,8 @@ class Ring {
   // Runs `runnable` at the start of the next poll(), after all other work of this iteration.
   void run_before_submit(Runnable& runnable);
 
-  // Submits the new entries, waits up to `timeout` for a completion, and runs the handlers. With
-  // `is_deferred`, it waits for the whole `timeout` unless the completion queue fills.
-  void poll(std::optional<Duration> timeout, bool is_deferred = false);
+  // Submits the new entries, waits up to `timeout` for a completion, and runs the handlers.
+  void poll(std::optional<Duration> timeout);
 
  private:
   struct Completion {

@@ -29,6 +29,12 @@ CLUSTER_OPTIONS = {
 }
 
 
+def install_packages(*names: str) -> None:
+    """Installs the Debian packages among `names` that are missing."""
+    subprocess.run(["bash", "-c", 'source scripts/common.sh && install_packages "$@" >&2', "bash",
+                    *names], cwd=REPOSITORY_DIRECTORY, check=True)
+
+
 @dataclass
 class Cluster:
     binary: Path

@@ -11,22 +11,23 @@ from pathlib import Path
 from .cluster import REPOSITORY_DIRECTORY, start_cluster
 
 VOLUME_COUNT = 8
-VOLUME_SIZE = "1G"
 
 
 @dataclass
 class System:
     volume_options: list[list[str]]  # The fio options that select each volume.
     server_pids: list[int] = field(default_factory=list)
+    storage_pid: int | None = None  # The storage server that a job's fault targets.
     environment: dict[str, str] = field(default_factory=dict)
 
 
 @contextlib.contextmanager
 def start_caldera(arguments: argparse.Namespace) -> Iterator[System]:
     with start_cluster(arguments) as cluster:
-        uris = cluster.create_volumes(VOLUME_COUNT, VOLUME_SIZE)
+        uris = cluster.create_volumes(VOLUME_COUNT, arguments.volume_size)
+        pids = {node["name"]: node["pid"] for node in cluster.get_nodes()}
         yield System([["--ioengine=nbd", f"--uri={uri}"] for uri in uris],
-                     [node["pid"] for node in cluster.get_nodes()])
+                     list(pids.values()), pids["storage-0"])
 
 
 @contextlib.contextmanager
@@ -35,12 +36,13 @@ def start_ceph(arguments: argparse.Namespace, pool_type: str) -> Iterator[System
     with tempfile.TemporaryDirectory(prefix="ceph-", dir=arguments.directory) as directory:
         try:
             subprocess.run([script, "up", directory, "--pool", pool_type, "--volumes",
-                            str(VOLUME_COUNT), "--size", VOLUME_SIZE], check=True)
+                            str(VOLUME_COUNT), "--size", arguments.volume_size], check=True)
             pids = subprocess.check_output([script, "pids", directory], text=True).split()
             yield System(
                 [["--ioengine=rbd", "--pool=rbd", f"--rbdname=volume{index}"]
                  for index in range(VOLUME_COUNT)],
                 [int(pid) for pid in pids],
+                int(Path(directory, "run/osd.0.pid").read_text()),
                 {"CEPH_CONF": f"{directory}/ceph.conf"},
             )
         finally:
@@ -50,8 +52,8 @@ def start_ceph(arguments: argparse.Namespace, pool_type: str) -> Iterator[System
 @contextlib.contextmanager
 def start_raw_disk(arguments: argparse.Namespace) -> Iterator[System]:
     with tempfile.TemporaryDirectory(prefix="raw-", dir=arguments.directory) as directory:
-        yield System([["--ioengine=io_uring", "--direct=1", "--sync=dsync", f"--size={VOLUME_SIZE}",
-                       f"--filename={Path(directory) / str(index)}"]
+        yield System([["--ioengine=io_uring", "--direct=1", "--sync=dsync",
+                       f"--size={arguments.volume_size}", f"--filename={directory}/{index}"]
                       for index in range(VOLUME_COUNT)])
 
 

@@ -62,8 +62,8 @@ The cipher is the limit. `openssl speed` gave 2.3 to 3.9 GB/s for AES-128-GCM on
 is 67 to 113 us to encrypt and decrypt 128 KiB, and TLS adds 70 to 140 us to such a call. OpenSSL 3.0
 does not use the VAES instructions. Debian's `libipsec-mb-dev` 1.3 does, has a static archive, and
 encrypted the same records at 12.8 to 19.6 GB/s in alternating runs. At 2 GB/s, that would cut the
-cipher from 1.0-1.7 cores to 0.2-0.3. It needs an OpenSSL provider for the one cipher, and has not
-been built. This kernel has no kernel TLS.
+cipher from 1.0-1.7 cores to 0.2-0.3. It needs an OpenSSL provider for the one cipher:
+[tls-cipher.md](tls-cipher.md). This kernel has no kernel TLS.
 
 One mistake: `SSL_want_read()` looked like a cheap replacement for `SSL_get_error()`, but it is also
 true after a fatal handshake error, so a plaintext client made the loop spin until a timeout. The

@@ -1,0 +1,67 @@
+# Roofline of the main job
+
+## The machine
+
+A 32-vCPU VM (AMD EPYC) with one virtio disk that serves requests one after another. The second
+column is what the targets assume. fio ran on 18 cores, with compilers on the others.
+
+| | Measured | Assumed |
+|---|---|---|
+| One durable 4 KiB write | 252 us | 89 us |
+| Durable 4 KiB writes, 12 writers | 21,600 a second | 30,000 |
+| Durable bandwidth | 1,500 to 2,100 MiB/s | 2,750 MiB/s |
+| Random 4 KiB reads | 64 us alone, 124,000 a second | 50 us, 104,000 to 158,000 |
+| A memory access that misses the caches | 207 to 440 ns | |
+| An iteration of a storage node's loop, wakeup included | 45 to 80 us of CPU | |
+
+## One write and one read
+
+| | 4 KiB write, in a batch of N | 4 KiB read that misses the caches |
+|---|---|---|
+| Messages | 2 for NBD, and (22 + 2 + 6) / N | 2 for NBD, and 2 |
+| Wakeups of other processes | 1 for the client, and (22 + 9 or more) / N | 1 for the client, and 2 |
+| Durable disk writes | (11 + 4) / N | |
+| Copies of the data | Gateway: socket, request, cells, ciphertext, socket. Node: socket, TLS record, payload, log. | Node: ciphertext, socket. Gateway: socket, TLS record, payload, cache, socket. |
+| Disk bytes | 1.375 x 1.08 in the journal, and 1.375 each time that it is destaged or relocated | 4.5 KiB |
+
+## Limits at 150,000 ops/s (calculated)
+
+**Disk.** Clients write 546 MB/s, so the journal takes 810 MB/s. About a third survives the write
+buffer, which is 250 MB/s of chunks. Compaction relocates 1.5 blocks for each destaged one
+([compaction-policy.md](compaction-policy.md)): 370 MB/s of writes and 270 MB/s or more of reads. The
+sum of 1.7 GB/s and 15,000 small reads is about all that this disk can do. On a saturated disk one
+durable write takes 4 to 6 ms ([background-io.md](background-io.md)), and a client's write needs two
+in a row. So this disk does not allow 150,000 ops/s at a p99 of 10 ms, whatever the CPU cost.
+
+**CPU.** The target is 28 us for each operation. A profile at 70,000 ops/s with 3 gateway threads:
+
+| Role | us for each operation | In the kernel | Largest parts |
+|---|---|---|---|
+| Gateway | 37.6 | 15.4 | Sending 9.6, of which waking the receiver 3; receiving 3.8; `memmove` 3.0; CRC 1.0; encryption 1.0; coding 0.4 |
+| Storage | 37.3 | 17.2 | Submitting disk I/O 5.4; sending 3.4; receiving 2.6; `memmove` 1.8; index lookup 1.1; CRC 1.1 |
+| Metadata | 11.6 | 4.7 | Sending 1.6; applying commits 1.6 |
+| Worker | 1.4 to 20 | | Depends on the phase of compaction |
+
+No function has more than a tenth of its process. Coding, checksums and encryption together are
+under a tenth. The rest is the cost of wakeups, and of code that runs on cold caches after each one.
+
+**Latency.** At 50,000 ops/s without compaction, a write waits 1.2 ms for a batch, 3.1 ms for the
+slowest of 11 appends, and 2.6 ms for its commit. One log write takes 0.9 ms, and an append 1.5 ms,
+because it first waits for the write in flight.
+
+## Attempts
+
+| Attempt | Gain |
+|---|---|
+| [Pauses in background I/O](background-io.md) | Write p99 from seconds to about 50 ms |
+| [Batches paced by a timer](batch-pacing.md) | A tenth of the CPU time, for 2 to 6 ms. Removed. |
+| [A faster cipher](tls-cipher.md) | None that could be measured |
+| Transparent huge pages for the heap | None that could be measured |
+| Followers outside the quorum get late entries after 10 ms, not 3 | 22 to 19 us of metadata CPU time in one phase. Not adopted without a second measurement. |
+
+## Not tried
+
+1. One journal batch for all threads of a gateway. Four threads now send four times the messages.
+2. Several log writes in flight on a node. It would remove up to 0.6 ms from each of the two rounds,
+   and needs a checksum chain ([log-layout.md](log-layout.md)).
+3. Encrypting straight into the socket's buffer, and decrypting into the log's: 3 copies of 9.

@@ -4,9 +4,16 @@
 
 #include "base/log.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/geometry.h"
 #include "protocol/group_layout.h"
 
 namespace caldera {
+namespace {
+
+// Writes wait for the next view while it has too few storage nodes, as in a new cluster.
+constexpr int kIncompleteViewRefreshDivisor = 10;
+
+}  // namespace
 
 ClusterClient::ClusterClient(Runtime runtime, ClusterClientOptions options)
     : runtime_(runtime),
@@ -108,7 +115,10 @@ Task<> ClusterClient::run_refresh_loop() {
     view_count_ = started_refresh_count_;
     view_changed_.notify_all();
     if (required_refresh_count_ <= view_count_) {
-      co_await refresh_requested_.wait_for(options_.refresh_interval);
+      const bool is_incomplete =
+          options_.tracks_storage_nodes && storage_nodes_.size() < kFragmentCount;
+      co_await refresh_requested_.wait_for(options_.refresh_interval /
+                                           (is_incomplete ? kIncompleteViewRefreshDivisor : 1));
     }
   }
 }

@@ -70,6 +70,7 @@ def test_top_ranks_volumes_and_names_a_paused_node(cluster: Cluster) -> None:
             busy.write(0, b"x" * 8 * KIB)
         quiet.read(0, 4 * KIB)
 
+    cluster.pause_nodes("worker-0")
     with repeat_in_background(send_requests):
         report = cluster.run_json("top", "--interval", 3, "--rows", 4)
         table = cluster.run("top", "--interval", 1).stdout
@@ -83,10 +84,8 @@ def test_top_ranks_volumes_and_names_a_paused_node(cluster: Cluster) -> None:
     latencies = [max(node["reads"]["mean_ms"], node["writes"]["mean_ms"])
                  for node in report["nodes"]]
     assert len(latencies) == 4 and latencies == sorted(latencies, reverse=True)
+    assert "worker-0" in report["unresponsive_nodes"]
     assert report["write_amplification"] > 1
-
-    cluster.pause_nodes("worker-0")
-    assert "worker-0" in cluster.run_json("top", "--interval", 1)["unresponsive_nodes"]
 
 
 def test_json_logs(cluster: Cluster) -> None:

@@ -1,5 +1,8 @@
 #include "simulation/node_operations.h"
 
+#include <map>
+#include <span>
+
 #include "management/drain.h"
 #include "management/maintenance.h"
 #include "management/rebalance.h"
@@ -9,6 +12,23 @@ namespace caldera::simulation {
 namespace {
 
 constexpr Duration kMaxStepDuration = 4s;
+constexpr Duration kRefusalRetryDelay = 1s;
+
+// Returns how many fragments of a stripe fit on `nodes` without `excluded`, with 3 in each rack.
+size_t count_rack_slots(std::span<Node* const> nodes, const Node* excluded) {
+  std::map<std::string, size_t> rack_sizes;
+  size_t slot_count = 0;
+  for (const Node* node : nodes) {
+    slot_count += node != excluded && ++rack_sizes[node->rack] <= kParityFragmentCount ? 1 : 0;
+  }
+  return slot_count;
+}
+
+// Whether a cluster without faults must accept a drain of `node`. Otherwise it must refuse it.
+bool is_drain_permitted(std::span<Node* const> nodes, const Node& node) {
+  return nodes.size() > kFragmentCount && (count_rack_slots(nodes, nullptr) < kFragmentCount ||
+                                           count_rack_slots(nodes, &node) >= kFragmentCount);
+}
 
 // Returns whether the operation took effect, and fails unless it did or was refused.
 Result<bool> record_outcome(Report& report, std::string_view operation,
@@ -30,6 +50,19 @@ Task<Status> rebalance_briefly(WorkloadContext& context) {
   co_return co_await management::set_rebalance_running(operation, false);
 }
 
+// A refusal that outlasts the faults makes the step time out.
+Task<Status> start_drain_with_retries(WorkloadContext& context,
+                                      management::NodeSelection selection) {
+  while (true) {
+    const auto names = co_await management::start_drain(context.cluster.make_context(), selection);
+    CO_ASSIGN_OR_RETURN(const bool is_draining, record_outcome(context.report, "drain", names));
+    if (is_draining) {
+      co_return Status();
+    }
+    co_await sleep_for(kRefusalRetryDelay);
+  }
+}
+
 }  // namespace
 
 Task<Status> operate_storage_node(WorkloadContext& context) {
@@ -41,15 +74,24 @@ Task<Status> operate_storage_node(WorkloadContext& context) {
   CO_RETURN_IF_ERROR(
       record_outcome(context.report, "maintenance",
                      co_await management::start_maintenance(operation, selection, duration)));
-  CO_ASSIGN_OR_RETURN(const bool is_draining,
-                      record_outcome(context.report, "drain",
-                                     co_await management::start_drain(operation, selection)));
-  if (!is_draining || context.random.draw_bool(0.5)) {
+  if (!is_drain_permitted(nodes, node)) {
+    CO_ASSIGN_OR_RETURN(const bool is_draining,
+                        record_outcome(context.report, "drain",
+                                       co_await management::start_drain(operation, selection)));
+    if (is_draining) {
+      co_return make_error(ErrorCode::kConflict, "the drain of {} was accepted, expected a refusal",
+                           node.get_name());
+    }
+    co_return co_await rebalance_briefly(context);
+  }
+  if (context.random.draw_bool(0.5)) {
+    CO_RETURN_IF_ERROR(co_await start_drain_with_retries(context, selection));
     co_await sleep_for(context.random.draw_duration(0s, kMaxStepDuration / 2));
     CO_RETURN_IF_ERROR(record_outcome(context.report, "cancel_drain",
                                       co_await management::cancel_drain(operation, selection)));
-    co_return co_await rebalance_briefly(context);
+    CO_RETURN_IF_ERROR(co_await rebalance_briefly(context));
   }
+  CO_RETURN_IF_ERROR(co_await start_drain_with_retries(context, selection));
   const Status status = co_await management::wait_until_drained(operation, selection.names);
   // A node that has lost its disk joins again under its name, as a new and active node.
   co_return has_error(status, ErrorCode::kConflict) && node.has_lost_data ? Status() : status;

@@ -4,8 +4,9 @@
 
 namespace caldera::simulation {
 
-// Puts a random storage node into maintenance, and drains it. It either waits for the end of the
-// drain, or cancels it and rebalances. Faults may make the cluster refuse any of these steps.
+// Puts a random storage node into maintenance, and drains it completely, sometimes after a
+// cancelled drain and a rebalance. If the layout forbids the drain, it expects a refusal instead.
+// Faults may make the cluster refuse the maintenance, but may only delay the drain.
 Task<Status> operate_storage_node(WorkloadContext& context);
 
 }  // namespace caldera::simulation

@@ -16,6 +16,9 @@ using Names = std::vector<std::string>;
 
 constexpr Duration kDrainPollInterval = 500ms;
 
+// Longer than a node that has stopped still counts as up.
+constexpr Duration kStopDetectionTimeout = 5s;
+
 // The cluster group checks the hosts and racks of the active nodes. This adds what is volatile.
 Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names) {
   const std::set<std::string> names(drained_names.begin(), drained_names.end());
@@ -142,9 +145,19 @@ Task<Status> wait_until_drained(Context context, Names names,
 
 Task<Result<Names>> remove_nodes(Context context, NodeSelection selection) {
   static constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kGateway, NodeRole::kWorker};
-  CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
-  CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kRoles));
-  co_return co_await change_nodes(context, methods::kRemoveNodes, list_node_names(nodes));
+  const auto may_be_stopping = [](const NodeInfo& node) {
+    return node.is_up && (node.role != NodeRole::kStorage || node.state == NodeState::kRetired);
+  };
+  const Instant wait_deadline =
+      std::min(get_time() + kStopDetectionTimeout, context.deadline - 2 * kDrainPollInterval);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
+    CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kRoles));
+    if (get_time() >= wait_deadline || std::ranges::none_of(nodes, may_be_stopping)) {
+      co_return co_await change_nodes(context, methods::kRemoveNodes, list_node_names(nodes));
+    }
+    co_await sleep_for(kDrainPollInterval);
+  }
 }
 
 }  // namespace caldera::management

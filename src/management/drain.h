@@ -29,7 +29,7 @@ Task<Status> wait_until_drained(Context context, std::vector<std::string> names,
                                 std::function<void(uint64_t)> report_progress = nullptr);
 
 // Forgets gateways, workers and retired storage nodes that were stopped permanently. kConflict: one
-// is running, or is a storage node that is not retired.
+// is still running after a few seconds, or is a storage node that is not retired.
 Task<Result<std::vector<std::string>>> remove_nodes(Context context, NodeSelection selection);
 
 }  // namespace caldera::management

@@ -45,7 +45,6 @@ def test_operator_adds_drains_and_restarts_nodes_under_load(scratch_directory: P
               repeat_in_background(disk.write_and_verify)):
             cluster.run("node", "drain", "storage-0", "--wait")
             cluster.stop_nodes("storage-0")
-            wait_until(lambda: not get_node(cluster, "storage-0")["up"], "storage-0 is down")
             cluster.run("node", "remove", "storage-0")
             for name in list(cluster.processes):
                 cluster.run("node", "safe-to-stop", name, "--wait")

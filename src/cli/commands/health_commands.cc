@@ -36,10 +36,14 @@ std::string_view describe_health(management::Health health) {
 
 void print_figures(const ClusterStatus& status) {
   const auto up_count = std::ranges::count(status.nodes, true, &management::NodeInfo::is_up);
+  // A retired node is expected to stop.
+  const auto node_count = std::ranges::count_if(status.nodes, [](const auto& node) {
+    return node.is_up || node.state != management::NodeState::kRetired;
+  });
   std::vector<TableRow> rows = {{"Health:", std::string(describe_health(status.health))}};
   // Without a leader the other figures are unknown, and 0 would be a wrong answer.
   if (!status.nodes.empty()) {
-    rows.push_back({"Nodes:", fmt::format("{} of {} up", up_count, status.nodes.size())});
+    rows.push_back({"Nodes:", fmt::format("{} of {} up", up_count, node_count)});
     rows.push_back({"Volumes:", std::to_string(status.volume_count)});
     rows.push_back({"Raw space:", fmt::format("{} of {} used", format_size(status.raw_used_bytes),
                                               format_size(status.raw_capacity_bytes))});

@@ -5,6 +5,7 @@
 #include "cli/config/node_config.h"
 #include "cli/credential_directory.h"
 #include "cli/files.h"
+#include "management/layout_planner.h"
 #include "nbd/wire.h"
 
 namespace caldera::cli {
@@ -113,7 +114,8 @@ Result<LocalNode> LocalCluster::find_node(std::string_view name) const {
 std::vector<std::string> LocalCluster::get_metadata_addresses() const {
   std::vector<std::string> addresses;
   for (const LocalNode& node : nodes_) {
-    if (node.role == NodeRole::kMetadata) {
+    // As in an inventory, further nodes start without replicas.
+    if (node.role == NodeRole::kMetadata && addresses.size() < management::kFullVoterCount) {
       addresses.push_back(format_address(node.get_rpc_address()));
     }
   }

@@ -12,7 +12,9 @@ import time
 from pathlib import Path
 
 from harness.cluster import DEFAULT_OPTIONS, Cluster
-from promises import faults
+from harness.gateway_group import run_gateway_group
+from promises import faults, operations
+from promises.volume_load import LoadOptions
 from promises.workload import run_workload
 
 FAULTS_PER_ROUND = 6
@@ -47,12 +49,16 @@ def inject_fault(cluster: Cluster, generator: random.Random, fault: faults.Fault
     time.sleep(generator.choice(RECOVERY_SECONDS))
 
 
-def run_round(cluster: Cluster, generator: random.Random, name_prefix: str) -> None:
+def run_round(cluster: Cluster, generator: random.Random, name_prefix: str,
+              has_operations: bool) -> None:
     """Disks are damaged once, because redundancy is known to be restored only after a round."""
     round_faults = [generator.choice(faults.DISK_FAULTS),
                     *generator.choices(faults.AVAILABLE_TRANSIENT_FAULTS, k=FAULTS_PER_ROUND - 1)]
     generator.shuffle(round_faults)
-    with run_workload(cluster, name_prefix=name_prefix) as workload:
+    options = operations.LOAD_OPTIONS if has_operations else LoadOptions()
+    with (run_workload(cluster, options, name_prefix) as workload,
+          operations.run_operations(workload, random.Random(generator.random()))
+          if has_operations else contextlib.nullcontext()):
         for fault in round_faults:
             inject_fault(cluster, generator, fault, choose_victims(cluster, generator))
     workload.delete_volumes()
@@ -65,17 +71,23 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new directory, not on a tmpfs")
     parser.add_argument("--minutes", type=float, default=60)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--operations", action="store_true",
+                        help="also move volumes and replicas, flatten, rebalance and so on")
     arguments = parser.parse_args()
     deadline = time.monotonic() + 60 * arguments.minutes
     arguments.directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory.resolve())
-    try:
-        cluster.start_all(**DEFAULT_OPTIONS)
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.stop_all)
+        if arguments.operations:
+            cluster.start_all(**DEFAULT_OPTIONS | operations.CLUSTER_OPTIONS)
+            stack.enter_context(run_gateway_group(cluster))
+        else:
+            cluster.start_all(**DEFAULT_OPTIONS)
         for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
-            run_round(cluster, random.Random(f"{arguments.seed} {index}"), f"round{index}-")
+            run_round(cluster, random.Random(f"{arguments.seed} {index}"), f"round{index}-",
+                      arguments.operations)
             print(f"round {index} passed", flush=True)
-    finally:
-        cluster.stop_all()
     shutil.rmtree(cluster.directory)
 
 

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
-from promises import faults
 from harness.firewall import CAN_PARTITION
+from harness.gateway_group import run_gateway_group
+from promises import faults, operations
 from promises.nbd_client import Command
 from promises.volume_load import QUEUE_DEPTH, LoadOptions, send_burst
 from promises.workload import run_workload
@@ -153,3 +154,14 @@ def test_faults_of_all_kinds_overlap(cluster):
               faults.kill_nodes(cluster, ["gateway-0"])):
             time.sleep(FAULT_SECONDS)
         workload.wait_for_progress()
+
+
+def test_management_operations_overlap_with_faults(start_cluster):
+    cluster = start_cluster(**operations.CLUSTER_OPTIONS)
+    with (run_gateway_group(cluster), run_workload(cluster, operations.LOAD_OPTIONS) as workload,
+          operations.run_operations(workload, random.Random(0))):
+        for fault, gateway in (faults.kill_nodes, "gateway-0"), (faults.pause_nodes, "gateway-1"):
+            names = [gateway, "worker-0", *THREE_STORAGE_NODES, *faults.get_leader_names(cluster)]
+            with fault(cluster, names):
+                time.sleep(FAULT_SECONDS)
+            workload.wait_for_progress()

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from harness.cluster import Cluster
+from harness.gateway_group import GROUP_NAME
 from harness.waiting import wait_until
 from promises.fields import BLOCK_SIZE, FIELDS_PER_BLOCK, get_block_fields
 from promises.history import SUCCEEDED, Connection, Interval, Snapshot, VolumeHistory
@@ -39,6 +40,7 @@ class LoadOptions:
     requests_per_second: float = 400
     snapshot_interval_seconds: float = 3
     forced_attach_probability: float = 0.25
+    flatten_probability: float = 0
     gateways: tuple[str, ...] = ()  # Empty: all gateways of the cluster.
     has_other_load: bool = False  # If so, the cluster need not become idle or empty.
 
@@ -93,7 +95,7 @@ class VolumeLoad:
         self._external_snapshots: list[Snapshot] = []
         self._connect_locks = [threading.Lock()]
         cluster.run("volume", "create", name, "--size", BLOCK_COUNT * BLOCK_SIZE,
-                    "--for-gateway", gateway)
+                    *([] if gateway == GROUP_NAME else ["--for-gateway", gateway]))
         self._uris = [cluster.attach(name, "--gateway", gateway)]
 
     def start(self, gateways: list[str]) -> None:
@@ -121,11 +123,20 @@ class VolumeLoad:
         start_time = time.monotonic()
         uri = self._run_until_success("volume", "attach", self.name, "--force",
                                       "--gateway", gateway)
-        self.history.forced_attaches.append(Interval(start_time, time.monotonic()))
-        self._connect_locks.append(threading.Lock())
-        self._uris.append(uri)
-        index = len(self._uris) - 1
-        self._start_thread(lambda: self._send_requests(index))
+        self._add_attachment(uri, start_time)
+
+    def flatten(self, gateway: str) -> None:
+        """Rolls back to the current contents, so that it inherits them, and copies under load."""
+        start_time = time.monotonic()
+        snapshot = f"{self.name}@parent"
+        self._run_until_success("volume", "detach", self.name)
+        self._run_until_success("snapshot", "create", snapshot,
+                                is_done=lambda: self._has_snapshot(snapshot))
+        self._run_until_success("snapshot", "rollback", snapshot, "--yes")
+        self._delete_snapshot(snapshot)
+        uri = self._run_until_success("volume", "attach", self.name, "--gateway", gateway)
+        self._add_attachment(uri, start_time)
+        self._run_until_success("volume", "flatten", self.name)
 
     def record_snapshot(self, name: str, creation: Interval) -> None:
         """Adds a snapshot that the caller has taken, which read_back() then reads."""
@@ -146,6 +157,13 @@ class VolumeLoad:
         snapshots = self._retained_snapshots + self._external_snapshots
         for snapshot, gateway in zip(snapshots, itertools.cycle(gateways)):
             self._read_snapshot(snapshot, gateway)
+
+    def _add_attachment(self, uri: str, revocation_start_time: float) -> None:
+        self.history.forced_attaches.append(Interval(revocation_start_time, time.monotonic()))
+        self._connect_locks.append(threading.Lock())
+        self._uris.append(uri)
+        index = len(self._uris) - 1
+        self._start_thread(lambda: self._send_requests(index))
 
     def _send_requests(self, attachment_index: int) -> None:
         generator = random.Random(f"{self.name} {attachment_index}")
@@ -185,6 +203,7 @@ class VolumeLoad:
 
     def _send_commands(self, gateways: list[str]) -> None:
         generator = random.Random(self.name)
+        flatten_generator = random.Random(f"{self.name} flatten")
         for index in itertools.count():
             delay_seconds = generator.uniform(0, 2 * self._options.snapshot_interval_seconds)
             if self._stop_event.wait(delay_seconds):
@@ -192,12 +211,17 @@ class VolumeLoad:
             self._create_snapshot(f"{self.name}@snapshot{index}")
             if generator.random() < self._options.forced_attach_probability:
                 self.force_attach(generator.choice(gateways))
+            if flatten_generator.random() < self._options.flatten_probability:
+                self.flatten(flatten_generator.choice(gateways))
             if len(self._retained_snapshots) > RETAINED_SNAPSHOT_COUNT:
                 snapshot = self._retained_snapshots.pop(
                     generator.randrange(RETAINED_SNAPSHOT_COUNT))
                 self._read_snapshot(snapshot, generator.choice(gateways))
-                self._run_until_success("snapshot", "delete", snapshot.name, "--yes",
-                                        is_done=lambda: not self._has_snapshot(snapshot.name))
+                self._delete_snapshot(snapshot.name)
+
+    def _delete_snapshot(self, name: str) -> None:
+        self._run_until_success("snapshot", "delete", name, "--yes",
+                                is_done=lambda: not self._has_snapshot(name))
 
     def _create_snapshot(self, name: str) -> None:
         start_time = time.monotonic()

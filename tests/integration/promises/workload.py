@@ -78,6 +78,8 @@ class Workload:
             assert not thread.is_alive(), f"a request is unanswered after {TIMEOUT_SECONDS} s"
         self._raise_thread_error()
         for volume in self.volumes:
+            wait_until(lambda: not self.cluster.run_json("volume", "info", volume.name)[
+                "flattening"], f"{volume.name} is flattened")
             volume.read_back(self.gateways)
             # The other gateway has no cache of the volume, so it reads the storage nodes.
             holder = self.cluster.run_json("volume", "info", volume.name)["gateway"]

@@ -160,8 +160,10 @@ def test_management_operations_overlap_with_faults(start_cluster):
     cluster = start_cluster(**operations.CLUSTER_OPTIONS)
     with (run_gateway_group(cluster), run_workload(cluster, operations.LOAD_OPTIONS) as workload,
           operations.run_operations(workload, random.Random(0))):
-        for fault, gateway in (faults.kill_nodes, "gateway-0"), (faults.pause_nodes, "gateway-1"):
-            names = [gateway, "worker-0", *THREE_STORAGE_NODES, *faults.get_leader_names(cluster)]
-            with fault(cluster, names):
-                time.sleep(FAULT_SECONDS)
-            workload.wait_for_progress()
+        def choose_names(*other_names):
+            return [*THREE_STORAGE_NODES, *faults.get_leader_names(cluster)[:3], *other_names]
+
+        inject_tolerated_fault(workload, faults.kill_nodes, choose_names("gateway-0", "worker-0"))
+        # The load balancer has no health check, so writes may wait for a paused gateway.
+        with faults.pause_nodes(cluster, choose_names("gateway-1", "worker-1")):
+            time.sleep(FAULT_SECONDS)

@@ -62,3 +62,31 @@ same block, gave 37 MiB. The two changes were not measured separately.
 |---|---|---|---|
 | Import | Interrupted after 7 minutes | 15 s | It read 8 MiB at each extent, and so the whole TiB. It now stops at the next hole, and uses the window below. |
 | Export | 23 s | 12 s | The window was 8 transfers of any size. It is now 256 transfers or 64 MiB. |
+
+## A guest that stopped after a live migration
+
+In one CI run, the destination of a migration committed nothing for 300 s. Three storage nodes were
+down and its connection was forwarded, so a stalled request was the first suspect. The test had
+recorded nothing about the guest.
+
+The control was the same guest on a local raw file, without Caldera, migrated in a loop on
+overloaded cores. Each destination started paused (`-S`), and `pmemsave` of both sides was compared
+before `cont`.
+
+| Disk | Guest memory | Migrations | Memory differs | Guest crashes or hangs |
+|---|---|---|---|---|
+| Local file | 192 MiB | 202 | 9 | The same 9 |
+| Local file | 192 MiB - 8 KiB | 173 | 0 | 0 |
+
+The destination had stale pages, 5 to 103 of them. The hung guest was halted, with an empty virtqueue
+and no request sent to its disk.
+
+QEMU 7.2 has two ways to collect the dirty bitmap. For a memory block that is a multiple of 64 pages,
+it clears whole words and does not reset the TLB of TCG, so later stores through a cached entry are
+not logged. The other way, page by page, resets it. Nicholas Piggin's QEMU patch of February 2024 adds
+the missing reset. KVM does not use that TLB.
+
+The test's guest now has 8 KiB less memory, which selects the second way. Pausing the guest before
+the migration would also avoid the defect, but would end the disk's load during the handover. No
+timeout, fault or check has changed. A failed wait now prints the guest's console, registers, block
+statistics and virtqueues.

@@ -14,7 +14,6 @@ from harness.cluster import GIB, MIB, Cluster
 from harness.gateway_group import GROUP_NAME, find_holder, run_gateway_group, run_load_balancer
 from harness.guest import (KERNEL_CLIENT_SCRIPT, NETWORK_ARGUMENTS, Guest, build_disk_image,
                            build_initramfs, check_disk_image, run_tool)
-from harness.waiting import wait_until
 
 
 class Hypervisor:
@@ -139,8 +138,7 @@ def test_interrupted_migration_leaves_exactly_one_writer(hypervisor: Hypervisor)
 
     # A source that is resumed by mistake must not modify the disk.
     source.run_monitor_command("cont")
-    wait_until(lambda: "I/O error" in source.console_path.read_text(errors="replace"),
-               "the source's writes fail")
+    source.wait_until(lambda: "I/O error" in source.read_console(), "the source's writes fail")
     hypervisor.check_snapshot(destination, "vm@source_resumed")
 
     source = destination

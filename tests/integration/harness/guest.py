@@ -6,10 +6,16 @@ import shlex
 import shutil
 import sqlite3
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.waiting import TIMEOUT_SECONDS, Value, wait_until
+
+# Not a multiple of 256 KiB. With such a multiple, QEMU 7.2 clears the dirty bitmap without
+# resetting the TLB of TCG, and a live migration loses writes to the guest's memory.
+# See journal/virtual-machine-features.md.
+MEMORY_SIZE_KIB = 192 * 1024 - 8
 
 MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
            "virtio_blk", "failover", "net_failover", "virtio_net", "nbd"]
@@ -115,8 +121,8 @@ class Guest:
         self.console_path = console_path
         console_path.touch()
         self.process = subprocess.Popen(
-            ["qemu-system-x86_64", "-accel", "tcg", "-m", "192", "-nodefaults", "-no-reboot",
-             "-display", "none", "-qmp", "stdio", "-serial", f"file:{console_path}",
+            ["qemu-system-x86_64", "-accel", "tcg", "-m", f"{MEMORY_SIZE_KIB}K", "-nodefaults",
+             "-no-reboot", "-display", "none", "-qmp", "stdio", "-serial", f"file:{console_path}",
              "-kernel", find_kernel(), "-initrd", initramfs,
              "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
              *shlex.split(disk_arguments), *extra_arguments],
@@ -130,16 +136,40 @@ class Guest:
         self.process.kill()
         self.process.communicate()
 
+    def read_console(self) -> str:
+        return self.console_path.read_text(errors="replace")
+
+    def describe_state(self) -> str:
+        """In a virtqueue, `inuse` counts the requests that wait for the disk."""
+        sections = [f"{self.console_path.name} ends with:", self.read_console()[-4000:]]
+        if self.process.poll() is None:
+            commands = ["info status", "info blockstats", "info registers"]
+            commands += [f"info virtio-queue-status {device['path']} 0"
+                         for device in self.run_monitor_command("x-query-virtio")]
+            sections += [
+                self.run_monitor_command("human-monitor-command", **{"command-line": command})
+                for command in commands]
+        return "\n".join(sections)
+
+    def wait_until(self, condition: Callable[[], Value], description: str) -> Value:
+        """Adds the guest's state to the error of a timeout or of `condition`."""
+        try:
+            return wait_until(condition, description)
+        except AssertionError as error:
+            error.add_note(self.describe_state())
+            raise
+
     def get_count(self, event: str) -> int:
         """Returns the last transaction that the console has reported with `event`, or 0."""
-        console = self.console_path.read_text(errors="replace")
+        console = self.read_console()
         assert self.process.poll() is None and "error" not in console, console[-4000:]
         return max(map(int, re.findall(rf"{event} (\d+);", console)), default=0)
 
     def wait_for_commits(self) -> int:
         """Returns the last committed transaction after further progress."""
-        first_count = wait_until(lambda: self.get_count("committed"), "the guest commits")
-        wait_until(lambda: self.get_count("committed") >= first_count + 20, "the guest continues")
+        first_count = self.wait_until(lambda: self.get_count("committed"), "the guest commits")
+        self.wait_until(lambda: self.get_count("committed") >= first_count + 20,
+                        "the guest continues")
         return self.get_count("committed")
 
     def run_monitor_command(self, command: str, **arguments: object) -> Any:
@@ -163,5 +193,5 @@ class Guest:
         self.run_monitor_command("migrate-set-parameters", **{"max-bandwidth": bytes_per_second})
 
     def wait_for_migration_status(self, *statuses: str) -> None:
-        wait_until(lambda: self.run_monitor_command("query-migrate")["status"] in statuses,
-                   f"the migration's status is in {statuses}")
+        self.wait_until(lambda: self.run_monitor_command("query-migrate")["status"] in statuses,
+                        f"the migration's status is in {statuses}")

@@ -48,3 +48,14 @@ The first run ended after more than 525,000 orphans with a bug of the script: it
 in a `status` that no metadata leader had answered. That run also had a longest write of 13.5 s. With 2,000
 volumes on 64 MiB, a destage writes only a few blocks, and each finished destage wakes every waiting
 write. That backlog is an overload, so the default is now the last row with 512 MiB.
+
+## Separate machines
+
+A run on 100 machines and one on 1,000 were made on 2027-01-07. Their raw results and their write-up
+were lost before they were committed, so no figure of them is quoted anywhere. The remaining machine
+budget did not allow 1,000 again. The runs below, later on the same day at 7eac111, replace them.
+
+| Machines | Closed loop, ops/s | Write p50, p99 at 2,000 ops/s for each gateway |
+|---|---|---|
+| 30 | 33,622 | 32 ms, 73 ms |
+| 120 | 108,825, and 106,524 in a second phase | 43 ms, 173 ms |

@@ -6,18 +6,22 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cluster import Cluster
+from .history import Snapshot, check_snapshot, read_history
 from .load import Figures, run_bench
 from .usage import read_cpu_seconds, read_memory_bytes
 
 USAGE_FILE_NAME = "usage.jsonl"
 SAMPLE_INTERVAL_SECONDS = 5
 COMMAND_TIMEOUT = "--timeout=300"
+EXPORT_THREAD_COUNT = 4
 INTERVALS_PER_SECOND = 4  # In the timeline of `caldera bench`.
 
 
@@ -68,11 +72,15 @@ def serve_host(cluster: Cluster, inventory: Path, host: str, output_directory: P
             process.wait()
 
 
+def get_volume_name(gateway: str, index: int) -> str:
+    return f"{gateway}-volume{index}"
+
+
 def prepare_volumes(cluster: Cluster, arguments: argparse.Namespace) -> list[str]:
     """Returns the URIs of the gateway's volumes, which the first call creates."""
     path = arguments.state_directory / f"{arguments.gateway}.uris"
     if not path.exists():
-        names = [f"{arguments.gateway}-volume{index}" for index in range(arguments.volumes)]
+        names = [get_volume_name(arguments.gateway, index) for index in range(arguments.volumes)]
         cluster.run("volume", "create", *names, "--size", arguments.volume_size,
                     "--for-gateway", arguments.gateway, COMMAND_TIMEOUT)
         uris = cluster.run("volume", "attach", *names, "--gateway", arguments.gateway,
@@ -105,12 +113,42 @@ def load_gateway(cluster: Cluster, arguments: argparse.Namespace, options: Seque
         arguments.state_directory.mkdir(parents=True, exist_ok=True)
         uris = prepare_volumes(cluster, arguments)
         time.sleep(max(arguments.start_time - time.time(), 0))
-        state_path = arguments.state_directory / f"{arguments.gateway}.state"
-        phases = run_bench(cluster.binary, uris, [*options, f"--state={state_path}"],
-                           record_start_time)
+        prefix = arguments.state_directory / arguments.gateway
+        phases = run_bench(cluster.binary, uris, [
+            *options, f"--state={prefix}.state", f"--history={prefix}.{arguments.run}.history"],
+            record_start_time)
     except (RuntimeError, subprocess.CalledProcessError) as error:
         path.write_text(json.dumps({"error": str(error)[-500:]}))
         raise
     path.write_text(json.dumps({"volume_count": len(uris), "phases": [
         phase | {"start_time": start_time, "timeline": condense_timeline(phase["timeline"])}
         for phase, start_time in zip(phases, start_times)]}, separators=(",", ":")))
+
+
+def check_gateway_snapshots(cluster: Cluster, arguments: argparse.Namespace) -> int:
+    """Compares the snapshots with the writes of all runs. Returns how many it has checked."""
+    writes = defaultdict(list)
+    for path in arguments.state_directory.glob(f"{arguments.gateway}.*.history"):
+        for write in read_history(path):
+            if write.export_index % arguments.stride == 0:
+                writes[write.export_index].append(write)
+    if not writes:
+        raise ValueError(f"{arguments.state_directory} has no history of {arguments.gateway}")
+    boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+    snapshot = Snapshot(arguments.snapshot,
+                        int((arguments.request_time - arguments.clock_error - boot_time) * 1e9),
+                        int((arguments.completion_time + arguments.clock_error - boot_time) * 1e9))
+
+    def find_violation(index: int) -> str | None:
+        name = f"{get_volume_name(arguments.gateway, index)}@{snapshot.name}"
+        with tempfile.TemporaryDirectory(dir=arguments.state_directory) as directory:
+            image = Path(directory) / "image"
+            cluster.run("volume", "export", name, str(image), COMMAND_TIMEOUT)
+            problem = check_snapshot(snapshot, image.read_bytes(), writes[index])
+        return problem and f"{name}: {problem}"
+
+    with ThreadPoolExecutor(EXPORT_THREAD_COUNT) as executor:
+        if violations := list(filter(None, executor.map(find_violation, writes))):
+            raise RuntimeError(f"{len(violations)} of {len(writes)} snapshots are wrong:\n"
+                               + "\n".join(violations))
+    return len(writes)

@@ -60,20 +60,27 @@ def summarize_usage(hosts: Sequence[list[Figures]], start_time: float, end_time:
 
 
 def summarize_phase(phases: Sequence[Figures], hosts: Sequence[list[Figures]]) -> Figures:
-    """The rate is the sum of the generators' own. They all ran for `common_seconds`."""
+    """The rate is the sum of the generators' own. They all ran for `common_seconds`.
+
+    `common_operations_per_second` counts only the whole seconds of that interval, if there are any.
+    """
     start_times = [phase["start_time"] for phase in phases]
     end_times = [phase["start_time"] + phase["seconds"] for phase in phases]
     rate = sum(phase["operations_per_second"] for phase in phases)
+    timeline = merge_timelines(phases)
+    common_counts = [second["operation_count"] for second in timeline
+                     if max(start_times) < second["time"] < min(end_times) - 2]
     return {
         "target_rate": sum(phase["target_rate"] or 0 for phase in phases),
         "operations_per_second": rate,
         "seconds": max(end_times) - min(start_times),
         "common_seconds": min(end_times) - max(start_times),
+        "common_operations_per_second": statistics.fmean(common_counts) if common_counts else None,
         "unverified_read_count": sum(phase["unverified_read_count"] for phase in phases),
         "writes": summarize_latencies(phases, "writes"),
         "reads": summarize_latencies(phases, "reads"),
         **summarize_usage(hosts, max(start_times), min(end_times), rate),
-        "timeline": merge_timelines(phases),
+        "timeline": timeline,
     }
 
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import subprocess
+import time
 
 from harness.cluster import BINARY, REPOSITORY_DIRECTORY, Cluster, run_caldera
 from harness.load import run_tool
@@ -41,7 +42,15 @@ def test_generated_cluster_serves_volumes(scratch_directory):
                 run_tool(FLEET, "load", "first", name, *get_options(host), "--volumes=2",
                          "--volume-size=1M", "--state-directory", scratch_directory / "state",
                          "--preset=main", "--rate=200", "--warmup=0", "--duration=1")
+            request_time = time.time()
             workload.snapshot_all_volumes("midnight")
+        check_command = [FLEET, "check-snapshot", "--binary", BINARY, "--directory",
+                         scratch_directory, "--state-directory", scratch_directory / "state",
+                         "midnight", name]
+        assert run_tool(*check_command, request_time, time.time()) == "correct snapshots: 2\n"
+        # The snapshots hold writes that were sent after Unix time 1.
+        assert "2 of 2 snapshots are wrong" in subprocess.run(
+            [*check_command, "0", "1"], capture_output=True, text=True).stderr
         cluster.wait_until_consistent()
     [figures] = json.loads(run_tool(FLEET, "report", "first", *outputs.values(), "--json"))
     assert (figures["volume_count"], figures["unverified_read_count"]) == (4, 0)

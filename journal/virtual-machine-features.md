@@ -75,11 +75,16 @@ before `cont`.
 
 | Disk | Guest memory | Migrations | Memory differs | Guest crashes or hangs |
 |---|---|---|---|---|
-| Local file | 192 MiB | 202 | 9 | The same 9 |
-| Local file | 192 MiB - 8 KiB | 173 | 0 | 0 |
+| Local file | 192 MiB | 252 | 11 | 10 |
+| Local file at 150 IOPS | 192 MiB | 122 | 6 | 4 |
+| Local file | 192 MiB - 8 KiB | 223 | 0 | 0 |
+| Local file at 150 IOPS | 192 MiB - 8 KiB | 72 | 0 | 0 |
+| Caldera with the test's faults | 192 MiB | 34 | 0 | 0 |
+| Caldera with the test's faults | 192 MiB - 8 KiB | 33 | 0 | 0 |
 
-The destination had stale pages, 5 to 103 of them. The hung guest was halted, with an empty virtqueue
-and no request sent to its disk.
+Every guest that failed had stale pages. Two had the symptom of the CI run: QEMU kept running, and the
+console had neither a commit nor the word "error". In one, the kernel had found a corrupt list, and the
+virtqueue was empty. The CI run itself left no evidence, so its cause is inferred from this match.
 
 QEMU 7.2 has two ways to collect the dirty bitmap. For a memory block that is a multiple of 64 pages,
 it clears whole words and does not reset the TLB of TCG, so later stores through a cached entry are

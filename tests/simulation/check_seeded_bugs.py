@@ -65,7 +65,7 @@ BUGS = [
     Bug("flatten-newest-version", "metadata/shard/mutations.cc",
         "retained.empty() ? modified.version : retained.begin()->first", "modified.version"),
     Bug("no-orphan-sweep", "storage/sweeper.cc",
-        "return id.shard != shard;", "return id.shard == shard;"),
+        "return id.shard != shard ||", "return id.shard == shard ||"),
 ]
 
 

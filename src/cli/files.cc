@@ -73,7 +73,7 @@ Status write_file(const std::filesystem::path& path, std::string_view contents, 
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "cannot write " + path.string());
   }
-  return {};
+  return sync == FileSync::kImmediate ? sync_parent_directory(path) : Status();
 }
 
 Status sync_file_system(const std::filesystem::path& directory) {
@@ -84,13 +84,19 @@ Status sync_file_system(const std::filesystem::path& directory) {
   return {};
 }
 
-Status ensure_directory(const std::filesystem::path& path) {
+Status ensure_directory(const std::filesystem::path& path, FileSync sync) {
   std::error_code error;
-  std::filesystem::create_directories(path, error);
+  if (std::filesystem::is_directory(path, error)) {
+    return {};
+  }
+  if (path.has_relative_path() && path.has_parent_path()) {
+    RETURN_IF_ERROR(ensure_directory(path.parent_path(), sync));
+  }
+  std::filesystem::create_directory(path, error);
   if (error) {
     return make_system_error(error.value(), "cannot create the directory " + path.string());
   }
-  return {};
+  return sync == FileSync::kImmediate ? sync_parent_directory(path) : Status();
 }
 
 }  // namespace caldera::cli

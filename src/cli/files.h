@@ -32,6 +32,6 @@ Status write_file(const std::filesystem::path& path, std::string_view contents, 
 Status sync_file_system(const std::filesystem::path& directory);
 
 // Creates `path` and its missing parents.
-Status ensure_directory(const std::filesystem::path& path);
+Status ensure_directory(const std::filesystem::path& path, FileSync sync = FileSync::kImmediate);
 
 }  // namespace caldera::cli

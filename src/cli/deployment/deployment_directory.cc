@@ -25,7 +25,7 @@ class FileSet {
   // Syncs once for all files, of which there can be thousands.
   Status write_files(const path& directory) const {
     for (const File& file : files_) {
-      RETURN_IF_ERROR(ensure_directory(file.file_path.parent_path()));
+      RETURN_IF_ERROR(ensure_directory(file.file_path.parent_path(), FileSync::kDeferred));
       RETURN_IF_ERROR(write_file(file.file_path, file.contents, file.mode, FileSync::kDeferred));
     }
     return sync_file_system(directory);

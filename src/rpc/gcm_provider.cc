@@ -4,6 +4,7 @@
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/params.h>
 #include <openssl/provider.h>
@@ -27,7 +28,7 @@ struct Cipher {
   // An IV encrypts one message: it is consumed when that message ends.
   enum class Step { kNeedsIv, kHasIv, kStarted };
 
-  gcm_key_data key;
+  alignas(64) gcm_key_data key;  // The header declares this alignment only if LINUX is defined.
   gcm_context_data message;
   std::array<uint8_t, kIvSize> iv;
   std::array<uint8_t, kTagSize> tag;
@@ -195,7 +196,11 @@ const char* load_gcm_provider() {
   // Threads may use the providers until the process exits, so these references are never released.
   static const OSSL_PROVIDER* const default_provider = OSSL_PROVIDER_load(nullptr, "default");
   static const OSSL_PROVIDER* const gcm_provider = OSSL_PROVIDER_load(nullptr, "caldera");
-  CALDERA_ASSERT(is_added && default_provider != nullptr && gcm_provider != nullptr);
+  CALDERA_ASSERT(is_added && default_provider != nullptr);
+  if (gcm_provider == nullptr) {
+    ERR_clear_error();
+    return nullptr;
+  }
   return "?provider=caldera";
 }
 

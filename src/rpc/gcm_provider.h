@@ -7,6 +7,7 @@ namespace caldera::rpc {
 
 // Loads the provider once, and returns the property query that prefers it. It supports what TLS 1.3
 // needs: a 12-byte IV for each message, and the associated data in one piece before the text.
+// Returns null, which selects OpenSSL's own cipher, on a CPU without AES-NI.
 const char* load_gcm_provider();
 
 }  // namespace caldera::rpc

@@ -47,6 +47,10 @@ class GcmCipher {
 };
 
 TEST(GcmProviderTest, MatchesOpensslAndRejectsModifiedMessages) {
+  if (!__builtin_cpu_supports("aes")) {
+    EXPECT_EQ(GcmCipher(load_gcm_provider()).get_provider_name(), "default");
+    return;
+  }
   GcmCipher actual(load_gcm_provider());
   GcmCipher reference("provider=default");
   ASSERT_EQ(actual.get_provider_name(), "caldera");

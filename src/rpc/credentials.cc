@@ -33,10 +33,24 @@ std::string encode_pem(WriteFunction write_function) {
   return {text, length};
 }
 
-bool add_extension(X509* certificate, int identifier, const char* value) {
+bool add_extension(X509* certificate, X509* issuer, int identifier, const char* value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   const std::unique_ptr<X509_EXTENSION, OpensslDeleter<X509_EXTENSION_free>> extension(
-      X509V3_EXT_conf_nid(nullptr, nullptr, identifier, value));
+      X509V3_EXT_conf_nid(nullptr, &context, identifier, value));
   return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
+// Adds the extensions that RFC 5280 requires, without which strict clients refuse the certificate.
+bool add_required_extensions(X509* certificate, X509* issuer) {
+  if (certificate == issuer) {
+    return add_extension(certificate, issuer, NID_basic_constraints,
+                         "critical,CA:TRUE,pathlen:0") &&
+           add_extension(certificate, issuer, NID_key_usage, "critical,keyCertSign") &&
+           add_extension(certificate, issuer, NID_subject_key_identifier, "hash");
+  }
+  return add_extension(certificate, issuer, NID_basic_constraints, "critical,CA:FALSE") &&
+         add_extension(certificate, issuer, NID_authority_key_identifier, "keyid,issuer");
 }
 
 bool set_identity(X509* certificate, const char* name_field, std::string_view name, EVP_PKEY* key) {
@@ -82,10 +96,9 @@ Result<Credentials> generate_credentials(std::string_view name, const ParsedCred
   X509* issuer_certificate = is_authority ? certificate : issuer->certificate.get();
   EVP_PKEY* issuer_key = is_authority ? key.get() : issuer->private_key.get();
   if (!key || !owner || !set_identity(certificate, is_authority ? "O" : "CN", name, key.get()) ||
-      !add_extension(certificate, NID_basic_constraints,
-                     is_authority ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE") ||
-      (!hosts.empty() &&
-       !add_extension(certificate, NID_subject_alt_name, alternative_names.c_str())) ||
+      !add_required_extensions(certificate, issuer_certificate) ||
+      (!hosts.empty() && !add_extension(certificate, issuer_certificate, NID_subject_alt_name,
+                                        alternative_names.c_str())) ||
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) != 1 ||
       X509_sign(certificate, issuer_key, EVP_sha256()) == 0) {
     return take_openssl_error(ErrorCode::kInvalidArgument,

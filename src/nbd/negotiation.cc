@@ -103,7 +103,8 @@ void answer_meta_context(Stream& stream, Option option, std::string_view payload
   for (uint32_t index = 0; index < query_count && parser.is_valid(); ++index) {
     const std::string_view query = parser.take_string();
     contexts.has_allocation |= query == kAllocationContextName || (is_listing && query == "base:");
-    if (!is_listing && !contexts.dirty_bitmap && query.starts_with(kDirtyBitmapContextPrefix)) {
+    if (!is_listing && !contexts.dirty_bitmap && query.starts_with(kDirtyBitmapContextPrefix) &&
+        query != kDirtyBitmapContextPrefix) {
       contexts.dirty_bitmap = query.substr(kDirtyBitmapContextPrefix.size());
     }
   }

@@ -83,6 +83,7 @@ TEST_F(NegotiationTest, OnlyTheAllocationContextExists) {
       client.call_option(Option::kListMetaContext, encode_records(BigUint32(0), BigUint32(0)));
   EXPECT_EQ(listed[0].payload, "\0\0\0\0base:allocation"s);
   EXPECT_EQ(client.select_context(kExportName, "base:").size(), 1);
+  EXPECT_EQ(client.select_context(kExportName, kDirtyBitmapContextPrefix).size(), 1);
   EXPECT_EQ(client.select_context(kExportName, kAllocationContextName)[0].payload,
             "\0\0\0\1base:allocation"s);
 }

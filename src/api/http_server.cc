@@ -127,7 +127,7 @@ class Connection {
     const auto is_sent =
         co_await run_until_deadline(flush_output(), get_time() + limits_.response_timeout);
     if (is_sent && !keeps_alive) {
-      co_await run_until_deadline(discard_input(), get_time() + kCloseTimeout);
+      co_await stream_.close_gracefully(kCloseTimeout);
     }
     co_return is_sent&& keeps_alive;
   }
@@ -135,15 +135,6 @@ class Connection {
   Task<Status> flush_output() {
     co_await stream_.wait_writable(0);
     co_return Status();
-  }
-
-  // Closing a socket with unread input resets it, and the client may lose the response.
-  Task<Status> discard_input() {
-    while (true) {
-      CO_RETURN_IF_ERROR(co_await receive_input());
-      input_.clear();
-      co_await yield_to_loop();
-    }
   }
 
   Stream& stream_;

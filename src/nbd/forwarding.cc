@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kRelayBufferSize = 64 * kKiB;
 constexpr size_t kMaxRelayQueueSize = kMiB;
+constexpr Duration kCloseTimeout = 5s;
 
 void append_string(std::string& payload, std::string_view text) {
   append_record(payload, BigUint32(text.size()));
@@ -59,6 +60,11 @@ Task<> copy_stream(Stream& source, Stream& destination) {
   co_await destination.wait_writable(0);
 }
 
+Task<> copy_requests(Stream& client, Stream& server) {
+  co_await copy_stream(client, server);
+  co_await server.end_output();
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address address,
@@ -77,12 +83,11 @@ Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address
 }
 
 Task<> relay_streams(Stream& client, Stream& server) {
-  TaskScope directions;
-  directions.spawn(copy_stream(client, server));
-  directions.spawn(copy_stream(server, client));
-  if (directions.size() == 2) {
-    co_await directions.wait_for_next();
-  }
+  TaskScope requests;
+  requests.spawn(copy_requests(client, server));
+  co_await copy_stream(server, client);
+  requests.cancel_all();
+  co_await client.close_gracefully(kCloseTimeout);
 }
 
 }  // namespace caldera::nbd

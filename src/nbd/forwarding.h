@@ -14,7 +14,8 @@ namespace caldera::nbd {
 Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address address,
                                                        Handshake handshake, TlsStarter start_tls);
 
-// Copies bytes in both directions until either Stream ends.
+// Copies bytes in both directions until `server` ends. The end of `client` is passed on to it, so a
+// client that shuts down its output after DISC still gets the outstanding replies.
 Task<> relay_streams(Stream& client, Stream& server);
 
 }  // namespace caldera::nbd

@@ -116,7 +116,9 @@ Task<Status> Transmission::receive_requests() {
 
 Task<Status> Transmission::finish_requests() {
   co_await requests_.join();
-  co_return co_await wait_for_client(drain_output(stream_, 0));
+  CO_RETURN_IF_ERROR(co_await wait_for_client(drain_output(stream_, 0)));
+  co_await stream_.close_gracefully(limits_.stall_timeout);
+  co_return Status();
 }
 
 Task<> Transmission::execute_request(Request request) {

@@ -14,6 +14,9 @@ namespace {
 constexpr const char* kCipherSuites =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 
+// TLS 1.2 has no key update, so it gets the one cipher that has no practical record limit.
+constexpr const char* kTls12CipherSuites = "ECDHE-ECDSA-CHACHA20-POLY1305";
+
 // In order of preference. A host's default may start with P-384, which OpenSSL 3.0 computes in
 // generic code. That would triple the CPU time of a handshake.
 constexpr const char* kKeyExchangeGroups = "X25519:P-256:P-384:P-521";
@@ -98,6 +101,11 @@ TlsStarter make_starter(std::shared_ptr<SSL_CTX> context, TlsStream::Side side) 
 
 Result<TlsStarter> create_server_tls_starter(const Credentials& credentials) {
   ASSIGN_OR_RETURN(auto context, create_context(credentials, ClientCertificates::kNotRequested));
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  if (SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1 ||
+      SSL_CTX_set_cipher_list(context.get(), kTls12CipherSuites) != 1) {
+    return take_openssl_error(ErrorCode::kInvalidArgument, "configure TLS 1.2");
+  }
   return make_starter(std::move(context), TlsStream::Side::kServer);
 }
 

@@ -36,9 +36,9 @@ class TlsNetwork final : public Network {
   std::shared_ptr<SSL_CTX> context_;
 };
 
-// For protocols that start TLS inside a connection. The server requests no certificate, and the
-// client accepts any server that the authority of `credentials` signed. Both fail with
-// kInvalidArgument for unusable `credentials`.
+// For protocols that start TLS inside a connection. The server requests no certificate, and also
+// accepts TLS 1.2, as NBD requires. The client accepts any server that the authority of
+// `credentials` signed. Both fail with kInvalidArgument for unusable `credentials`.
 Result<TlsStarter> create_server_tls_starter(const Credentials& credentials);
 Result<TlsStarter> create_client_tls_starter(const Credentials& credentials);
 

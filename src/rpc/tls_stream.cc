@@ -18,6 +18,12 @@ constexpr size_t kMaxTransportQueueBytes = 512 * kKiB;
 // Far below the limit of 2^24.5 records for one AES-GCM key, which OpenSSL does not enforce.
 constexpr uint64_t kRecordsPerKey = 65536;
 
+// Sends the update at once, because SSL_shutdown() fails while one is pending.
+bool update_key(SSL* ssl) {
+  return SSL_version(ssl) < TLS1_3_VERSION ||
+         (SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED) == 1 && SSL_do_handshake(ssl) == 1);
+}
+
 }  // namespace
 
 TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport)
@@ -74,6 +80,9 @@ Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
       return byte_count;
     }
     if (!needs_input_) {
+      if (SSL_get_error(ssl_.get(), 0) == SSL_ERROR_ZERO_RETURN) {  // Output may continue.
+        return make_error(ErrorCode::kUnavailable, "the peer closed the TLS session");
+      }
       set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS read failed").error());
     }
   }
@@ -104,6 +113,15 @@ Task<> TlsStream::wait_writable(size_t queued_bytes_limit) {
   if (!failure_) {
     co_await transport_->wait_writable(queued_bytes_limit - plaintext_bytes_);
   }
+}
+
+Task<> TlsStream::end_output() {
+  co_await wait_writable(0);
+  if (is_established_ && !failure_ && SSL_shutdown(ssl_.get()) < 0) {
+    set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS shutdown failed").error());
+  }
+  send_ciphertext();
+  co_await transport_->end_output();
 }
 
 Task<Result<DetachedStream>> TlsStream::detach() {
@@ -194,8 +212,7 @@ void TlsStream::encrypt_record() {
   }
   size_t written = 0;
   if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) != 1 ||
-      (++record_count_ % kRecordsPerKey == 0 &&
-       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)) {
+      (++record_count_ % kRecordsPerKey == 0 && !update_key(ssl_.get()))) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS write failed").error());
   }
 }

@@ -24,6 +24,7 @@ class TlsStream final : public Stream {
   void write(Buffer buffer) override;
   size_t get_queued_bytes() const override;
   Task<> wait_writable(size_t queued_bytes_limit) override;
+  Task<> end_output() override;
   Task<Result<DetachedStream>> detach() override;
   std::string get_peer_name() const override { return transport_->get_peer_name(); }
 

@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "runtime/clock.h"
 #include "runtime/task.h"
 
 namespace caldera {
@@ -53,6 +54,10 @@ class Stream {
   // Resumes when at most `queued_bytes_limit` bytes are queued, or the stream has failed.
   virtual Task<> wait_writable(size_t queued_bytes_limit) = 0;
 
+  // Sends the queued output, after which the peer reads the end of the stream. Input continues. No
+  // write() may follow.
+  virtual Task<> end_output() = 0;
+
   // Sends the queued output and gives up the connection, with any unread input. Only destruction
   // is valid afterwards.
   virtual Task<Result<DetachedStream>> detach() = 0;
@@ -61,6 +66,10 @@ class Stream {
 
   // Fills `destination`.
   Task<Status> read_exactly(MutableByteSpan destination);
+
+  // Ends the output, and discards input until the peer ends it or `timeout` has passed. Destroying
+  // a socket that has unread input resets it, and the peer may then lose the last output.
+  Task<> close_gracefully(Duration timeout);
 };
 
 class Listener {

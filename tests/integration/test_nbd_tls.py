@@ -3,6 +3,9 @@
 import json
 import shlex
 import shutil
+import socket
+import ssl
+import struct
 import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -12,11 +15,15 @@ import pytest
 
 from harness.client import assert_same_data, generate_data
 from harness.cluster import MIB, Cluster
+from harness.disconnect import assert_disconnect_answers_reads
 from harness.gateway_group import GROUP_NAME, run_gateway_group
 from harness.load import run_bench, run_tool
 from harness.waiting import wait_until
 
 VOLUME_SIZE = 8 * MIB
+OPTION_EXPORT_NAME, OPTION_STARTTLS, REPLY_ACK = 1, 5, 1
+REQUEST, REQUEST_MAGIC = struct.Struct(">I2xHQQI"), 0x25609513
+COMMAND_READ, COMMAND_DISC = 0, 2
 
 
 @pytest.fixture
@@ -76,6 +83,34 @@ def test_clients_use_tls(cluster: Cluster, certificates: Path) -> None:
     assert "tls='yes'" in cluster.attach("vm", "--format=libvirt")
 
 
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_strict_client_completes_a_session(cluster: Cluster, certificates: Path,
+                                           version: ssl.TLSVersion) -> None:
+    """The client checks the certificates against RFC 5280, and requires a close_notify alert."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(certificates / "ca-cert.pem")
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    context.minimum_version = context.maximum_version = version
+    parts = urlsplit(cluster.attach("vm"))
+    export_name = parts.path[1:].encode()
+    read_count = 66_000  # Above the number of records after which TLS 1.3 updates its key.
+    with socket.create_connection((parts.hostname, parts.port)) as transport:
+        transport.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", OPTION_STARTTLS, 0))
+        assert transport.makefile("rb").read(38).endswith(struct.pack(">II", REPLY_ACK, 0))
+        with context.wrap_socket(transport, server_hostname=parts.hostname,
+                                 suppress_ragged_eofs=False) as connection:
+            replies = connection.makefile("rb")
+            connection.sendall(struct.pack(">8sII", b"IHAVEOPT", OPTION_EXPORT_NAME,
+                                           len(export_name)) + export_name)
+            assert replies.read(10).startswith(struct.pack(">Q", VOLUME_SIZE))
+            for cookie in range(read_count):
+                connection.sendall(REQUEST.pack(REQUEST_MAGIC, COMMAND_READ, cookie, 0, 1))
+                assert replies.read(17).endswith(struct.pack(">IQx", 0, cookie))
+            connection.sendall(REQUEST.pack(REQUEST_MAGIC, COMMAND_DISC, 0, 0, 0))
+            assert replies.read() == b""
+
+
 def test_plaintext_and_wrong_secret_are_refused(cluster: Cluster, certificates: Path) -> None:
     uri = cluster.attach("vm")
     for handshake_flags in (nbd.HANDSHAKE_FLAG_MASK, 0):  # GO, and EXPORT_NAME.
@@ -98,4 +133,6 @@ def test_group_forwards_tls(cluster: Cluster, certificates: Path) -> None:
                          for name in cluster.get_node_names("gateway"))
         assert_tools_copy_data(first, second, certificates)
         assert_tools_copy_data(second, first, certificates)
+        for uri in (first, second):
+            assert_disconnect_answers_reads(f"{uri}?tls-certificates={certificates}")
     assert "NBD connection forwarded" in cluster.read_logs()["gateway-1"]

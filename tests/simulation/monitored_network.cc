@@ -61,6 +61,7 @@ class MonitoredStream final : public Stream {
   Task<> wait_readable() override { return stream_->wait_readable(); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   Task<> wait_writable(size_t limit) override { return stream_->wait_writable(limit); }
+  Task<> end_output() override { return stream_->end_output(); }
   Task<Result<DetachedStream>> detach() override { return stream_->detach(); }
   std::string get_peer_name() const override { return stream_->get_peer_name(); }
 

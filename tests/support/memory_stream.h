@@ -30,6 +30,7 @@ class MemoryStream final : public Stream {
   void write(Buffer /*buffer*/) override {}
   size_t get_queued_bytes() const override { return 0; }
   Task<> wait_writable(size_t /*queued_bytes_limit*/) override { co_return; }
+  Task<> end_output() override { co_return; }
   Task<Result<DetachedStream>> detach() override {
     co_return make_error(ErrorCode::kUnsupported, "a MemoryStream cannot be detached");
   }

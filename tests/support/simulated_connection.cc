@@ -37,6 +37,12 @@ class SimulatedConnection::EndpointStream final : public Stream {
     }
   }
 
+  // Unlike on a socket, this also makes the peer discard its later output.
+  Task<> end_output() override {
+    co_await wait_writable(0);
+    connection_->send_packet(side_, endpoint_.sent_offset, /*is_final=*/true);
+  }
+
   Task<Result<DetachedStream>> detach() override {
     co_await wait_writable(0);
     if (get_queued_bytes() > 0) {

@@ -243,6 +243,11 @@ Task<> SocketStream::wait_writable(size_t queued_bytes_limit) {
   return output_->wait_writable(queued_bytes_limit);
 }
 
+Task<> SocketStream::end_output() {
+  co_await output_->wait_writable(0);
+  ::shutdown(socket_->get_value(), SHUT_WR);
+}
+
 Task<Result<DetachedStream>> SocketStream::detach() {
   co_await output_->wait_writable(0);
   if (output_->is_closed()) {

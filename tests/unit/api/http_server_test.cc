@@ -25,6 +25,8 @@ Task<std::string> read_until_closed(Stream& stream) {
   while (co_await stream.read_exactly(byte)) {
     text += to_string_view(byte);
   }
+  co_await stream.end_output();
+  co_await sleep_for(10ms);  // The server releases the connection when the end arrives.
   co_return text;
 }
 

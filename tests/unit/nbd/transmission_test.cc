@@ -120,6 +120,8 @@ TEST_F(TransmissionTest, FlushOvertakesAndDisconnectAwaitsAPendingWrite) {
   client.send_request(Command::kDisconnect, 0, 0);
   EXPECT_EQ(client.receive_simple_reply(cookie), ReplyError::kNone);
   EXPECT_TRUE(client.is_closed_by_server());
+  EXPECT_TRUE(outcomes.empty());  // The server waits for the client to close, up to a timeout.
+  simulator.run_for(2 * limits.stall_timeout);
   EXPECT_TRUE(outcomes.at(0));
 }
 

@@ -14,11 +14,13 @@ constexpr uint64_t kMaxComparedBlockCount = 32768;
 }  // namespace
 
 Task<Result<DirtyBitmap>> DirtyBitmap::open(const Volume& volume, std::string base_snapshot) {
-  const proto::OpenAttachmentResponse description = volume.get_description();
+  const proto::OpenAttachmentResponse& description = volume.get_description();
   if (!description.has_snapshot_version()) {
     co_return make_error(ErrorCode::kNotFound,
                          "volume '{}' has no dirty bitmaps: attach a snapshot", description.name());
   }
+  const MapReference target{volume.get_shard(), MapId(description.map()),
+                            Version(description.snapshot_version())};
   MapContext& maps = volume.get_map_context();
   proto::TargetsRequest request;
   proto::Target& base = *request.add_targets();
@@ -29,8 +31,6 @@ Task<Result<DirtyBitmap>> DirtyBitmap::open(const Volume& volume, std::string ba
       co_await maps.io.cluster.call_shard(volume.get_shard(), methods::kGetSnapshots, request));
   CO_RETURN_IF_ERROR(from_item_status(response.statuses(0)));
 
-  const MapReference target{volume.get_shard(), MapId(description.map()),
-                            Version(description.snapshot_version())};
   DirtyBitmap bitmap;
   CO_ASSIGN_OR_RETURN(bitmap.base_, co_await MapView::load_snapshot(
                                         maps, from_proto(response.snapshots(0).reference())));

@@ -1,1 +1,1 @@
-add_caldera_module(metadata caldera_protocol $<TARGET_NAME_IF_EXISTS:caldera_raft>)
+add_caldera_module(metadata caldera_chunk caldera_raft)

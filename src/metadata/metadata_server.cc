@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "metadata/cluster/cluster_service.h"
 #include "metadata/cluster/replica_supervisor.h"
-#include "metadata/shard/shard_server.h"
+#include "metadata/shard_server.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "rpc/server.h"
@@ -95,10 +95,11 @@ class MetadataNode {
         ClusterContext{*cluster_group_, cluster_machine_, cluster_, options_.cluster}, server_,
         options_.initial_shard_count);
     shard_server_.emplace(
-        server_, *host_, cluster_, [this] { return get_cluster_uuid(); }, options_.shard);
+        server_, *host_, cluster_, [this] { return get_cluster_uuid(); }, options_.shard,
+        options_.jobs);
     // These recover without waiting for the cluster group.
     for (const raft::GroupId group : host_->list_stored_groups()) {
-      CO_RETURN_IF_ERROR(co_await shard_server_->open_shard(ShardId(group), {}));
+      CO_RETURN_IF_ERROR(shard_server_->open_shard(ShardId(group), {}));
     }
     co_return Status();
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/cluster/cluster_options.h"
+#include "metadata/jobs/job_options.h"
 #include "metadata/shard/shard_options.h"
 #include "raft/host.h"
 #include "runtime/disk.h"
@@ -31,6 +32,7 @@ struct MetadataOptions {
   raft::HostOptions raft;  // Its `address` and `wait_until_replicated` are ignored.
   ClusterOptions cluster;
   ShardOptions shard;
+  JobOptions jobs;
 };
 
 // Serves until it is cancelled, or returns the error that stopped it. Once `termination` is set, it

@@ -52,7 +52,7 @@ void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
   shard.page_size = draw_one_of(random, {16, 8192});
   shard.max_pending_deletion_count = draw_one_of(random, {20, 2'000'000});
 
-  JobOptions& jobs = shard.jobs;
+  JobOptions& jobs = options.jobs;
   jobs.max_examined_chunk_count = draw_one_of(random, {40, 50'000});
   jobs.max_run_count = draw_one_of(random, {2, 8});
   jobs.idle_delay = draw_one_of<Duration>(random, {50ms, 5s});

@@ -7,7 +7,7 @@ foreach(entry IN LISTS entries)
     add_executable(${name}_test ${sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE caldera_${name} GTest::gmock GTest::gtest_main
-                                               $<TARGET_NAME_IF_EXISTS:caldera_test_support>)
+                                               caldera_test_support)
     add_test(NAME ${name}_test COMMAND ${name}_test)
     set_tests_properties(${name}_test PROPERTIES LABELS unit)
   endif()

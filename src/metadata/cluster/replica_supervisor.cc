@@ -78,7 +78,7 @@ Task<Status> ReplicaSupervisor::follow_layout(const proto::ShardInfo& layout) {
   }
   CO_ASSIGN_OR_RETURN(std::vector<Address> voters, parse_addresses(get_voter_addresses(layout)));
   if (group == nullptr) {
-    co_return co_await groups_.open_shard(id, is_formed(layout) ? std::vector<Address>() : voters);
+    co_return groups_.open_shard(id, is_formed(layout) ? std::vector<Address>() : voters);
   }
   if (group->is_leader() && layout.is_settled()) {
     co_await return_leadership(*group, id, voters.front());

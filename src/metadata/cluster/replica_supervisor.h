@@ -18,7 +18,7 @@ class ReplicaSupervisor {
   struct Groups {
     // Returns nullptr if this process has not opened the group. Group 0 is always open.
     std::function<raft::Group*(ShardId)> find_group;
-    std::function<Task<Status>(ShardId, std::vector<Address> initial_members)> open_shard;
+    std::function<Status(ShardId, std::vector<Address> initial_members)> open_shard;
   };
 
   ReplicaSupervisor(ClusterClient& cluster, Address address, Duration leader_return_delay,

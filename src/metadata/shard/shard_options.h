@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "base/units.h"
-#include "metadata/jobs/job_options.h"
 #include "protocol/geometry.h"
 #include "runtime/clock.h"
 
@@ -35,8 +34,6 @@ struct ShardOptions {
   Duration deletion_interval = 50ms;
   // Further unreferenced fragments are left to the sweeps of their nodes.
   size_t max_pending_deletion_count = 2'000'000;
-
-  JobOptions jobs;
 };
 
 }  // namespace caldera

@@ -1,5 +1,5 @@
 // Two shards with three replicas each, on the simulated runtime.
-#include "metadata/shard/shard_server.h"
+#include "metadata/shard_server.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/session.h"
 #include "protocol/shard_methods.h"
@@ -71,9 +71,9 @@ class ShardProcess {
  private:
   Task<> open_shards(Disk& disk, Address address, std::vector<Address> members) {
     host_ = (co_await raft::Host::open(cluster_.get_runtime(), disk, server_, {address})).value();
-    shards_.emplace(server_, *host_, cluster_, [] { return "cluster"; }, kOptions);
+    shards_.emplace(server_, *host_, cluster_, [] { return "cluster"; }, kOptions, JobOptions());
     for (const ShardId shard : {kShard, kOtherShard}) {
-      (co_await shards_->open_shard(shard, members)).value();
+      shards_->open_shard(shard, members).value();
     }
     server_.listen(address).value();
   }

@@ -21,20 +21,20 @@ class Server;
 
 class Shard;
 
-// Hosts the shard replicas of one metadata process. It registers the methods of shard_methods.h and
-// volume_methods.h, and routes each request by its `shard` field. A request for a shard that is not
-// open fails with kNotLeader.
+// Hosts the shard replicas of one metadata process, and their job services. It routes each request
+// by its `shard` field. A request for a shard that is not open fails with kNotLeader.
 class ShardServer {
  public:
   // `host` and `cluster` must outlive this object. `server` must be destroyed before it, which
   // cancels the running handlers. `cluster` must track storage nodes.
   ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster,
-              std::function<std::string()> get_cluster_uuid, ShardOptions options);
+              std::function<std::string()> get_cluster_uuid, ShardOptions options,
+              JobOptions job_options);
   ~ShardServer();
 
   // Starts this process's replica of `shard`, as the Raft group with the same number, unless it is
   // already open. `members` are the addresses of the group's initial replicas.
-  Task<Status> open_shard(ShardId shard, std::vector<Address> members);
+  Status open_shard(ShardId shard, std::vector<Address> members);
 
   // Both return nullptr if `shard` is not open. The result is valid for the lifetime of this
   // object.
@@ -64,6 +64,7 @@ class ShardServer {
   ClusterClient& cluster_;
   std::function<std::string()> get_cluster_uuid_;
   ShardOptions options_;
+  JobOptions job_options_;
   std::map<ShardId, std::unique_ptr<Shard>> shards_;
   std::map<ShardId, JobService> job_services_;
 };

@@ -1,4 +1,4 @@
-#include "metadata/shard/shard_server.h"
+#include "metadata/shard_server.h"
 
 #include <functional>
 
@@ -33,26 +33,28 @@ Task<Result<Response>> run_query(ShardReplica& replica, Request request, Query q
 }  // namespace
 
 ShardServer::ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster,
-                         std::function<std::string()> get_cluster_uuid, ShardOptions options)
+                         std::function<std::string()> get_cluster_uuid, ShardOptions options,
+                         JobOptions job_options)
     : server_(server),
       host_(host),
       cluster_(cluster),
       get_cluster_uuid_(std::move(get_cluster_uuid)),
-      options_(options) {
+      options_(options),
+      job_options_(job_options) {
   register_data_methods();
   register_management_methods();
 }
 
 ShardServer::~ShardServer() = default;
 
-Task<Status> ShardServer::open_shard(ShardId shard, std::vector<Address> members) {
+Status ShardServer::open_shard(ShardId shard, std::vector<Address> members) {
   if (!shards_.contains(shard)) {
     auto opened = std::make_unique<Shard>(shard, cluster_, options_);
-    CO_RETURN_IF_ERROR(opened->start_replica(host_, std::move(members)));
-    job_services_.try_emplace(shard, *opened, cluster_, options_.jobs);
+    RETURN_IF_ERROR(opened->start_replica(host_, std::move(members)));
+    job_services_.try_emplace(shard, *opened, cluster_, job_options_);
     shards_.emplace(shard, std::move(opened));
   }
-  co_return Status();
+  return {};
 }
 
 ShardView* ShardServer::find_shard(ShardId shard) {

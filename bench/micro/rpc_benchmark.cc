@@ -17,8 +17,8 @@ namespace {
 
 using Empty = proto::GetCountersRequest;
 
-constexpr Method<Empty, Empty> kStore{10, "store"};
-constexpr Method<Empty, void> kStop{11, "stop"};
+constexpr Method<Empty, Empty> kStore{10};
+constexpr Method<Empty, void> kStop{11};
 constexpr Duration kWarmupDuration = 100ms;
 constexpr Duration kMeasuredDuration = 400ms;
 

@@ -12,7 +12,6 @@ class Histogram {
   void merge(const Histogram& other);
 
   uint64_t get_count() const { return count_; }
-  uint64_t get_max() const { return max_; }
 
   // Returns an upper bound of the value below which `fraction` of the values lie; 0 if empty.
   uint64_t get_quantile(double fraction) const;

@@ -55,7 +55,7 @@ NodeInfo make_metadata_node(const std::string& address, bool is_up) {
 }
 
 bool has_any_replica(const proto::Membership& membership, const std::string& address) {
-  return std::ranges::any_of(membership.groups(), [&](const proto::ShardInfo& layout) {
+  return std::ranges::any_of(membership.groups(), [&](const proto::GroupLayout& layout) {
     return has_replica_at(layout, address);
   });
 }

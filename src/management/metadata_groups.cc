@@ -28,7 +28,7 @@ MetadataNode make_metadata_node(const proto::ServiceHeartbeatRequest& registrati
 // Returns one node for each address that is up or has a replica.
 std::vector<MetadataNode> make_metadata_nodes(const proto::Membership& membership) {
   std::map<std::string, MetadataNode> nodes;
-  for (const proto::ShardInfo& layout : membership.groups()) {
+  for (const proto::GroupLayout& layout : membership.groups()) {
     for (const std::string& address : layout.replica_addresses()) {
       proto::ServiceHeartbeatRequest unregistered;
       unregistered.set_raft_address(address);
@@ -80,12 +80,12 @@ Task<std::vector<GroupInfo>> describe_groups(Context context, const proto::Membe
   }
   context.deadline = std::min(context.deadline, get_time() + kLeaderTimeout);
   std::vector<Task<Result<proto::GroupHealth>>> calls;
-  for (const proto::ShardInfo& layout : membership.groups()) {
+  for (const proto::GroupLayout& layout : membership.groups()) {
     calls.push_back(load_group_health(context, ShardId(layout.id())));
   }
   const auto healths = co_await wait_for_all(std::move(calls));
   std::vector<GroupInfo> groups;
-  for (const proto::ShardInfo& layout : membership.groups()) {
+  for (const proto::GroupLayout& layout : membership.groups()) {
     GroupInfo& group = groups.emplace_back(format_group_name(layout.id()));
     group.is_settled = layout.is_settled();
     const size_t voter_count = get_voter_addresses(layout).size();
@@ -121,7 +121,7 @@ Task<Status> change_layouts(Context context, Function plan) {
                                           : std::ranges::is_permutation(voters, groups[id]))) {
       continue;
     }
-    proto::ShardInfo& layout = *request.add_groups();
+    proto::GroupLayout& layout = *request.add_groups();
     layout.set_id(id);
     layout.set_layout_version(is_new ? 1 : membership.groups(id).layout_version() + 1);
     layout.mutable_replica_addresses()->Add(voters.begin(), voters.end());
@@ -203,7 +203,7 @@ Task<Status> wait_until_groups_settled(Context context) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
     std::vector<std::string> unsettled_names;
-    for (const proto::ShardInfo& layout : context.cluster.get_group_layouts()) {
+    for (const proto::GroupLayout& layout : context.cluster.get_group_layouts()) {
       if (!layout.is_settled()) {
         unsettled_names.push_back(format_group_name(layout.id()));
       }

@@ -10,8 +10,6 @@
 
 namespace caldera::management {
 
-inline constexpr uint32_t kMaxShardCount = 1024;
-
 struct GroupInfo {
   std::string name;                   // "cluster" or "shard-N".
   std::optional<std::string> leader;  // Absent if none answers.

@@ -7,6 +7,6 @@ namespace caldera::methods {
 
 // Answered by a gateway.
 inline constexpr rpc::Method<proto::GetVolumeActivityRequest, proto::VolumeActivity>
-    kGetVolumeActivity{650, "get_volume_activity"};
+    kGetVolumeActivity{650};
 
 }  // namespace caldera::methods

@@ -73,7 +73,7 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
   cluster_uuid_ = view.cluster_uuid();
   group_layouts_.assign(1, view.cluster_group());
   group_layouts_.insert(group_layouts_.end(), view.shards().begin(), view.shards().end());
-  for (const proto::ShardInfo& layout : group_layouts_) {
+  for (const proto::GroupLayout& layout : group_layouts_) {
     ASSIGN_OR_RETURN(std::vector<Address> replicas, parse_addresses(layout.replica_addresses()));
     if (replicas.empty()) {
       continue;

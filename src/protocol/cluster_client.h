@@ -45,7 +45,7 @@ class ClusterClient {
   std::vector<ShardId> get_shards() const;
 
   // Both are empty before the first view. The cluster group's layout precedes those of the shards.
-  const std::vector<proto::ShardInfo>& get_group_layouts() const { return group_layouts_; }
+  const std::vector<proto::GroupLayout>& get_group_layouts() const { return group_layouts_; }
   const std::string& get_cluster_uuid() const { return cluster_uuid_; }
 
   // References are valid until the next suspension.
@@ -91,7 +91,7 @@ class ClusterClient {
   rpc::Client rpc_;
   GroupClient cluster_group_;
   std::map<ShardId, GroupClient> shards_;
-  std::vector<proto::ShardInfo> group_layouts_;
+  std::vector<proto::GroupLayout> group_layouts_;
   std::string cluster_uuid_;
   HashMap<NodeId, StorageNode> storage_nodes_;
   uint64_t view_count_ = 0;

@@ -6,13 +6,10 @@
 
 namespace caldera::methods {
 
-inline constexpr rpc::Method<proto::GetClusterViewRequest, proto::ClusterView> kGetClusterView{
-    300, "get_cluster_view"};
+inline constexpr rpc::Method<proto::GetClusterViewRequest, proto::ClusterView> kGetClusterView{300};
 inline constexpr rpc::Method<proto::RegisterStorageNodeRequest, proto::RegisterStorageNodeResponse>
-    kRegisterStorageNode{301, "register_storage_node"};
-inline constexpr rpc::Method<proto::StorageHeartbeatRequest, proto::Empty> kStorageHeartbeat{
-    302, "storage_heartbeat"};
-inline constexpr rpc::Method<proto::ServiceHeartbeatRequest, proto::Empty> kServiceHeartbeat{
-    303, "service_heartbeat"};
+    kRegisterStorageNode{301};
+inline constexpr rpc::Method<proto::StorageHeartbeatRequest, proto::Empty> kStorageHeartbeat{302};
+inline constexpr rpc::Method<proto::ServiceHeartbeatRequest, proto::Empty> kServiceHeartbeat{303};
 
 }  // namespace caldera::methods

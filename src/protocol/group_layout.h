@@ -11,18 +11,18 @@
 namespace caldera {
 
 // Returns the voters that the group is to have. The first is its preferred leader.
-inline std::vector<std::string> get_voter_addresses(const proto::ShardInfo& layout) {
+inline std::vector<std::string> get_voter_addresses(const proto::GroupLayout& layout) {
   const auto& addresses = layout.replica_addresses();
   return {addresses.begin(), addresses.end() - static_cast<int>(layout.leaving_count())};
 }
 
 // Whether the node at `address` is, or is about to be, a member.
-inline bool has_replica_at(const proto::ShardInfo& layout, const std::string& address) {
+inline bool has_replica_at(const proto::GroupLayout& layout, const std::string& address) {
   return std::ranges::count(layout.replica_addresses(), address) != 0;
 }
 
 // Whether the group is known to have a log, so that empty replicas must not form it again.
-inline bool is_formed(const proto::ShardInfo& layout) {
+inline bool is_formed(const proto::GroupLayout& layout) {
   return layout.is_settled() || layout.layout_version() > 1;
 }
 

@@ -11,7 +11,7 @@ inline constexpr size_t kMaxAttemptRecordSize = 4 * kKiB;
 namespace methods {
 
 inline constexpr rpc::Method<proto::RecordAttemptRequest, proto::IdempotencyRecord> kRecordAttempt{
-    350, "record_attempt"};
+    350};
 
 }  // namespace methods
 }  // namespace caldera

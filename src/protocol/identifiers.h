@@ -9,6 +9,7 @@ namespace caldera {
 
 // A Raft group that owns volumes. Shards are numbered from 1.
 using ShardId = StrongId<struct ShardTag, uint32_t>;
+inline constexpr uint32_t kMaxShardCount = 1024;
 
 // The index of the log entry that opened the session in its shard.
 using SessionId = StrongId<struct SessionTag, uint64_t>;

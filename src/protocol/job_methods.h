@@ -5,7 +5,6 @@
 
 namespace caldera::methods {
 
-inline constexpr rpc::Method<proto::PollJobRequest, proto::PollJobResponse> kPollJob{600,
-                                                                                     "poll_job"};
+inline constexpr rpc::Method<proto::PollJobRequest, proto::PollJobResponse> kPollJob{600};
 
 }  // namespace caldera::methods

@@ -29,13 +29,13 @@ static_assert(sizeof(FragmentLength) == 32);
 
 namespace methods {
 
-inline constexpr rpc::Method<proto::AppendRequest, proto::WriteResponse> kAppend{100, "append"};
-inline constexpr rpc::Method<proto::PutRequest, proto::WriteResponse> kPut{101, "put"};
-inline constexpr rpc::Method<proto::ReadRequest, proto::Empty> kRead{102, "read"};
-inline constexpr rpc::Method<proto::DeleteRequest, proto::Empty> kDelete{103, "delete"};
-inline constexpr rpc::Method<proto::VerifyRequest, proto::VerifyResponse> kVerify{104, "verify"};
+inline constexpr rpc::Method<proto::AppendRequest, proto::WriteResponse> kAppend{100};
+inline constexpr rpc::Method<proto::PutRequest, proto::WriteResponse> kPut{101};
+inline constexpr rpc::Method<proto::ReadRequest, proto::Empty> kRead{102};
+inline constexpr rpc::Method<proto::DeleteRequest, proto::Empty> kDelete{103};
+inline constexpr rpc::Method<proto::VerifyRequest, proto::VerifyResponse> kVerify{104};
 inline constexpr rpc::Method<proto::ListFragmentsRequest, proto::ListFragmentsResponse>
-    kListFragments{105, "list_fragments"};
+    kListFragments{105};
 
 }  // namespace methods
 }  // namespace caldera

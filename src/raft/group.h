@@ -20,17 +20,10 @@ struct MemberStatus {
   // Only the leader knows the remaining fields.
   bool is_reachable = false;
   bool is_recovering = false;  // Restarted or replaced, and not yet counted in quorums.
-  uint64_t match_index = 0;
 };
 
 struct GroupStatus {
-  bool is_leader = false;
-  bool is_recovering = false;
-  uint64_t term = 0;
   std::optional<Address> leader;
-  uint64_t last_index = 0;
-  uint64_t commit_index = 0;
-  uint64_t applied_index = 0;
   std::vector<MemberStatus> members;
 };
 

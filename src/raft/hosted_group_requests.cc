@@ -96,12 +96,7 @@ Status HostedGroup::advance_membership(const MembershipTarget& target) {
 
 GroupStatus HostedGroup::get_status() const {
   const ReplicaState& state = replica_.get_state();
-  GroupStatus status{.is_leader = is_leader(),
-                     .is_recovering = state.is_recovering,
-                     .term = get_term(),
-                     .last_index = state.log.get_last_index(),
-                     .commit_index = state.commit_index,
-                     .applied_index = applied_index_};
+  GroupStatus status;
   if (Result<Address> leader = parse_address(replica_.get_leader_address())) {
     status.leader = *std::move(leader);
   }
@@ -115,11 +110,9 @@ GroupStatus HostedGroup::get_status() const {
     if (const FollowerProgress* follower = leadership->find_follower(member.address())) {
       entry.is_reachable = follower->is_reachable(state, get_time());
       entry.is_recovering = follower->admission_index != 0;
-      entry.match_index = follower->match_index;
     } else {
       entry.is_reachable = true;
       entry.is_recovering = state.is_recovering;
-      entry.match_index = status.last_index;
     }
   }
   return status;

@@ -6,13 +6,12 @@
 namespace caldera::raft {
 
 // The payload holds the entries of all messages, in order.
-inline constexpr rpc::Method<proto::MessageBatch, void> kDeliverMessages{400, "DeliverMessages"};
+inline constexpr rpc::Method<proto::MessageBatch, void> kDeliverMessages{400};
 
 // The reply to the last piece waits until the checkpoint is durable.
-inline constexpr rpc::Method<proto::CheckpointPiece, proto::Empty> kSendCheckpointPiece{
-    401, "SendCheckpointPiece"};
+inline constexpr rpc::Method<proto::CheckpointPiece, proto::Empty> kSendCheckpointPiece{401};
 
 // A long poll whose only purpose is to fail when the peer's process ends.
-inline constexpr rpc::Method<proto::Empty, proto::Empty> kWatchPeer{402, "WatchPeer"};
+inline constexpr rpc::Method<proto::Empty, proto::Empty> kWatchPeer{402};
 
 }  // namespace caldera::raft

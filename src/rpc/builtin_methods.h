@@ -7,7 +7,6 @@
 namespace caldera::rpc {
 
 // Returns read_counters() of the server's process.
-inline constexpr Method<proto::GetCountersRequest, proto::GetCountersResponse> kGetCounters{
-    1, "get_counters"};
+inline constexpr Method<proto::GetCountersRequest, proto::GetCountersResponse> kGetCounters{1};
 
 }  // namespace caldera::rpc

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
 
 #include "base/buffer.h"
 #include "base/units.h"
@@ -18,7 +17,6 @@ struct Method {
   using Response = ResponseType;
 
   uint16_t id;  // Part of the wire format.
-  std::string_view name;
 };
 
 // A received request or response. The payload is bulk data that bypasses protobuf; it is aligned

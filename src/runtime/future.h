@@ -19,8 +19,6 @@ class Future {
     state_->waiters.notify_all();
   }
 
-  bool is_ready() const { return state_->value.has_value(); }
-
   // Returns a copy of the value once it is set.
   Task<T> wait() const { return wait_for_state(state_); }
 

@@ -9,18 +9,25 @@
 namespace caldera::simulation {
 namespace {
 
-template <typename... Methods>
-std::string_view find_method_name(uint16_t id, Methods... candidates) {
-  std::string_view name;
-  ((name = candidates.id == id ? candidates.name : name), ...);
-  return name;
-}
-
 // Returns "" for a method that is not monitored.
 std::string_view get_method_name(uint16_t id) {
   using namespace methods;
-  return find_method_name(id, kAppend, kPut, kRead, kDelete, kOpenSession, kOpenAttachment, kCommit,
-                          kLoadRange, kDestage, kCompact, kFlatten, kRepair, kReportMissing);
+  static const std::map<uint16_t, std::string_view> kNames = {
+      {kAppend.id, "append"},
+      {kPut.id, "put"},
+      {kRead.id, "read"},
+      {kDelete.id, "delete"},
+      {kOpenSession.id, "open_session"},
+      {kOpenAttachment.id, "open_attachment"},
+      {kCommit.id, "commit"},
+      {kLoadRange.id, "load_range"},
+      {kDestage.id, "destage"},
+      {kCompact.id, "compact"},
+      {kFlatten.id, "flatten"},
+      {kRepair.id, "repair"},
+      {kReportMissing.id, "report_missing"}};
+  const auto name = kNames.find(id);
+  return name == kNames.end() ? "" : name->second;
 }
 
 std::string_view format_result(const Result<std::string_view>& result) {
@@ -50,22 +57,24 @@ ProtocolMonitor::ResponseObserver ProtocolMonitor::observe_request(const Request
   if (name.empty()) {
     return {};
   }
-  return [this, name, ends = check_request(request)](const Result<std::string_view>& body) {
-    report_.increment_counter(fmt::format("rpc.{}.{}", name, format_result(body)));
-    if (!body) {
-      return;
-    }
-    for (const auto& [fragment, length] : ends) {
-      uint64_t& durable_length = fragments_.at(fragment).durable_length;
-      durable_length = std::max(durable_length, length);
-    }
-    if (name == methods::kCommit.name) {
-      const auto response = parse_message<proto::CommitResponse>(*body);
-      for (const int outcome : response.outcomes()) {
-        report_.increment_counter("commit." + proto::CommitResponse::Outcome_Name(outcome));
-      }
-    }
-  };
+  const bool is_commit = request.method_id == methods::kCommit.id;
+  return
+      [this, name, is_commit, ends = check_request(request)](const Result<std::string_view>& body) {
+        report_.increment_counter(fmt::format("rpc.{}.{}", name, format_result(body)));
+        if (!body) {
+          return;
+        }
+        for (const auto& [fragment, length] : ends) {
+          uint64_t& durable_length = fragments_.at(fragment).durable_length;
+          durable_length = std::max(durable_length, length);
+        }
+        if (is_commit) {
+          const auto response = parse_message<proto::CommitResponse>(*body);
+          for (const int outcome : response.outcomes()) {
+            report_.increment_counter("commit." + proto::CommitResponse::Outcome_Name(outcome));
+          }
+        }
+      };
 }
 
 std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const Request& request) {

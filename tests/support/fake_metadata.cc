@@ -6,7 +6,7 @@
 namespace caldera {
 
 FakeMetadata::FakeMetadata(Process& host_process) : process(host_process) {
-  proto::ShardInfo& shard = *view.add_shards();
+  proto::GroupLayout& shard = *view.add_shards();
   shard.set_id(kShard.value);
   shard.add_replica_addresses(format_address(process.get_address()));
   process.start([this](Runtime runtime) { return create_server(runtime); });

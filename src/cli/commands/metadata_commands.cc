@@ -102,7 +102,7 @@ void add_metadata_commands(Command& program) {
                  3, management::kFullVoterCount);
   add_change("add-shards", "Add shards for new volumes", run_add_shards)
       .add_count("--total", arguments.shard_count, "The number of shards afterwards", 1,
-                 management::kMaxShardCount);
+                 kMaxShardCount);
 }
 
 }  // namespace caldera::cli

@@ -17,7 +17,6 @@ namespace caldera::cli {
 
 inline constexpr uint64_t kMinDiskSize = 16 * kMiB;
 inline constexpr uint64_t kMinWriteBufferSize = kMiB;
-inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxGatewayThreadCount = 256;
 
 // The file that a storage or metadata node keeps in its `data_dir`.

@@ -11,15 +11,14 @@
 namespace caldera {
 
 inline constexpr uint32_t kClusterFormatVersion = 1;
-inline constexpr uint32_t kMaxShardCount = 1024;
 
 Status validate_shard_count(uint32_t shard_count);
 
 // The replicated state of the cluster group.
 struct ClusterState {
-  std::string cluster_uuid;              // Empty before the bootstrap.
-  std::vector<proto::ShardInfo> shards;  // Element I is shard I + 1.
-  proto::ShardInfo cluster_group;
+  std::string cluster_uuid;                // Empty before the bootstrap.
+  std::vector<proto::GroupLayout> shards;  // Element I is shard I + 1.
+  proto::GroupLayout cluster_group;
   NodeRegistry nodes;
   ScheduleTable schedules;
   VolumeDirectory directory;

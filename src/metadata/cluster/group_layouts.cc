@@ -11,14 +11,14 @@ constexpr size_t kMaxVoterCount = 15;
 // Bounds the replicas that repeated changes leave behind in a group that never settles.
 constexpr int kMaxReplicaCount = 64;
 
-proto::ShardInfo* find_layout(ClusterState& state, uint32_t id) {
+proto::GroupLayout* find_layout(ClusterState& state, uint32_t id) {
   if (id == 0) {
     return &state.cluster_group;
   }
   return id <= state.shards.size() ? &state.shards[id - 1] : nullptr;
 }
 
-Status validate_voters(const proto::ShardInfo& request) {
+Status validate_voters(const proto::GroupLayout& request) {
   const auto& voters = request.replica_addresses();
   const size_t distinct_count = std::set(voters.begin(), voters.end()).size();
   if (voters.empty() || distinct_count > kMaxVoterCount ||
@@ -32,7 +32,8 @@ Status validate_voters(const proto::ShardInfo& request) {
 }
 
 // `current` has version 0 for a new shard.
-Result<proto::ShardInfo> make_next_layout(const proto::ShardInfo& current, proto::ShardInfo next) {
+Result<proto::GroupLayout> make_next_layout(const proto::GroupLayout& current,
+                                            proto::GroupLayout next) {
   RETURN_IF_ERROR(validate_voters(next));
   if (next.layout_version() == current.layout_version() &&
       get_voter_addresses(next) == get_voter_addresses(current)) {
@@ -70,7 +71,7 @@ void create_initial_layouts(ClusterState& state, const proto::ClusterCommand::Bo
   const auto& members = command.replica_addresses();
   state.shards.resize(command.shard_count());
   for (uint32_t id = 0; id <= command.shard_count(); ++id) {
-    proto::ShardInfo& layout = *find_layout(state, id);
+    proto::GroupLayout& layout = *find_layout(state, id);
     layout.set_id(id);
     layout.set_layout_version(1);
     for (int index = 0; index < members.size(); ++index) {
@@ -81,27 +82,27 @@ void create_initial_layouts(ClusterState& state, const proto::ClusterCommand::Bo
 }
 
 Status set_group_layouts(ClusterState& state, const proto::SetGroupLayoutsRequest& request) {
-  std::vector<proto::ShardInfo> layouts;
+  std::vector<proto::GroupLayout> layouts;
   uint32_t shard_count = state.shards.size();
-  for (const proto::ShardInfo& group : request.groups()) {
-    const proto::ShardInfo* const current = find_layout(state, group.id());
+  for (const proto::GroupLayout& group : request.groups()) {
+    const proto::GroupLayout* const current = find_layout(state, group.id());
     if (current == nullptr && group.id() != ++shard_count) {
       return make_error(ErrorCode::kInvalidArgument, "the new shard has identifier {}, expected {}",
                         group.id(), shard_count);
     }
     ASSIGN_OR_RETURN(layouts.emplace_back(),
-                     make_next_layout(current != nullptr ? *current : proto::ShardInfo(), group));
+                     make_next_layout(current != nullptr ? *current : proto::GroupLayout(), group));
   }
   RETURN_IF_ERROR(validate_shard_count(shard_count));
   state.shards.resize(shard_count);
-  for (proto::ShardInfo& layout : layouts) {
+  for (proto::GroupLayout& layout : layouts) {
     find_layout(state, layout.id())->Swap(&layout);
   }
   return {};
 }
 
 void settle_group(ClusterState& state, const proto::SettleGroupRequest& request) {
-  proto::ShardInfo* const layout = find_layout(state, request.id());
+  proto::GroupLayout* const layout = find_layout(state, request.id());
   if (layout == nullptr || layout->layout_version() != request.layout_version()) {
     return;
   }

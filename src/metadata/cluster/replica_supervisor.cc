@@ -30,7 +30,7 @@ Task<> transfer_to_first_working_voter(raft::Group& group, std::vector<std::stri
 Task<Status> check_groups_available(ClusterClient& cluster, const std::string& address) {
   const RetryOptions retry{.deadline = get_time() + kAvailabilityTimeout};
   CO_RETURN_IF_ERROR(co_await cluster.refresh_view(retry.deadline));
-  for (const proto::ShardInfo& layout : std::vector(cluster.get_group_layouts())) {
+  for (const proto::GroupLayout& layout : std::vector(cluster.get_group_layouts())) {
     if (layout.id() == 0 || !has_replica_at(layout, address) || !is_formed(layout)) {
       continue;
     }
@@ -47,7 +47,7 @@ Task<Status> ReplicaSupervisor::run() {
   while (true) {
     const uint64_t view_count = cluster_.get_view_count();
     bool is_changing = false;
-    for (const proto::ShardInfo& layout : std::vector(cluster_.get_group_layouts())) {
+    for (const proto::GroupLayout& layout : std::vector(cluster_.get_group_layouts())) {
       CO_RETURN_IF_ERROR(co_await follow_layout(layout));
       is_changing |= !layout.is_settled();
     }
@@ -57,7 +57,7 @@ Task<Status> ReplicaSupervisor::run() {
   }
 }
 
-Task<Status> ReplicaSupervisor::follow_layout(const proto::ShardInfo& layout) {
+Task<Status> ReplicaSupervisor::follow_layout(const proto::GroupLayout& layout) {
   const ShardId id(layout.id());
   raft::Group* const group = groups_.find_group(id);
   if (group == nullptr || !group->is_leader()) {
@@ -125,7 +125,7 @@ Task<> ReplicaSupervisor::return_leadership(raft::Group& group, ShardId id,
 
 Task<> ReplicaSupervisor::transfer_all_leadership() {
   TaskScope transfers;
-  for (const proto::ShardInfo& layout : cluster_.get_group_layouts()) {
+  for (const proto::GroupLayout& layout : cluster_.get_group_layouts()) {
     if (raft::Group* const group = groups_.find_group(ShardId(layout.id()))) {
       transfers.spawn(transfer_to_first_working_voter(*group, get_voter_addresses(layout)));
     }

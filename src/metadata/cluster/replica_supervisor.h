@@ -35,7 +35,7 @@ class ReplicaSupervisor {
   Task<> transfer_all_leadership();
 
  private:
-  Task<Status> follow_layout(const proto::ShardInfo& layout);
+  Task<Status> follow_layout(const proto::GroupLayout& layout);
   Task<> settle_group(raft::Group& group, ShardId id, raft::MembershipTarget target);
   Task<> return_leadership(raft::Group& group, ShardId id, Address preferred_leader);
 

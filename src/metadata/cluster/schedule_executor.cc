@@ -48,7 +48,7 @@ Task<Status> run_in_shard(ClusterClient& cluster, ShardId shard, const Schedule&
 
 Task<Status> attempt_run(const ClusterContext& context, const Schedule& schedule) {
   std::vector<Task<Status>> tasks;
-  for (const proto::ShardInfo& shard : context.get_state().shards) {
+  for (const proto::GroupLayout& shard : context.get_state().shards) {
     tasks.push_back(run_in_shard(context.cluster, ShardId(shard.id()), schedule));
   }
   CO_RETURN_IF_ERROR(co_await run_staggered(std::move(tasks)));

@@ -75,8 +75,8 @@ Result<proto::BatchResponse> rollback_volumes(ShardState& state,
                                               const proto::TargetsRequest& request);
 
 // snapshot_commands.cc
-Result<proto::CreateSnapshotsResponse> create_snapshots(
-    ShardState& state, const proto::CreateSnapshotsRequest& request);
+Result<proto::BatchResponse> create_snapshots(ShardState& state,
+                                              const proto::CreateSnapshotsRequest& request);
 Result<proto::BatchResponse> delete_snapshots(ShardState& state,
                                               const proto::TargetsRequest& request);
 Result<proto::CreateSnapshotSetResponse> create_snapshot_set(

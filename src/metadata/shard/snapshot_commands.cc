@@ -76,24 +76,21 @@ Result<const PinState*> pin_snapshot(ShardState& state,
 
 }  // namespace
 
-Result<proto::CreateSnapshotsResponse> create_snapshots(
-    ShardState& state, const proto::CreateSnapshotsRequest& request) {
+Result<proto::BatchResponse> create_snapshots(ShardState& state,
+                                              const proto::CreateSnapshotsRequest& request) {
   if (request.is_atomic()) {
     for (const proto::Target& target : request.targets()) {
       RETURN_IF_ERROR(check_new_snapshot(state, VolumeId(target.volume()), target.snapshot()));
     }
   }
-  proto::CreateSnapshotsResponse response;
-  for (const proto::Target& target : request.targets()) {
-    const VolumeId id(target.volume());
-    const Status status = check_new_snapshot(state, id, target.snapshot());
-    if (status) {
-      add_snapshot(state, id,
-                   {.name = target.snapshot(), .created_at_ms = request.created_at_ms()});
-    }
-    *response.add_statuses() = to_item_status(status);
-  }
-  return response;
+  return apply_batch(
+      state, request.targets(), [&](ShardState& modified, const auto& target) -> Status {
+        const VolumeId id(target.volume());
+        RETURN_IF_ERROR(check_new_snapshot(modified, id, target.snapshot()));
+        add_snapshot(modified, id,
+                     {.name = target.snapshot(), .created_at_ms = request.created_at_ms()});
+        return {};
+      });
 }
 
 Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
@@ -163,7 +160,7 @@ Result<proto::PinSnapshotsResponse> pin_snapshots(ShardState& state,
       result.set_size_bytes((*pin)->size_bytes);
       result.set_chain_depth(state.maps.get((*pin)->map).chain_depth);
     } else {
-      *result.mutable_status() = to_item_status(std::unexpected(pin.error()));
+      *result.mutable_status() = to_item_status(pin);
     }
   }
   return response;

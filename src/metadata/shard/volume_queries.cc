@@ -61,11 +61,6 @@ proto::SnapshotInfo describe_snapshot(const ShardState& state, VolumeId volume,
   return info;
 }
 
-template <typename T>
-proto::ItemStatus get_item_status(const Result<T>& result) {
-  return to_item_status(result ? Status() : std::unexpected(result.error()));
-}
-
 }  // namespace
 
 Result<proto::GetVolumesResponse> get_volumes(const ShardState& state,
@@ -73,7 +68,7 @@ Result<proto::GetVolumesResponse> get_volumes(const ShardState& state,
   proto::GetVolumesResponse response;
   for (const uint64_t id : request.volumes()) {
     const Result<const VolumeState*> volume = state.get_volume(VolumeId(id));
-    *response.add_statuses() = get_item_status(volume);
+    *response.add_statuses() = to_item_status(volume);
     *response.add_volumes() =
         volume ? describe_volume(state, VolumeId(id), **volume) : proto::VolumeInfo();
   }
@@ -85,7 +80,7 @@ Result<proto::GetSnapshotsResponse> get_snapshots(const ShardState& state,
   proto::GetSnapshotsResponse response;
   for (const proto::Target& target : request.targets()) {
     const Result<const SnapshotState*> snapshot = state.get_snapshot(target);
-    *response.add_statuses() = get_item_status(snapshot);
+    *response.add_statuses() = to_item_status(snapshot);
     *response.add_snapshots() =
         snapshot ? describe_snapshot(state, VolumeId(target.volume()), **snapshot)
                  : proto::SnapshotInfo();

@@ -238,7 +238,7 @@ TEST_F(ClusterStateTest, AbortedCreationLeavesNoVolume) {
   Command command;
   command.mutable_abort_operation()->set_request_id("1");
   *command.mutable_abort_operation()->mutable_reason() =
-      to_item_status(make_error(ErrorCode::kNotFound, "no snapshot"));
+      to_item_status(Status(make_error(ErrorCode::kNotFound, "no snapshot")));
   ASSERT_TRUE(apply_command(command));
   EXPECT_TRUE(has_error(run_operation(make_create("1", {"a"})), ErrorCode::kNotFound));
   EXPECT_TRUE(get_directory().get_volumes().empty());

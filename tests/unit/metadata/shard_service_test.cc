@@ -23,7 +23,7 @@ class FakeCluster {
   FakeCluster(Runtime runtime, const Address& address, const std::vector<Address>& members)
       : server_(runtime) {
     for (const ShardId shard : {kShard, kOtherShard}) {
-      proto::ShardInfo& info = *view.add_shards();
+      proto::GroupLayout& info = *view.add_shards();
       info.set_id(shard.value);
       for (const Address& member : members) {
         info.add_replica_addresses(format_address(member));

@@ -83,7 +83,7 @@ TEST_F(RpcTest, TransfersErrors) {
   ASSERT_TRUE(has_error(response, ErrorCode::kNotLeader));
   EXPECT_EQ(response.error().message, "not the leader");
   EXPECT_EQ(response.error().detail, "other:7000");
-  EXPECT_TRUE(has_error(user.run(start_call({999, "unknown"}, 0)), ErrorCode::kUnsupported));
+  EXPECT_TRUE(has_error(user.run(start_call({999}, 0)), ErrorCode::kUnsupported));
 }
 
 TEST_F(RpcTest, ReportsCounters) {

@@ -11,10 +11,10 @@ namespace caldera::rpc {
 
 using Message = proto::ErrorBody;
 
-inline constexpr Method<Message, Message> kEcho{10, "echo"};
-inline constexpr Method<Message, Message> kSleep{11, "sleep"};  // `code` is in milliseconds.
-inline constexpr Method<Message, Message> kFail{12, "fail"};
-inline constexpr Method<Message, void> kRecord{13, "record"};
+inline constexpr Method<Message, Message> kEcho{10};
+inline constexpr Method<Message, Message> kSleep{11};  // `code` is in milliseconds.
+inline constexpr Method<Message, Message> kFail{12};
+inline constexpr Method<Message, void> kRecord{13};
 
 inline Message make_message(uint32_t code, std::string text = {}) {
   Message message;

@@ -58,7 +58,7 @@ class FakeMetadata {
   proto::ClusterView get_view(const proto::GetClusterViewRequest& /*request*/) {
     proto::ClusterView view;
     for (const char* address : {"metadata:7000", "unreachable:7000"}) {
-      proto::ShardInfo& shard = *view.add_shards();
+      proto::GroupLayout& shard = *view.add_shards();
       shard.set_id(view.shards_size());
       shard.add_replica_addresses(address);
     }

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/scope_exit.h"
+#include "blockmap/overlay.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera {
@@ -12,58 +13,6 @@ namespace {
 constexpr Version kHeadVersion(std::numeric_limits<uint64_t>::max());
 constexpr Duration kRetryStep = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
-
-struct BlockInterval {
-  uint64_t first_block;
-  uint64_t end_block;
-};
-
-// Returns the smallest interval that holds every block of `interval` that `locations` lack.
-// `locations` are ascending, disjoint and within `interval`.
-BlockInterval find_uncovered_interval(BlockInterval interval, const LocationList& locations) {
-  for (const Location& location : locations) {
-    if (location.entry.first_block != interval.first_block) {
-      break;
-    }
-    interval.first_block = location.entry.get_end_block();
-  }
-  for (auto location = locations.rbegin();
-       interval.first_block < interval.end_block && location != locations.rend() &&
-       location->entry.get_end_block() == interval.end_block;
-       ++location) {
-    interval.end_block = location->entry.first_block;
-  }
-  return interval;
-}
-
-// Adds to `upper` the parts of `lower` that it does not cover. Both are ascending and disjoint.
-void fill_gaps(LocationList& upper, LocationList lower) {
-  if (upper.empty()) {
-    upper = std::move(lower);
-    return;
-  }
-  LocationList merged;
-  auto next_upper = upper.begin();
-  uint64_t covered_end = 0;
-  for (const Location& location : lower) {
-    const uint64_t end_block = location.entry.get_end_block();
-    for (covered_end = std::max(covered_end, location.entry.first_block);
-         covered_end < end_block;) {
-      const uint64_t upper_first =
-          next_upper == upper.end() ? end_block : next_upper->entry.first_block;
-      if (upper_first <= covered_end) {
-        covered_end = std::max(covered_end, next_upper->entry.get_end_block());
-        merged.push_back(std::move(*next_upper++));
-      } else {
-        merged.push_back(location);
-        merged.back().entry = location.entry.get_overlap(covered_end, upper_first);
-        covered_end = merged.back().entry.get_end_block();
-      }
-    }
-  }
-  std::move(next_upper, upper.end(), std::back_inserter(merged));
-  upper = std::move(merged);
-}
 
 }  // namespace
 
@@ -214,32 +163,34 @@ Task<Status> MapView::resolve(uint64_t first_block, uint64_t end_block, Location
   // The tail comes first: a destage only moves entries from it to the runs, so none is missed.
   tail_.find_locations(first_block, end_block, locations);
   BlockInterval gap = find_uncovered_interval({first_block, end_block}, locations);
-  if (gap.first_block < gap.end_block) {
-    LocationList lower;
+  if (!gap.empty()) {
+    LocationList older_locations;
     const bool had_parent = parent_reference_.has_value();
-    CO_RETURN_IF_ERROR(co_await resolve_in_runs(gap.first_block, gap.end_block, lower));
+    CO_RETURN_IF_ERROR(co_await resolve_in_runs(gap.first_block, gap.end_block, older_locations));
     if (had_parent && !parent_reference_) {
       co_return make_error(ErrorCode::kUnavailable, "map {}.{} was flattened during a lookup",
                            reference_.shard, reference_.map);
     }
-    fill_gaps(locations, std::move(lower));
+    fill_gaps(locations, std::move(older_locations));
     gap = find_uncovered_interval({first_block, end_block}, locations);
   }
-  if (gap.first_block < gap.end_block) {
-    LocationList lower;
+  if (!gap.empty()) {
+    LocationList older_locations;
     if (parent_reference_) {
       if (!parent_) {
         CO_ASSIGN_OR_RETURN(parent_, co_await load_snapshot(context_, *parent_reference_));
       }
-      CO_RETURN_IF_ERROR(co_await parent_->resolve(gap.first_block, gap.end_block, lower));
-      for (Location& location : lower) {
+      CO_RETURN_IF_ERROR(
+          co_await parent_->resolve(gap.first_block, gap.end_block, older_locations));
+      for (Location& location : older_locations) {
         ++location.ancestor_depth;
       }
     } else {
       const auto block_count = static_cast<uint32_t>(gap.end_block - gap.first_block);
-      lower.push_back({.entry = {.first_block = gap.first_block, .block_count = block_count}});
+      older_locations.push_back(
+          {.entry = {.first_block = gap.first_block, .block_count = block_count}});
     }
-    fill_gaps(locations, std::move(lower));
+    fill_gaps(locations, std::move(older_locations));
   }
   co_return Status();
 }

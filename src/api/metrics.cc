@@ -17,8 +17,6 @@ using management::Health;
 using management::NodeInfo;
 using management::NodeRole;
 
-constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kMetadata, NodeRole::kGateway,
-                            NodeRole::kWorker};
 constexpr std::array kNbdOperations{"read", "write", "zero"};
 
 void add_gauge(MetricWriter& writer, std::string_view name, std::string_view help, double value,
@@ -134,7 +132,7 @@ Task<Result<std::string>> collect_metrics(management::Context context,
   const auto is_selected = [&](NodeRole candidate) {
     return !role || *role == management::format_node_role(candidate);
   };
-  if (std::ranges::none_of(kRoles, is_selected)) {
+  if (std::ranges::none_of(management::kAllRoles, is_selected)) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "role is {:?}, expected storage, metadata, gateway or worker", *role);
   }

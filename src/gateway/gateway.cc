@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "gateway/group_forwarding.h"
-#include "protocol/cluster_methods.h"
 
 namespace caldera {
 namespace {
@@ -50,14 +49,7 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
   request.set_requires_nbd_tls(options_.start_forwarding_tls != nullptr);
   request.set_group(options_.group.name);
   request.set_group_address(options_.group.address);
-  while (true) {
-    if (const auto result =
-            co_await cluster_.get_cluster_group().call(methods::kServiceHeartbeat, request);
-        !result) {
-      log_warning("heartbeat refused: {}", result.error());
-    }
-    co_await sleep_for(kHeartbeatInterval);
-  }
+  return cluster_.send_service_heartbeats(std::move(request), kHeartbeatInterval);
 }
 
 Task<> Gateway::stop() {

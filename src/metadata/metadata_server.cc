@@ -7,7 +7,6 @@
 #include "metadata/cluster/replica_supervisor.h"
 #include "metadata/shard_server.h"
 #include "protocol/cluster_management_methods.h"
-#include "protocol/cluster_methods.h"
 #include "rpc/server.h"
 
 namespace caldera {
@@ -136,14 +135,8 @@ class MetadataNode {
     request.set_raft_address(format_address(options_.address));
     request.set_host(options_.host);
     request.set_rack(options_.rack);
-    while (true) {
-      if (const auto response =
-              co_await cluster_.get_cluster_group().call(methods::kServiceHeartbeat, request);
-          !response) {
-        log_warning("heartbeat rejected: error={}", response.error());
-      }
-      co_await sleep_for(options_.cluster.heartbeat_interval);
-    }
+    return cluster_.send_service_heartbeats(std::move(request),
+                                            options_.cluster.heartbeat_interval);
   }
 
   Task<Result<proto::GroupHealth>> get_group_health(ShardId shard) {

@@ -36,6 +36,17 @@ Task<Status> ClusterClient::refresh_view(Instant deadline) {
   co_return Status();
 }
 
+Task<> ClusterClient::send_service_heartbeats(proto::ServiceHeartbeatRequest request,
+                                              Duration interval) {
+  while (true) {
+    if (const auto response = co_await cluster_group_.call(methods::kServiceHeartbeat, request);
+        !response) {
+      log_warning("heartbeat rejected: name={}: {}", request.name(), response.error());
+    }
+    co_await sleep_for(interval);
+  }
+}
+
 std::vector<ShardId> ClusterClient::get_shards() const {
   std::vector<ShardId> shards;
   shards.reserve(shards_.size());

@@ -42,6 +42,9 @@ class ClusterClient {
   // Resumes when the next view has been loaded, or at `deadline`.
   WaitQueue::Awaiter wait_for_view(Instant deadline) { return view_changed_.wait_until(deadline); }
 
+  // Registers a gateway, a worker or a metadata node, and reports it as running until cancelled.
+  Task<> send_service_heartbeats(proto::ServiceHeartbeatRequest request, Duration interval);
+
   std::vector<ShardId> get_shards() const;
 
   // Both are empty before the first view. The cluster group's layout precedes those of the shards.

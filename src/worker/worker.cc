@@ -9,7 +9,6 @@
 #include "blockmap/destage.h"
 #include "chunk/chunk_repair.h"
 #include "chunk/fragment_mask.h"
-#include "protocol/cluster_methods.h"
 #include "protocol/shard_methods.h"
 #include "runtime/semaphore.h"
 #include "worker/compaction.h"
@@ -87,15 +86,7 @@ class Worker final : public JobExecutor {
     request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
     request.set_name(options_.name);
     request.set_rpc_address(options_.rpc_address);
-    while (true) {
-      const Instant next_time = get_time() + options_.heartbeat_interval;
-      if (const auto response =
-              co_await cluster_.get_cluster_group().call(methods::kServiceHeartbeat, request);
-          !response) {
-        log_warning("heartbeat rejected: worker={}: {}", options_.name, response.error());
-      }
-      co_await sleep_until(next_time);
-    }
+    return cluster_.send_service_heartbeats(std::move(request), options_.heartbeat_interval);
   }
 
   Task<> serve_shard(ShardId shard) {

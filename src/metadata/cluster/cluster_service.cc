@@ -38,19 +38,29 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kStorageHeartbeat, &ClusterService::record_storage_heartbeat);
   add_handler(methods::kServiceHeartbeat, &ClusterService::record_service_heartbeat);
   add_handler(methods::kGetMembership, &ClusterService::get_membership);
-  add_handler(methods::kDrainNodes, &ClusterService::drain_nodes);
-  add_handler(methods::kCancelDrain, &ClusterService::cancel_drain);
   add_handler(methods::kSetMaintenance, &ClusterService::set_maintenance);
-  add_handler(methods::kSetRebalance, &ClusterService::set_rebalance);
   add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes);
-  add_handler(methods::kSetGroupLayouts, &ClusterService::set_group_layouts);
-  add_handler(methods::kSettleGroup, &ClusterService::settle_group);
   add_handler(methods::kSetSchedule, &ClusterService::set_schedule);
-  add_handler(methods::kDeleteSchedule, &ClusterService::delete_schedule);
   add_handler(methods::kListSchedules, &ClusterService::list_schedules);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
   add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
+
+  // These requests are proposed unchanged, as the field of a command that `get_field` returns.
+  const auto add_command = [&]<typename Method>(Method method, auto get_field) {
+    server.handle(method, [this, get_field](typename Method::Request request) {
+      Command command;
+      *(command.*get_field)() = std::move(request);
+      return propose_command(std::move(command));
+    });
+  };
+  add_command(methods::kDrainNodes, &Command::mutable_drain_nodes);
+  add_command(methods::kCancelDrain, &Command::mutable_cancel_drain);
+  add_command(methods::kSetRebalance, &Command::mutable_set_rebalance);
+  add_command(methods::kSetGroupLayouts, &Command::mutable_set_group_layouts);
+  add_command(methods::kSettleGroup, &Command::mutable_settle_group);
+  add_command(methods::kDeleteSchedule, &Command::mutable_delete_schedule);
+
   tasks_.spawn(follow_leadership());
 }
 
@@ -196,28 +206,10 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
   co_return membership;
 }
 
-Task<Result<proto::Empty>> ClusterService::drain_nodes(proto::DrainNodesRequest request) {
-  Command command;
-  *command.mutable_drain_nodes() = std::move(request);
-  return propose_command(std::move(command));
-}
-
-Task<Result<proto::Empty>> ClusterService::cancel_drain(proto::CancelDrainRequest request) {
-  Command command;
-  *command.mutable_cancel_drain() = std::move(request);
-  return propose_command(std::move(command));
-}
-
 Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenanceRequest request) {
   Command command;
   *command.mutable_set_maintenance()->mutable_request() = std::move(request);
   command.mutable_set_maintenance()->set_time(get_wall_time().time_since_epoch() / 1s);
-  return propose_command(std::move(command));
-}
-
-Task<Result<proto::Empty>> ClusterService::set_rebalance(proto::SetRebalanceRequest request) {
-  Command command;
-  *command.mutable_set_rebalance() = std::move(request);
   return propose_command(std::move(command));
 }
 
@@ -238,13 +230,6 @@ Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesReques
   co_return co_await propose_command(std::move(command));
 }
 
-Task<Result<proto::Empty>> ClusterService::set_group_layouts(
-    proto::SetGroupLayoutsRequest request) {
-  Command command;
-  *command.mutable_set_group_layouts() = std::move(request);
-  return propose_command(std::move(command));
-}
-
 Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
     proto::RecordAttemptRequest request) {
   Command command;
@@ -257,21 +242,9 @@ Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
   co_return *record;
 }
 
-Task<Result<proto::Empty>> ClusterService::settle_group(proto::SettleGroupRequest request) {
-  Command command;
-  *command.mutable_settle_group() = std::move(request);
-  return propose_command(std::move(command));
-}
-
 Task<Result<proto::Empty>> ClusterService::set_schedule(proto::SnapshotSchedule::Settings request) {
   CO_ASSIGN_OR_RETURN(Command command, make_set_schedule_command(request));
   co_return co_await propose_command(std::move(command));
-}
-
-Task<Result<proto::Empty>> ClusterService::delete_schedule(proto::DeleteScheduleRequest request) {
-  Command command;
-  *command.mutable_delete_schedule() = std::move(request);
-  return propose_command(std::move(command));
 }
 
 Task<Result<proto::ScheduleList>> ClusterService::list_schedules(proto::Empty /*request*/) {

@@ -35,16 +35,10 @@ class ClusterService {
   Task<Result<proto::Empty>> record_storage_heartbeat(proto::StorageHeartbeatRequest request);
   Task<Result<proto::Empty>> record_service_heartbeat(proto::ServiceHeartbeatRequest request);
   Task<Result<proto::Membership>> get_membership(proto::GetMembershipRequest request);
-  Task<Result<proto::Empty>> drain_nodes(proto::DrainNodesRequest request);
-  Task<Result<proto::Empty>> cancel_drain(proto::CancelDrainRequest request);
   Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);
-  Task<Result<proto::Empty>> set_rebalance(proto::SetRebalanceRequest request);
   Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);
-  Task<Result<proto::Empty>> set_group_layouts(proto::SetGroupLayoutsRequest request);
-  Task<Result<proto::Empty>> settle_group(proto::SettleGroupRequest request);
   Task<Result<proto::Empty>> set_schedule(proto::SnapshotSchedule::Settings request);
-  Task<Result<proto::Empty>> delete_schedule(proto::DeleteScheduleRequest request);
   Task<Result<proto::ScheduleList>> list_schedules(proto::Empty request);
   Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
   Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);

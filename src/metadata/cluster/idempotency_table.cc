@@ -4,25 +4,20 @@
 
 namespace caldera {
 
-const proto::IdempotencyRecord* IdempotencyTable::find_record(const std::string& key) const {
-  const auto position = serials_.find(key);
-  return position == serials_.end() ? nullptr : &records_[position->second - first_serial_];
-}
-
 Status IdempotencyTable::record_attempt(const proto::RecordAttemptRequest& request) {
   if (request.key().empty() || request.ByteSizeLong() > kMaxAttemptRecordSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an attempt needs a key and at most {} bytes: key_size={} size={}",
                       kMaxAttemptRecordSize, request.key().size(), request.ByteSizeLong());
   }
-  if (!serials_.contains(request.key())) {
+  if (find_record(request.key()) == nullptr) {
     proto::IdempotencyRecord record;
     record.set_key(request.key());
     record.set_fingerprint(request.fingerprint());
     record.set_first_attempt(request.attempt());
     add_record(std::move(record));
   }
-  proto::IdempotencyRecord& record = records_[serials_.at(request.key()) - first_serial_];
+  proto::IdempotencyRecord& record = *records_.find_mutable(request.key());
   if (record.fingerprint() != request.fingerprint()) {
     return make_error(ErrorCode::kConflict, "idempotency key {:?} was used for another request",
                       request.key());
@@ -37,16 +32,6 @@ Status IdempotencyTable::record_attempt(const proto::RecordAttemptRequest& reque
     *record.mutable_response() = request.response();
   }
   return {};
-}
-
-void IdempotencyTable::add_record(proto::IdempotencyRecord record) {
-  serials_.emplace(record.key(), first_serial_ + records_.size());
-  records_.push_back(std::move(record));
-  if (records_.size() > kMaxRecordCount) {
-    serials_.erase(records_.front().key());
-    records_.pop_front();
-    ++first_serial_;
-  }
 }
 
 }  // namespace caldera

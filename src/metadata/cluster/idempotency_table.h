@@ -3,8 +3,8 @@
 #include <deque>
 #include <string>
 
-#include "base/hash_map.h"
 #include "base/result.h"
+#include "metadata/cluster/fifo_table.h"
 #include "protocol/idempotency.pb.h"
 
 namespace caldera {
@@ -15,21 +15,21 @@ class IdempotencyTable {
   static constexpr size_t kMaxRecordCount = 16384;
 
   // Oldest first.
-  const std::deque<proto::IdempotencyRecord>& get_records() const { return records_; }
+  const std::deque<proto::IdempotencyRecord>& get_records() const { return records_.get_values(); }
 
   // Returns nullptr if `key` is unknown or was evicted.
-  const proto::IdempotencyRecord* find_record(const std::string& key) const;
+  const proto::IdempotencyRecord* find_record(const std::string& key) const {
+    return records_.find(key);
+  }
 
   // Fails, with no effect, with kInvalidArgument or kConflict.
   Status record_attempt(const proto::RecordAttemptRequest& request);
 
   // Adds a record with a new key, and evicts the oldest one if the table is full.
-  void add_record(proto::IdempotencyRecord record);
+  void add_record(proto::IdempotencyRecord record) { records_.add_value(std::move(record)); }
 
  private:
-  std::deque<proto::IdempotencyRecord> records_;
-  HashMap<std::string, uint64_t> serials_;  // By key.
-  uint64_t first_serial_ = 0;               // Of records_.front().
+  FifoTable<proto::IdempotencyRecord, &proto::IdempotencyRecord::key, kMaxRecordCount> records_;
 };
 
 }  // namespace caldera

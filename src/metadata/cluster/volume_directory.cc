@@ -74,10 +74,8 @@ VolumeLocation from_proto(const proto::VolumeLocation& message) {
 bool is_creation(const Request& request) { return request.has_create() || request.has_clone(); }
 
 const proto::ItemStatus* VolumeDirectory::find_outcome(const std::string& request_id) const {
-  const auto position = outcome_serials_.find(request_id);
-  return position == outcome_serials_.end()
-             ? nullptr
-             : &outcomes_[position->second - first_outcome_serial_].status();
+  const Outcome* const outcome = outcomes_.find(request_id);
+  return outcome == nullptr ? nullptr : &outcome->status();
 }
 
 VolumeId VolumeDirectory::get_creation_watermark() const {
@@ -235,15 +233,10 @@ void VolumeDirectory::remove_volume(const std::string& name) {
 }
 
 void VolumeDirectory::add_outcome(const std::string& request_id, const proto::ItemStatus& status) {
-  outcome_serials_.emplace(request_id, first_outcome_serial_ + outcomes_.size());
-  Outcome& outcome = outcomes_.emplace_back();
+  Outcome outcome;
   outcome.set_request_id(request_id);
   *outcome.mutable_status() = status;
-  if (outcomes_.size() > kMaxOutcomeCount) {
-    outcome_serials_.erase(outcomes_.front().request_id());
-    outcomes_.pop_front();
-    ++first_outcome_serial_;
-  }
+  outcomes_.add_value(std::move(outcome));
 }
 
 void VolumeDirectory::save_header(proto::ClusterCheckpointPiece::Header& header) const {
@@ -263,7 +256,7 @@ void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) 
     add_operation(operation);
   }
   for (const Outcome& outcome : piece.outcomes()) {
-    add_outcome(outcome.request_id(), outcome.status());
+    outcomes_.add_value(outcome);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "base/hash_map.h"
 #include "base/result.h"
 #include "metadata/cluster/cluster_state.pb.h"
+#include "metadata/cluster/fifo_table.h"
 #include "protocol/identifiers.h"
 
 namespace caldera {
@@ -41,7 +42,7 @@ class VolumeDirectory {
   }
 
   // Oldest first.
-  const std::deque<Outcome>& get_outcomes() const { return outcomes_; }
+  const std::deque<Outcome>& get_outcomes() const { return outcomes_.get_values(); }
 
   // Returns nullptr unless the request has ended.
   const proto::ItemStatus* find_outcome(const std::string& request_id) const;
@@ -72,15 +73,13 @@ class VolumeDirectory {
 
   std::map<std::string, VolumeLocation> volumes_;
   std::map<std::string, proto::VolumeOperation> operations_;
-  std::deque<Outcome> outcomes_;
+  FifoTable<Outcome, &Outcome::request_id, kMaxOutcomeCount> outcomes_;
   VolumeId last_volume_;
   ShardId filling_shard_{1};  // Where the last volume was created.
 
   // Derived from the members above.
   HashSet<std::string> locked_names_;
   std::map<ShardId, uint64_t> volume_counts_;  // Including the volumes that are being created.
-  HashMap<std::string, uint64_t> outcome_serials_;
-  uint64_t first_outcome_serial_ = 0;  // Of outcomes_.front().
 };
 
 // Whether `request` creates or clones volumes.

@@ -49,7 +49,7 @@ Task<> LeaseTracker::run_expiry_loop() {
   while (is_term_current()) {
     for (auto& [session, request] : take_expired_holds()) {
       request.set_session(session.value);
-      tasks_.spawn(propose_expiry(std::move(request)));
+      tasks_.spawn(propose_with_retries(commands::kExpireHolds, std::move(request)));
     }
     co_await hold_revoked_.wait_until(expiry_times_.empty() ? Instant::max()
                                                             : expiry_times_.begin()->first);
@@ -67,12 +67,6 @@ std::map<SessionId, proto::shard_log::ExpireHolds> LeaseTracker::take_expired_ho
     }
   }
   return requests;
-}
-
-Task<> LeaseTracker::propose_expiry(proto::shard_log::ExpireHolds request) {
-  while (is_term_current() && !co_await replica_.propose(commands::kExpireHolds, request)) {
-    co_await sleep_for(options_.maintenance_interval);
-  }
 }
 
 Task<> LeaseTracker::run_timeout_loop() {
@@ -99,15 +93,17 @@ Task<> LeaseTracker::run_timeout_loop() {
       }
     }
     for (const SessionId id : silent_sessions) {
-      tasks_.spawn(propose_close(id));
+      proto::CloseSessionRequest request;
+      request.set_session(id.value);
+      tasks_.spawn(propose_with_retries(commands::kCloseSession, request));
     }
   }
 }
 
-Task<> LeaseTracker::propose_close(SessionId session) {
-  proto::CloseSessionRequest request;
-  request.set_session(session.value);
-  while (is_term_current() && !co_await replica_.propose(commands::kCloseSession, request)) {
+template <typename Request>
+Task<> LeaseTracker::propose_with_retries(commands::Command<Request, proto::Empty> command,
+                                          Request request) {
+  while (is_term_current() && !co_await replica_.propose(command, request)) {
     co_await sleep_for(options_.maintenance_interval);
   }
 }

@@ -47,8 +47,10 @@ class LeaseTracker {
   Task<> run_expiry_loop();
   Task<> run_timeout_loop();
   std::map<SessionId, proto::shard_log::ExpireHolds> take_expired_holds();
-  Task<> propose_expiry(proto::shard_log::ExpireHolds request);
-  Task<> propose_close(SessionId session);
+
+  // Repeats the proposal until it succeeds or this term ends.
+  template <typename Request>
+  Task<> propose_with_retries(commands::Command<Request, proto::Empty> command, Request request);
 
   // The timers of this term say nothing about the leases of a later one.
   bool is_term_current() const { return replica_.get_leader_term() == term_; }

@@ -3,6 +3,8 @@
 #include <array>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <sstream>
 
 #include "base/counters.h"
 #include "base/log.h"
@@ -19,27 +21,23 @@ constexpr Duration kCloseTimeout = 1s;
 
 const Counter kConnectionsRejected("api_connections_rejected");
 
-// Responses may hold secrets, and the dashboard needs nothing from other origins.
-constexpr std::string_view kCommonHeaders =
-    "Cache-Control: no-store\r\n"
-    "Content-Security-Policy: default-src 'self'; img-src data:; form-action 'none'; "
-    "frame-ancestors 'none'\r\n"
-    "X-Content-Type-Options: nosniff\r\n";
-
 std::string format_header(const HttpResponse& response, bool keeps_alive) {
-  const auto status = std::to_underlying(response.status);
-  std::string text =
-      fmt::format("HTTP/1.1 {} {}\r\n{}Connection: {}\r\n", status,
-                  std::string_view(http::obsolete_reason(http::int_to_status(status))),
-                  kCommonHeaders, keeps_alive ? "keep-alive" : "close");
+  http::response_header<> header;
+  header.result(std::to_underlying(response.status));
+  header.set(http::field::connection, keeps_alive ? "keep-alive" : "close");
+  // Responses may hold secrets, and the dashboard needs nothing from other origins.
+  header.set(http::field::cache_control, "no-store");
+  header.set("Content-Security-Policy",
+             "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'");
+  header.set("X-Content-Type-Options", "nosniff");
   if (response.status != HttpStatus::kNoContent) {
-    text += fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n", response.content_type,
-                        response.body.size());
+    header.set(http::field::content_type, response.content_type);
+    header.set(http::field::content_length, std::to_string(response.body.size()));
   }
   for (const auto& [name, value] : response.headers) {
-    text += fmt::format("{}: {}\r\n", name, value);
+    header.set(name, value);
   }
-  return text + "\r\n";
+  return (std::ostringstream() << header).str();
 }
 
 class Connection {
@@ -129,7 +127,7 @@ class Connection {
     if (is_sent && !keeps_alive) {
       co_await stream_.close_gracefully(kCloseTimeout);
     }
-    co_return is_sent&& keeps_alive;
+    co_return is_sent.has_value() && keeps_alive;
   }
 
   Task<Status> flush_output() {

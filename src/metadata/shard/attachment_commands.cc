@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include <algorithm>
 
 #include "metadata/shard/commands.h"
@@ -9,14 +11,7 @@ namespace {
 
 // Takes the same time wherever the first difference is.
 bool are_secrets_equal(std::string_view left, std::string_view right) {
-  if (left.size() != right.size()) {
-    return false;
-  }
-  int difference = 0;
-  for (size_t index = 0; index < left.size(); ++index) {
-    difference |= left[index] ^ right[index];
-  }
-  return difference == 0;
+  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
 // Returns the field that names the attachment of `target`.

@@ -7,7 +7,7 @@
 #include "api/routes.h"
 #include "management/activity_json.h"
 #include "management/flatten.h"
-#include "management/node_json.h"
+#include "management/json.h"
 
 namespace caldera::api::handlers {
 namespace {

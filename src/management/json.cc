@@ -8,6 +8,12 @@ Json make_attachment_json(const Attachment& attachment) {
   return {{"name", attachment.name}, {"gateway", attachment.gateway}, {"uri", attachment.uri}};
 }
 
+Json make_drain_json(const DrainProgress& drain) {
+  return {{"name", drain.name},
+          {"state", format_node_state(drain.state)},
+          {"fragment_count", drain.fragment_count}};
+}
+
 Json make_group_json(const GroupInfo& group) {
   return {{"name", group.name},
           {"leader", to_json_or_null(group.leader)},
@@ -37,6 +43,14 @@ Json make_node_json(const NodeInfo& node) {
           {"capacity_bytes", node.capacity_bytes},
           {"used_bytes", node.used_bytes},
           {"maintenance_until", to_json_or_null(node.maintenance_end_time.transform(format_time))}};
+}
+
+Json make_rebalance_json(const RebalanceStatus& status) {
+  return {{"running", status.is_running},
+          {"imbalance_bytes", status.imbalance_bytes},
+          {"exposed_chunk_count", status.exposed_chunk_count},
+          {"min_used_fraction", status.min_used_fraction},
+          {"max_used_fraction", status.max_used_fraction}};
 }
 
 Json make_schedule_json(const ScheduleInfo& schedule) {
@@ -71,6 +85,13 @@ Json make_status_json(const ClusterStatus& status) {
           {"tolerated_metadata_failure_count", status.tolerated_metadata_failure_count},
           {"problems", status.problems},
           {"warnings", status.warnings}};
+}
+
+Json make_stop_assessment_json(const StopAssessment& assessment) {
+  return {{"safe", assessment.is_safe()},
+          {"nodes", assessment.names},
+          {"problems", assessment.problems},
+          {"warnings", assessment.warnings}};
 }
 
 Json make_volume_json(const VolumeInfo& volume) {

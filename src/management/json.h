@@ -6,7 +6,10 @@
 #include <string>
 
 #include "management/attachments.h"
+#include "management/drain.h"
+#include "management/maintenance.h"
 #include "management/metadata_groups.h"
+#include "management/rebalance.h"
 #include "management/schedules.h"
 #include "management/snapshots.h"
 #include "management/status.h"
@@ -17,12 +20,15 @@ namespace caldera::management {
 using Json = nlohmann::ordered_json;
 
 Json make_attachment_json(const Attachment& attachment);
+Json make_drain_json(const DrainProgress& drain);
 Json make_group_json(const GroupInfo& group);
 Json make_metadata_node_json(const MetadataNodeInfo& node);
 Json make_node_json(const NodeInfo& node);
+Json make_rebalance_json(const RebalanceStatus& status);
 Json make_schedule_json(const ScheduleInfo& schedule);
 Json make_snapshot_json(const SnapshotInfo& snapshot);
 Json make_status_json(const ClusterStatus& status);
+Json make_stop_assessment_json(const StopAssessment& assessment);
 Json make_volume_json(const VolumeInfo& volume);
 
 // Describes the result of create_snapshot_of_all_volumes().

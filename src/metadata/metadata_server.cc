@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "metadata/cluster/cluster_service.h"
+#include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/replica_supervisor.h"
 #include "metadata/shard_server.h"
 #include "protocol/cluster_management_methods.h"

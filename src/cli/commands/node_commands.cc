@@ -3,7 +3,7 @@
 #include "cli/commands/reports.h"
 #include "cli/duration.h"
 #include "cli/size.h"
-#include "management/node_json.h"
+#include "management/json.h"
 
 namespace caldera::cli {
 namespace {

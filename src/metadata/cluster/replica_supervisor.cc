@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kChangeInterval = 50ms;
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kCallTimeout = 1s;
-constexpr Duration kAvailabilityTimeout = 10s;
 
 bool is_working_voter(const raft::GroupStatus& status, const Address& address) {
   const auto member = std::ranges::find(status.members, address, &raft::MemberStatus::address);
@@ -25,20 +24,6 @@ Task<> transfer_to_first_working_voter(raft::Group& group, std::vector<std::stri
       std::ignore = co_await group.transfer_leadership(voter);
     }
   }
-}
-
-Task<Status> check_groups_available(ClusterClient& cluster, const std::string& address) {
-  const RetryOptions retry{.deadline = get_time() + kAvailabilityTimeout};
-  CO_RETURN_IF_ERROR(co_await cluster.refresh_view(retry.deadline));
-  for (const proto::GroupLayout& layout : std::vector(cluster.get_group_layouts())) {
-    if (layout.id() == 0 || !has_replica_at(layout, address) || !is_formed(layout)) {
-      continue;
-    }
-    if (!co_await cluster.call_shard(ShardId(layout.id()), methods::kGetGroupHealth, {}, retry)) {
-      co_return make_error(ErrorCode::kUnavailable, "shard {} has no quorum", layout.id());
-    }
-  }
-  co_return Status();
 }
 
 }  // namespace
@@ -131,18 +116,6 @@ Task<> ReplicaSupervisor::transfer_all_leadership() {
     }
   }
   co_await transfers.join();
-}
-
-Task<> wait_until_groups_available(ClusterClient& cluster, Address address) {
-  while (true) {
-    const Status status = co_await check_groups_available(cluster, format_address(address));
-    if (status) {
-      co_return;
-    }
-    log_error("the damaged disk is kept, because it may hold the last copy of a group: error={}",
-              status.error());
-    co_await sleep_for(kIdleInterval);
-  }
 }
 
 }  // namespace caldera

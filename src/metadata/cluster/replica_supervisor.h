@@ -47,8 +47,4 @@ class ReplicaSupervisor {
   std::map<ShardId, Instant> preferred_leader_times_;
 };
 
-// Resumes once each group that has a replica at `address` has a quorum. No process may listen
-// there.
-Task<> wait_until_groups_available(ClusterClient& cluster, Address address);
-
 }  // namespace caldera

@@ -27,7 +27,7 @@ class LruCache {
 
   void insert(const Key& key, Value value, size_t weight = 1) {
     erase(key);
-    make_room(weight);
+    evict_until_fits(weight);
     entries_.push_front({key, std::move(value), weight});
     index_.emplace(key, entries_.begin());
     total_weight_ += weight;
@@ -43,7 +43,7 @@ class LruCache {
 
   void set_capacity(size_t capacity) {
     capacity_ = capacity;
-    make_room(0);
+    evict_until_fits(0);
   }
 
   size_t size() const { return index_.size(); }
@@ -55,7 +55,7 @@ class LruCache {
     size_t weight;
   };
 
-  void make_room(size_t weight) {
+  void evict_until_fits(size_t weight) {
     while (!entries_.empty() && total_weight_ + weight > capacity_) {
       erase(entries_.back().key);
     }

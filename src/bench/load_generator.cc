@@ -89,9 +89,10 @@ Task<> LoadGenerator::transfer_remaining_blocks(Volume& volume, nbd::Command com
     const uint64_t offset = volume.next_offset;
     const uint32_t length = std::min<uint64_t>(kTransferRequestSize, volume.size - offset);
     volume.next_offset += length;
-    record_status(volume, co_await (command == nbd::Command::kRead
-                                        ? read(volume, offset, length, get_time())
-                                        : write(volume, command, offset, length, get_time())));
+    record_status(volume,
+                  co_await (command == nbd::Command::kRead
+                                ? read_range(volume, offset, length, get_time())
+                                : write_range(volume, command, offset, length, get_time())));
   }
 }
 
@@ -137,33 +138,33 @@ Task<> LoadGenerator::run_operation(Volume& volume, Instant send_time) {
 
   const double choice = runtime_.random.draw_fraction();
   if (choice >= workload_.write_fraction + workload_.discard_fraction) {
-    record_status(volume, co_await read(volume, offset, length, send_time));
+    record_status(volume, co_await read_range(volume, offset, length, send_time));
     co_return;
   }
   const auto command =
       choice < workload_.write_fraction ? nbd::Command::kWrite : nbd::Command::kWriteZeroes;
-  record_status(volume, co_await write(volume, command, offset, length, send_time));
-  record(&Latencies::writes, statistics_.written_bytes, length, send_time);
+  record_status(volume, co_await write_range(volume, command, offset, length, send_time));
+  record_request(&Latencies::writes, statistics_.written_bytes, length, send_time);
   if (workload_.flush_interval != 0 && ++volume.write_count % workload_.flush_interval == 0) {
-    record_status(volume, co_await flush(volume));
+    record_status(volume, co_await flush_volume(volume));
     statistics_.flush_count += send_time >= measurement_start_ ? 1 : 0;
   }
 }
 
-Task<Status> LoadGenerator::read(Volume& volume, uint64_t offset, uint32_t length,
-                                 Instant send_time) {
+Task<Status> LoadGenerator::read_range(Volume& volume, uint64_t offset, uint32_t length,
+                                       Instant send_time) {
   const Verifier::Bounds bounds = volume.verifier.begin_read(offset, length);
   CO_ASSIGN_OR_RETURN(const Buffer data,
                       co_await volume.connection->call(nbd::Command::kRead, offset, length));
-  record(&Latencies::reads, statistics_.read_bytes, length, send_time);
+  record_request(&Latencies::reads, statistics_.read_bytes, length, send_time);
   CO_ASSIGN_OR_RETURN(const bool is_checked,
                       volume.verifier.end_read(offset, data.get_bytes(), bounds));
   statistics_.unverified_read_count += !is_checked && send_time >= measurement_start_ ? 1 : 0;
   co_return Status();
 }
 
-Task<Status> LoadGenerator::write(Volume& volume, nbd::Command command, uint64_t offset,
-                                  uint32_t length, Instant send_time) const {
+Task<Status> LoadGenerator::write_range(Volume& volume, nbd::Command command, uint64_t offset,
+                                        uint32_t length, Instant send_time) const {
   Buffer data = Buffer::allocate(command == nbd::Command::kWrite ? length : 0);
   const Verifier::Write write = volume.verifier.begin_write(offset, length, data.get_bytes());
   const Instant start_time = get_time();
@@ -184,15 +185,15 @@ Task<Status> LoadGenerator::write(Volume& volume, nbd::Command command, uint64_t
   co_return Status();
 }
 
-Task<Status> LoadGenerator::flush(Volume& volume) {
+Task<Status> LoadGenerator::flush_volume(Volume& volume) {
   if (volume.connection->get_client().has_flag(nbd::kExportSendFlush)) {
     CO_RETURN_IF_ERROR(co_await volume.connection->call(nbd::Command::kFlush, 0, 0));
   }
   co_return Status();
 }
 
-void LoadGenerator::record(Histogram Latencies::* kind, uint64_t& byte_count, uint32_t length,
-                           Instant send_time) {
+void LoadGenerator::record_request(Histogram Latencies::* kind, uint64_t& byte_count,
+                                   uint32_t length, Instant send_time) {
   if (send_time < measurement_start_) {
     return;
   }

@@ -45,12 +45,12 @@ class LoadGenerator {
   Task<> run_open_loop(double rate);
   Task<> run_closed_loop(Volume& volume);
   Task<> run_operation(Volume& volume, Instant send_time);
-  Task<Status> read(Volume& volume, uint64_t offset, uint32_t length, Instant send_time);
-  Task<Status> write(Volume& volume, nbd::Command command, uint64_t offset, uint32_t length,
-                     Instant send_time) const;
-  static Task<Status> flush(Volume& volume);
-  void record(Histogram Latencies::* kind, uint64_t& byte_count, uint32_t length,
-              Instant send_time);
+  Task<Status> read_range(Volume& volume, uint64_t offset, uint32_t length, Instant send_time);
+  Task<Status> write_range(Volume& volume, nbd::Command command, uint64_t offset, uint32_t length,
+                           Instant send_time) const;
+  static Task<Status> flush_volume(Volume& volume);
+  void record_request(Histogram Latencies::* kind, uint64_t& byte_count, uint32_t length,
+                      Instant send_time);
   void record_status(const Volume& volume, const Status& status);
 
   Runtime runtime_;

@@ -11,8 +11,8 @@ ScatteredZipf::ScatteredZipf(uint64_t count, double exponent)
     : count_(count),
       exponent_(exponent),
       stride_(static_cast<uint64_t>(static_cast<double>(count) / std::numbers::phi)),
-      min_area_(integrate(1.5) - 1),
-      max_area_(integrate(static_cast<double>(count) + 0.5)) {
+      min_area_(compute_integral(1.5) - 1),
+      max_area_(compute_integral(static_cast<double>(count) + 0.5)) {
   while (std::gcd(stride_, count_) != 1) {
     ++stride_;
   }
@@ -29,13 +29,13 @@ uint64_t ScatteredZipf::draw_rank(Random& random) const {
     const double area = std::lerp(min_area_, max_area_, random.draw_fraction());
     const double rank =
         std::clamp(std::round(invert_integral(area)), 1.0, static_cast<double>(count_));
-    if (area >= integrate(rank + 0.5) - std::pow(rank, -exponent_)) {
+    if (area >= compute_integral(rank + 0.5) - std::pow(rank, -exponent_)) {
       return static_cast<uint64_t>(rank);
     }
   }
 }
 
-double ScatteredZipf::integrate(double rank) const {
+double ScatteredZipf::compute_integral(double rank) const {
   return exponent_ == 1 ? std::log(rank) : std::pow(rank, 1 - exponent_) / (1 - exponent_);
 }
 

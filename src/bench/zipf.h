@@ -18,7 +18,7 @@ class ScatteredZipf {
   uint64_t draw_rank(Random& random) const;
 
  private:
-  double integrate(double rank) const;
+  double compute_integral(double rank) const;
   double invert_integral(double area) const;
 
   uint64_t count_;

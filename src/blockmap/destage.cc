@@ -45,7 +45,7 @@ class Destage {
     for (const ObjectId chunk : unreferenced_tail_chunks_) {
       *request_.add_removed_chunks() = to_proto(chunk);
     }
-    CO_ASSIGN_OR_RETURN(const proto::DestageResponse response, co_await publish());
+    CO_ASSIGN_OR_RETURN(const proto::DestageResponse response, co_await publish_edit());
     co_return view_.apply_destage(last_version_, response);
   }
 
@@ -92,7 +92,7 @@ class Destage {
   Task<Status> write_range(uint64_t index, std::vector<MapEntry> entries) {
     proto::Range addition;
     addition.set_index(index);
-    const std::vector<Location> journal_blocks = flatten(entries);
+    const std::vector<Location> journal_blocks = flatten_and_locate_blocks(entries);
     co_await yield_to_loop();
     if (!journal_blocks.empty()) {
       CO_ASSIGN_OR_RETURN(WrittenChunk written, co_await copy_to_chunk(journal_blocks));
@@ -123,7 +123,7 @@ class Destage {
   }
 
   // Flattens `entries`, and returns the locations of the remaining journal blocks in their order.
-  std::vector<Location> flatten(std::vector<MapEntry>& entries) {
+  std::vector<Location> flatten_and_locate_blocks(std::vector<MapEntry>& entries) {
     // The tail finds a block by its version, which flattening changes.
     HashMap<std::pair<ObjectId, uint32_t>, Version> tail_versions;
     tail_versions.reserve(entries.size());
@@ -153,7 +153,7 @@ class Destage {
                                                      proto::SPACE_CLASS_DESTAGE);
   }
 
-  Task<Result<proto::DestageResponse>> publish() {
+  Task<Result<proto::DestageResponse>> publish_edit() {
     auto response = co_await session_.call(methods::kDestage, request_);
     if (!has_error(response, ErrorCode::kConflict)) {
       co_return response;

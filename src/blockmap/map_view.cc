@@ -53,7 +53,7 @@ MapView::~MapView() {
 Task<Result<BufferChain>> MapView::read_blocks(uint64_t first_block, uint64_t end_block) {
   for (Attempts attempts;;) {
     LocationList locations;
-    Status status = co_await resolve(first_block, end_block, locations);
+    Status status = co_await resolve_blocks(first_block, end_block, locations);
     if (status) {
       auto blocks = co_await context_.blocks.fetch_blocks({locations.data(), locations.size()},
                                                           ReadPriority::kForeground);
@@ -69,7 +69,7 @@ Task<Result<BufferChain>> MapView::read_blocks(uint64_t first_block, uint64_t en
 Task<Result<LocationList>> MapView::find_locations(uint64_t first_block, uint64_t end_block) {
   for (Attempts attempts;;) {
     LocationList locations;
-    Status status = co_await resolve(first_block, end_block, locations);
+    Status status = co_await resolve_blocks(first_block, end_block, locations);
     if (status) {
       co_return locations;
     }
@@ -159,7 +159,8 @@ Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
   co_return header;
 }
 
-Task<Status> MapView::resolve(uint64_t first_block, uint64_t end_block, LocationList& locations) {
+Task<Status> MapView::resolve_blocks(uint64_t first_block, uint64_t end_block,
+                                     LocationList& locations) {
   // The tail comes first: a destage only moves entries from it to the runs, so none is missed.
   tail_.find_locations(first_block, end_block, locations);
   BlockInterval gap = find_uncovered_interval({first_block, end_block}, locations);
@@ -181,7 +182,7 @@ Task<Status> MapView::resolve(uint64_t first_block, uint64_t end_block, Location
         CO_ASSIGN_OR_RETURN(parent_, co_await load_snapshot(context_, *parent_reference_));
       }
       CO_RETURN_IF_ERROR(
-          co_await parent_->resolve(gap.first_block, gap.end_block, older_locations));
+          co_await parent_->resolve_blocks(gap.first_block, gap.end_block, older_locations));
       for (Location& location : older_locations) {
         ++location.ancestor_depth;
       }
@@ -267,7 +268,7 @@ void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> ran
   context_.ranges.insert({id_, range_index}, {std::move(range), cache_generation_}, size_bytes);
 }
 
-// A location that an edit has replaced looks like lost data. Data is only reported as lost if an
+// A location that an edit has replaced fails as lost data does. Data is only reported as lost if an
 // attempt fails while no edit changes this map or its ancestors.
 Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   const size_t failure_count = attempts.failure_count++;

@@ -61,7 +61,7 @@ class MapView {
   MapView* get_loaded_parent() const { return parent_reference_ ? parent_.get() : nullptr; }
   Status check_version_retained(const proto::MapHeader& header) const;
   Task<Result<proto::MapHeader>> load_root(bool is_first_load);
-  Task<Status> resolve(uint64_t first_block, uint64_t end_block, LocationList& locations);
+  Task<Status> resolve_blocks(uint64_t first_block, uint64_t end_block, LocationList& locations);
   Task<Status> resolve_in_runs(uint64_t first_block, uint64_t end_block, LocationList& locations);
   Task<Result<std::shared_ptr<const Range>>> load_range(uint64_t range_index);
   Result<std::shared_ptr<const Range>> parse_shared_range(const proto::Range& message) const;

@@ -39,7 +39,7 @@ class RenewableContext {
   explicit RenewableContext(Context context)
       : cluster_(context.cluster), timeout_(context.deadline - get_time()) {}
 
-  Context renew() const {
+  Context renew_deadline() const {
     const Instant now = get_time();
     return {cluster_, now + std::min(timeout_, Instant::max() - now)};
   }

@@ -40,7 +40,7 @@ Status check_remaining_nodes(const proto::Membership& membership, const Names& d
       available_bytes += info.space().user_available_bytes();
     }
   }
-  // Draining a node that is down takes nothing away.
+  // Draining a node that is down removes no usable host and no usable space.
   if (drains_usable_node && usable_hosts.size() < kFragmentCount) {
     return make_error(ErrorCode::kConflict,
                       "cannot drain: {} hosts with a node that is active and up would remain, and "

@@ -142,14 +142,14 @@ Task<Result<uint64_t>> export_snapshot(Context context, SnapshotName name, Image
 Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
                                     Image& image, std::string name) {
   const RenewableContext steps(context);
-  CO_RETURN_IF_ERROR(co_await create_volumes(steps.renew(), {name},
+  CO_RETURN_IF_ERROR(co_await create_volumes(steps.renew_deadline(), {name},
                                              round_up(image.get_size(), kVolumeSizeAlignment)));
   Result<uint64_t> byte_count =
-      co_await upload_image(steps.renew(), nbd_network, std::move(start_tls), image, name);
-  const Status detached = co_await detach_volumes(steps.renew(), {name});
+      co_await upload_image(steps.renew_deadline(), nbd_network, std::move(start_tls), image, name);
+  const Status detached = co_await detach_volumes(steps.renew_deadline(), {name});
   if (byte_count) {
     CO_RETURN_IF_ERROR(detached);
-  } else if (!detached || !co_await delete_volumes(steps.renew(), {name})) {
+  } else if (!detached || !co_await delete_volumes(steps.renew_deadline(), {name})) {
     byte_count.error().message += fmt::format("; delete the incomplete volume '{}'", name);
   }
   co_return byte_count;
@@ -163,9 +163,9 @@ Task<Result<uint64_t>> export_image(Context context, std::string source, Image& 
   const RenewableContext steps(context);
   const SnapshotName name{source,
                           "export-" + boost::algorithm::hex_lower(generate_request_id(context))};
-  CO_RETURN_IF_ERROR(co_await create_snapshots(steps.renew(), {name}));
-  const Result<uint64_t> byte_count = co_await export_snapshot(steps.renew(), name, image);
-  const Status deleted = co_await delete_snapshots(steps.renew(), {name});
+  CO_RETURN_IF_ERROR(co_await create_snapshots(steps.renew_deadline(), {name}));
+  const Result<uint64_t> byte_count = co_await export_snapshot(steps.renew_deadline(), name, image);
+  const Status deleted = co_await delete_snapshots(steps.renew_deadline(), {name});
   co_return byte_count && !deleted ? std::unexpected(deleted.error()) : byte_count;
 }
 

@@ -34,9 +34,8 @@ class Image {
 };
 
 // Creates the volume `name` from `image`, through a gateway that `nbd_network` reaches, with
-// `start_tls` if it requires TLS. Blocks of
-// zeros use no space. The size is rounded up to kVolumeSizeAlignment. Returns the bytes written. A
-// failed import deletes the volume.
+// `start_tls` if it requires TLS. Blocks of zeros use no space. The size is rounded up to
+// kVolumeSizeAlignment. Returns the bytes written. A failed import deletes the volume.
 Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
                                     Image& image, std::string name);
 

@@ -21,7 +21,7 @@ constexpr Duration kProbeTimeout = 5s;
 // The cluster as it would be with some nodes stopped.
 class StopForecast {
  public:
-  Task<Status> load(Context context, const NodeSelection& selection) {
+  Task<Status> load_state(Context context, const NodeSelection& selection) {
     CO_ASSIGN_OR_RETURN(nodes_, co_await list_nodes(context));
     CO_ASSIGN_OR_RETURN(selected_, select_nodes(nodes_, selection, kAllRoles));
     std::set<std::pair<NodeRole, std::string>> selected_keys;
@@ -180,7 +180,7 @@ Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> a
 
 Task<Result<StopAssessment>> assess_stop(Context context, NodeSelection selection) {
   StopForecast forecast;
-  CO_RETURN_IF_ERROR(co_await forecast.load(context, selection));
+  CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
   co_return forecast.make_assessment();
 }
 
@@ -217,7 +217,7 @@ Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, 
                          kMaxMaintenanceDuration / 1s);
   }
   StopForecast forecast;
-  CO_RETURN_IF_ERROR(co_await forecast.load(context, selection));
+  CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
   if (const StopAssessment assessment = forecast.make_assessment(); !assessment.is_safe()) {
     co_return make_error(ErrorCode::kConflict, "cannot start maintenance. {}",
                          fmt::join(assessment.problems, " "));

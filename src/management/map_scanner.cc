@@ -16,16 +16,19 @@ MapScanner::MapScanner(Context context)
     : context_(context), io_(context.cluster), maps_(io_, kMapCacheSize, 0) {}
 
 Task<Result<MappedDisk>> MapScanner::load_snapshot(SnapshotName name) {
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context_.renew(), {name}));
-  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context_.renew(), targets));
+  CO_ASSIGN_OR_RETURN(const Targets targets,
+                      co_await resolve_snapshots(context_.renew_deadline(), {name}));
+  CO_ASSIGN_OR_RETURN(const auto snapshots,
+                      co_await get_snapshots(context_.renew_deadline(), targets));
   CO_ASSIGN_OR_RETURN(
       auto view, co_await MapView::load_snapshot(maps_, from_proto(snapshots.front().reference())));
   co_return MappedDisk{std::move(view), snapshots.front().size_bytes()};
 }
 
 Task<Result<MappedDisk>> MapScanner::load_volume(std::string name) {
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context_.renew(), {name}));
-  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context_.renew(), targets));
+  CO_ASSIGN_OR_RETURN(const Targets targets,
+                      co_await resolve_volumes(context_.renew_deadline(), {name}));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context_.renew_deadline(), targets));
   CO_ASSIGN_OR_RETURN(auto view, co_await MapView::load_head(maps_, targets.front().shard,
                                                              MapId(volumes.front().map())));
   co_return MappedDisk{std::move(view), volumes.front().size_bytes()};

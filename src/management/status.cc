@@ -88,7 +88,7 @@ Task<ClusterStatus> get_status(Context context) {
 Task<Status> wait_until_ready(Context context, std::vector<std::string> node_names) {
   while (true) {
     const Status readiness = check_ready(co_await get_status(context), node_names);
-    // An attempt that the deadline cuts short would blame the metadata service.
+    // An attempt that the deadline truncates would report the metadata service as unavailable.
     if (readiness || get_time() + kReadinessPollInterval + kStatusTimeout >= context.deadline) {
       co_return readiness;
     }

@@ -14,7 +14,7 @@ namespace caldera {
 namespace {
 
 constexpr raft::GroupId kClusterGroupId = 0;
-constexpr Duration kHandoverTimeout = 1s;
+constexpr Duration kLeadershipTransferTimeout = 1s;
 
 Status validate_options(const MetadataOptions& options) {
   if (options.initial_members.empty()) {
@@ -54,13 +54,13 @@ class MetadataNode {
 
   Task<Status> run(Disk& disk, Future<Status> termination) {
     TaskScope tasks;
-    tasks.spawn(report_exit(serve(disk)));
-    tasks.spawn(report_exit(hand_over_after(std::move(termination))));
+    tasks.spawn(report_exit(serve_requests(disk)));
+    tasks.spawn(report_exit(transfer_leadership_after(std::move(termination))));
     co_return co_await exit_status_.wait();
   }
 
  private:
-  Task<Status> serve(Disk& disk) {
+  Task<Status> serve_requests(Disk& disk) {
     CO_RETURN_IF_ERROR(co_await open_groups(disk));
     server_.handle(methods::kGetGroupHealth, [this](proto::GetGroupHealthRequest request) {
       return get_group_health(ShardId(request.shard()));
@@ -117,12 +117,12 @@ class MetadataNode {
     return shard_server_ ? shard_server_->find_group(id) : nullptr;
   }
 
-  Task<Status> hand_over_after(Future<Status> termination) {
+  Task<Status> transfer_leadership_after(Future<Status> termination) {
     const Status status = co_await termination.wait();
-    TaskScope handover;
-    handover.spawn(supervisor_.transfer_all_leadership());
-    if (!handover.empty()) {
-      co_await handover.wait_for_next(get_time() + kHandoverTimeout);
+    TaskScope transfers;
+    transfers.spawn(supervisor_.transfer_all_leadership());
+    if (!transfers.empty()) {
+      co_await transfers.wait_for_next(get_time() + kLeadershipTransferTimeout);
     }
     co_return status;
   }

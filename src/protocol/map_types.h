@@ -76,7 +76,7 @@ struct Chunk {
   // chunk's last tail entry. A compaction assigns the newest version that it scanned to its output.
   Version version;
   uint32_t live_block_count = 0;  // An upper bound, from the last scan.
-  uint8_t relocation_count = 0;   // How often the data has survived a compaction.
+  uint8_t relocation_count = 0;   // The lifetime class that a compaction assigned, or 0.
   FragmentMask missing_fragments = 0;
 
   FragmentId get_fragment_id(ShardId shard, uint32_t index) const;

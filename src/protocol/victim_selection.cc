@@ -19,7 +19,7 @@ struct Candidate {
   double score;
 };
 
-// A young chunk will soon lose more blocks by itself, so copying it now buys less.
+// A young chunk will soon lose more blocks by itself, so copying it now reclaims less.
 double compute_age_weight(const Chunk& chunk, const proto::RelocationPolicy& policy) {
   const auto version_count = static_cast<double>(
       policy.newest_version() - std::min(policy.newest_version(), chunk.version.value));

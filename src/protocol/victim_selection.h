@@ -10,7 +10,7 @@
 
 namespace caldera {
 
-// Fewer small chunks than this are left alone.
+// Fewer small chunks than this are not coalesced.
 inline constexpr size_t kMinCoalescedChunkCount = 8;
 
 struct VictimSelection {

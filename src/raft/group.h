@@ -71,7 +71,7 @@ class Group {
 
   virtual GroupStatus get_status() const = 0;
 
-  // Hands leadership to the voter at `target`, and succeeds once this replica has stepped down.
+  // Transfers leadership to the voter at `target`, and succeeds once this replica has stepped down.
   // Proposals fail with kNotLeader meanwhile. Fails with kBusy if `target` is unreachable or
   // recovering, and with kTimeout if it does not take over.
   virtual Task<Status> transfer_leadership(Address target) = 0;

@@ -36,7 +36,7 @@ HostedGroup::~HostedGroup() {
 
 void HostedGroup::receive_message(const Envelope& envelope) {
   if (!is_suspended_) {
-    replica_.receive(envelope, get_time());
+    replica_.receive_message(envelope, get_time());
     update_leadership();
     process_output_.schedule_last();
   }

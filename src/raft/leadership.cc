@@ -198,7 +198,7 @@ Instant Leadership::get_send_time(const FollowerProgress& follower) const {
                       : send_time;
 }
 
-void Leadership::advance(Instant now, std::vector<Envelope>& messages) {
+void Leadership::advance_replication(Instant now, std::vector<Envelope>& messages) {
   read_round_ += std::exchange(is_read_round_requested_, false) ? 1 : 0;
   update_quorum_state(now);
   replace_lost_members(now);

@@ -46,7 +46,7 @@ class Leadership {
   void set_durable_index(uint64_t index, Instant now);
 
   // Starts the membership changes that are needed, and adds the due messages to `messages`.
-  void advance(Instant now, std::vector<Envelope>& messages);
+  void advance_replication(Instant now, std::vector<Envelope>& messages);
   Instant get_deadline() const;
 
   bool has_lost_quorum(Instant now) const { return now >= get_quorum_deadline(); }

@@ -123,7 +123,7 @@ Status Leadership::remove_leaving_voter(const std::vector<std::string>& voters, 
   if (leaving == nullptr) {
     std::ignore = std::ranges::any_of(
         voters, [&](const std::string& voter) { return start_transfer(voter, now).has_value(); });
-    return make_error(ErrorCode::kBusy, "leader {} must hand over before it leaves",
+    return make_error(ErrorCode::kBusy, "leader {} must transfer leadership before it leaves",
                       state_.address);
   }
   working_count -= leaving->is_caught_up(state_, now) ? 1 : 0;

@@ -49,7 +49,7 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
   }
 }
 
-void Replica::receive(const Envelope& envelope, Instant now) {
+void Replica::receive_message(const Envelope& envelope, Instant now) {
   const proto::Message& message = envelope.message;
   if (message.term() < state_.hard_state.term()) {
     if (message.has_append_request() || message.has_vote_request()) {
@@ -213,7 +213,7 @@ void Replica::complete_write(Instant now) {
   }
   for (Envelope& envelope : write.messages) {
     if (envelope.peer == state_.address) {
-      receive(envelope, now);  // A candidate's own vote.
+      receive_message(envelope, now);  // A candidate's own vote.
     } else {
       ready_messages_.push_back(std::move(envelope));
     }
@@ -240,7 +240,7 @@ bool Replica::is_disk_stalled() const {
 
 Output Replica::take_output(Instant now) {
   if (leadership_) {
-    leadership_->advance(now, ready_messages_);
+    leadership_->advance_replication(now, ready_messages_);
     if (leadership_->has_committed_entry()) {
       finish_recovery();
     }

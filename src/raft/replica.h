@@ -54,7 +54,7 @@ class Replica {
   // The commit index when recovery ended. It covers everything committed before this boot.
   uint64_t get_recovery_index() const { return recovery_index_; }
 
-  void receive(const Envelope& envelope, Instant now);
+  void receive_message(const Envelope& envelope, Instant now);
 
   // Reports that the oldest outstanding Write is durable.
   void complete_write(Instant now);
@@ -96,7 +96,7 @@ class Replica {
   std::optional<Write> take_write();
   bool is_disk_stalled() const;
 
-  const proto::Configuration* find_electorate() const;
+  const proto::Configuration* find_voting_configuration() const;
   uint64_t get_vote_comparison_index() const;
   void start_round(Phase phase, Instant now);
   void handle_vote_request(const Envelope& envelope, Instant now);

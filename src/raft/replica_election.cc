@@ -7,7 +7,7 @@
 namespace caldera::raft {
 namespace {
 
-// After a leader's connection breaks, the voters stand in turn, this many in a heartbeat interval.
+// After a leader's connection breaks, this many voters start an election per heartbeat interval.
 constexpr int kCandidatesPerHeartbeat = 5;
 
 constexpr uint64_t kMaxElectionBackoff = 4;
@@ -47,7 +47,7 @@ void Replica::report_unreachable(const std::string& address, Instant now) {
 }
 
 // Returns the members whose votes this replica needs, or nullptr if it may not be a candidate.
-const proto::Configuration* Replica::find_electorate() const {
+const proto::Configuration* Replica::find_voting_configuration() const {
   if (state_.log.empty()) {
     const auto& members = initial_configuration_.members();
     const bool is_first_member = !members.empty() && members[0].address() == state_.address;
@@ -65,7 +65,7 @@ const proto::Configuration* Replica::find_electorate() const {
 // counted a replica since a configuration in which it is no voter, so it ignores its uncommitted
 // entries after that one. They would make it refuse every candidate while it cannot be one.
 uint64_t Replica::get_vote_comparison_index() const {
-  return find_electorate() != nullptr
+  return find_voting_configuration() != nullptr
              ? state_.log.get_last_index()
              : std::max(state_.log.get_configuration_index(), state_.commit_index);
 }
@@ -73,8 +73,8 @@ uint64_t Replica::get_vote_comparison_index() const {
 void Replica::start_round(Phase phase, Instant now) {
   leader_address_.clear();
   reset_election_timer(now);
-  const proto::Configuration* electorate = find_electorate();
-  if (electorate == nullptr) {
+  const proto::Configuration* configuration = find_voting_configuration();
+  if (configuration == nullptr) {
     return;
   }
   phase_ = phase;
@@ -87,15 +87,15 @@ void Replica::start_round(Phase phase, Instant now) {
   if (!election_) {
     election_.emplace(state_.options.recovery_grace_period);
   }
-  election_->start_round(*electorate, now);
+  election_->start_round(*configuration, now);
 
   Envelope envelope = state_.make_envelope(state_.address);
   proto::VoteRequest& request = *envelope.message.mutable_vote_request();
   request.set_is_pre_vote(phase == Phase::kPreVote);
   request.set_last_index(state_.log.get_last_index());
   request.set_last_term(state_.log.get_last_term());
-  request.set_target_version(electorate->target_version());
-  for (const proto::Member& member : electorate->members()) {
+  request.set_target_version(configuration->target_version());
+  for (const proto::Member& member : configuration->members()) {
     if (member.address() != state_.address) {
       deferred_messages_.emplace_back(envelope).peer = member.address();
     }
@@ -134,7 +134,7 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_nonce(candidate_nonce);
-  response.set_is_eligible(is_outdated || find_electorate() != nullptr);
+  response.set_is_eligible(is_outdated || find_voting_configuration() != nullptr);
   if (request.is_pre_vote() && envelope.peer == state_.address) {
     handle_vote_response(reply, now);
   } else {

@@ -54,7 +54,7 @@ class Compaction {
 
  private:
   Task<Status> visit_windows(std::function<Task<Status>(std::span<const MapEntry>)> visit) {
-    for (merger_.rewind();;) {
+    for (merger_.start_pass();;) {
       CO_ASSIGN_OR_RETURN(const std::span<const MapEntry> window, co_await merger_.read_window());
       if (window.empty()) {
         co_return Status();

@@ -41,7 +41,7 @@ class Relocator {
  private:
   // The value is also the `relocation_count` of the class's chunks.
   enum Lifetime : uint8_t {
-    kSnapshotOnly,  // These blocks die together, when the snapshot is deleted.
+    kSnapshotOnly,  // These blocks become garbage together, with their snapshot.
     kFirstSurvival,
     kRepeatedSurvival,
     kLifetimeCount,

@@ -69,7 +69,7 @@ RunMerger::RunMerger(BlockReader& reader, const Range& range, std::span<const Ru
   keeps_windows_ = entry_count * retention.versions.size() <= options.max_cached_entry_count;
 }
 
-void RunMerger::rewind() {
+void RunMerger::start_pass() {
   next_window_index_ = 0;
   if (retention_.versions.empty() || (keeps_windows_ && !inputs_.empty())) {
     return;

@@ -28,7 +28,7 @@ class RunMerger {
             const Retention& retention, const CompactionOptions& options);
 
   // Starts a pass. Call it before the first one too.
-  void rewind();
+  void start_pass();
 
   // Returns all entries of the next interval of blocks, or none at the end of the pass. They are
   // valid until the next call. Yields to the event loop. Fails as RunScanner does.

@@ -27,7 +27,7 @@ struct ClusterOptions {
   // A rebalance ends if it has made no progress for this long.
   Duration rebalance_stall_timeout = 2min;
 
-  // A group's leader hands over to the preferred one after that has worked for this long.
+  // A group's leader transfers leadership to the preferred leader once that is up for this long.
   Duration leader_return_delay = 30s;
 
   // New volumes go to one shard until it has this many more than the emptiest shard.

@@ -88,7 +88,7 @@ Task<> ClusterService::lead_term() {
   for (const auto& [id, node] : context_.cluster.get_storage_nodes()) {
     monitor_->inherit_storage_node(node.info);
   }
-  monitor_->synchronize(context_.get_state().nodes);
+  monitor_->synchronize_registry(context_.get_state().nodes);
 
   TaskScope tasks;
   tasks.spawn(supervise_rebalances(context_));
@@ -97,7 +97,7 @@ Task<> ClusterService::lead_term() {
   tasks.spawn(retire_nodes_in_shards(context_));
   while (true) {
     co_await sleep_for(context_.options.liveness_interval);
-    monitor_->advance();
+    monitor_->advance_time();
   }
 }
 
@@ -119,7 +119,7 @@ Result<MembershipMonitor*> ClusterService::get_monitor() {
   }
   const uint64_t applied_index = context_.group.get_applied_index();
   if (std::exchange(synchronized_index_, applied_index) != applied_index) {
-    monitor_->synchronize(context_.get_state().nodes);
+    monitor_->synchronize_registry(context_.get_state().nodes);
   }
   return &*monitor_;
 }

@@ -21,7 +21,7 @@ void Liveness::record_heartbeat(const ClusterOptions& options) {
   silence_ = {};
 }
 
-void Liveness::advance(const ClusterOptions& options) {
+void Liveness::advance_time(const ClusterOptions& options) {
   if (!is_up_) {
     return;
   }

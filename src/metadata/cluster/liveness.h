@@ -4,8 +4,8 @@
 
 namespace caldera {
 
-// Decides from heartbeats whether one node is up. Time passes only in advance(), so a leader that
-// was paused does not count the pause against its nodes.
+// Decides from heartbeats whether one node is up. Time passes only in advance_time(), so a leader
+// that was paused does not count the pause against its nodes.
 class Liveness {
  public:
   // A node that is presumed up counts as up until it has been silent for `node_timeout`.
@@ -14,7 +14,7 @@ class Liveness {
   void record_heartbeat(const ClusterOptions& options);
 
   // Lets one `liveness_interval` pass.
-  void advance(const ClusterOptions& options);
+  void advance_time(const ClusterOptions& options);
 
   bool is_up() const { return is_up_; }
 

@@ -38,7 +38,7 @@ void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info)
                      MonitoredNode{.liveness = Liveness(info.is_up()), .space = info.space()});
 }
 
-void MembershipMonitor::synchronize(const NodeRegistry& registry) {
+void MembershipMonitor::synchronize_registry(const NodeRegistry& registry) {
   synchronized_change_count_ = ++change_count_;
   for (const auto& [id, record] : registry.get_storage_nodes()) {
     const auto [position, is_new] = nodes_.try_emplace(id);
@@ -81,12 +81,12 @@ bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRe
   return true;
 }
 
-void MembershipMonitor::advance() {
+void MembershipMonitor::advance_time() {
   for (auto& [key, service] : services_) {
-    service.liveness.advance(options_);
+    service.liveness.advance_time(options_);
   }
   for (auto& [id, node] : nodes_) {
-    node.liveness.advance(options_);
+    node.liveness.advance_time(options_);
   }
   is_damping_enabled_ = has_enough_stable_hosts();
   const std::chrono::duration<double> interval = options_.liveness_interval;

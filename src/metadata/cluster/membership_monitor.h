@@ -18,18 +18,18 @@ class MembershipMonitor {
  public:
   MembershipMonitor(ClusterOptions options, uint64_t term) : options_(options), term_(term) {}
 
-  // Adopts what the previous leader reported. Call it before the first synchronize().
+  // Adopts what the previous leader reported. Call it before the first synchronize_registry().
   void inherit_storage_node(const proto::StorageNodeInfo& info);
 
   // Adopts the changes of `registry`. A node that is new to this monitor is presumed up.
-  void synchronize(const NodeRegistry& registry);
+  void synchronize_registry(const NodeRegistry& registry);
 
   // Both return false, with no effect, for a node that is unknown or replaced.
   bool record_storage_heartbeat(NodeId node, const proto::NodeSpace& space);
   bool record_service_heartbeat(const proto::ServiceHeartbeatRequest& request);
 
   // Lets one `liveness_interval` pass.
-  void advance();
+  void advance_time();
 
   bool is_storage_node_up(NodeId node) const { return nodes_.at(node).liveness.is_up(); }
   bool is_service_up(const ServiceKey& key) const;
@@ -37,7 +37,7 @@ class MembershipMonitor {
   // Sets the version and `is_delta` of `view`, and its storage nodes if `request` includes them.
   void fill_view(const proto::GetClusterViewRequest& request, proto::ClusterView& view) const;
 
-  // Whether a view of `known_version` was made after the last synchronize().
+  // Whether a view of `known_version` was made after the last synchronize_registry().
   bool is_synchronized_in(const proto::ViewVersion& known_version) const;
 
   proto::Membership make_membership() const;

@@ -24,7 +24,7 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
   return request;
 }
 
-// A shard never takes a retirement back. So that a drain can be cancelled while it moves data, no
+// A shard never reverts a retirement. So that a drain can be cancelled while it moves data, no
 // shard retires a node before all have stopped referencing it.
 Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t> nodes) {
   proto::GetShardStatisticsRequest request;

@@ -10,7 +10,7 @@ namespace caldera {
 
 // Makes the replicas of one metadata process follow the layouts in the cluster view. It opens the
 // replicas that arrive and discards those that have left. Where this process leads, it also changes
-// the members, and hands over to the preferred leader.
+// the members, and transfers leadership to the preferred leader.
 //
 // A stale view is harmless, because each group's log records the newest layout version.
 class ReplicaSupervisor {
@@ -31,7 +31,7 @@ class ReplicaSupervisor {
   // Runs until it is cancelled, or a replica cannot be opened.
   Task<Status> run();
 
-  // Hands each group that this process leads to another voter, if one takes it.
+  // Transfers the leadership of each group that this process leads to another voter, if possible.
   Task<> transfer_all_leadership();
 
  private:
@@ -43,7 +43,8 @@ class ReplicaSupervisor {
   Address address_;
   Duration leader_return_delay_;
   Groups groups_;
-  // For each group that this process leads in place of its preferred leader: since when that works.
+  // For each group that this process leads: since when its preferred leader has been a working
+  // voter.
   std::map<ShardId, Instant> preferred_leader_times_;
 };
 

@@ -8,7 +8,7 @@
 
 namespace caldera {
 
-// When a shard's leader hands out jobs. journal/compaction-policy.md and journal/repair-policy.md
+// When a shard's leader assigns jobs. journal/compaction-policy.md and journal/repair-policy.md
 // explain the values.
 struct JobOptions {
   Duration poll_delay = 1s;  // Of a poll that finds no job.
@@ -19,8 +19,8 @@ struct JobOptions {
   size_t max_examined_chunk_count = 50'000;  // In one step of a sweep over the shard.
 
   size_t max_run_count = 8;
-  // Reclamation is laziest at and above the first share of free user space, and most aggressive at
-  // and below the second.
+  // Reclamation is least aggressive at and above the first share of free user space, and most
+  // aggressive at and below the second.
   double ample_free_fraction = 0.15;
   double critical_free_fraction = 0.03;
   // Reclamation is thorough once the shard has had no commit for this long.

@@ -28,7 +28,7 @@ Task<Result<proto::PollJobResponse>> JobService::poll_job(proto::PollJobRequest 
 Status JobService::refresh_scheduler(SessionId session) {
   const ShardState& state = shard_.get_state();
   const uint64_t term = shard_.get_leader_term();
-  // A leader that has been replaced unawares may not know a new session.
+  // A deposed leader may not know a new session.
   if (term == 0 || session.value > state.applied_index) {
     return make_error(ErrorCode::kNotLeader, "this replica does not lead shard {}", state.shard);
   }

@@ -1,5 +1,5 @@
-// The checkpoint of a shard: a format version, then length-prefixed CheckpointRecord messages, cut
-// into pieces at any byte.
+// The checkpoint of a shard: a format version, then length-prefixed CheckpointRecord messages,
+// split into pieces at any byte.
 #pragma once
 
 #include <memory>

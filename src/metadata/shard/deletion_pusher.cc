@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaxBatchSize = 4096;
 
 // A large deletion concerns thousands of nodes. These limits for one step of the event loop keep it
-// from delaying commits, and its batches grow while a node waits for its turn.
+// from delaying commits, and its batches grow while a node is queued.
 constexpr size_t kStepObjectCount = 256;
 constexpr size_t kStepNodeCount = 16;
 constexpr Duration kNodeStepInterval = 2ms;

@@ -25,7 +25,7 @@ class LeaseTracker {
   // that has been revoked so far.
   void record_lease(SessionId session, Instant arrival_time);
 
-  // Returns when every lease that `session` has got so far ends.
+  // Returns when every lease granted to `session` so far ends.
   Instant get_lease_expiry(SessionId session);
 
   void record_revocation(SessionId session, HoldId hold);

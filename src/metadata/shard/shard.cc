@@ -117,7 +117,7 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
   co_return co_await replica_.propose(commands::kOpenAttachment, request);
 }
 
-// The ranges are serialized here, and not by the command, so that followers do not pay for them.
+// The ranges are serialized here, and not by the command, so that followers skip that work.
 Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest request) {
   CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kDestage, request));
   const MapState* const map = get_state().maps.find(MapId(request.map()));

@@ -87,7 +87,7 @@ class CheckTest : public ClusterFixture {
     co_return written.chunk;
   }
 
-  Task<> churn_volumes(int& deletion_count) {
+  Task<> create_and_delete_volumes(int& deletion_count) {
     while (true) {
       EXPECT_THAT(co_await create_written_volume("temporary"), is_success());
       co_await sleep_for(200ms);
@@ -181,7 +181,7 @@ TEST_F(CheckTest, DeepCheckFindsWrongParityWithValidChecksum) {
 
 TEST_F(CheckTest, ReportsNothingWhileVolumesAreWrittenAndDeleted) {
   int deletion_count = 0;
-  get_client_process().spawn(churn_volumes(deletion_count));
+  get_client_process().spawn(create_and_delete_volumes(deletion_count));
   // The node then lists its inventory long after the shards have listed their references. The
   // writer is not delayed: it would redirect its late fragments, and leave real orphans.
   Process& checker = simulator.add_process("checker");

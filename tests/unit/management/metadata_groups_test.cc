@@ -133,7 +133,7 @@ TEST_F(MetadataGroupsTest, GroupsGrowAndSpreadOverNewNodes) {
 TEST_F(MetadataGroupsTest, TerminatedLeaderHandsOverAndLeadsAgainLater) {
   Process& leader = find_leader(ShardId(1));
   terminate_metadata_node(leader.get_name());
-  // The connections stay open and silent, so only a handover avoids an election timeout.
+  // The connections stay open and silent, so only a leadership transfer avoids an election timeout.
   simulator.run_for(10ms);
   leader.pause();
   get_client_process().restart();

@@ -34,7 +34,7 @@ class ClusterMembershipTest : public testing::Test {
       *request.mutable_space() = make_space(0);
       ASSERT_TRUE(registry.register_storage_node(request));
     }
-    monitor.synchronize(registry);
+    monitor.synchronize_registry(registry);
   }
 
   // Every node but `silent_nodes` sends heartbeats.
@@ -45,7 +45,7 @@ class ClusterMembershipTest : public testing::Test {
           ASSERT_TRUE(monitor.record_storage_heartbeat(get_node_id(index), make_space(0)));
         }
       }
-      monitor.advance();
+      monitor.advance_time();
     }
   }
 
@@ -87,7 +87,7 @@ TEST_F(ClusterMembershipTest, NewLeaderStartsFromPreviousView) {
   for (const proto::StorageNodeInfo& info : previous_view.storage_nodes()) {
     monitor.inherit_storage_node(info);
   }
-  monitor.synchronize(registry);
+  monitor.synchronize_registry(registry);
   const proto::ClusterView view = get_view(previous_view.version());
   EXPECT_FALSE(view.is_delta());
   EXPECT_FALSE(view.storage_nodes(0).is_up());
@@ -122,7 +122,7 @@ TEST_F(ClusterMembershipTest, SpaceUpdatesAreLimitedAndReachEveryNode) {
       monitor.record_storage_heartbeat(get_node_id(index), make_space(second * 50'000));
     }
     for (Duration elapsed{}; elapsed < 1s; elapsed += options.liveness_interval) {
-      monitor.advance();
+      monitor.advance_time();
     }
     const proto::ClusterView delta = get_view(version);
     EXPECT_LE(delta.storage_nodes_size(), 2 * kSpaceUpdatesPerSecond);
@@ -137,7 +137,7 @@ TEST_F(ClusterMembershipTest, VersionShowsAChangeOfTheReplicatedState) {
   const proto::ViewVersion version = get_view().version();
   advance_time(4s, {0});
   EXPECT_TRUE(monitor.is_synchronized_in(version));
-  monitor.synchronize(registry);
+  monitor.synchronize_registry(registry);
   EXPECT_FALSE(monitor.is_synchronized_in(version));
   EXPECT_FALSE(monitor.is_synchronized_in({}));
 }

@@ -91,7 +91,7 @@ void ReplicaCluster::process_output(size_t node) {
 
 void ReplicaCluster::deliver_packet(const Packet& packet) {
   if (const auto& replica = nodes_[packet.recipient].replica) {
-    replica->receive(packet.envelope, now_);
+    replica->receive_message(packet.envelope, now_);
     check_leader(packet.recipient);
   }
 }

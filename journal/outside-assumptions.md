@@ -14,6 +14,7 @@ OpenSSL. No mismatch returned wrong data or lost an acknowledged write in a test
 | An NBD server with TLS supports version 1.2. | Only 1.3 was accepted. Debian's `nbd-client` 3.24 offers only 1.2. | The same |
 | RFC 5280 requires key identifiers, and a key usage in an authority. | Strict verification, the default of Python 3.13, refused every certificate. Existing authorities must be replaced to pass it. | The same |
 | The Multi-Buffer library needs AES-NI. | Every process aborted on QEMU's default CPU model. OpenSSL's cipher is now the fallback. | By hand: `qemu-x86_64 -cpu qemu64 rpc_test` |
+| A URI is percent-encoded. | libnbd refused the URI of a Unix socket whose path has a space. | `UriTest` |
 | An empty leaf name selects no metadata context. | `qemu:dirty-bitmap:` was selected. | `OnlyTheAllocationContextExists` |
 
 Four deliberate differences from the NBD specification are listed in `docs/nbd.md`.
@@ -32,6 +33,6 @@ loop iteration is cut early under load. The effect on the main job was not measu
 |---|---|
 | NBD | Layouts and constants, flags for each command, error codes, structured errors, extent rules, zero lengths, offset overflow, forced TLS, payload limits. |
 | io_uring | Completion queue overflow, re-arming of multishot polls, cancellation by address, lifetime of buffers and descriptors, short sends, `IOV_MAX`, results of `io_uring_enter()`. |
-| Direct I/O | Short transfers, `EINTR` and `EAGAIN`, alignment for 512-byte and 4 KiB sectors, the scope of `RWF_DSYNC`, errors that are reported only once, syncs after creation, growth and a crash. No 4Kn device was run. |
-| ISA-L | A Cauchy matrix, so all 165 source sets invert; table sizes; `int` lengths. The coding and checksum tests pass on five emulated CPU models from `qemu64` to `Haswell`. |
+| Direct I/O | Short transfers, `EINTR` and `EAGAIN`, alignment for 512-byte and 4 KiB sectors, the scope of `RWF_DSYNC`, errors that are reported only once, syncs after creation, growth and a crash. A cluster on loop devices with 4 KiB sectors, both raw and under ext4, passed fio's verification, a restart and `check --deep`. A storage node and a gateway each restarted at once after 14 kills, without a conflict over a lock or a port. |
+| ISA-L | A Cauchy matrix, so all 165 source sets invert; table sizes; `int` lengths. The coding and checksum tests pass on five emulated CPU models from `qemu64` to `Haswell`. Lengths from 0 to 2,100 bytes, unaligned and next to guard pages, match the library's scalar code. |
 | TLS | The error queue, retries in the custom BIO, key updates before the AES-GCM record limit, one message for each IV, constant-time tag checks, peer verification, certificate expiry. The cipher matches OpenSSL's with SSE, AVX and AVX2. |

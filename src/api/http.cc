@@ -1,9 +1,9 @@
 #include "api/http.h"
 
 #include <boost/algorithm/string/split.hpp>
-#include <charconv>
 
 #include "api/json_text.h"
+#include "base/percent_encoding.h"
 
 namespace caldera::api {
 namespace {
@@ -11,23 +11,6 @@ namespace {
 std::vector<std::string> split_text(std::string_view text, char separator) {
   std::vector<std::string> parts;
   return boost::split(parts, text, std::bind_front(std::equal_to(), separator));
-}
-
-Result<std::string> decode_percent_encoding(std::string_view text) {
-  std::string decoded;
-  for (size_t index = 0; index < text.size(); ++index) {
-    uint8_t byte = text[index];
-    if (byte == '%') {
-      const std::string_view digits = text.substr(index + 1, 2);
-      if (digits.size() != 2 ||
-          std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.end()) {
-        return make_error(ErrorCode::kInvalidArgument, "invalid percent-encoding in {:?}", text);
-      }
-      index += digits.size();
-    }
-    decoded.push_back(static_cast<char>(byte));
-  }
-  return decoded;
 }
 
 Status add_query_parameter(std::string_view text, RequestTarget& target) {

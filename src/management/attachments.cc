@@ -1,5 +1,6 @@
 #include "management/attachments.h"
 
+#include "base/percent_encoding.h"
 #include "management/membership.h"
 #include "management/shard_affinity.h"
 #include "management/targets.h"
@@ -134,7 +135,8 @@ Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const 
 std::string format_uri(const NbdEndpoint& endpoint, const ExportName& name) {
   const auto& [address, requires_tls] = endpoint;
   return address.starts_with('/')
-             ? fmt::format("nbd+unix:///{}?socket={}", format_export_name(name), address)
+             ? fmt::format("nbd+unix:///{}?socket={}", format_export_name(name),
+                           percent_encode_path(address))
              : fmt::format("{}://{}/{}", requires_tls ? "nbds" : "nbd", address,
                            format_export_name(name));
 }

@@ -41,9 +41,8 @@ struct Node {
   NodeRole role;
   Process& process;
   std::string rack;
-  SimulatedDisk* disk = nullptr;  // Null for gateways and workers.
-  bool may_exit = false;          // Otherwise an exit of the role is a violation.
-  bool has_lost_data = false;
+  SimulatedDisk* disk = nullptr;    // Null for gateways and workers.
+  bool may_exit = false;            // Otherwise an exit of the role is a violation.
   WaitQueue termination_requested;  // A gateway then releases its volumes and exits.
   Future<Status> termination;       // A metadata node then hands over its groups and exits.
 };

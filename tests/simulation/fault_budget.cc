@@ -39,7 +39,6 @@ bool FaultBudget::may_damage(Node& node) const {
 }
 
 void FaultBudget::add_damage(Node& node) {
-  node.has_lost_data = true;
   (node.role == NodeRole::kStorage ? damaged_storage_ : damaged_metadata_).insert(node.get_name());
 }
 

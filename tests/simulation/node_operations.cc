@@ -5,6 +5,7 @@
 
 #include "management/drain.h"
 #include "management/maintenance.h"
+#include "management/nodes.h"
 #include "management/rebalance.h"
 #include "simulation/random_choice.h"
 
@@ -63,6 +64,42 @@ Task<Status> start_drain_with_retries(WorkloadContext& context,
   }
 }
 
+Task<Result<NodeId>> get_node_id(management::Context operation, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto nodes, co_await management::list_nodes(operation));
+  const auto node = std::ranges::find(nodes, name, &management::NodeInfo::name);
+  if (node == nodes.end()) {
+    co_return make_error(ErrorCode::kNotFound, "node {} is not listed", name);
+  }
+  co_return node->id;
+}
+
+// Only the loss of its disk ends a drain early: the node then joins under its name with a new
+// identifier, and is drained again.
+Task<Status> drain_completely(WorkloadContext& context, management::NodeSelection selection) {
+  const management::Context operation = context.cluster.make_context();
+  const std::string& name = selection.names.front();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const NodeId drained_id, co_await get_node_id(operation, name));
+    CO_RETURN_IF_ERROR(co_await start_drain_with_retries(context, selection));
+    const Status status = co_await management::wait_until_drained(operation, selection.names);
+    CO_ASSIGN_OR_RETURN(const NodeId current_id, co_await get_node_id(operation, name));
+    if (!has_error(status, ErrorCode::kConflict) || current_id == drained_id) {
+      co_return status;
+    }
+  }
+}
+
+Task<Status> check_retired_nodes_are_unreferenced(management::Context operation) {
+  CO_ASSIGN_OR_RETURN(const auto drains, co_await management::list_drains(operation));
+  for (const management::DrainProgress& drain : drains) {
+    if (drain.state == management::NodeState::kRetired && drain.fragment_count > 0) {
+      co_return make_error(ErrorCode::kConflict, "retired node {} has {} referenced fragments",
+                           drain.name, drain.fragment_count);
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> operate_storage_node(WorkloadContext& context) {
@@ -91,10 +128,8 @@ Task<Status> operate_storage_node(WorkloadContext& context) {
                                       co_await management::cancel_drain(operation, selection)));
     CO_RETURN_IF_ERROR(co_await rebalance_briefly(context));
   }
-  CO_RETURN_IF_ERROR(co_await start_drain_with_retries(context, selection));
-  const Status status = co_await management::wait_until_drained(operation, selection.names);
-  // A node that has lost its disk joins again under its name, as a new and active node.
-  co_return has_error(status, ErrorCode::kConflict) && node.has_lost_data ? Status() : status;
+  CO_RETURN_IF_ERROR(co_await drain_completely(context, selection));
+  co_return co_await check_retired_nodes_are_unreferenced(operation);
 }
 
 }  // namespace caldera::simulation

@@ -81,6 +81,18 @@ def test_terminated_leader_hands_over_before_it_exits(cluster):
     volume.verify()
 
 
+def test_schedule_set_keeps_omitted_settings(cluster):
+    cluster.run("schedule", "set", "s", "--every", "1h", expected_status=2)
+    cluster.run("schedule", "set", "s", "--keep", 2, "--every", "1h", "--offset", "5m",
+                "--prefix", "db-")
+    for options, expected in [(("--keep", 9), [9, 3600, 300, "db-"]),
+                              (("--prefix", "", "--every", "2h"), [9, 7200, 300, ""])]:
+        cluster.run("schedule", "set", "s", *options)
+        [schedule] = cluster.run_json("schedule", "list")
+        assert [schedule[key] for key in ("keep_count", "interval_seconds", "offset_seconds",
+                                          "volume_prefix")] == expected
+
+
 def test_schedule_takes_each_snapshot_once_and_expires_it(cluster):
     cluster.run("volume", "create", "a", "--size", "1M", "--for-gateway", "gateway-0")
     ApiClient(cluster).call("POST", "/v1/volumes", name="b", size_bytes=MIB,

@@ -29,17 +29,26 @@ TableRow make_schedule_row(const ScheduleInfo& schedule) {
           management::format_time(schedule.next_run_time)};
 }
 
+// An omitted option keeps its value: a default would silently change which snapshots are taken.
 Status run_set(const GlobalOptions& options, const Arguments& arguments) {
-  if (arguments.keep_count == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "--keep is required");
+  ASSIGN_OR_RETURN(const auto schedules, run_operation(options, management::list_schedules));
+  const auto previous = std::ranges::find(schedules, arguments.name, &ScheduleInfo::name);
+  management::Schedule schedule{.name = arguments.name};
+  if (previous != schedules.end()) {
+    schedule = static_cast<const management::Schedule&>(*previous);
+  } else if (arguments.keep_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "--keep is required for a new schedule");
   }
-  management::Schedule schedule{.name = arguments.name,
-                                .keep_count = arguments.keep_count,
-                                .volume_prefix = arguments.volume_prefix.value_or("")};
-  ASSIGN_OR_RETURN(schedule.interval_seconds,
-                   parse_duration_seconds(arguments.interval.value_or("1d")));
-  ASSIGN_OR_RETURN(schedule.offset_seconds,
-                   parse_duration_seconds(arguments.offset.value_or("0s")));
+  if (arguments.keep_count != 0) {
+    schedule.keep_count = arguments.keep_count;
+  }
+  if (arguments.interval) {
+    ASSIGN_OR_RETURN(schedule.interval_seconds, parse_duration_seconds(*arguments.interval));
+  }
+  if (arguments.offset) {
+    ASSIGN_OR_RETURN(schedule.offset_seconds, parse_duration_seconds(*arguments.offset));
+  }
+  schedule.volume_prefix = arguments.volume_prefix.value_or(schedule.volume_prefix);
   RETURN_IF_ERROR(run_operation(options, management::set_schedule, schedule));
   print_change(options, "Set", "schedule", {arguments.name});
   return {};
@@ -66,7 +75,7 @@ void add_schedule_commands(Command& program) {
   Command group = program.add_group("schedule", "Let the cluster take and expire snapshots");
   Arguments& arguments = group.make_arguments<Arguments>();
 
-  group.add_command("set", "Create a schedule, or replace its settings", run_set, arguments)
+  group.add_command("set", "Create a schedule, or change the given settings", run_set, arguments)
       .add_text("NAME", arguments.name, "The schedule, and the start of its snapshots' names")
       .add_count("--keep", arguments.keep_count, "How many of its snapshots each volume keeps", 1,
                  management::kMaxKeepCount)

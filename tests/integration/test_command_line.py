@@ -183,3 +183,10 @@ def test_dev_up_starts_only_stopped_nodes_at_their_addresses(cluster):
     cluster.pause_nodes("worker-0")
     cluster.stop_all()
     assert cluster.get_stopped_node_names() == list(old_nodes)
+
+
+def test_size_with_a_separate_unit_is_refused(cluster):
+    result = cluster.run("volume", "create", "vm", "--size", "512", "G", expected_status=2)
+    assert "--size 512G" in result.stderr
+    cluster.run("volume", "create", "g", "m", "--size", "512G")
+    assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["g", "m"]

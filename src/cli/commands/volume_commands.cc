@@ -49,7 +49,21 @@ TableRow make_volume_row(const VolumeInfo& volume) {
           std::to_string(volume.snapshot_count), format_size(volume.stored_bytes)};
 }
 
+// "--size 512 G" would create tiny volumes, one of them called G.
+Status check_size_has_no_separate_unit(const Arguments& arguments) {
+  for (const std::string& name : arguments.names) {
+    if (arguments.names.size() > 1 && arguments.size_bytes < kMiB &&
+        parse_size("1 " + name).value_or(0) > 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "volume name {0:?} is a unit: write --size {1}{0} without a space", name,
+                        arguments.size_bytes);
+    }
+  }
+  return {};
+}
+
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(check_size_has_no_separate_unit(arguments));
   const std::optional<std::string>& gateway = arguments.attach.gateway;
   if (gateway && arguments.neighbor) {
     return make_error(ErrorCode::kInvalidArgument,

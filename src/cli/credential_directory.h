@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <array>
 #include <filesystem>
 #include <string>
@@ -13,7 +11,6 @@ namespace caldera::cli {
 
 inline constexpr std::string_view kAuthorityFileName = "authority.pem";
 inline constexpr std::array kTokenFileNames{"admin.token", "read-only.token"};
-inline constexpr mode_t kPrivateFileMode = 0600;
 
 // Writes `directory`/NAME.pem for each of `names`, signed by `directory`/authority.pem. Creates the
 // directory and the authority if they are missing. Fails with kAlreadyExists or kInvalidArgument,

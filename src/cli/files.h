@@ -11,6 +11,8 @@
 
 namespace caldera::cli {
 
+inline constexpr mode_t kPrivateFileMode = 0600;
+
 bool is_present(const std::filesystem::path& path);
 
 // Adds O_CLOEXEC to `flags`.

@@ -11,8 +11,21 @@
 namespace caldera::cli {
 namespace {
 
-constexpr std::string_view kQcowMagic = "QFI\xfb";
+using std::string_view_literals::operator""sv;
+
 constexpr size_t kProgressBarWidth = 40;
+
+// The first bytes of files that would import without an error, but as an unusable disk.
+constexpr std::pair<std::string_view, std::string_view> kFormatSignatures[] = {
+    {"qcow2", "QFI\xfb"},     {"VMDK", "KDMV"},          {"VMDK", "# Disk Descr"},
+    {"VHDX", "vhdxfile"},     {"VHD", "conectix"},       {"VDI", "<<< "},
+    {"gzip", "\x1f\x8b\x08"}, {"xz", "\xfd\x37zXZ\0"sv}, {"zstd", "\x28\xb5\x2f\xfd"},
+    {"zip", "PK\x03\x04"}};
+constexpr size_t kMaxSignatureSize = 16;
+
+Status check_path_is_unused(const std::filesystem::path& path) {
+  return is_present(path) ? make_system_error(EEXIST, "cannot create " + path.string()) : Status();
+}
 
 }  // namespace
 
@@ -23,20 +36,25 @@ Result<ImageFile> ImageFile::open(const std::filesystem::path& path) {
     return make_file_error("seek in", path);
   }
   ImageFile image(path, std::move(file), size_bytes);
-  std::array<std::byte, kQcowMagic.size()> magic{};
-  RETURN_IF_ERROR(image.read(0, magic));
-  if (to_string_view(magic) == kQcowMagic) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is a qcow2 image, not a raw one: attach a new volume, and run "
-                      "'qemu-img convert -n --target-is-zero -O raw FILE URI'",
-                      path.string());
+  std::array<std::byte, kMaxSignatureSize> header{};
+  RETURN_IF_ERROR(image.read(0, header));
+  for (const auto& [format, signature] : kFormatSignatures) {
+    if (to_string_view(header).starts_with(signature)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is a {} file, not a raw image: decompress it, or convert it with "
+                        "'qemu-img convert -O raw'",
+                        path.string(), format);
+    }
   }
   return image;
 }
 
-Result<ImageFile> ImageFile::create(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
-  return ImageFile(path, std::move(file), 0);
+Result<ImageFile> ImageFile::create_partial(const std::filesystem::path& path) {
+  RETURN_IF_ERROR(check_path_is_unused(path));
+  const std::filesystem::path partial_path = path.string() + ".partial";
+  ASSIGN_OR_RETURN(FileDescriptor file,
+                   open_file(partial_path, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode));
+  return ImageFile(partial_path, std::move(file), 0);
 }
 
 uint64_t ImageFile::find_data(uint64_t offset) {
@@ -79,6 +97,9 @@ Status ImageFile::resize(uint64_t size_bytes) {
 }
 
 Status ImageFile::write(uint64_t offset, ByteSpan data) {
+  // Without this, ext4 searches for megabytes of free space around each scattered block at
+  // writeback. It is only a hint: pwrite() reports any error.
+  std::ignore = fallocate(file_.get_value(), 0, static_cast<off_t>(offset), std::ssize(data));
   while (!data.empty()) {
     const ssize_t byte_count =
         pwrite(file_.get_value(), data.data(), data.size(), static_cast<off_t>(offset));
@@ -107,11 +128,18 @@ void ImageFile::end_progress() {
   }
 }
 
-Status ImageFile::sync() {
+Status ImageFile::commit_partial() {
   if (fsync(file_.get_value()) != 0) {
     return make_file_error("sync", path_);
   }
-  return sync_parent_directory(std::filesystem::absolute(path_));
+  const std::filesystem::path path = std::filesystem::absolute(path_).replace_extension();
+  RETURN_IF_ERROR(check_path_is_unused(path));
+  if (rename(path_.c_str(), path.c_str()) != 0) {
+    return make_file_error("rename", path_);
+  }
+  return sync_parent_directory(path);
 }
+
+void ImageFile::remove_partial() { unlink(path_.c_str()); }
 
 }  // namespace caldera::cli

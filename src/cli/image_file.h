@@ -10,11 +10,12 @@ namespace caldera::cli {
 // A raw image in a file, with blocking I/O. It shows a progress bar if stderr is a terminal.
 class ImageFile final : public management::Image {
  public:
-  // Accepts a regular file or a block device. Fails with kInvalidArgument for a qcow2 image.
+  // Accepts a regular file or a block device. Fails with kInvalidArgument for a known other format.
   static Result<ImageFile> open(const std::filesystem::path& path);
 
-  // Fails if `path` exists.
-  static Result<ImageFile> create(const std::filesystem::path& path);
+  // Creates `path`.partial with mode 0600, because an incomplete image has the size of a complete
+  // one. Fails if either path exists.
+  static Result<ImageFile> create_partial(const std::filesystem::path& path);
 
   uint64_t get_size() const override { return size_bytes_; }
   uint64_t find_data(uint64_t offset) override;
@@ -27,8 +28,9 @@ class ImageFile final : public management::Image {
   // Erases the progress bar.
   void end_progress();
 
-  // Makes the file durable.
-  Status sync();
+  // Makes the file of create_partial() durable, and renames it to `path`.
+  Status commit_partial();
+  void remove_partial();
 
  private:
   ImageFile(std::filesystem::path path, FileDescriptor file, uint64_t size_bytes)

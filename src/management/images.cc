@@ -137,20 +137,31 @@ Task<Result<uint64_t>> export_snapshot(Context context, SnapshotName name, Image
   co_return byte_count;
 }
 
+std::string make_temporary_name(const Context& context, std::string_view prefix) {
+  return fmt::format("{}-{}", prefix, boost::algorithm::hex_lower(generate_request_id(context)));
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
                                     Image& image, std::string name) {
   const RenewableContext steps(context);
-  CO_RETURN_IF_ERROR(co_await create_volumes(steps.renew_deadline(), {name},
+  if (const auto volume = co_await get_volume_info(steps.renew_deadline(), name);
+      !has_error(volume, ErrorCode::kNotFound)) {
+    CO_RETURN_IF_ERROR(volume);
+    co_return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
+  }
+  const std::string partial_name = make_temporary_name(context, "import");
+  CO_RETURN_IF_ERROR(co_await create_volumes(steps.renew_deadline(), {partial_name},
                                              round_up(image.get_size(), kVolumeSizeAlignment)));
-  Result<uint64_t> byte_count =
-      co_await upload_image(steps.renew_deadline(), nbd_network, std::move(start_tls), image, name);
-  const Status detached = co_await detach_volumes(steps.renew_deadline(), {name});
+  Result<uint64_t> byte_count = co_await upload_image(steps.renew_deadline(), nbd_network,
+                                                      std::move(start_tls), image, partial_name);
+  const Status detached = co_await detach_volumes(steps.renew_deadline(), {partial_name});
   if (byte_count) {
     CO_RETURN_IF_ERROR(detached);
-  } else if (!detached || !co_await delete_volumes(steps.renew_deadline(), {name})) {
-    byte_count.error().message += fmt::format("; delete the incomplete volume '{}'", name);
+    CO_RETURN_IF_ERROR(co_await rename_volume(steps.renew_deadline(), partial_name, name));
+  } else if (!detached || !co_await delete_volumes(steps.renew_deadline(), {partial_name})) {
+    byte_count.error().message += fmt::format("; delete the incomplete volume '{}'", partial_name);
   }
   co_return byte_count;
 }
@@ -161,8 +172,7 @@ Task<Result<uint64_t>> export_image(Context context, std::string source, Image& 
     co_return co_await export_snapshot(context, name, image);
   }
   const RenewableContext steps(context);
-  const SnapshotName name{source,
-                          "export-" + boost::algorithm::hex_lower(generate_request_id(context))};
+  const SnapshotName name{source, make_temporary_name(context, "export")};
   CO_RETURN_IF_ERROR(co_await create_snapshots(steps.renew_deadline(), {name}));
   const Result<uint64_t> byte_count = co_await export_snapshot(steps.renew_deadline(), name, image);
   const Status deleted = co_await delete_snapshots(steps.renew_deadline(), {name});

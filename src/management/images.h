@@ -35,7 +35,8 @@ class Image {
 
 // Creates the volume `name` from `image`, through a gateway that `nbd_network` reaches, with
 // `start_tls` if it requires TLS. Blocks of zeros use no space. The size is rounded up to
-// kVolumeSizeAlignment. Returns the bytes written. A failed import deletes the volume.
+// kVolumeSizeAlignment. Returns the bytes written. The volume is called import-* until it is
+// complete, and a failed transfer deletes it.
 Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
                                     Image& image, std::string name);
 

@@ -1,7 +1,11 @@
 """Clones, import, export, incremental backup, usage, limits and hypervisor settings."""
 
+import gzip
 import json
+import lzma
 import os
+import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -9,7 +13,7 @@ import nbd
 import pytest
 
 from harness.client import Client, ModelClient, assert_same_data, generate_data
-from harness.cluster import GIB, KIB, MIB, TIB, Cluster
+from harness.cluster import BINARY, GIB, KIB, MIB, TIB, Cluster, run_caldera
 from harness.gateway_group import GROUP_NAME, run_gateway_group
 from harness.guest import run_tool
 from harness.load import create_populated_volume, repeat_in_background
@@ -37,6 +41,7 @@ def test_import_and_export_skip_zeros(cluster: Cluster, scratch_directory: Path)
     assert cluster.run_json("volume", "export", "vm", copy)["copied_bytes"] == 20 * MIB + KIB
     run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", source, copy)
     assert copy.stat().st_blocks * 512 < 21 * MIB
+    assert copy.stat().st_mode & 0o777 == 0o600
     assert cluster.run_json("snapshot", "list") == []
 
     assert "exists" in cluster.run("volume", "export", "vm", source, expected_status=1).stderr
@@ -44,13 +49,44 @@ def test_import_and_export_skip_zeros(cluster: Cluster, scratch_directory: Path)
     assert cluster.run_json("volume", "usage", "vm")[0]["used_bytes"] == 20 * MIB + KIB
     absent = scratch_directory / "absent"
     cluster.run("volume", "export", "vm@absent", absent, expected_status=1)
-    assert not absent.exists()
-    run_tool("qemu-img", "create", "-f", "qcow2", absent, "1M")
-    assert "qcow2" in cluster.run("volume", "import", absent, "other", expected_status=2).stderr
+    assert not list(scratch_directory.glob("absent*"))
+    assert "stdout" in cluster.run("volume", "export", "vm", "-", expected_status=2).stderr
 
     cluster.kill_nodes(*cluster.get_node_names("gateway"))
     cluster.run("volume", "import", source, "incomplete", expected_status=1)
     assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["vm"]
+
+
+def test_import_refuses_other_formats(scratch_directory: Path) -> None:
+    for image_format in ("qcow2", "vmdk", "vhdx", "vpc", "vdi"):
+        run_tool("qemu-img", "create", "-f", image_format, scratch_directory / image_format, "8M")
+    (scratch_directory / "gz").write_bytes(gzip.compress(bytes(MIB)))
+    (scratch_directory / "xz").write_bytes(lzma.compress(bytes(MIB)))
+    for path in scratch_directory.iterdir():
+        result = run_caldera("volume", "import", path, "vm", expected_status=2)
+        assert "not a raw image" in result.stderr
+
+
+def test_killed_transfer_leaves_nothing_under_its_name(cluster: Cluster,
+                                                       scratch_directory: Path) -> None:
+    source, copy = scratch_directory / "source.raw", scratch_directory / "copy.raw"
+    source.write_bytes(os.urandom(MIB))
+    cluster.run("volume", "import", source, "vm")
+    cluster.pause_nodes(*cluster.get_node_names("storage"))
+
+    def kill_transfer(has_started: Callable[[], object], *arguments: object) -> None:
+        config = cluster.directory / "client.toml"
+        with subprocess.Popen([BINARY, "--config", config, "volume", *arguments]) as process:
+            try:
+                wait_until(has_started, "the transfer has started")
+            finally:
+                process.kill()
+
+    kill_transfer(lambda: cluster.run_json("snapshot", "list"), "export", "vm", copy)
+    assert not copy.exists()
+    kill_transfer(lambda: len(cluster.run_json("volume", "list")) == 2, "import", source, "other")
+    cluster.run("volume", "info", "other", expected_status=1)
+    cluster.resume_nodes(*cluster.get_node_names("storage"))
 
 
 def test_incremental_backup_restores_the_snapshot(cluster: Cluster,

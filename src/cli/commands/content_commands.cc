@@ -44,12 +44,16 @@ Status run_import(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_export(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(ImageFile image, ImageFile::create(arguments.path));
+  if (arguments.path == "-") {
+    return make_error(ErrorCode::kInvalidArgument, "FILE is \"-\": cannot export to stdout");
+  }
+  ASSIGN_OR_RETURN(ImageFile image, ImageFile::create_partial(arguments.path));
   const Result<uint64_t> byte_count =
       run_operation(options, management::export_image, arguments.name, image);
   image.end_progress();
-  if (Status status = byte_count ? image.sync() : std::unexpected(byte_count.error()); !status) {
-    unlink(arguments.path.c_str());
+  if (Status status = byte_count ? image.commit_partial() : std::unexpected(byte_count.error());
+      !status) {
+    image.remove_partial();
     return status;
   }
   print_transfer(options, "Exported", arguments.name, image, *byte_count);

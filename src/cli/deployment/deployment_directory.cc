@@ -15,6 +15,9 @@ using std::filesystem::path;
 constexpr std::string_view kClientFileName = "client.toml";
 constexpr std::string_view kCredentialsDirectoryName = "credentials";
 
+// The keys whose hosts a node's certificate names.
+constexpr std::array kAddressKeys{"address", "api_address", "nbd_address", "group_address"};
+
 // The files to write, once nothing else can fail.
 class FileSet {
  public:
@@ -44,7 +47,7 @@ class FileSet {
 // Returns the names under which clients reach `node`.
 std::vector<std::string> list_certificate_hosts(const InventoryNode& node) {
   std::vector<std::string> hosts;
-  for (const char* key : {"address", "api_address", "nbd_address", "group_address"}) {
+  for (const char* key : kAddressKeys) {
     const std::string* const text = node.find_text(key);
     const Result<Address> address = parse_address(text == nullptr ? "" : *text);
     if (address && !address->is_unix_socket() && std::ranges::count(hosts, address->host) == 0) {
@@ -52,6 +55,18 @@ std::vector<std::string> list_certificate_hosts(const InventoryNode& node) {
     }
   }
   return hosts;
+}
+
+// Whether `node` has an address on a host that its `previous_config` did not name.
+bool needs_new_certificate(const InventoryNode& node, const std::string& previous_config) {
+  Result<TomlReader> reader = TomlReader::parse_detached(node.name, previous_config);
+  std::vector<std::string> hosts = list_certificate_hosts(node);
+  for (const char* key : kAddressKeys) {
+    if (reader && reader->contains(key)) {
+      std::erase(hosts, reader->get_tcp_address(key).host);
+    }
+  }
+  return !hosts.empty();
 }
 
 Status add_credentials(FileSet& files, const rpc::Credentials& authority, const InventoryNode& node,
@@ -86,10 +101,11 @@ Result<std::vector<NodeFiles>> write_node_files(const path& directory, const Inv
     const path credentials_path = host_directory / (node.name + ".pem");
     std::string config = format_toml(node.settings);
     const bool is_new = !keeps_credentials || !is_present(credentials_path);
-    if (!is_new && read_file(config_path).value_or("") == config) {
+    const std::string previous_config = read_file(config_path).value_or("");
+    if (!is_new && previous_config == config) {
       continue;
     }
-    if (is_new) {
+    if (is_new || needs_new_certificate(node, previous_config)) {
       RETURN_IF_ERROR(add_credentials(files, authority, node, credentials_path));
     }
     if (node.find_text("api_address") != nullptr) {

@@ -71,3 +71,24 @@ Only version 1 exists, so only the selection and the refusal are tested.
 
 `cluster init` takes 7 s, of which 6 s are user CPU time, with one `syncfs` for all files. A `join`
 that changes nothing takes 0.13 s.
+
+## Defaults that could lose or leak data
+
+| Default | Failure | Change |
+|---|---|---|
+| A blank disk replaces the disk of its node name. | If 4 hosts start without their `data_dir` mounted, their intact disks are retired for good. | The leader refuses a replacement that would leave referenced, replaced disks on more than 3 hosts. |
+| Plaintext NBD | The data and the secret cross the network. | No default off loopback. A default of TLS was rejected, because QEMU does not parse `nbds://` URIs. |
+| Export and import use the final name. | A killed transfer leaves an image of the right size, with zeros for the rest. | A temporary name, and mode 0600 for the file. |
+| `schedule set` resets omitted options. | Raising `--keep` turns an hourly schedule into a daily one. | They keep their values. |
+
+Two other guards for blank disks were rejected. Refusing every replacement would need an operator for
+each damaged disk. Reviving the returning disk's identifier would need shards to take a retirement
+back. The guard counts hosts and not stripes, so in a large cluster it can delay a harmless
+replacement until repair has finished.
+
+## Exporting scattered blocks to ext4
+
+A 1 TiB volume with 65,536 scattered blocks took 16 to 18 s to export, and one with 2,048 took 0.2 s.
+The final `fsync` had 92% of the samples, nearly all in `ext4_mb_regular_allocator`. A plain loop of
+`pwrite` took 17 s for as many blocks, but 0.8 s for half as many, probably because the allocator runs
+out of large free extents. With `fallocate` before each write, the export takes 2.5 to 3.0 s.

@@ -55,6 +55,7 @@ struct StorageOptions {
   Address listen_address;
   Address advertised_address;  // If its host is empty, the bound address is advertised.
   std::vector<Address> metadata_addresses;
+  bool accepts_data_loss = false;  // See RegisterStorageNodeRequest.
   Duration heartbeat_interval = 1s;
   storage::StoreOptions store;
   storage::SweepOptions sweep;

@@ -50,6 +50,7 @@ class ClusterMembership {
     request.set_name(options_.name);
     request.set_host(options_.host);
     request.set_rack(options_.rack);
+    request.set_accepts_data_loss(options_.accepts_data_loss);
     request.set_address(format_address(options_.advertised_address));
     *request.mutable_space() = store_.get_space();
     return request;

@@ -78,6 +78,41 @@ def test_metadata_node_is_replaced_through_the_inventory(scratch_directory: Path
         volume.verify()
 
 
+def test_start_without_mounted_disks_loses_no_data(scratch_directory: Path) -> None:
+    with run_deployment(scratch_directory) as cluster:
+        for role, count in {"metadata": 3, "storage": 11, "gateway": 1, "worker": 1}.items():
+            cluster.append_nodes(role, count)
+        cluster.deploy_inventory("init")
+        volume = create_populated_volume(cluster, size="8M")
+        names = [name for name, role in cluster.roles.items() if role == "storage"]
+        disks = [Path(cluster.config_paths[name]).parent / "data/disk" for name in names]
+
+        def count_refused_nodes() -> int:
+            return sum("accept_data_loss" in log for log in cluster.read_logs().values())
+
+        cluster.stop_nodes(*names)
+        for disk in disks:
+            disk.rename(disk.with_name("unmounted"))
+        cluster.start_nodes(*names)
+        wait_until(lambda: count_refused_nodes() == 8, "only 3 blank disks have been accepted")
+        cluster.stop_nodes(*names)
+        for disk in disks:
+            disk.with_name("unmounted").replace(disk)
+        cluster.start_nodes(*names)
+        cluster.run("cluster", "wait", cluster.inventory_path)
+        volume.verify()
+        cluster.wait_until_healthy()
+
+        cluster.stop_nodes(*names)
+        for name, disk in zip(names, disks):
+            disk.unlink()
+            with open(cluster.config_paths[name], "a") as config:
+                config.write('accept_data_loss = "yes"\n')
+        cluster.start_nodes(*names)
+        cluster.run("cluster", "wait", cluster.inventory_path)
+        assert cluster.run_json("check", expected_status=1)["missing_fragment_count"] > 0
+
+
 def test_rack_maintenance_and_drain(start_cluster) -> None:
     cluster = start_cluster(storage_nodes=15, racks=5, workers=1)
     api = ApiClient(cluster, node_name="metadata-1")

@@ -55,6 +55,22 @@ bool has_alternative_value(TomlReader& reader, const std::string& key, std::stri
   return value == alternative;
 }
 
+bool is_local_address(const Address& address) {
+  in_addr parsed;
+  return address.is_unix_socket() || address.host == "localhost" || address.host == "::1" ||
+         (inet_pton(AF_INET, address.host.c_str(), &parsed) == 1 &&
+          ntohl(parsed.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
+}
+
+// Plaintext exposes the data and the URIs, but not every client accepts TLS, so a listener that
+// other hosts can reach has no default.
+bool read_nbd_tls_requirement(TomlReader& reader, const std::vector<Address>& addresses) {
+  if (!reader.contains("nbd_tls") && !std::ranges::all_of(addresses, is_local_address)) {
+    reader.reject_value("nbd_tls", R"("required", or "off" for plaintext on a trusted network)");
+  }
+  return has_alternative_value(reader, "nbd_tls", "off", "required");
+}
+
 GatewayGroupOptions read_gateway_group(TomlReader& reader) {
   GatewayGroupOptions group{
       .name = reader.get_text("group"),
@@ -136,6 +152,7 @@ StorageConfig read_storage_config(TomlReader& reader) {
   read_placement(reader, config.node, config.options);
   config.options.advertised_address = config.node.address;
   config.options.metadata_addresses = config.node.access.metadata_addresses;
+  config.options.accepts_data_loss = has_alternative_value(reader, "accept_data_loss", "no", "yes");
   if (reader.contains("device")) {
     config.disk.path = reader.get_path("device");
     for (const std::string key : {"data_dir", "disk_size"}) {
@@ -178,7 +195,7 @@ GatewayConfig read_gateway_config(TomlReader& reader) {
   process.nbd_addresses = reader.contains("nbd_listen_addresses")
                               ? reader.get_addresses("nbd_listen_addresses")
                               : std::vector{process.advertised_nbd_address};
-  process.requires_nbd_tls = has_alternative_value(reader, "nbd_tls", "off", "required");
+  process.requires_nbd_tls = read_nbd_tls_requirement(reader, process.nbd_addresses);
   if (reader.contains("thread_count")) {
     process.thread_count = reader.get_count("thread_count", 1, kMaxGatewayThreadCount);
   }

@@ -151,6 +151,16 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
 
 Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storage_node(
     proto::RegisterStorageNodeRequest request) {
+  // A new leader may not have applied the previous disk's registration yet.
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  Semaphore::Permit replacement_permit;
+  if (const auto* const previous = context_.get_state().nodes.find_storage_node(request.name());
+      previous != nullptr && previous->registration().disk_uuid() != request.disk_uuid() &&
+      !request.accepts_data_loss()) {
+    const NodeId previous_node(previous->id());
+    replacement_permit = co_await replacement_lock_.acquire();
+    CO_RETURN_IF_ERROR(co_await check_replacement_keeps_data(context_, previous_node));
+  }
   Command command;
   *command.mutable_register_storage_node() = request;
   CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));

@@ -5,6 +5,7 @@
 #include "metadata/cluster/cluster_context.h"
 #include "metadata/cluster/membership_monitor.h"
 #include "rpc/server.h"
+#include "runtime/semaphore.h"
 
 namespace caldera {
 
@@ -48,6 +49,7 @@ class ClusterService {
   std::optional<MembershipMonitor> monitor_;  // Present while lead_term() serves.
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_index_ = 0;  // The applied index that `monitor_` reflects.
+  Semaphore replacement_lock_{1};    // Held from the check of a disk replacement to its commit.
   TaskScope tasks_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "metadata/cluster/shard_calls.h"
+#include "protocol/geometry.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -24,18 +25,25 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
   return request;
 }
 
-// A shard never reverts a retirement. So that a drain can be cancelled while it moves data, no
-// shard retires a node before all have stopped referencing it.
-Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t> nodes) {
+Task<Result<std::set<uint32_t>>> list_referenced_nodes(const ClusterContext& context) {
   proto::GetShardStatisticsRequest request;
   request.set_skips_maps(true);
   CO_ASSIGN_OR_RETURN(const auto responses,
                       co_await call_every_shard(context, methods::kGetShardStatistics, request));
+  std::set<uint32_t> nodes;
   for (const proto::ShardStatistics& statistics : responses) {
     for (const proto::ShardStatistics::NodeReferences& references : statistics.nodes()) {
-      nodes.erase(references.node());
+      nodes.insert(references.node());
     }
   }
+  co_return nodes;
+}
+
+// A shard never reverts a retirement. So that a drain can be cancelled while it moves data, no
+// shard retires a node before all have stopped referencing it.
+Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t> nodes) {
+  CO_ASSIGN_OR_RETURN(const auto referenced_nodes, co_await list_referenced_nodes(context));
+  std::erase_if(nodes, [&](uint32_t node) { return referenced_nodes.contains(node); });
   if (nodes.empty()) {
     co_return Status();
   }
@@ -101,6 +109,24 @@ Task<> retire_nodes_in_shards(ClusterContext context) {
       co_await context.machine.wait_for_change();
     }
   }
+}
+
+Task<Status> check_replacement_keeps_data(ClusterContext context, NodeId node) {
+  CO_ASSIGN_OR_RETURN(const auto referenced_nodes, co_await list_referenced_nodes(context));
+  std::set<std::string> hosts;
+  for (const auto& [id, record] : context.get_state().nodes.get_storage_nodes()) {
+    if ((id == node || record.is_replaced()) && referenced_nodes.contains(id.value)) {
+      hosts.insert(record.registration().host());
+    }
+  }
+  if (referenced_nodes.contains(node.value) && hosts.size() > kParityFragmentCount) {
+    co_return make_error(ErrorCode::kConflict,
+                         "replacing this node's previous disk would give up fragments on the hosts "
+                         "{}: mount that disk and restart the node, wait for repair, or set "
+                         "accept_data_loss = \"yes\"",
+                         fmt::join(hosts, ", "));
+  }
+  co_return Status();
 }
 
 }  // namespace caldera

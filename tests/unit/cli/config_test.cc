@@ -59,10 +59,24 @@ TEST_F(ConfigTest, GatewayListensOnTcpAndUnixSockets) {
   const GatewayConfig config =
       load_config(read_gateway_config, {{"nbd_address", "'g.example:10809'"},
                                         {"nbd_listen_addresses", "['[::]:10809', '/run/g.sock']"},
+                                        {"nbd_tls", "'off'"},
                                         {"write_buffer_size", "8388608"}})
           .value();
   EXPECT_EQ(config.options.nbd_addresses, (std::vector<Address>{{"::", 10809}, {"/run/g.sock"}}));
   EXPECT_EQ(config.options.gateway.write_buffer_size, 8 * kMiB);
+}
+
+TEST_F(ConfigTest, PlaintextNbdIsTheDefaultOnlyOnLocalListeners) {
+  const auto load_gateway = [&](const std::string& listeners) {
+    return load_config(read_gateway_config,
+                       {{"nbd_address", "'127.0.0.1:1'"}, {"nbd_listen_addresses", listeners}});
+  };
+  EXPECT_FALSE(load_gateway("['127.9.0.1:1', '[::1]:1', 'localhost:2', '/run/g.sock']")
+                   .value()
+                   .options.requires_nbd_tls);
+  for (const char* listeners : {"'10.0.0.1:1'", "'127.example:1'", "['/run/g.sock', '[::]:1']"}) {
+    EXPECT_THAT(load_gateway(listeners).error().message, HasSubstr("key nbd_tls is missing"));
+  }
 }
 
 TEST_F(ConfigTest, ErrorsNameFileKeyAndValue) {

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 // Metadata node I shares its host and its rack with storage node I. The last line is 23 by default.
 std::string make_inventory(int storage_count = 14, int rack_count = 5, int metadata_count = 7) {
-  std::string text = "w worker 10.0.2.1:7401\ng gateway 10.0.2.1:7400\n";
+  std::string text = "w worker 10.0.2.1:7401\ng gateway 10.0.2.1:7400 nbd_tls=required\n";
   for (int index = 0; index < metadata_count; ++index) {
     text += fmt::format("m{0} metadata h{0}:7401 rack=r{1}\n", index, index % rack_count);
   }
@@ -126,6 +126,16 @@ TEST_F(DeploymentTest, JoinWritesOnlyNewAndChangedNodes) {
   EXPECT_TRUE(changes[1].is_new);
   EXPECT_EQ(rpc::load_credentials(new_path)->authority_certificate, expected.authority_certificate);
   EXPECT_EQ(std::filesystem::status(new_path).permissions(), std::filesystem::perms(0600));
+}
+
+TEST_F(DeploymentTest, JoinIssuesACertificateForANewHostName) {
+  ASSERT_TRUE(create_deployment(directory, parse_inventory(make_inventory()).value()));
+  const std::filesystem::path path = directory / "hosts/10.0.2.1/g.pem";
+  const std::string previous_certificate = rpc::load_credentials(path)->certificate;
+  const std::string text = boost::replace_first_copy(make_inventory(), "nbd_tls",
+                                                     "group=e group_address=e.example:1 nbd_tls");
+  EXPECT_EQ(update_deployment(directory, parse_inventory(text).value()).value().size(), 1);
+  EXPECT_NE(rpc::load_credentials(path)->certificate, previous_certificate);
 }
 
 TEST_F(DeploymentTest, JoinAddsAndReplacesMetadataNodesButNotAllOfThem) {

@@ -27,10 +27,12 @@ class LayoutChecker {
 
   Result<std::vector<std::string>> check_all_rules() {
     check_hosts();
+    check_default_racks();
     check_storage();
     check_voter_hosts();
     check_voter_racks();
     check_services();
+    check_gateway_groups();
     if (!violations_.empty()) {
       return make_error(ErrorCode::kConflict, "the layout cannot keep the guarantees:\n- {}",
                         fmt::join(violations_, "\n- "));
@@ -60,6 +62,23 @@ class LayoutChecker {
                                           node.location, node.host, first.name, node.address.host,
                                           first.host));
       }
+    }
+  }
+
+  // A forgotten `rack` lets the node's real rack hold more than 3 fragments of a stripe.
+  void check_default_racks() {
+    std::vector<std::string_view> names;
+    bool has_named_rack = false;
+    for (const InventoryNode& node : nodes_) {
+      if (node.rack != node.host) {
+        has_named_rack = true;
+      } else if (!node.host.empty()) {
+        names.push_back(node.name);
+      }
+    }
+    if (has_named_rack && !names.empty()) {
+      warnings_.push_back(fmt::format("no rack is set for {}: each counts as a rack of its own",
+                                      fmt::join(names, ", ")));
     }
   }
 
@@ -131,6 +150,27 @@ class LayoutChecker {
     }
     if (std::ranges::count(nodes_, NodeRole::kGateway, &InventoryNode::role) == 0) {
       warnings_.emplace_back("no node has the role gateway, so no volume can be attached");
+    }
+  }
+
+  void check_gateway_groups() {
+    // Of the two keys, a member can omit only nbd_tls.
+    const auto get_text = [](const InventoryNode& node, std::string_view key) {
+      const std::string* const text = node.find_text(key);
+      return text == nullptr ? std::string("off") : *text;
+    };
+    std::map<std::string_view, const InventoryNode*> members_by_group;
+    for (const InventoryNode& node : nodes_) {
+      if (const std::string* const group = node.find_text("group")) {
+        const InventoryNode& first = *members_by_group.emplace(*group, &node).first->second;
+        for (const char* key : {"group_address", "nbd_tls"}) {
+          if (get_text(node, key) != get_text(first, key)) {
+            violations_.push_back(fmt::format("{}: {} = {:?}, but {} of the same group has {:?}",
+                                              node.location, key, get_text(node, key), first.name,
+                                              get_text(first, key)));
+          }
+        }
+      }
     }
   }
 

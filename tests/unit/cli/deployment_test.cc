@@ -92,6 +92,9 @@ TEST_F(DeploymentTest, RefusesLayoutsThatBreakAGuarantee) {
       {make_inventory() + "x storage h0:1 host=a rack=r0 device=e", "on the same machine h0"},
       {make_inventory(14, 5, 0) + "a metadata a:1 rack=r\nb metadata b:1 rack=r\nc metadata c:1",
        "rack \"r\" has 2 of 3 metadata nodes"},
+      {make_inventory() + "a gateway a:1 group=e group_address=e:1 nbd_tls=required\n"
+                          "b gateway b:1 group=e group_address=e:1 nbd_tls=off",
+       "nbd_tls = \"off\", but a of the same group has \"required\""},
       {replace_all_copy(make_inventory(), "w worker", "#"), "no node has the role worker"}};
   for (const auto& [text, reason] : cases) {
     EXPECT_THAT(describe_layout(text),
@@ -101,6 +104,8 @@ TEST_F(DeploymentTest, RefusesLayoutsThatBreakAGuarantee) {
 
 TEST_F(DeploymentTest, WarnsOfLayoutsWithoutSlack) {
   EXPECT_THAT(describe_layout(make_inventory()), IsEmpty());
+  EXPECT_THAT(describe_layout(make_inventory() + "x storage a:1 device=d"),
+              ElementsAre(HasSubstr("no rack is set for x:")));
   EXPECT_THAT(describe_layout(make_inventory(12, 1)),
               ElementsAre(HasSubstr("more than 1 of them"), HasSubstr("fewer than 4 racks")));
 }

@@ -49,13 +49,49 @@ in a `status` that no metadata leader had answered. That run also had a longest 
 volumes on 64 MiB, a destage writes only a few blocks, and each finished destage wakes every waiting
 write. That backlog is an overload, so the default is now the last row with 512 MiB.
 
+At 7eac111 the last row gave about 1,900 a second, and reached 1,060,228 in 554 s. The cores were
+overloaded by other work (load average about 100), which probably made more appends late. The longest
+writes of that run, 11 s and 6 s, were not investigated: they need a run on idle cores.
+
 ## Separate machines
 
 A run on 100 machines and one on 1,000 were made on 2027-01-07. Their raw results and their write-up
 were lost before they were committed, so no figure of them is quoted anywhere. The remaining machine
 budget did not allow 1,000 again. The runs below, later on the same day at 7eac111, replace them.
 
-| Machines | Closed loop, ops/s | Write p50, p99 at 2,000 ops/s for each gateway |
-|---|---|---|
-| 30 | 33,622 | 32 ms, 73 ms |
-| 120 | 108,825, and 106,524 in a second phase | 43 ms, 173 ms |
+| Machines | Closed loop, ops/s | For each machine | Mean `journal_append` | Mean `storage_append` | Mean `raft_commit` |
+|---|---|---|---|---|---|
+| 30 | 33,622 | 1,121 | 36 ms | 2.0 ms | 4.7 ms |
+| 120 | 108,825, then 106,524 | 907, 888 | 52 ms | 3.7 ms | 6.8 ms |
+| 480 | 401,802 | 837 | The gateways did not answer `top` | 3.9 ms | 10.0 ms |
+
+[docs/scale.md](../docs/scale.md#many-machines) has the setup and the faults. The three runs took 179
+core-hours, of which starting the 480 machines took 44. No answer was wrong, and no server code was changed.
+
+### Findings
+
+- **The rig limits the rate.** At the peak on 480 machines, the machines were busy for 766 us of each
+  operation, and the servers for 256 of those. A node finishes an append in 4 ms, and a gateway waits 36 to
+  52 ms for the slowest of 11, so most of that time is spent outside the node.
+- **Most of the loss comes between 30 and 120 machines.** My guess is that a batch meets a slower slowest
+  machine among more of them, and that random copysets load the nodes unevenly. It was not tested.
+- **Idle network paths are slow on this rig.** Above 256 machines, the first packet to a peer after 30 s
+  of silence can take seconds. That may explain the next three items, but no experiment separated it from
+  the product's own behaviour.
+- **Timeouts of the monitoring commands are short.** `top` waits 1 s, and missed 338 of 928 nodes at the
+  peak. `status` waits 3 s whatever `--timeout` says, and then reported `unavailable` and advised starting
+  metadata nodes that were running. Not fixed.
+- **The first 8 s of the fault run had a write p99 of 2 to 3 s.** They followed a minute without load,
+  and began with a snapshot of all volumes, which took 2 to 3 s. The table in the docs starts after them.
+- **A process for each snapshot is a slow check.** `check-snapshot` runs `volume export`, four at a time
+  for each gateway. Eighty exports took 25 to 39 s on 30 machines. On 480, only 4 of 128 generators finished
+  them in 125 s, and a concurrent `check` exceeded its 60 s. I first blamed the leader of the cluster group,
+  but none of its seven nodes used more than 37% of a core. A second pass, of every 40th volume, finished.
+  One `snapshot attach` on the local gateway, as in `bench/midnight`, would be the better check.
+- **The restarted gateway needed 30 s to catch up**, against 7 s on 30 machines. It had a backlog of 9 s,
+  cold caches, and also the recorded load of eight checkers.
+- **Generators start up to 24 s apart**, because each opens its 320 volumes one after another. The sum of
+  their own rates could therefore count time in which others were idle, so the report now also gives the
+  rate over the seconds that all share. The two differed by at most 3.5%.
+- **The write p99 did not return to its first value.** It rose from 136 ms to about 200 ms around the
+  snapshots, and stayed there through the faults. The ratios in the docs include this drift.

@@ -55,3 +55,16 @@ def test_generated_cluster_serves_volumes(scratch_directory):
     [figures] = json.loads(run_tool(FLEET, "report", "first", *outputs.values(), "--json"))
     assert (figures["volume_count"], figures["unverified_read_count"]) == (4, 0)
     assert figures["operations_per_second"] > 0
+
+
+def test_report_counts_the_seconds_that_all_generators_share(scratch_directory):
+    latencies = {"p50_ms": 1, "p99_ms": 1, "max_ms": 1}
+    # Each generator is three times as fast while the other one is idle.
+    for start_time, counts in ((0, [300] * 5 + [100] * 5), (5, [100] * 5 + [300] * 5)):
+        phase = {"start_time": start_time, "seconds": 10, "operations_per_second": 200,
+                 "target_rate": None, "unverified_read_count": 0, "writes": latencies,
+                 "reads": latencies, "timeline": [[count, 1, 1] for count in counts]}
+        (scratch_directory / f"peak.gateway-{start_time}.json").write_text(
+            json.dumps({"volume_count": 1, "phases": [phase]}))
+    [figures] = json.loads(run_tool(FLEET, "report", "peak", scratch_directory, "--json"))
+    assert (figures["operations_per_second"], figures["common_operations_per_second"]) == (400, 200)

@@ -92,3 +92,11 @@ A 1 TiB volume with 65,536 scattered blocks took 16 to 18 s to export, and one w
 The final `fsync` had 92% of the samples, nearly all in `ext4_mb_regular_allocator`. A plain loop of
 `pwrite` took 17 s for as many blocks, but 0.8 s for half as many, probably because the allocator runs
 out of large free extents. With `fallocate` before each write, the export takes 2.5 to 3.0 s.
+
+## The package under systemd
+
+The package was installed on a minimal Debian 12 with Linux 6.1 in an emulated machine, with 14 NVMe
+devices and the example inventory. Under a verified load over TLS, one node was added, one was drained
+and removed, and all 26 were restarted in turn, with no I/O error. The cluster returned by itself after
+a reboot. Latencies under emulation say nothing, and all nodes shared one host. The one obstacle was
+the gateway's Unix socket: with the unit's umask, only the user `caldera` could connect.

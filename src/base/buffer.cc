@@ -6,9 +6,11 @@
 #include "base/units.h"
 
 // Options of jemalloc. By default it returns each freed block of 8 MiB or more to the kernel at
-// once, so the next chunk buffer would take a page fault for each page.
+// once, gives each 4 KiB block a slab of its own, and keeps no socket buffer in a thread's cache.
 extern "C" {
-const char* malloc_conf = "oversize_threshold:0";
+const char* malloc_conf =
+    "oversize_threshold:0,slab_sizes:4096-4096:32,tcache_max:131072,background_thread:true,"
+    "max_background_threads:1";
 }
 
 namespace caldera {

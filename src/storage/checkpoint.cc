@@ -20,8 +20,10 @@ Task<Status> write_fragment_records(StoreState& state,
     if (records.empty()) {
       co_return Status();
     }
-    CO_ASSIGN_OR_RETURN(blob.emplace_back(), co_await state.log->get_space().write_blob_part(
-                                                 Buffer::copy_from(to_bytes(records))));
+    auto write = state.log->get_space().write_blob_part(Buffer::copy_from(to_bytes(records)));
+    CO_ASSIGN_OR_RETURN(
+        blob.emplace_back(),
+        co_await state.pacer.run_transfer(IoPriority::kDestage, records.size(), std::move(write)));
   }
 }
 

@@ -31,7 +31,8 @@ void check_enter_result(int result) {
 Result<std::unique_ptr<Ring>> Ring::create() {
   io_uring_params parameters{.cq_entries = kCompletionQueueSize,
                              .flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
-                                      IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE};
+                                      IORING_SETUP_TASKRUN_FLAG | IORING_SETUP_SUBMIT_ALL |
+                                      IORING_SETUP_CQSIZE};
   io_uring ring{};
   if (const int result = io_uring_queue_init_params(kSubmissionQueueSize, &ring, &parameters);
       result < 0) {
@@ -126,7 +127,8 @@ void Ring::poll(std::optional<Duration> timeout) {
 }
 
 void Ring::collect_completions() {
-  // Peeking at an empty queue enters the kernel only if completions have overflowed.
+  // Peeking at an empty queue enters the kernel only if completions have overflowed or are
+  // deferred. Newer kernels post only 20 deferred completions for each system call.
   io_uring_cqe* entry = nullptr;
   while (io_uring_peek_cqe(&ring_, &entry) == 0 && entry != nullptr) {
     if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry))) {

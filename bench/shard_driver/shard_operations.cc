@@ -87,7 +87,7 @@ Task<Result<uint64_t>> count_references(management::Context context, ShardId sha
   for (uint32_t index = 0; index < node_count; ++index) {
     tasks.push_back(add_reference_count(context, shard, get_synthetic_node(index), total));
   }
-  CO_RETURN_IF_ERROR(co_await management::run_all(std::move(tasks)));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));
   co_return total;
 }
 

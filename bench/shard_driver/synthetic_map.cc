@@ -226,7 +226,7 @@ Task<Status> fill_volumes(management::Context context, std::vector<std::string> 
   for (const management::Attachment& attachment : attachments) {
     tasks.push_back(fill_volume(io, *session, slots, attachment, fill_map));
   }
-  CO_RETURN_IF_ERROR(co_await management::run_all(std::move(tasks)));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));
   CO_RETURN_IF_ERROR(co_await session->close(context.deadline));
   co_return co_await management::detach_volumes(context, volumes);
 }

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstring>
+#include <ranges>
 #include <span>
 #include <string>
 #include <string_view>
@@ -55,6 +56,13 @@ T load_record(ByteSpan bytes) {
 template <Record T>
 void append_record(std::string& output, const T& record) {
   output.append(to_string_view(get_record_bytes(record)));
+}
+
+// Returns the concatenated bytes of `records`.
+template <std::ranges::contiguous_range Records>
+  requires Record<std::ranges::range_value_t<Records>>
+std::string encode_records(const Records& records) {
+  return std::string(to_string_view(std::as_bytes(std::span(records))));
 }
 
 // Parses concatenated records. Fails with kCorrupt if `bytes` ends inside a record.

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <concepts>
 #include <cstdint>
+#include <type_traits>
 
 namespace caldera {
 
@@ -19,6 +21,11 @@ constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
 
 constexpr uint64_t round_down(uint64_t value, uint64_t multiple) {
   return value - value % multiple;
+}
+
+template <std::unsigned_integral T>
+constexpr T subtract_saturating(T value, std::type_identity_t<T> amount) {
+  return value < amount ? 0 : value - amount;
 }
 
 }  // namespace caldera

@@ -65,13 +65,6 @@ RowRequestList split_spans(const StripeRequest& prototype, std::span<const Block
   return requests;
 }
 
-Task<Status> wait_for_success(std::vector<Task<Status>> tasks) {
-  for (Status& status : co_await wait_for_all(std::move(tasks))) {
-    CO_RETURN_IF_ERROR(std::move(status));
-  }
-  co_return Status();
-}
-
 // Decodes the block whose cells are at `offset` of `sources`, and returns whether it is intact.
 bool decode_block(const StripeData& data, FragmentMask sources, size_t offset, uint32_t checksum,
                   MutableByteSpan block) {
@@ -126,7 +119,7 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_chunk(ShardId shard, const C
     reads.push_back(read_rows(request.stripe, request.fragment_index, output.first(row_count)));
     output = output.subspan(row_count);
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(reads)));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(reads)));
   co_return blocks;
 }
 
@@ -145,7 +138,7 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_segment(ShardId shard, const
     reads.push_back(read_cells(prototype, blocks.subspan(first, count),
                                std::span(output).subspan(first, count)));
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(reads)));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(reads)));
   co_return output;
 }
 

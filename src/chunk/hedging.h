@@ -15,8 +15,10 @@ class HedgeBudget {
 
   void record_request() { tokens_ = std::min(tokens_ + hedges_per_request_, burst_size_); }
 
+  bool has_token() const { return tokens_ >= 1; }
+
   bool try_acquire() {
-    if (tokens_ < 1) {
+    if (!has_token()) {
       return false;
     }
     tokens_ -= 1;

@@ -49,7 +49,7 @@ Destager::Destager(MapContext& context, const GatewayOptions& options)
 
 void Destager::add_hold(std::shared_ptr<Hold> hold) { entries_.push_back({std::move(hold)}); }
 
-bool Destager::has_room(const Hold& hold) const {
+bool Destager::has_capacity(const Hold& hold) const {
   const TailUsage& usage = get_tail(hold).get_usage();
   return usage.entry_count < options_.max_tail_entry_count &&
          (get_pressure(context_.head_usage, max_entry_count_) < 1 ||
@@ -58,6 +58,7 @@ bool Destager::has_room(const Hold& hold) const {
 }
 
 void Destager::check_budgets(const Hold& hold) {
+  resize_read_cache();
   const bool is_tight = get_destage_pressure() >= kStartPressure ||
                         get_tail(hold).get_usage().entry_count >= options_.max_tail_entry_count / 2;
   if (is_tight && destages_.size() < get_max_concurrency() && !start_callback_.is_pending()) {
@@ -209,8 +210,11 @@ void Destager::update_budgets() {
   };
   target_entry_count_ = scale_budget(kTargetSpaceFraction);
   max_entry_count_ = scale_budget(kLimitSpaceFraction);
+}
 
-  // The read cache borrows what the write buffer leaves unused.
+// The read cache borrows what the write buffer leaves unused. It follows each write, because a
+// periodic adjustment would evict thousands of blocks at once.
+void Destager::resize_read_cache() {
   const uint64_t used_count =
       std::min(buffer_block_budget_, context_.head_usage.buffered_block_count);
   context_.blocks.set_cache_size(read_cache_size_ +
@@ -220,6 +224,7 @@ void Destager::update_budgets() {
 Task<> Destager::run_timer() {
   while (true) {
     update_budgets();
+    resize_read_cache();
     start_destages();
     destage_finished_.notify_all();
     co_await sleep_for(kTimerInterval);

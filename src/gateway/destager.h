@@ -21,10 +21,10 @@ class Destager {
 
   // Whether `hold` may start a write. A volume with a small tail always may, so that a busy volume
   // cannot starve it.
-  bool has_room(const Hold& hold) const;
+  bool has_capacity(const Hold& hold) const;
 
-  // Resumes when has_room() may have changed.
-  WaitQueue::Awaiter wait_for_room() { return destage_finished_.wait(); }
+  // Resumes when has_capacity() may have changed.
+  WaitQueue::Awaiter wait_for_capacity() { return destage_finished_.wait(); }
 
   // Whether the last destage failed for lack of space.
   bool is_out_of_space() const { return is_out_of_space_; }
@@ -53,6 +53,7 @@ class Destager {
   double get_destage_pressure() const;
   size_t choose_prefix_entry_count(const Hold& hold) const;
   void update_budgets();
+  void resize_read_cache();
   bool is_due(const Hold& hold, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
   size_t get_max_concurrency() const;

@@ -83,7 +83,7 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
     volumes_[key] = open_volume = std::make_shared<OpenVolume>(context, std::move(name));
     volume_tasks_.spawn(run_volume(key, open_volume));
   }
-  CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.describe());
+  CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.refresh_description());
   co_return std::make_unique<VolumeDevice>(std::move(open_volume), description);
 }
 

@@ -1,10 +1,10 @@
 #include "gateway/journal_writer.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/duration_histogram.h"
 #include "base/log.h"
+#include "chunk/fragment_mask.h"
 #include "gateway/shard_session.h"
 #include "protocol/storage_methods.h"
 
@@ -15,16 +15,15 @@ const Counter kJournalHedges("journal_hedges");
 const StageHistogram kQueueStage("write_queue");
 const StageHistogram kAppendStage("journal_append");
 
-constexpr FragmentMask kAllFragments = (1U << kFragmentCount) - 1;
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Duration kRetryStep = 20ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 
 // Hedges are limited to a share of the batches, so that overload does not amplify itself.
-constexpr double kHedgeCreditPerBatch = 0.02;
-constexpr double kMaxHedgeCredit = 16;
+constexpr double kHedgesPerBatch = 0.02;
+constexpr double kHedgeBurstSize = 16;
 constexpr int kHedgeDelayFactor = 5;
-// Without credit, a batch is hedged after this long.
+// Without budget, a batch is hedged after this long.
 constexpr Duration kMaxHedgeDelay = 1s;
 
 // A placement is replaced after it has filled this part of its smallest node's free space, within
@@ -47,21 +46,34 @@ bool has_live_hold(JournalBatch& batch) {
 }  // namespace
 
 JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options)
-    : io_(io), committer_(committer), options_(options), hedge_credit_(kMaxHedgeCredit) {}
+    : io_(io),
+      committer_(committer),
+      options_(options),
+      hedge_budget_(kHedgesPerBatch, kHedgeBurstSize) {}
 
 void JournalWriter::submit(PendingWrite& write) {
   write.submit_time = get_time();
   waiting_.push_back(&write);
+  waiting_block_count_ += write.block_count;
   start_callback_.schedule_last();
 }
 
+// A small batch waits for the one in flight, as it would in each node's log. See
+// journal/batch-pacing.md.
+bool JournalWriter::should_start_batch() const {
+  return !waiting_.empty() &&
+         (batches_.empty() || (batches_.size() < options_.max_batches_in_flight &&
+                               waiting_block_count_ >= options_.max_batch_block_count / 4));
+}
+
 void JournalWriter::start_batches() {
-  while (!waiting_.empty() && batches_.size() < options_.max_batches_in_flight) {
+  while (should_start_batch()) {
     std::vector<PendingWrite*> writes;
     for (uint32_t block_count = 0;
          !waiting_.empty() && block_count < options_.max_batch_block_count; waiting_.pop_front()) {
       writes.push_back(waiting_.front());
       block_count += writes.back()->block_count;
+      waiting_block_count_ -= writes.back()->block_count;
     }
     batches_.spawn(run_batch(std::move(writes)));
   }
@@ -89,13 +101,14 @@ Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
 
 // Returns where each group is stored. Fails with kNoSpace, or with kFenced if no hold is left.
 Task<Result<std::vector<StoredWrites>>> JournalWriter::store_batch(JournalBatch& batch) {
-  hedge_credit_ = std::min(hedge_credit_ + kHedgeCreditPerBatch, kMaxHedgeCredit);
+  hedge_budget_.record_request();
   std::list<Attempt> attempts;
   TaskScope appends;
   size_t retry_count = 0;
   Instant retry_time = Instant::min();
   while (has_live_hold(batch)) {
-    const auto complete = std::ranges::find(attempts, kAllFragments, &Attempt::durable_fragments);
+    const auto complete =
+        std::ranges::find(attempts, kAllFragmentsMask, &Attempt::durable_fragments);
     if (complete != attempts.end()) {
       record_latency(get_time() - complete->start_time);
       co_return std::move(complete->groups);
@@ -179,13 +192,13 @@ Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::Appe
 bool JournalWriter::try_hedge(const Attempt& attempt) {
   const Duration age = get_time() - attempt.start_time;
   const bool is_straggler =
-      std::popcount(attempt.durable_fragments) >= int{kDataFragmentCount} && hedge_credit_ >= 1;
+      count_fragments(attempt.durable_fragments) >= kDataFragmentCount && hedge_budget_.has_token();
   if (age < (is_straggler ? get_hedge_delay() : kMaxHedgeDelay)) {
     return false;
   }
   std::vector<NodeId> late_nodes;
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    if ((attempt.durable_fragments >> index & 1) == 0) {
+    if (!has_fragment(attempt.durable_fragments, index)) {
       late_nodes.push_back((*attempt.placement)[index]);
     }
   }
@@ -200,7 +213,7 @@ bool JournalWriter::try_hedge(const Attempt& attempt) {
     set_placement(*placement);
   }
   kJournalHedges.add();
-  hedge_credit_ = std::max(hedge_credit_ - 1, 0.0);
+  hedge_budget_.try_acquire();
   return true;
 }
 

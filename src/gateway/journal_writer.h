@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 
+#include "chunk/hedging.h"
 #include "chunk/object_io.h"
 #include "gateway/committer.h"
 #include "gateway/journal_batch.h"
@@ -31,6 +32,7 @@ class JournalWriter {
     bool has_failed = false;
   };
 
+  bool should_start_batch() const;
   void start_batches();
   Task<> run_batch(std::vector<PendingWrite*> writes);
   Task<Result<std::vector<StoredWrites>>> store_batch(JournalBatch& batch);
@@ -47,13 +49,14 @@ class JournalWriter {
   Committer& committer_;
   JournalOptions options_;
   std::deque<PendingWrite*> waiting_;
+  uint64_t waiting_block_count_ = 0;
 
   std::shared_ptr<const Placement> placement_;  // Of all open segments.
   int64_t placement_budget_bytes_ = 0;          // What each node may still get from it.
   Instant placement_review_time_;
 
   Duration mean_latency_ = 1ms;
-  double hedge_credit_ = 0;
+  HedgeBudget hedge_budget_;
 
   Callback start_callback_{[this] { start_batches(); }};
   TaskScope batches_;

@@ -53,7 +53,7 @@ Task<> Volume::run(std::function<bool()> is_in_use) {
   state_changed_->notify_all();
 }
 
-Task<Result<proto::OpenAttachmentResponse>> Volume::describe() {
+Task<Result<proto::OpenAttachmentResponse>> Volume::refresh_description() {
   const uint64_t required_count = required_open_count_ = started_open_count_ + 1;
   state_changed_->notify_all();
   while (!failure_ && finished_open_count_ < required_count) {

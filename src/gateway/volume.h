@@ -30,7 +30,7 @@ class Volume {
   Task<> run(std::function<bool()> is_in_use);
 
   // Returns the attachment's description as of some moment during the call.
-  Task<Result<proto::OpenAttachmentResponse>> describe();
+  Task<Result<proto::OpenAttachmentResponse>> refresh_description();
 
   // Returns the description as of the last open.
   const proto::OpenAttachmentResponse& get_description() const { return description_; }

@@ -65,8 +65,9 @@ Future<Status> VolumeWriter::start_patch(uint64_t block, Patch patch) {
 
 Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> group) {
   BlockLocks::Lock lock(locks_, block, block + 1, BlockLocks::Mode::kExclusive, writer_serial_);
-  // Patches that arrived together join the group during this yield.
-  co_await yield_to_loop();
+  // Patches that arrived together join the group during this yield, which ends before the journal
+  // starts the batch with the same request's whole blocks.
+  co_await yield_to_ready_tasks();
   co_await lock.wait_until_granted();
   const auto old_data = co_await volume_.read_blocks(block, block + 1);
   if (const auto position = open_patch_groups_.find(block);

@@ -35,7 +35,7 @@ Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
   }
   for (std::optional<Instant> no_space_deadline; !hold.is_ended;) {
     // Zeros need no buffer, and may be the only way to free space.
-    if (destager_.has_room(hold) || (write.data.empty() && destager_.is_out_of_space())) {
+    if (destager_.has_capacity(hold) || (write.data.empty() && destager_.is_out_of_space())) {
       submit(write);
       while (!write.outcome) {
         co_await write.finished.wait();
@@ -47,7 +47,7 @@ Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
     } else if (!destager_.is_out_of_space()) {
       destager_.check_budgets(hold);
       const Instant start_time = get_time();
-      co_await destager_.wait_for_room();
+      co_await destager_.wait_for_capacity();
       kBackpressureStage.add(get_time() - start_time);
       continue;
     }

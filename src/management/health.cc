@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/units.h"
 #include "management/membership.h"
 #include "protocol/geometry.h"
 
@@ -12,10 +13,6 @@ namespace {
 
 constexpr size_t kMaxListedNameCount = 12;
 constexpr uint64_t kLowSpacePercent = 80;
-
-uint32_t subtract_saturating(uint32_t value, uint32_t amount) {
-  return value - std::min(value, amount);
-}
 
 void add_problem(ClusterStatus& status, Health health, std::string problem) {
   status.health = std::max(status.health, health);
@@ -42,7 +39,7 @@ void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status
   }
   std::optional<uint32_t> tolerated_count;
   for (const proto::GroupHealth& group : reports.groups) {
-    const uint32_t spare_count = subtract_saturating(
+    const uint32_t spare_count = subtract_saturating<uint32_t>(
         std::ranges::count_if(group.voters(), is_counted_in_quorums), group.voters_size() / 2 + 1);
     tolerated_count = std::min(spare_count, tolerated_count.value_or(spare_count));
   }

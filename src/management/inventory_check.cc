@@ -19,10 +19,6 @@ constexpr Duration kListTimeout = 3s;
 constexpr Duration kVerifyTimeout = 60s;
 constexpr size_t kVerifyBatchSize = 64;
 
-std::string encode_fragments(std::span<const FragmentId> fragments) {
-  return std::string(to_string_view(std::as_bytes(fragments)));
-}
-
 template <Record T>
 Status append_records(std::vector<T>& records, std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::vector<T> parsed, parse_records<T>(bytes));
@@ -119,14 +115,14 @@ class InventoryCheck {
       if (!page || page->fragments().empty() || !append_records(inventory, page->fragments())) {
         co_return inventory;
       }
-      request.set_start_after(encode_fragments({&inventory.back().fragment, 1}));
+      request.set_start_after(encode_records(std::span(&inventory.back().fragment, 1)));
     }
   }
 
   Task<> verify_fragments(const Fragments& fragments, Fragments& damaged, Fragments& unverified) {
     for (const auto batch : split_into_batches<FragmentId>(fragments, kVerifyBatchSize)) {
       proto::VerifyRequest request;
-      request.set_fragments(encode_fragments(batch));
+      request.set_fragments(encode_records(batch));
       const auto response = co_await call_node(methods::kVerify, request, kVerifyTimeout);
       if (!response || !append_records(damaged, response->corrupt_fragments())) {
         unverified.insert(unverified.end(), batch.begin(), batch.end());
@@ -167,7 +163,7 @@ class InventoryCheck {
     for (const ShardId shard : shards_) {
       for (const auto batch : split_into_batches<FragmentId>(unreferenced[shard])) {
         proto::FindGarbageRequest request;
-        request.set_fragments(encode_fragments(batch));
+        request.set_fragments(encode_records(batch));
         CO_ASSIGN_OR_RETURN(const auto response,
                             co_await call_shard(context_, shard, methods::kFindGarbage, request));
         CO_RETURN_IF_ERROR(append_records(garbage, response.garbage_fragments()));

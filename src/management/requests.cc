@@ -16,11 +16,4 @@ std::string assign_request_id(Context context, ShardId shard, uint16_t method_id
                      context.attempt->request_counts[{shard, method_id}]++);
 }
 
-Task<Status> run_all(std::vector<Task<Status>> tasks) {
-  for (const Status& status : co_await wait_for_all(std::move(tasks))) {
-    CO_RETURN_IF_ERROR(status);
-  }
-  co_return Status();
-}
-
 }  // namespace caldera::management

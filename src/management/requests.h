@@ -68,9 +68,6 @@ Task<Result<Response>> call_shard(Context context, ShardId shard,
   });
 }
 
-// Runs `tasks` concurrently, and returns the first error in their order.
-Task<Status> run_all(std::vector<Task<Status>> tasks);
-
 // Runs `make_task(shard)` concurrently for every shard of a fresh cluster view.
 template <typename Function>
 Task<Status> run_for_each_shard(Context context, Function make_task) {

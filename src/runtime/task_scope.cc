@@ -42,4 +42,11 @@ Task<> TaskScope::join() {
   }
 }
 
+Task<Status> run_all(std::vector<Task<Status>> tasks) {
+  for (Status& status : co_await wait_for_all(std::move(tasks))) {
+    CO_RETURN_IF_ERROR(std::move(status));
+  }
+  co_return Status();
+}
+
 }  // namespace caldera

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/result.h"
 #include "runtime/task.h"
 #include "runtime/wait.h"
 
@@ -70,6 +71,9 @@ Task<std::vector<T>> wait_for_all(std::vector<Task<T>> tasks) {
   }
   co_return results;
 }
+
+// Runs `tasks` concurrently until all have completed, and returns the first error.
+Task<Status> run_all(std::vector<Task<Status>> tasks);
 
 // Returns the result of `task`, or cancels it at `deadline` and returns nullopt.
 template <typename T>

@@ -48,11 +48,19 @@ class [[nodiscard]] YieldAwaiter final : public Waiter {
   }
 };
 
+class [[nodiscard]] RequeueAwaiter final : public Waiter {
+ public:
+  void await_suspend(std::coroutine_handle<> handle) { record_suspension(handle).schedule(*this); }
+};
+
 inline SleepAwaiter sleep_until(Instant deadline) { return SleepAwaiter(deadline); }
 inline SleepAwaiter sleep_for(Duration duration) { return SleepAwaiter(get_time() + duration); }
 
 // Lets the loop poll for I/O. Long computations await this every few hundred microseconds.
 inline YieldAwaiter yield_to_loop() { return {}; }
+
+// Resumes after the coroutines that are ready now, within the same loop iteration.
+inline RequeueAwaiter yield_to_ready_tasks() { return {}; }
 
 // A condition variable for coroutines: `while (!condition) co_await queue.wait();`
 class WaitQueue {

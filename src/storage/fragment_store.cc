@@ -174,7 +174,7 @@ Task<Status> FragmentStore::write_rows(const wal::ExtentList& extents, Buffer ro
     writes.push_back(write_piece(extents, offset, wal::slice_chain(pages, offset, piece_size),
                                  priority, Disk::Durability::kVolatile));
   }
-  CO_RETURN_IF_ERROR(co_await wal::wait_for_writes(std::move(writes)));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(writes)));
   co_return co_await state_->log->get_space().get_disk().sync();
 }
 

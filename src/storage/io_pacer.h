@@ -27,7 +27,7 @@ class IoPacer {
 
   // The pauses vanish as the share of free space falls, because reclamation is then urgent.
   void record_free_space(double free_fraction) {
-    slack_ = std::clamp(
+    pause_weight_ = std::clamp(
         (free_fraction - kUrgentFreeFraction) / (kAmpleFreeFraction - kUrgentFreeFraction), 0.0,
         1.0);
   }
@@ -75,7 +75,7 @@ class IoPacer {
     const double window_share =
         std::min(static_cast<double>(size) / static_cast<double>(contended_window_bytes_), 1.0);
     return std::chrono::duration_cast<Duration>(
-        std::min<std::chrono::duration<double>>(transfer_time * factor * slack_, kMaxPause) *
+        std::min<std::chrono::duration<double>>(transfer_time * factor * pause_weight_, kMaxPause) *
         window_share);
   }
 
@@ -83,7 +83,7 @@ class IoPacer {
   uint64_t contended_cost_factor_;
   Queue destage_;
   Queue background_;
-  double slack_ = 1;
+  double pause_weight_ = 1;
   Instant last_foreground_time_ = Instant::min();
 };
 

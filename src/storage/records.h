@@ -46,10 +46,4 @@ std::string encode_identity(const NodeIdentity& identity);
 // Fails with kUnsupported for another format version, or with kCorrupt.
 Result<NodeIdentity> parse_identity(std::string_view header);
 
-// Returns `records` as the value of a protobuf field.
-template <Record T>
-std::string encode_records(const std::vector<T>& records) {
-  return std::string(to_string_view(std::as_bytes(std::span(records))));
-}
-
 }  // namespace caldera::storage

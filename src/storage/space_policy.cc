@@ -19,10 +19,6 @@ constexpr uint64_t kCleanerReserveZones = 4;
 // Room for four fragments of the largest chunk.
 constexpr uint64_t kMinClassReserve = 17 * kMiB;
 
-uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
-  return value - std::min(value, amount);
-}
-
 // 2% of a large disk, and at most 1/14 of a small one.
 uint64_t get_class_reserve(uint64_t capacity_bytes) {
   return std::max(capacity_bytes / 50, std::min(capacity_bytes / 14, kMinClassReserve));

@@ -54,14 +54,7 @@ Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, Buff
         disk.write(range.offset, slice_chain(pages, consumed, range.length), durability));
     consumed += range.length;
   }
-  co_return co_await wait_for_writes(std::move(writes));
-}
-
-Task<Status> wait_for_writes(std::vector<Task<Status>> writes) {
-  for (const Status& status : co_await wait_for_all(std::move(writes))) {
-    CO_RETURN_IF_ERROR(Status(status));
-  }
-  co_return Status();
+  co_return co_await run_all(std::move(writes));
 }
 
 BufferChain pad_to_pages(Buffer data) {
@@ -92,9 +85,7 @@ BufferChain slice_chain(const BufferChain& chain, uint64_t offset, uint64_t leng
   return slices;
 }
 
-std::string encode_extents(const ExtentList& extents) {
-  return std::string(to_string_view(std::as_bytes(std::span(extents))));
-}
+std::string encode_extents(const ExtentList& extents) { return encode_records(extents); }
 
 Result<ExtentList> parse_extents(std::string_view bytes) {
   ASSIGN_OR_RETURN(const auto extents, parse_records<Extent>(bytes));

@@ -17,9 +17,6 @@ Task<Result<Buffer>> read_extents(Disk& disk, ExtentList extents, uint64_t offse
 Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, BufferChain pages,
                            Disk::Durability durability);
 
-// Runs `writes` concurrently until all have completed, and returns the first error.
-Task<Status> wait_for_writes(std::vector<Task<Status>> writes);
-
 // Returns `data`, padded with zeros to whole pages. If `data` is aligned, only its last partial
 // page is copied.
 BufferChain pad_to_pages(Buffer data);

@@ -1,4 +1,4 @@
-#include "base/counters.h"
+#include "base/duration_histogram.h"
 #include "management/volumes.h"
 #include "unit/gateway/gateway_fixture.h"
 
@@ -27,6 +27,11 @@ class WritePathTest : public GatewayFixture {
     EXPECT_FALSE(reply);
     EXPECT_EQ(get_counter("log.closing_silent_session"), 1);
     return reply;
+  }
+
+  static uint64_t get_batch_count() {
+    CounterValues values = read_counters();
+    return StageHistogram::extract_stages(values)["journal_append"].get_count();
   }
 
   // Writes all 8 sectors of block 0 at once, spread over `connection_count` connections.
@@ -71,6 +76,34 @@ TEST_F(WritePathTest, HedgesAroundEachFrozenNode) {
   for (size_t index = 0; index < nodes.size(); ++index) {
     EXPECT_EQ(read_block(new_client, index), make_block('a' + index));
   }
+}
+
+TEST_F(WritePathTest, JournalsAnUnalignedWriteInOneBatch) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  const uint64_t initial_count = get_batch_count();
+  ASSERT_TRUE(wait_for_reply(start_request(client, Command::kWrite, 512, 2 * kBlockSize, 'b')));
+  EXPECT_EQ(get_batch_count() - initial_count, 1);
+  EXPECT_EQ(read_block(client, 0), std::string(512, 'a') + std::string(kBlockSize - 512, 'b'));
+}
+
+TEST_F(WritePathTest, SmallWritesWaitForTheBatchInFlight) {
+  start_cluster({.storage_node_count = kFragmentCount});
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  const uint64_t initial_count = get_batch_count();
+  get_process(NodeRole::kStorage).pause();
+  std::vector<const Reply*> replies;
+  for (uint64_t block = 0; block < 4; ++block) {
+    replies.push_back(&start_request(client, Command::kWrite, block * kBlockSize, kBlockSize, 'b'));
+    run_for(10ms);
+  }
+  get_process(NodeRole::kStorage).resume();
+  for (const Reply* reply : replies) {
+    EXPECT_TRUE(wait_for_reply(*reply));
+  }
+  EXPECT_EQ(get_batch_count() - initial_count, 2);
 }
 
 TEST_F(WritePathTest, AcknowledgesNothingWithTenNodes) {

@@ -51,3 +51,33 @@ Three smaller changes went in with it, and were not measured by themselves:
 - The journal's target size shrinks below 30% of free space, and its limit only below 10%. With one
   budget for both, a sudden drop of free space blocked every write until destaging had caught up.
 - The read cache borrows what the write buffer leaves unused, which is half of it on the main job.
+
+## Large writes beside small ones
+
+A database's 8 KiB commits at queue depth 1 took ten times as long beside eight volumes that wrote
+1 MiB requests, because those puts were foreground I/O and filled the disk's queue. While a node also
+has appends or reads, it now writes them through a window of 128 KiB, without pauses. Two alternating
+runs of 3 s, on a machine whose disk then wrote 990 MiB/s:
+
+| | Commit p50, ms | Commit p99, ms | Neighbours, MiB/s |
+|---|---|---|---|
+| No window | 49, 49 | 94, 106 | 584, 496 |
+| Window | 26, 30 | 55, 60 | 591, 552 |
+
+Pauses would cut the rest, but one small reader would then take three quarters of every large writer's
+bandwidth.
+
+## Checkpoints and disk growth
+
+A trace of every disk request above 6 ms and every loop iteration above 3 ms, at 40,000 ops/s, showed
+three sources of stalls. Their fixes were measured only together: the write p99 of 10 s phases was 17 to 22 ms
+afterwards, and 32 to 66 ms in the traced run, which also had huge pages on.
+
+| Source | Stall | Change |
+|---|---|---|
+| A metadata disk grows by writing 64 MiB of zeros | 25 to 30 ms | Steps of 4 MiB |
+| All storage nodes write a checkpoint at about the same time | About 10 ms | Through the pacer, as a destage |
+| A gateway shrinks its read cache every 250 ms | Not separated | It follows each write |
+
+After these, a third of the remaining long iterations was jemalloc returning memory to the kernel. A
+background thread now does that.

@@ -19,10 +19,10 @@ Task<Result<std::unique_ptr<FragmentStore>>> recover_store(LogResult opened, Sto
   co_return std::make_unique<FragmentStore>(std::move(state));
 }
 
-IoPriority get_write_priority(proto::SpaceClass space_class) {
+IoPriority get_write_priority(proto::SpaceClass space_class, const IoPacer& pacer) {
   switch (space_class) {
     case proto::SPACE_CLASS_USER:
-      return IoPriority::kForeground;
+      return pacer.is_contended() ? IoPriority::kLargeWrite : IoPriority::kForeground;
     case proto::SPACE_CLASS_DESTAGE:
       return IoPriority::kDestage;
     default:
@@ -144,7 +144,7 @@ Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::Spa
   CO_RETURN_IF_ERROR(check_space(space_class, round_up(length, wal::kPageSize)));
   CO_ASSIGN_OR_RETURN(const auto allocation, state_->log->get_space().allocate(length));
   if (Status status = co_await write_rows(allocation->get_extents(), std::move(rows),
-                                          get_write_priority(space_class));
+                                          get_write_priority(space_class, state_->pacer));
       !status) {
     state_->log->fail_log(status.error());
     co_return status;
@@ -160,7 +160,7 @@ Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::Spa
   co_return Status();
 }
 
-// One durable write, or for a large background transfer, paced pieces and one sync.
+// One durable write, or for a large transfer of a lower priority, paced pieces and one sync.
 Task<Status> FragmentStore::write_rows(const wal::ExtentList& extents, Buffer rows,
                                        IoPriority priority) {
   const BufferChain pages = wal::pad_to_pages(std::move(rows));

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "runtime/semaphore.h"
 
@@ -8,6 +10,7 @@ namespace caldera::storage {
 
 enum class IoPriority {
   kForeground,  // A client waits for it.
+  kLargeWrite,  // A client waits for it, but it must not delay small requests. It never pauses.
   kDestage,     // Clients wait for it once a write buffer is full.
   kBackground,
 };
@@ -20,10 +23,12 @@ class IoPacer {
   IoPacer(uint64_t window_bytes, uint64_t contended_window_bytes)
       : contended_window_bytes_(contended_window_bytes),
         contended_cost_factor_(window_bytes / contended_window_bytes),
-        destage_{Semaphore(window_bytes)},
-        background_{Semaphore(window_bytes)} {}
+        queues_{{{Semaphore(window_bytes), 0},
+                 {Semaphore(window_bytes), kDestagePauseFactor},
+                 {Semaphore(window_bytes), kBackgroundPauseFactor}}} {}
 
   void record_foreground_io() { last_foreground_time_ = get_time(); }
+  bool is_contended() const { return get_time() < last_foreground_time_ + kContentionPeriod; }
 
   // The pauses vanish as the share of free space falls, because reclamation is then urgent.
   void record_free_space(double free_fraction) {
@@ -38,7 +43,7 @@ class IoPacer {
     if (priority == IoPriority::kForeground) {
       co_return co_await transfer;
     }
-    Queue& queue = priority == IoPriority::kDestage ? destage_ : background_;
+    Queue& queue = queues_[std::to_underlying(priority) - 1];
     const Semaphore::Permit permit =
         co_await queue.window.acquire(is_contended() ? contended_cost_factor_ * size : size);
     if (get_time() < queue.pause_end_time) {
@@ -48,7 +53,7 @@ class IoPacer {
     T result = co_await transfer;
     if (is_contended()) {
       queue.pause_end_time = std::max(queue.pause_end_time, get_time()) +
-                             compute_pause(priority, size, get_time() - start_time);
+                             compute_pause(queue.pause_factor, size, get_time() - start_time);
     }
     co_return result;
   }
@@ -56,6 +61,7 @@ class IoPacer {
  private:
   struct Queue {
     Semaphore window;
+    double pause_factor;
     Instant pause_end_time = Instant::min();
   };
 
@@ -66,12 +72,8 @@ class IoPacer {
   static constexpr double kBackgroundPauseFactor = 11;
   static constexpr Duration kMaxPause = 20ms;
 
-  bool is_contended() const { return get_time() < last_foreground_time_ + kContentionPeriod; }
-
   // Transfers that share the window also share one pause.
-  Duration compute_pause(IoPriority priority, uint64_t size, Duration transfer_time) const {
-    const double factor =
-        priority == IoPriority::kDestage ? kDestagePauseFactor : kBackgroundPauseFactor;
+  Duration compute_pause(double factor, uint64_t size, Duration transfer_time) const {
     const double window_share =
         std::min(static_cast<double>(size) / static_cast<double>(contended_window_bytes_), 1.0);
     return std::chrono::duration_cast<Duration>(
@@ -81,8 +83,7 @@ class IoPacer {
 
   uint64_t contended_window_bytes_;
   uint64_t contended_cost_factor_;
-  Queue destage_;
-  Queue background_;
+  std::array<Queue, 3> queues_;  // For the priorities after kForeground.
   double pause_weight_ = 1;
   Instant last_foreground_time_ = Instant::min();
 };

@@ -51,6 +51,10 @@ TEST_F(IoPacerTest, PausesBackgroundIoLongerThanDestaging) {
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), 1 + 12 * (kTransferCount - 1));
 }
 
+TEST_F(IoPacerTest, SerializesLargeWritesWithoutPauses) {
+  EXPECT_EQ(count_transfer_times(IoPriority::kLargeWrite, true), kTransferCount);
+}
+
 TEST_F(IoPacerTest, DoesNotPauseOnAFullDisk) {
   pacer.record_free_space(0.01);
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), kTransferCount);

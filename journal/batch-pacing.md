@@ -35,3 +35,24 @@ that is furthest off, so the default stays at two.
 Fewer threads gain more than any timer: at 70,000 ops/s before compaction starts, 2 threads gave
 15,100 to 16,100 operations for each core second, and 3 threads with some compaction about 11,000.
 But 2 threads were then saturated. The default stays at 4.
+
+## One small batch in flight
+
+Later measurements reversed the choice of two batches. At 20,000 ops/s, four threads with two batches
+each caused 20,000 durable writes a second, which is the disk's limit, and used 6.4 cores. The second
+batch only waited in the nodes' logs. Phases of 4 s at 40,000 ops/s, alternating, with compilers on the
+other half of the machine:
+
+| Batches in flight | Operations for each core second | Write p50, ms | Write p99, ms |
+|---|---|---|---|
+| Two | 6,284, 6,157 | 9.7, 8.3 | 25, 26 |
+| One | 6,466, 6,780 | 8.1, 8.5 | 22, 24 |
+| One, and a loop iteration at most every 0.3 ms | 7,324, 7,018 | 11.5, 11.3 | 33, 36 |
+| One, and every 0.6 ms | 7,747, 7,454 | 11.8, 12.5 | 28, 32 |
+| One, with each process pinned to a core | 7,474, 7,075 | 6.8, 7.0 | 19, 18 |
+
+So a second batch now starts only when 1 MiB is waiting. The gain is small, about 6%. Pinning gains
+more, but a default cannot know which cores are free; an operator can set `CPUAffinity=` in a unit.
+
+An unaligned write's partial blocks used to join the batch after its whole blocks, which with one batch
+in flight would cost a whole round. They now yield only within the loop iteration.

@@ -56,7 +56,12 @@ because it first waits for the write in flight.
 | [Pauses in background I/O](background-io.md) | Write p99 from seconds to about 50 ms |
 | [Batches paced by a timer](batch-pacing.md) | A tenth of the CPU time, for 2 to 6 ms. Removed. |
 | [A faster cipher](tls-cipher.md) | None that could be measured |
-| Transparent huge pages for the heap | None that could be measured |
+| [One small batch in flight](batch-pacing.md#one-small-batch-in-flight) | 6% of the CPU time |
+| [Paced checkpoints and disk growth](background-io.md#checkpoints-and-disk-growth) | Removes stalls of 10 to 30 ms |
+| Transparent huge pages for the heap | At 70,000 ops/s, 11,298 and 10,681 operations for each core second against 10,796 and 10,925. The write p99 rose from 25 and 30 ms to 62 and 88. |
+| Reno in place of the host's BBR, whose pacing was suspected | 10,841 and 11,766 in the same runs, and no lower latency. Not adopted. |
+| jemalloc slabs of 32 blocks, and socket buffers in its thread cache | The allocator had been a tenth of a saturated gateway thread. The gain was within the noise. |
+| Collecting all deferred io_uring completions, not 20 for each iteration | Not measured by itself |
 | Followers outside the quorum get late entries after 10 ms, not 3 | 22 to 19 us of metadata CPU time in one phase. Not adopted without a second measurement. |
 
 ## Not tried

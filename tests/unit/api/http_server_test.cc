@@ -87,6 +87,16 @@ TEST_F(HttpServerTest, ClosesConnectionOfSlowRequest) {
   EXPECT_EQ(client.run(exchange_text(open_connection(), kRequest, 1, 1s)), "");
 }
 
+TEST_F(HttpServerTest, ReleasesAnsweredConnectionsThatTheClientKeepsOpen) {
+  constexpr std::string_view kRequest = "GET /a HTTP/1.0\r\n\r\n";
+  for (size_t index = 0; index < kLimits.max_connection_count; ++index) {
+    Stream& stream = open_connection();
+    client.execute([&] { stream.write(Buffer::copy_from(to_bytes(kRequest))); });
+  }
+  simulator.run_for(kLimits.request_timeout / 5);
+  EXPECT_THAT(client.run(exchange_text(open_connection(), kRequest, kKiB)), HasSubstr("[/a ]"));
+}
+
 TEST_F(HttpServerTest, LimitsConnectionsUntilIdleOnesTimeOut) {
   constexpr std::string_view kRequest = "GET /a HTTP/1.0\r\n\r\n";
   open_connection();

@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from harness.client import (BLOCK_SIZE, Client, assert_contents, assert_same_data, generate_data)
+from harness.client import (BLOCK_SIZE, Client, assert_contents, assert_same_data, expect_nbd_error,
+                            generate_data)
 from harness.cluster import MIB, Cluster
 from harness.load import create_populated_volume, repeat_in_background, run_bench
 from harness.waiting import wait_until
@@ -138,6 +139,58 @@ def test_nodes_that_lost_their_data_catch_up(cluster, scratch_directory, names, 
     cluster.wait_until_healthy()
     cluster.kill_nodes("metadata-4", "metadata-5", "metadata-6")
     assert_tolerates_three_more_failures(cluster, volume)
+
+
+def test_fourth_blank_disk_joins_when_repair_has_finished(cluster):
+    other_nodes = ("storage-3", "storage-4", "storage-5")
+    cluster.kill_nodes(*cluster.get_node_names("worker"))
+    # Each volume avoids three nodes, so that no stripe loses four fragments.
+    contents = {}
+    for name, stopped_nodes in (("first", other_nodes), ("second", THREE_NODES)):
+        cluster.kill_nodes(*stopped_nodes)
+        uri = cluster.create_attached_volume(name, 4 * MIB)
+        contents[name] = generate_data(4 * MIB, name)
+        Client(uri).write(0, contents[name])
+        cluster.run("volume", "detach", name)
+        cluster.start_nodes(*stopped_nodes)
+
+    for name in (*THREE_NODES, "storage-3"):
+        cluster.kill_nodes(name)
+        shutil.rmtree(cluster.directory / name)
+        cluster.set_config_value(name, "accept_data_loss", "no")
+        cluster.start_nodes(name)
+        if name in THREE_NODES:
+            cluster.run("node", "wait", name)
+    wait_until(lambda: "accept_data_loss" in cluster.read_logs()["storage-3"],
+               "the fourth blank disk is refused")
+
+    cluster.start_all()
+    cluster.wait_until_healthy()
+    cluster.wait_until_consistent()
+    for name, data in contents.items():
+        assert_contents(cluster.attach(name), data)
+
+
+def test_loss_of_four_disks_fails_reads_and_never_returns_other_data(start_cluster):
+    cluster = start_cluster(storage_nodes=11)
+    uri = cluster.create_attached_volume("vm", 4 * MIB, "--gateway", "gateway-0")
+    data = generate_data(4 * MIB, "lost")
+    Client(uri).write(0, data)
+    names = (*THREE_NODES, "storage-3")
+    cluster.kill_nodes("gateway-0", *names)
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+    cluster.start_all()
+
+    client = Client(uri)
+    with expect_nbd_error("EIO"):
+        client.read_all()
+    assert cluster.run_json("check", expected_status=1)["missing_fragment_count"] > 0
+
+    client.write(0, data)
+    assert_contents(uri, data)
+    cluster.wait_until_consistent()
+    cluster.wait_until_healthy()
 
 
 def test_deep_check_finds_corruption_that_reads_mask(start_cluster):

@@ -16,6 +16,7 @@ from promises.volume_load import BURST_REQUEST_COUNT, LoadOptions
 from promises.workload import run_workload
 
 MIN_REPORTED_STALL_SECONDS = 0.5
+CLONE_PROBABILITY = 0.5
 
 
 def sleep_until(monotonic_time: float) -> None:
@@ -49,7 +50,7 @@ def main() -> None:
     arguments = parser.parse_args()
     options = LoadOptions(volume_count=arguments.volumes, gateways=tuple(arguments.gateways),
                           requests_per_second=arguments.requests_per_second,
-                          has_other_load=arguments.other_load)
+                          clone_probability=CLONE_PROBABILITY, has_other_load=arguments.other_load)
     name_prefix = f"check-{secrets.token_hex(4)}-"
     start_time = time.monotonic()
     with run_workload(Cluster(arguments.directory), options, name_prefix) as workload:

@@ -67,7 +67,10 @@ def partition_nodes(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def erase_disks(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
+    """The nodes return with the default `accept_data_loss`, not with that of `dev up`."""
     with kill_nodes(cluster, names):
+        for name in set(names) & set(cluster.get_node_names("storage")):
+            cluster.set_config_value(name, "accept_data_loss", "no")
         for directory in get_data_directories(cluster, names):
             shutil.rmtree(directory, ignore_errors=True)
         yield

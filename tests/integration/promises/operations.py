@@ -13,6 +13,7 @@ from datetime import datetime
 
 from harness.gateway_group import GROUP_NAME
 from harness.waiting import wait_until
+from promises.fields import BLOCK_SIZE
 from promises.history import Interval
 from promises.volume_load import COMMAND_TIMEOUT_SECONDS, LoadOptions
 from promises.workload import Workload
@@ -24,15 +25,27 @@ MAX_INTERVAL_SECONDS = 2
 MAX_SHARD_COUNT = 8
 SCHEDULE_NAME = "scheduled"
 KEEP_COUNT = 2
+LIMITED_IOPS = 500
 
 # One metadata node is spare.
 CLUSTER_OPTIONS = {"metadata_nodes": 8}
-LOAD_OPTIONS = LoadOptions(gateways=(GROUP_NAME,), flatten_probability=0.3)
+LOAD_OPTIONS = LoadOptions(gateways=(GROUP_NAME,), flatten_probability=0.3, clone_probability=0.5)
 
 
 def move_volume(workload: Workload, generator: random.Random) -> Arguments:
     return ["volume", "move", generator.choice(workload.volumes).name,
             "--gateway", generator.choice(workload.cluster.get_node_names("gateway"))]
+
+
+def limit_volume(workload: Workload, generator: random.Random) -> Arguments:
+    return ["volume", "limit", generator.choice(workload.volumes).name,
+            *generator.choice([[], ["--iops", LIMITED_IOPS]])]
+
+
+def resize_volume(workload: Workload, generator: random.Random) -> Arguments:
+    name = generator.choice(workload.volumes).name
+    size_bytes = workload.cluster.run_json("volume", "info", name)["size_bytes"]
+    return ["volume", "resize", name, "--size", size_bytes + BLOCK_SIZE]
 
 
 def list_metadata_nodes(workload: Workload) -> tuple[list[str], list[str]]:
@@ -117,7 +130,7 @@ def run_operations(workload: Workload, generator: random.Random) -> Iterator[Non
 
     # The drain leaves a node without replicas, which can then replace any other.
     sequences = [[move_volume], [drain_metadata_node, replace_metadata_node, add_shard],
-                 [rebalance_storage, start_maintenance]]
+                 [rebalance_storage, start_maintenance], [limit_volume, resize_volume]]
     with run_schedule(workload), ThreadPoolExecutor(len(sequences)) as executor:
         futures = [executor.submit(repeat_operations, generator.random(), *operations)
                    for operations in sequences]

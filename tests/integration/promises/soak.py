@@ -68,7 +68,7 @@ def run_round(cluster: Cluster, generator: random.Random, name_prefix: str,
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="a new directory, not on a tmpfs")
+    parser.add_argument("directory", type=Path, help="a new directory that supports direct I/O")
     parser.add_argument("--minutes", type=float, default=60)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--operations", action="store_true",

@@ -11,7 +11,7 @@ from harness.cluster import Cluster
 from harness.gateway_group import GROUP_NAME
 from harness.waiting import wait_until
 from promises.fields import BLOCK_SIZE, FIELDS_PER_BLOCK, get_block_fields
-from promises.history import SUCCEEDED, Connection, Interval, Snapshot, VolumeHistory
+from promises.history import SUCCEEDED, Connection, Interval, Request, Snapshot, VolumeHistory
 from promises.nbd_client import Command, ExportRefusedError, NbdClient
 from promises.recorder import Recorder
 
@@ -41,6 +41,7 @@ class LoadOptions:
     snapshot_interval_seconds: float = 3
     forced_attach_probability: float = 0.25
     flatten_probability: float = 0
+    clone_probability: float = 0  # That a deleted snapshot is also read through a clone.
     gateways: tuple[str, ...] = ()  # Empty: all gateways of the cluster.
     has_other_load: bool = False  # If so, the cluster need not become idle or empty.
 
@@ -77,6 +78,14 @@ def read_all_blocks(recorder: Recorder | None) -> bool:
     is_complete = recorder.is_open
     recorder.close()
     return is_complete
+
+
+def read_export(uri: str, requests: list[Request]) -> bool:
+    """Appends the reads to `requests`, and returns whether every one was answered."""
+    try:
+        return read_all_blocks(Recorder(NbdClient(uri), requests))
+    except OSError:
+        return False
 
 
 class VolumeLoad:
@@ -204,6 +213,7 @@ class VolumeLoad:
     def _send_commands(self, gateways: list[str]) -> None:
         generator = random.Random(self.name)
         flatten_generator = random.Random(f"{self.name} flatten")
+        clone_generator = random.Random(f"{self.name} clone")
         for index in itertools.count():
             delay_seconds = generator.uniform(0, 2 * self._options.snapshot_interval_seconds)
             if self._stop_event.wait(delay_seconds):
@@ -217,7 +227,25 @@ class VolumeLoad:
                 snapshot = self._retained_snapshots.pop(
                     generator.randrange(RETAINED_SNAPSHOT_COUNT))
                 self._read_snapshot(snapshot, generator.choice(gateways))
-                self._delete_snapshot(snapshot.name)
+                if clone_generator.random() < self._options.clone_probability:
+                    self._delete_cloned_snapshot(snapshot, clone_generator.choice(gateways))
+                else:
+                    self._delete_snapshot(snapshot.name)
+
+    def _delete_cloned_snapshot(self, snapshot: Snapshot, gateway: str) -> None:
+        """Reads the clone after the deletion. Those reads count as reads of `snapshot`."""
+        clone = snapshot.name.replace("@", "-")
+        self._run_until_success("volume", "clone", snapshot.name, clone,
+                                is_done=lambda: self._has_volume(clone))
+        self._delete_snapshot(snapshot.name)
+        uri = self._run_until_success("volume", "attach", clone, "--force", "--gateway", gateway)
+        wait_until(lambda: read_export(uri, snapshot.reads), f"{clone} is read")
+        self._run_until_success("volume", "detach", clone)
+        self._run_until_success("volume", "delete", clone, "--yes",
+                                is_done=lambda: not self._has_volume(clone))
+
+    def _has_volume(self, name: str) -> bool:
+        return any(volume["name"] == name for volume in self._cluster.run_json("volume", "list"))
 
     def _delete_snapshot(self, name: str) -> None:
         self._run_until_success("snapshot", "delete", name, "--yes",
@@ -237,14 +265,7 @@ class VolumeLoad:
 
     def _read_snapshot(self, snapshot: Snapshot, gateway: str) -> None:
         uri = self._run_until_success("snapshot", "attach", snapshot.name, "--gateway", gateway)
-
-        def read_export() -> bool:
-            try:
-                return read_all_blocks(Recorder(NbdClient(uri), snapshot.reads))
-            except OSError:
-                return False
-
-        wait_until(read_export, f"{snapshot.name} is read")
+        wait_until(lambda: read_export(uri, snapshot.reads), f"{snapshot.name} is read")
         self._run_until_success("snapshot", "detach", snapshot.name)
 
     def _run_until_success(self, *arguments: str,

@@ -78,9 +78,14 @@ core-hours, of which starting the 480 machines took 44. No answer was wrong, and
 - **Idle network paths are slow on this rig.** Above 256 machines, the first packet to a peer after 30 s
   of silence can take seconds. That may explain the next three items, but no experiment separated it from
   the product's own behaviour.
-- **Timeouts of the monitoring commands are short.** `top` waits 1 s, and missed 338 of 928 nodes at the
-  peak. `status` waits 3 s whatever `--timeout` says, and then reported `unavailable` and advised starting
-  metadata nodes that were running. Not fixed.
+- **Timeouts of the monitoring commands were short.** `top` waited 1 s, and missed 338 of 928 nodes at the
+  peak. `status` waited 3 s whatever `--timeout` said, and then reported `unavailable` and advised starting
+  metadata nodes that were running. Those 3 s covered four consecutive queries, and the group client
+  abandoned each attempt after 1 s, six times, so a larger total alone would not have waited for a slow
+  leader. Longer attempts would have waited for each paused replica in turn. Now each query has 5 s or
+  `--timeout`, is repeated when its connection fails, and goes to all replicas after 0.5 s. The cost is
+  that a lost quorum takes 5 s to report. This was tested with simulated delays and paused processes,
+  not on 480 machines.
 - **The first 8 s of the fault run had a write p99 of 2 to 3 s.** They followed a minute without load,
   and began with a snapshot of all volumes, which took 2 to 3 s. The table in the docs starts after them.
 - **A process for each snapshot is a slow check.** `check-snapshot` runs `volume export`, four at a time

@@ -18,7 +18,10 @@ auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function m
   ASSIGN_OR_RETURN(const ClusterAccess access, load_toml_file(config_path, read_cluster_access));
   ASSIGN_OR_RETURN(const SecureLoop secure, SecureLoop::create(access.credentials_path));
   ClusterClient cluster(secure.get_runtime(), {.metadata_addresses = access.metadata_addresses});
-  const management::Context context{.cluster = cluster, .deadline = get_time() + timeout};
+  const management::Context context{
+      .cluster = cluster,
+      .deadline = get_time() + timeout,
+      .query_timeout = options.get_timeout(management::kDefaultQueryTimeout)};
   return secure.loop->run(make_task(context, *secure.loop));
 }
 

@@ -23,10 +23,14 @@ struct Attempt {
   std::map<std::pair<ShardId, uint16_t>, uint32_t> request_counts;  // By shard and method.
 };
 
+inline constexpr Duration kDefaultQueryTimeout = 5s;
+
 struct Context {
   ClusterClient& cluster;  // Must track storage nodes for check_cluster().
   Instant deadline;
   Attempt* attempt = nullptr;
+  // How long monitoring waits for one response, before it reports the node or group as unavailable.
+  Duration query_timeout = kDefaultQueryTimeout;
 
   bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
   RetryOptions get_retry_options() const { return {.deadline = deadline}; }

@@ -33,7 +33,7 @@ void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status
   if (!status.is_metadata_available) {
     add_problem(status, Health::kUnavailable,
                 fmt::format("No leader answers for shard {}, so its volumes stall. Start the "
-                            "metadata nodes that are down.",
+                            "metadata nodes that are down. If all run, use a longer --timeout.",
                             fmt::join(reports.unavailable_shards, ", ")));
     return;
   }

@@ -17,6 +17,7 @@ using Names = std::vector<std::string>;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kAssessmentTimeout = 3s;  // No assessment starts with less time left.
 
 // The cluster as it would be with some nodes stopped.
 class StopForecast {
@@ -187,7 +188,7 @@ Task<Result<StopAssessment>> assess_stop(Context context, NodeSelection selectio
 Task<Result<StopAssessment>> wait_until_safe_to_stop(Context context, NodeSelection selection) {
   while (true) {
     CO_ASSIGN_OR_RETURN(StopAssessment assessment, co_await assess_stop(context, selection));
-    if (assessment.is_safe() || get_time() + kStatusTimeout >= context.deadline) {
+    if (assessment.is_safe() || get_time() + kAssessmentTimeout >= context.deadline) {
       co_return assessment;
     }
     co_await sleep_for(4 * kPollInterval);

@@ -62,11 +62,7 @@ bool has_any_replica(const proto::Membership& membership, const std::string& add
 
 }  // namespace
 
-Task<Result<proto::Membership>> load_membership(Context context, Instant first_answer_deadline) {
-  CO_ASSIGN_OR_RETURN(proto::Membership membership,
-                      co_await call_cluster_group(
-                          {context.cluster, std::min(context.deadline, first_answer_deadline)},
-                          methods::kGetMembership, {}));
+Task<proto::Membership> confirm_membership(Context context, proto::Membership membership) {
   context.deadline = std::min(context.deadline, get_time() + kConfirmationTimeout);
   while (!membership.is_confirmed() && get_time() + kConfirmationInterval < context.deadline) {
     co_await sleep_for(kConfirmationInterval);
@@ -75,6 +71,12 @@ Task<Result<proto::Membership>> load_membership(Context context, Instant first_a
     }
   }
   co_return membership;
+}
+
+Task<Result<proto::Membership>> load_membership(Context context) {
+  CO_ASSIGN_OR_RETURN(proto::Membership membership,
+                      co_await call_cluster_group(context, methods::kGetMembership, {}));
+  co_return co_await confirm_membership(context, std::move(membership));
 }
 
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard) {

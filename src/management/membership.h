@@ -8,10 +8,12 @@
 
 namespace caldera::management {
 
-// If the leader is new, also waits a few seconds for it to hear from every node or to time it out.
-// Only the first answer must arrive by `first_answer_deadline`.
-Task<Result<proto::Membership>> load_membership(Context context,
-                                                Instant first_answer_deadline = Instant::max());
+// If `membership` is from a new leader, waits a few seconds for that leader to hear from every node
+// or to time it out. Returns the newest membership.
+Task<proto::Membership> confirm_membership(Context context, proto::Membership membership);
+
+// Includes confirm_membership().
+Task<Result<proto::Membership>> load_membership(Context context);
 
 // Shard 0 stands for the cluster group.
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard);

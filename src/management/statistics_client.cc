@@ -1,14 +1,10 @@
 #include "management/statistics_client.h"
 
+#include "management/queries.h"
 #include "protocol/activity_methods.h"
 #include "rpc/builtin_methods.h"
 
 namespace caldera::management {
-namespace {
-
-constexpr Duration kCallTimeout = 1s;
-
-}  // namespace
 
 template <typename Request, typename Response>
 Task<Result<Response>> StatisticsClient::call_node(const NodeInfo& node,
@@ -18,9 +14,7 @@ Task<Result<Response>> StatisticsClient::call_node(const NodeInfo& node,
   }
   CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
   const Semaphore::Permit slot = co_await call_slots_.acquire();
-  CO_ASSIGN_OR_RETURN(auto response,
-                      co_await rpc_.call(address, method, {}, {}, {.timeout = kCallTimeout}));
-  co_return std::move(response.body);
+  co_return co_await query_node(rpc_, address, method, {}, get_time() + query_timeout_);
 }
 
 Task<Result<CounterValues>> StatisticsClient::fetch_counters(const NodeInfo& node) {

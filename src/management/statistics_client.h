@@ -8,10 +8,11 @@
 namespace caldera::management {
 
 // Fetches statistics from many nodes concurrently. A call fails at once if the cluster considers
-// its node down, and otherwise a second after it has started.
+// its node down, and otherwise `context.query_timeout` after it has started.
 class StatisticsClient {
  public:
-  explicit StatisticsClient(Context context) : rpc_(context.cluster.get_rpc()) {}
+  explicit StatisticsClient(Context context)
+      : rpc_(context.cluster.get_rpc()), query_timeout_(context.query_timeout) {}
 
   Task<Result<CounterValues>> fetch_counters(const NodeInfo& node);
   Task<Result<proto::VolumeActivity>> fetch_volume_activity(const NodeInfo& gateway);
@@ -24,6 +25,7 @@ class StatisticsClient {
   Task<Result<Response>> call_node(const NodeInfo& node, rpc::Method<Request, Response> method);
 
   rpc::Client& rpc_;
+  Duration query_timeout_;
   Semaphore call_slots_{kMaxConcurrentCallCount};
 };
 

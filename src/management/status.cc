@@ -5,47 +5,64 @@
 
 #include "management/health.h"
 #include "management/membership.h"
+#include "management/queries.h"
 #include "management/requests.h"
+#include "protocol/cluster_management_methods.h"
+#include "protocol/group_layout.h"
 
 namespace caldera::management {
 namespace {
 
 constexpr Duration kReadinessPollInterval = 50ms;
 
-Context limit_deadline(Context context) {
-  return {context.cluster, std::min(context.deadline, get_time() + kStatusTimeout)};
-}
+// An attempt that the deadline truncates would report the metadata service as unavailable.
+constexpr Duration kMinReadinessAttemptDuration = 3s;
 
-Task<Status> load_shard_reports(Context context, ShardId shard, ClusterReports& reports) {
-  proto::GetShardStatisticsRequest request;
-  for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
-    if (!node.info().is_up()) {
-      request.add_down_nodes(node.info().id());
+Task<Status> load_group_reports(Context context, const proto::GroupLayout& layout,
+                                ClusterReports& reports) {
+  CO_ASSIGN_OR_RETURN(const auto replicas, parse_addresses(layout.replica_addresses()));
+  proto::GetGroupHealthRequest health_request;
+  health_request.set_shard(layout.id());
+  CO_ASSIGN_OR_RETURN(
+      proto::GroupHealth health,
+      co_await query_group(context, replicas, methods::kGetGroupHealth, health_request));
+  if (layout.id() != 0) {
+    proto::GetShardStatisticsRequest request;
+    request.set_shard(layout.id());
+    for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
+      if (!node.info().is_up()) {
+        request.add_down_nodes(node.info().id());
+      }
     }
+    CO_ASSIGN_OR_RETURN(
+        proto::ShardStatistics statistics,
+        co_await query_group(context, replicas, methods::kGetShardStatistics, request));
+    reports.shards.push_back(std::move(statistics));
   }
-  auto statistics =
-      co_await call_shard(context, shard, methods::kGetShardStatistics, std::move(request));
-  auto group = co_await load_group_health(context, shard);
-  if (statistics && group) {
-    reports.shards.push_back(*std::move(statistics));
-    reports.groups.push_back(*std::move(group));
-  } else {
-    reports.unavailable_shards.push_back(shard);
-  }
+  reports.groups.push_back(std::move(health));
   co_return Status();
 }
 
 // Fails if the cluster group does not answer.
 Task<Result<ClusterReports>> load_reports(Context context) {
+  CO_ASSIGN_OR_RETURN(
+      proto::Membership membership,
+      co_await query_group(context, context.cluster.get_cluster_group().get_replicas(),
+                           methods::kGetMembership, {}));
   ClusterReports reports;
-  CO_ASSIGN_OR_RETURN(reports.membership,
-                      co_await load_membership(context, limit_deadline(context).deadline));
-  const Context limited = limit_deadline(context);
-  CO_ASSIGN_OR_RETURN(reports.groups.emplace_back(),
-                      co_await load_group_health(limited, ShardId()));
-  CO_RETURN_IF_ERROR(co_await run_for_each_shard(
-      limited, [&](ShardId shard) { return load_shard_reports(limited, shard, reports); }));
-  std::ranges::sort(reports.unavailable_shards);
+  reports.membership = co_await confirm_membership(context, std::move(membership));
+  const auto& layouts = reports.membership.groups();
+  std::vector<Task<Status>> tasks;
+  for (const proto::GroupLayout& layout : layouts) {
+    tasks.push_back(load_group_reports(context, layout, reports));
+  }
+  const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
+  CO_RETURN_IF_ERROR(results.at(0));  // The cluster group precedes the shards.
+  for (int index = 1; index < layouts.size(); ++index) {
+    if (!results[index]) {
+      reports.unavailable_shards.emplace_back(layouts[index].id());
+    }
+  }
   co_return reports;
 }
 
@@ -78,18 +95,20 @@ Task<ClusterStatus> get_status(Context context) {
   const Result<ClusterReports> reports = co_await load_reports(context);
   if (!reports) {
     co_return ClusterStatus{
-        .problems = {fmt::format("The metadata service has no quorum, or cannot be reached ({}). "
-                                 "Start the metadata nodes that are down.",
-                                 reports.error())}};
+        .problems = {fmt::format(
+            "The metadata service has no quorum, cannot be reached, or is too slow ({}). "
+            "Start the metadata nodes that are down. If all run, use a longer --timeout.",
+            reports.error())}};
   }
   co_return assess_health(*reports);
 }
 
 Task<Status> wait_until_ready(Context context, std::vector<std::string> node_names) {
+  context.query_timeout = kDefaultQueryTimeout;  // A later attempt may find other replicas.
   while (true) {
     const Status readiness = check_ready(co_await get_status(context), node_names);
-    // An attempt that the deadline truncates would report the metadata service as unavailable.
-    if (readiness || get_time() + kReadinessPollInterval + kStatusTimeout >= context.deadline) {
+    if (readiness ||
+        get_time() + kReadinessPollInterval + kMinReadinessAttemptDuration >= context.deadline) {
       co_return readiness;
     }
     co_await sleep_for(kReadinessPollInterval);

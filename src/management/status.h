@@ -45,11 +45,8 @@ struct ClusterStatus {
   std::vector<NodeInfo> nodes;
 };
 
-// How long get_status() waits for a metadata leader before it reports kUnavailable.
-inline constexpr Duration kStatusTimeout = 3s;
-
-// Returns by the deadline, and within about three times kStatusTimeout. The figures that a group
-// without a leader would have supplied are 0.
+// Returns by the deadline. A group is unavailable if no leader answers a query within
+// `context.query_timeout`, and the figures that it would have supplied are 0.
 Task<ClusterStatus> get_status(Context context);
 
 // Returns once every metadata group has a leader, and each of `node_names` has registered and is

@@ -28,6 +28,7 @@ class GroupClient {
  public:
   GroupClient(rpc::Client& rpc, std::vector<Address> replicas);
 
+  const std::vector<Address>& get_replicas() const { return replicas_; }
   void set_replicas(std::vector<Address> replicas);
 
   // Returns the replica that the next call tries first.

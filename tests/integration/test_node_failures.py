@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import threading
 import time
 
 import pytest
@@ -17,8 +18,7 @@ THREE_NODES = ("storage-0", "storage-1", "storage-2")
 
 
 def wait_until_health(cluster: Cluster, health: str) -> None:
-    wait_until(lambda: cluster.run_json("status", "--timeout", 10)["health"] == health,
-               f"health is {health}")
+    wait_until(lambda: cluster.get_status()["health"] == health, f"health is {health}")
 
 
 def assert_tolerates_three_more_failures(cluster: Cluster, volume) -> None:
@@ -95,6 +95,18 @@ def test_read_waits_while_too_few_fragments_are_reachable(start_cluster):
     cluster.start_nodes("storage-3")
     client.wait_for_reply(cookie)
     assert_same_data(data, volume.contents)
+
+
+def test_status_waits_for_metadata_nodes_as_long_as_timeout_allows(cluster):
+    names = cluster.get_node_names("metadata")
+    cluster.pause_nodes(*names)
+    assert "longer --timeout" in cluster.get_status()["problems"][0]
+
+    resume_timer = threading.Timer(7, cluster.resume_nodes, names)  # The default timeout is 5 s.
+    resume_timer.start()
+    status = cluster.run_json("status")
+    resume_timer.join()
+    assert status["raw_capacity_bytes"] > 0, status["problems"]
 
 
 def test_writes_need_only_a_majority_of_metadata_nodes(cluster):

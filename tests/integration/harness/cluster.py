@@ -123,7 +123,9 @@ class Cluster:
         self.run("volume", "delete", *names, "--yes")
 
     def get_status(self) -> dict[str, Any]:
-        return self.run_json("status")
+        """Uses the default timeout, which bounds the wait for a group without a leader."""
+        return json.loads(
+            run_caldera("--config", self.directory / "client.toml", "status", "--json").stdout)
 
     def wait_until_healthy(self) -> None:
         wait_until(lambda: self.get_status()["health"] == "ok", "health is ok")

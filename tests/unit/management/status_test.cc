@@ -1,5 +1,6 @@
 #include "management/status.h"
 
+#include "management/activity.h"
 #include "management/health.h"
 #include "management/volumes.h"
 #include "unit/management/cluster_fixture.h"
@@ -17,6 +18,19 @@ class StatusTest : public ClusterFixture {
   void crash_and_wait(const std::string& name) {
     get_process(name).crash();
     simulator.run_for(5s);
+  }
+
+  // Delays only the responses to the client, so the cluster stays healthy.
+  void delay_responses(const std::vector<std::string>& names, Duration delay) {
+    for (const std::string& name : names) {
+      simulator.get_links().set_link_delay(name, "client", delay);
+    }
+  }
+
+  Context make_query_context(Duration query_timeout) {
+    Context context = make_context();
+    context.query_timeout = query_timeout;
+    return context;
   }
 };
 
@@ -79,9 +93,46 @@ TEST_F(StatusTest, AnswersWithoutQuorum) {
   }
   const Instant start_time = simulator.get_time();
   EXPECT_EQ(run(get_status).health, Health::kUnavailable);
-  EXPECT_LT(simulator.get_time() - start_time, kStatusTimeout + 1s);
+  EXPECT_LT(simulator.get_time() - start_time, kDefaultQueryTimeout + 1s);
   EXPECT_THAT(get_client_process().run(create_volumes(make_context(2s), {"a"}, kGiB)),
               is_error(ErrorCode::kUnavailable, "leader"));
+}
+
+TEST_F(StatusTest, SlowLeadersAreHealthy) {
+  delay_responses(make_names("metadata-", kMetadataNodeCount), 1200ms);
+  const ClusterStatus status = run(get_status);
+  EXPECT_EQ(status.health, Health::kOk);
+  EXPECT_EQ(status.shard_count, kShardCount);
+}
+
+TEST_F(StatusTest, LongerQueryTimeoutOutlastsStalledNetwork) {
+  delay_responses(make_names("metadata-", kMetadataNodeCount), 1min);
+  EXPECT_THAT(run(get_status).problems, testing::ElementsAre(HasSubstr("longer --timeout")));
+  TaskScope recovery;
+  const auto remove_delays = [&]() -> Task<> {
+    co_await sleep_for(2 * kDefaultQueryTimeout);
+    delay_responses(make_names("metadata-", kMetadataNodeCount), 0s);
+  };
+  get_client_process().execute([&] { recovery.spawn(remove_delays()); });
+  EXPECT_EQ(get_client_process().run(get_status(make_query_context(30s))).health, Health::kOk);
+}
+
+TEST_F(StatusTest, PausedMinorityDelaysStatusByLessThanQueryTimeout) {
+  for (const std::string& name : make_names("metadata-", 2)) {
+    get_process(name).pause();
+  }
+  simulator.run_for(10s);
+  const Instant start_time = simulator.get_time();
+  EXPECT_EQ(run(get_status).health, Health::kDegraded);
+  EXPECT_LT(simulator.get_time() - start_time, kDefaultQueryTimeout);
+}
+
+TEST_F(StatusTest, ActivityIncludesSlowNodesButNotDeadOnes) {
+  crash_and_wait("storage-0");
+  ASSERT_THAT(run(measure_activity, {}), is_success());  // Opens the connections.
+  delay_responses({"storage-1"}, 1200ms);
+  const auto names = run(measure_activity, {}).value().unresponsive_nodes;
+  EXPECT_THAT(names, testing::AllOf(Contains("storage-0"), testing::Not(Contains("storage-1"))));
 }
 
 TEST_F(StatusTest, NewLeaderKeepsLivenessAndSpace) {

@@ -1,5 +1,7 @@
 #include "management/activity.h"
 
+#include <set>
+
 #include "base/duration_histogram.h"
 #include "base/hash_map.h"
 #include "management/statistics_client.h"
@@ -7,6 +9,8 @@
 
 namespace caldera::management {
 namespace {
+
+constexpr Duration kLivenessPollInterval = 1s;
 
 using Requests = proto::VolumeActivity::Requests;
 
@@ -20,6 +24,7 @@ struct Sample {
 struct Measurement {
   Duration interval;
   ActivityReport report;
+  std::set<std::string> unmeasured_nodes;
   std::map<std::pair<NodeRole, std::string>, DurationTotals> stages;
   uint64_t client_bytes_written = 0;
   uint64_t disk_bytes_written = 0;
@@ -110,6 +115,7 @@ void add_counters(const NodeInfo& node, CounterValues increases, Duration interv
 }
 
 Task<> measure_node(StatisticsClient& client, const NodeInfo& node, Measurement& measurement) {
+  measurement.unmeasured_nodes.insert(node.name);
   if (const Result<Sample> earlier = co_await fetch_sample(client, node)) {
     co_await sleep_for(measurement.interval);
     Result<Sample> later = co_await fetch_sample(client, node);
@@ -117,10 +123,25 @@ Task<> measure_node(StatisticsClient& client, const NodeInfo& node, Measurement&
       const Duration interval = later->time - earlier->time;
       add_volumes(node, earlier->activity, later->activity, interval, measurement.report);
       add_counters(node, std::move(later->counters), interval, measurement);
+      measurement.unmeasured_nodes.erase(node.name);
+    }
+  }
+}
+
+// Returns once the cluster considers all unmeasured nodes down, so that a node which has just
+// failed does not delay the report for a long `context.query_timeout`.
+Task<> wait_until_unmeasured_nodes_down(RenewableContext context, const Measurement& measurement) {
+  const auto is_awaited = [&](const NodeInfo& node) {
+    return node.is_up && measurement.unmeasured_nodes.contains(node.name);
+  };
+  co_await sleep_for(measurement.interval);
+  while (true) {
+    co_await sleep_for(kLivenessPollInterval);
+    const auto nodes = co_await list_nodes(context.renew_deadline());
+    if (nodes && std::ranges::none_of(*nodes, is_awaited)) {
       co_return;
     }
   }
-  measurement.report.unresponsive_nodes.push_back(node.name);
 }
 
 template <typename Row>
@@ -145,12 +166,18 @@ Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions o
       tasks.spawn(measure_node(client, node, measurement));
     }
   }
-  co_await tasks.join();
+  TaskScope waits;
+  waits.spawn(wait_until_unmeasured_nodes_down(RenewableContext(context), measurement));
+  waits.spawn(tasks.join());
+  if (!tasks.empty()) {
+    co_await waits.wait_for_next();
+  }
 
   ActivityReport& report = measurement.report;
   keep_highest_rows(report.volumes, options.max_row_count, get_request_rate);
   keep_highest_rows(report.nodes, options.max_row_count, get_highest_mean);
-  std::ranges::sort(report.unresponsive_nodes);
+  report.unresponsive_nodes.assign(measurement.unmeasured_nodes.begin(),
+                                   measurement.unmeasured_nodes.end());
   for (const auto& [key, totals] : measurement.stages) {
     report.stages[key] = summarize_stage(totals, measurement.interval);
   }

@@ -135,6 +135,16 @@ TEST_F(StatusTest, ActivityIncludesSlowNodesButNotDeadOnes) {
   EXPECT_THAT(names, testing::AllOf(Contains("storage-0"), testing::Not(Contains("storage-1"))));
 }
 
+TEST_F(StatusTest, ActivityStopsWaitingForNodeThatIsDeclaredDown) {
+  for (const std::string name : {"storage-0", "gateway-0", "gateway-1"}) {
+    get_process(name).pause();
+  }
+  const Instant start_time = simulator.get_time();
+  const auto report = get_client_process().run(measure_activity(make_query_context(1h), {}));
+  EXPECT_THAT(report.value().unresponsive_nodes, Contains("storage-0"));
+  EXPECT_LT(simulator.get_time() - start_time, 10s);
+}
+
 TEST_F(StatusTest, NewLeaderKeepsLivenessAndSpace) {
   crash_and_wait("storage-0");
   const uint64_t capacity_bytes = run(get_status).raw_capacity_bytes;

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "management/requests.h"
-#include "runtime/future.h"
 #include "runtime/task_scope.h"
 
 namespace caldera::management {
@@ -30,7 +30,7 @@ Task<Result<Response>> query_node(rpc::Client& rpc, Address address,
   }
 }
 
-// Returns the response of the leader among `replicas`, or fails with kUnavailable after
+// Returns the response of the leader among `replicas`, or fails after
 // `context.query_timeout`. A GroupClient abandons a slow leader to try the next replica, so a call
 // that is not answered promptly is hedged with one query_node() for each replica.
 template <typename Request, typename Response>
@@ -39,24 +39,23 @@ Task<Result<Response>> query_group(Context context, std::vector<Address> replica
   constexpr Duration kHedgeDelay = 500ms;
   const Instant deadline = std::min(context.deadline, get_time() + context.query_timeout);
   rpc::Client& rpc = context.cluster.get_rpc();
-  const Future<Result<Response>> result;
-  const auto call_leader = [&]() -> Task<> {
-    GroupClient group(rpc, replicas);
-    result.set_value(co_await retry_while_busy(
-        deadline, [&] { return group.call(method, request, {.deadline = deadline}); }));
-  };
-  const auto call_replica = [&](Address address) -> Task<> {
-    co_await sleep_for(kHedgeDelay);
-    if (auto response = co_await query_node(rpc, address, method, request, deadline)) {
-      result.set_value(std::move(response));
-    }
-  };
+  GroupClient group(rpc, replicas);
+  const auto call_leader = [&] { return group.call(method, request, {.deadline = deadline}); };
+  std::optional<Result<Response>> result;
   TaskScope calls;
-  calls.spawn(call_leader());
-  for (const Address& address : replicas) {
-    calls.spawn(call_replica(address));
+  calls.spawn(store_result(retry_while_busy(deadline, call_leader), result));
+  if (!result) {
+    co_await calls.wait_for_next(get_time() + kHedgeDelay);
   }
-  co_return co_await result.wait();
+  if (!result) {
+    for (const Address& address : replicas) {
+      calls.spawn(store_result(query_node(rpc, address, method, request, deadline), result));
+    }
+  }
+  while (!calls.empty() && !(result && *result)) {
+    co_await calls.wait_for_next();
+  }
+  co_return std::move(result).value();
 }
 
 }  // namespace caldera::management

@@ -108,13 +108,14 @@ TEST_F(StatusTest, SlowLeadersAreHealthy) {
 TEST_F(StatusTest, LongerQueryTimeoutOutlastsStalledNetwork) {
   delay_responses(make_names("metadata-", kMetadataNodeCount), 1min);
   EXPECT_THAT(run(get_status).problems, testing::ElementsAre(HasSubstr("longer --timeout")));
-  TaskScope recovery;
-  const auto remove_delays = [&]() -> Task<> {
-    co_await sleep_for(2 * kDefaultQueryTimeout);
-    delay_responses(make_names("metadata-", kMetadataNodeCount), 0s);
-  };
-  get_client_process().execute([&] { recovery.spawn(remove_delays()); });
-  EXPECT_EQ(get_client_process().run(get_status(make_query_context(30s))).health, Health::kOk);
+  std::optional<ClusterStatus> status;
+  TaskScope scope;
+  get_client_process().execute(
+      [&] { scope.spawn(store_result(get_status(make_query_context(30s)), status)); });
+  simulator.run_for(2 * kDefaultQueryTimeout);
+  delay_responses(make_names("metadata-", kMetadataNodeCount), 0s);
+  simulator.run_for(2 * kDefaultQueryTimeout);
+  EXPECT_EQ(status.value_or(ClusterStatus()).health, Health::kOk);
 }
 
 TEST_F(StatusTest, PausedMinorityDelaysStatusByLessThanQueryTimeout) {

@@ -183,6 +183,7 @@ Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::Appe
   }
   log_debug("append failed: node={}: {}", node, result.error());
   attempt.has_failed = true;
+  failed_nodes_.push_back(node);
   if (placement_ == attempt.placement) {
     placement_ = nullptr;
   }
@@ -224,8 +225,15 @@ Status JournalWriter::update_placement() {
       (std::ranges::all_of(*placement_, accepts_writes) || get_time() < placement_review_time_)) {
     return {};
   }
-  ASSIGN_OR_RETURN(const Placement placement, io_.nodes.choose_placement(proto::SPACE_CLASS_USER));
-  set_placement(placement);
+  // If a suspect is needed, one that was only late is better than one whose append has just failed.
+  std::erase_if(failed_nodes_, accepts_writes);
+  auto placement =
+      io_.nodes.choose_placement(proto::SPACE_CLASS_USER, std::exchange(failed_nodes_, {}));
+  const auto is_up = [&](NodeId node) { return io_.cluster.find_storage_node(node)->info.is_up(); };
+  if (!placement || !std::ranges::all_of(*placement, is_up)) {
+    ASSIGN_OR_RETURN(placement, io_.nodes.choose_placement(proto::SPACE_CLASS_USER));
+  }
+  set_placement(*placement);
   return {};
 }
 

@@ -54,6 +54,7 @@ class JournalWriter {
   std::shared_ptr<const Placement> placement_;  // Of all open segments.
   int64_t placement_budget_bytes_ = 0;          // What each node may still get from it.
   Instant placement_review_time_;
+  std::vector<NodeId> failed_nodes_;  // Those whose append failed since `placement_` was updated.
 
   Duration mean_latency_ = 1ms;
   HedgeBudget hedge_budget_;

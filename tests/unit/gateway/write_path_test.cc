@@ -78,6 +78,32 @@ TEST_F(WritePathTest, HedgesAroundEachFrozenNode) {
   }
 }
 
+TEST_F(WritePathTest, PrefersALateNodeToACrashedOneWithMoreFreeSpace) {
+  start_cluster({.storage_node_count = kFragmentCount + 1, .disk = {.size = 8 * kMiB}});
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"large"}, 12 * kMiB)));
+  nbd::Client& client = connect(attach_volume("large"));
+  Process& crashed_process = get_process(NodeRole::kStorage, 0);
+  crashed_process.crash();
+  ASSERT_TRUE(wait_for_reply(start_request(client, Command::kWrite, 0, 12 * kMiB, 'a')));
+  crashed_process.restart();
+  run_for(10s);
+  crashed_process.crash();
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+
+  // Each delay prolongs the time for which the late node is a suspect, as the crashed one is.
+  Process& late_process = get_process(NodeRole::kStorage, 1);
+  for (int delay_count = 0; delay_count < 8; ++delay_count) {
+    late_process.pause();
+    const Reply& delayed = start_request(client, Command::kWrite, 0, kBlockSize, 'b');
+    run_for(30ms);
+    late_process.resume();
+    ASSERT_TRUE(wait_for_reply(delayed));
+    const Reply& next = start_request(client, Command::kWrite, 0, kBlockSize, 'c');
+    run_for(50ms);
+    ASSERT_TRUE(next && *next) << "delay_count=" << delay_count;
+  }
+}
+
 TEST_F(WritePathTest, JournalsAnUnalignedWriteInOneBatch) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);

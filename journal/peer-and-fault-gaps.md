@@ -1,0 +1,55 @@
+# Gaps that the peer and fault benchmarks found
+
+The figures of the three runs are in [docs/performance.md](../docs/performance.md).
+
+## A killed node stalled writes for 250 to 300 ms
+
+This happened in both runs on 12 nodes, and never on 15. With one of 12 nodes dead, there is no spare.
+A hedge then makes a live node a suspect too, and the next placement needs one of the two suspects. It
+took the one with more free space. That was the dead node, which the previous job had paused. Retries
+after 60, 80 and 100 ms chose it again, until a probe cleared the live node.
+
+A retry now avoids the suspects whose append has just failed, unless it would need a node that is down.
+`PrefersALateNodeToACrashedOneWithMoreFreeSpace` fails without this. Hedging only to placements without
+suspects was rejected: a false suspicion can last 5 s, and would block the hedge around a paused node.
+
+The gain is not confirmed on a real cluster. A rig of a quarter of the size, in RAM on a loaded machine,
+did not show the stall. Its longest request was 86, 104 and 57 ms before, and 67, 101 and 47 ms after,
+beside 58 to 73 ms without a fault.
+
+## Repair takes the space that writes need (not fixed)
+
+At 35,000 ops/s, nodes of 2,048 MiB held 1,730 to 1,775 MiB, against about 1,000 MiB once idle. Repair
+after three kills raised that to 1,819 MiB in about 6 s. In the next phase, which wiped a disk, requests
+waited for 6 s. Another run had a stall of 5.6 s with three nodes down; its space was not sampled.
+
+Repair and relocation share the highest space class, and compaction only reacts to the space that is
+free now. Not tried: counting the data of unavailable nodes as used when the thresholds are computed,
+or holding back the repair of chunks with 10 fragments while free space is critical.
+
+## Rebuild without load: 52 to 146 MiB/s (not fixed)
+
+The two workers, of one thread each, used about 1.7 cores at 1,100 MiB/s of reads. So their CPU is the
+likely limit, not the disk or `repair_bytes_per_second`. They also compact for about 40 s after a load
+ends. In RAM on a loaded machine, 2 workers gave 56 and 53 MiB/s, and 4 gave 60 and 79.
+
+## 1 MiB writes: 663 to 967 MiB/s (not fixed)
+
+The first guess, throttling for space, was wrong: nodes stayed half full, and compaction moved nothing.
+Eight gateway threads instead of four changed nothing (710 and 705 MiB/s). The gateway used 2 cores, and
+about 100 puts were in progress. The disk took 1,000 to 1,200 MiB/s from them, and 1,530 to 1,570 from
+fio's durable writes of 128 to 516 KiB. A put is two durable writes in a row, the rows and then their
+record, and the second waits in the same queue as other puts' rows. That is the remaining suspect.
+
+## Queue depth 1 (not profiled)
+
+A write takes 1.7 to 2.1 ms and 2.9 to 3.7 ms of server CPU, where one durable write takes 0.12 ms. A
+read takes 0.35 ms and 0.31 ms of server CPU, where the disk takes 0.04 ms. So CPU time and wakeups
+dominate both ([roofline.md](roofline.md)). Eight gateway threads made 4 KiB reads at 8 x QD32 slower:
+92,000 against 102,000 ops/s.
+
+## Mistakes in the benchmark
+
+- Deleting and recreating a disk file stalled all nodes for 1.2 s. The file's start is now zeroed.
+- The fault-free phase came before compaction had started, at about 100 s. Six phases now precede it,
+  and a second one shows the drift.

@@ -79,10 +79,30 @@ observations on shared hosts, and a run without faults also had one of 0.5 s.
 | 2 | All metadata disks are limited to 100 IOPS | 15 s | 0.5 s |
 | 3 | 26 random power losses with storage disks at 400 IOPS: 7 of all storage machines, 4 of all metadata machines | 1 to 2 s each | 3.9 s |
 
+## Audit of the tests against the promises
+
+| Gap | Change |
+|---|---|
+| The recorded load had no clones, resizing or rate limits. A new limit reopens the volume under its connections. | The management operations include them. A clone is read after its snapshot was deleted, and checked as that snapshot. |
+| `dev up` sets `accept_data_loss`, so no recorded history ran with the guard against blank disks. | Erased and rolled-back storage nodes return with the guard. |
+| No test showed that a refused fourth blank disk joins after the repair. | `test_fourth_blank_disk_joins_when_repair_has_finished` |
+| `EIO` for lost data was tested only in parts. | `test_loss_of_four_disks_fails_reads_and_never_returns_other_data` |
+| When the HTTP tests' client began to end its output, nothing tested any longer that the server releases a connection that the client keeps open. | `HttpServerTest.ReleasesAnsweredConnectionsThatTheClientKeepsOpen` |
+
+None of these found a defect. The guard has one lasting effect: after a real loss of data, replaced
+disks stay referenced, and every further blank disk needs `accept_data_loss` until the lost blocks
+are overwritten or deleted.
+
+## Rehearsal of the final check
+
+Two runs on 25 machines at 7c957cd checked 465,159 and 378,681 successful requests, 326 snapshots and
+96 forced attaches, with no violation. The first had fixed faults, and the second 28 random ones.
+
 ## Not covered
 
 - The VMs' power loss drops the page cache, but keeps direct writes and tears no 4 KiB block. Caldera
   uses direct I/O, so these runs cannot detect a missing sync. Only the simulated disk does.
-- The load has no shared attachments, clones, rollbacks or full disks, and its volumes are 8 MiB.
+- The load has no shared attachments, writes to clones, storage drains, TLS for NBD or full disks, and
+  its volumes are 8 MiB. Other integration tests cover each of these without a recorded history.
 - On separate machines the checker does not know when hosts are unreachable. P5 was checked there by
   comparing the stall with the time of the partition.

@@ -53,6 +53,12 @@ failed. Neither lost data or gave a wrong answer.
 Both seeds pass at that commit with the fixes. The first fix also changes the seed's schedule, so a
 unit test covers its case.
 
+## Later runs
+
+| Commit | Seeds | CPU time | Failed |
+|---|---|---|---|
+| 7c957cd | 220,001 to 240,000 | 2.7 hours | 0 |
+
 ## Seeded bugs
 
 Failing seeds, from `check_seeded_bugs.py`, which stops after the first batch of 50 with a failure.

@@ -89,6 +89,10 @@ map survived 1,500 seeds: reads that stall across a rollback are rare in this wo
 vote matters only if most replicas restart together, which is why a power loss with old disks is a
 fault type of its own.
 
+When clients' large writes began to be stored as unsynced pieces and one sync, that sync became a
+seeded bug too. At af90752, 3 of 50 seeds detect its removal. Three other bugs were measured again
+there: 49 of 50 for 10 fragments, 28 for the unlocked read-modify-write, and 9 for the chunk's sync.
+
 ## Cost
 
 2,500 seeds took 930 s of CPU in the release build, 0.37 s each. The profile is flat: the largest

@@ -33,6 +33,8 @@ BUGS = [
         "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
     Bug("no-chunk-sync", "storage/fragment_store.cc",
         "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
+    Bug("no-sync-after-chunk-pieces", "storage/fragment_store.cc",
+        "co_await state_->log->get_space().get_disk().sync()", "Status()"),
     Bug("no-checkpoint-sync", "wal/log_checkpoint.cc",
         "CO_RETURN_IF_ERROR(co_await space_.get_disk().sync());", ""),
     Bug("no-epoch-check", "metadata/shard/commit_command.cc",

@@ -16,8 +16,9 @@
 namespace caldera {
 namespace {
 
-// Each thread batches by itself, so more threads raise the peak rate and the cost of a write.
-constexpr size_t kMaxDefaultThreadCount = 4;
+// Each thread batches by itself, so more threads raise the cost of a write.
+// journal/gateway-threads.md has the measurements.
+constexpr size_t kMaxDefaultThreadCount = 3;
 
 // An event loop with TLS for traffic between nodes.
 struct NodeLoop {

@@ -65,6 +65,9 @@ class MetadataNode {
     server_.handle(methods::kGetGroupHealth, [this](proto::GetGroupHealthRequest request) {
       return get_group_health(ShardId(request.shard()));
     });
+    server_.handle(methods::kAnnounceLeader, [this](proto::AnnounceLeaderRequest request) {
+      return record_leader(std::move(request));
+    });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
     log_info("metadata node started: name={} address={} is_in_metadata_addresses={}", options_.name,
              options_.address, is_initial_member());
@@ -138,6 +141,12 @@ class MetadataNode {
     request.set_rack(options_.rack);
     return cluster_.send_service_heartbeats(std::move(request),
                                             options_.cluster.heartbeat_interval);
+  }
+
+  Task<Result<proto::Empty>> record_leader(proto::AnnounceLeaderRequest request) {
+    CO_ASSIGN_OR_RETURN(const Address leader, parse_address(request.leader_address()));
+    cluster_.get_cluster_group().set_presumed_leader(leader);
+    co_return proto::Empty();
   }
 
   Task<Result<proto::GroupHealth>> get_group_health(ShardId shard) {

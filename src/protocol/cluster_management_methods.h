@@ -17,6 +17,7 @@ inline constexpr rpc::Method<proto::SetMaintenanceRequest, proto::Empty> kSetMai
 inline constexpr rpc::Method<proto::SetRebalanceRequest, proto::Empty> kSetRebalance{322};
 inline constexpr rpc::Method<proto::SetGroupLayoutsRequest, proto::Empty> kSetGroupLayouts{309};
 inline constexpr rpc::Method<proto::SettleGroupRequest, proto::Empty> kSettleGroup{340};
+inline constexpr rpc::Method<proto::AnnounceLeaderRequest, proto::Empty> kAnnounceLeader{323};
 inline constexpr rpc::Method<proto::GetGroupHealthRequest, proto::GroupHealth> kGetGroupHealth{310};
 
 }  // namespace caldera::methods

@@ -26,6 +26,13 @@ void GroupClient::set_replicas(std::vector<Address> replicas) {
   replicas_ = std::move(replicas);
 }
 
+void GroupClient::set_presumed_leader(const Address& address) {
+  leader_index_ = std::ranges::find(replicas_, address) - replicas_.begin();
+  if (leader_index_ == replicas_.size()) {
+    replicas_.push_back(address);
+  }
+}
+
 rpc::CallOptions GroupClient::Retry::get_call_options() const {
   return {.timeout = std::min(options.attempt_timeout, options.deadline - get_time()),
           .lane = options.lane};
@@ -37,10 +44,7 @@ void GroupClient::select_next_replica(const Error& error) {
     leader_index_ = (leader_index_ + 1) % replicas_.size();
     return;
   }
-  leader_index_ = std::ranges::find(replicas_, *hint) - replicas_.begin();
-  if (leader_index_ == replicas_.size()) {
-    replicas_.push_back(*hint);
-  }
+  set_presumed_leader(*hint);
 }
 
 Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Error error) {

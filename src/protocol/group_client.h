@@ -33,6 +33,8 @@ class GroupClient {
 
   // Returns the replica that the next call tries first.
   const Address& get_presumed_leader() const { return replicas_[leader_index_]; }
+  // Adds `address` to the replicas if it is new.
+  void set_presumed_leader(const Address& address);
 
   // Repeats `request`, which must be idempotent, while it fails with kNotLeader, kOverloaded,
   // kUnavailable or kTimeout. Fails with kUnavailable at the deadline. The first attempt starts

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "metadata/cluster/leader_announcer.h"
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
 #include "metadata/cluster/rebalance_supervisor.h"
@@ -95,6 +96,7 @@ Task<> ClusterService::lead_term() {
   tasks.spawn(execute_volume_operations(context_));
   tasks.spawn(execute_snapshot_schedules(context_));
   tasks.spawn(retire_nodes_in_shards(context_));
+  tasks.spawn(announce_leadership(context_));
   while (true) {
     co_await sleep_for(context_.options.liveness_interval);
     monitor_->advance_time();

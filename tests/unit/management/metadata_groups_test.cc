@@ -68,6 +68,25 @@ TEST_F(MetadataGroupsTest, ClientFindsTheGroupsAfterEveryNodeWasReplaced) {
   EXPECT_THAT(run(list_metadata_nodes).value(), SizeIs(kMetadataNodeCount));
 }
 
+TEST_F(MetadataGroupsTest, RestartedNodesWithoutReplicasRedirectToTheNewMembers) {
+  add_nodes(make_names("new-", kMetadataNodeCount));
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    replace_node(fmt::format("metadata-{}", index), fmt::format("new-{}", index));
+  }
+  simulator.run_for(5s);
+  for (const char* prefix : {"metadata-", "new-"}) {
+    for (const std::string& name : make_names(prefix, kMetadataNodeCount)) {
+      get_process(name).lose_power();
+    }
+  }
+  get_process("metadata-0").restart();  // The only one in metadata_addresses that returns.
+  for (const std::string& name : make_names("new-", kMetadataNodeCount)) {
+    get_process(name).restart();
+  }
+  get_client_process().restart();
+  expect_volumes();
+}
+
 TEST_F(MetadataGroupsTest, ReplacementSurvivesACrashOfAnyNodeAtAnyStep) {
   add_nodes({"new-0"});
   std::string source = "metadata-1";

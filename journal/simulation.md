@@ -58,6 +58,23 @@ unit test covers its case.
 | Commit | Seeds | CPU time | Failed |
 |---|---|---|---|
 | 7c957cd | 220,001 to 240,000 | 2.7 hours | 0 |
+| 6cb5bd1 | 200,001 to 220,000 | 2.9 hours | 1: seed 217874 |
+| a583de5, with the fix | 200,001 to 240,000 | 5.7 hours | 0 |
+
+In seed 217874, twelve requests to move replicas took the cluster group off all three nodes of
+`metadata_addresses`, and then everything lost power. The group elected a leader, but no other
+process ever found it: the listed nodes had known its address only in memory. No data was lost, but
+the outage would have lasted until an operator edited every configuration, although the manual says
+that one listed node without replicas is enough.
+
+| Fix | Decision |
+|---|---|
+| The listed nodes store the address. | Not built. It is stale if the group moves while the node is down, and is lost with its disk. |
+| Refuse to move the group off the list. | Not built. The cluster does not know the lists, and replacing every node is a documented operation. |
+| The leader sends its address to the registered metadata nodes outside the group, every 3 s. | Chosen. It also keeps trying the address of a node that was switched off. |
+
+The fix changes the seed's schedule, so its passing proves little.
+`MetadataGroupsTest.RestartedNodesWithoutReplicasRedirectToTheNewMembers` fails without the fix.
 
 ## Seeded bugs
 

@@ -93,10 +93,35 @@ None of these found a defect. The guard has one lasting effect: after a real los
 disks stay referenced, and every further blank disk needs `accept_data_loss` until the lost blocks
 are overwritten or deleted.
 
-## Rehearsal of the final check
+## Final check
 
-Two runs on 25 machines at 7c957cd checked 465,159 and 378,681 successful requests, 326 snapshots and
-96 forced attaches, with no violation. The first had fixed faults, and the second 28 random ones.
+The simulation found one defect at 6cb5bd1 ([simulation.md](simulation.md#later-runs)), so the checks
+were repeated with its fix, at a583de5. No run on real processes found a violation.
+
+On 25 machines, laid out as above, with 3 volumes and no rate limit:
+
+| Commit | Faults | Successful requests | Snapshots | Forced attaches |
+|---|---|---|---|---|
+| 7c957cd | 10 fixed | 465,159 | 187 | 59 |
+| 7c957cd | 28 random | 378,681 | 139 | 37 |
+| 6cb5bd1 | 10 fixed | 474,771 | 181 | 44 |
+| a583de5 | 10 fixed | 476,038 | 174 | 43 |
+| a583de5 | 28 random | 311,949 | 149 | 41 |
+
+The stalls at a583de5, again single observations:
+
+| Fault | Duration | Longest stall |
+|---|---|---|
+| A gateway and 3 storage machines lose power | 8 s | 9.0 s |
+| The same, and the 3 return with empty disks | 6 s | 6.6 s |
+| 3 metadata machines lose power | 10 s | 0.7 s |
+| The same, and they return with empty disks | 6 s | 0.7 s |
+| All 24 servers lose power, twice | 6 s | 9.8 s |
+| 4 storage machines are partitioned, which leaves 10 | 12 s | 12.2 s on all volumes, as P5 requires |
+| A gateway and 3 metadata machines are partitioned from the other servers | 12 s | 12.3 s |
+| A rack of 3 storage machines and 1 metadata machine is partitioned | 12 s | 3.2 s, on one volume |
+| One storage disk is limited to 10 IOPS and 1 MiB/s | 20 s | Below 0.5 s |
+| Random: 25 power losses, 7 of them of all servers, and 3 one-way partitions | 2 s and 5 s | 9.2 s |
 
 ## Not covered
 

@@ -123,6 +123,16 @@ The stalls at a583de5, again single observations:
 | One storage disk is limited to 10 IOPS and 1 MiB/s | 20 s | Below 0.5 s |
 | Random: 25 power losses, 7 of them of all servers, and 3 one-way partitions | 2 s and 5 s | 9.2 s |
 
+Soaks on one busy machine, with the disks on a tmpfs. Only those after 7c957cd had the audit's additions.
+
+| Commit | Minutes | `--operations` | Rounds | Faults | Successful requests |
+|---|---|---|---|---|---|
+| 7c957cd | 30 | Yes | 38 | 350 | 927,968 |
+| af90752 | 18 | Yes | 24 | 215 | 496,571 |
+| 6cb5bd1 | 22 | Yes | 30 | 262 | 642,431 |
+| 6cb5bd1 | 22 | No | 34 | 313 | 695,330 |
+| a583de5 | 15 | Yes | 19 | 171 | 496,856 |
+
 ## Not covered
 
 - The VMs' power loss drops the page cache, but keeps direct writes and tears no 4 KiB block. Caldera

@@ -141,3 +141,12 @@ Soaks on one busy machine, with the disks on a tmpfs. Only those after 7c957cd h
   its volumes are 8 MiB. Other integration tests cover each of these without a recorded history.
 - On separate machines the checker does not know when hosts are unreachable. P5 was checked there by
   comparing the stall with the time of the partition.
+
+## A pause is not instant
+
+`test_paused_holder_acknowledges_and_changes_nothing_after_a_takeover` failed once on a busy machine: a
+request to the paused gateway succeeded. `kill()` returns before all threads have stopped, so a gateway
+thread could answer before the takeover had even begun. With CPU hogs in their own sessions, 11 of 359
+reads sent right after SIGSTOP were answered before SIGCONT; plain child processes as hogs gave 0 of 150.
+The harness now waits until every thread is stopped, and 0 of 271 were. The failed run did not record
+which request succeeded, so its cause is inferred. The test's assertions are unchanged.

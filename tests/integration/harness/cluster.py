@@ -24,6 +24,15 @@ TIB = 1 << 40
 # Options of `caldera dev up`. The small buffer makes destaging and compaction run in every test.
 DEFAULT_OPTIONS = {"disk_size": "96M", "write_buffer": "16M", "gateway_threads": 2}
 
+
+def is_stopped(pid: int) -> bool:
+    try:
+        return all("State:\tT" in path.read_text()
+                   for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):  # A thread has exited during the scan.
+        return False
+
+
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|[Aa]ssertion .*failed")
 
 
@@ -96,7 +105,10 @@ class Cluster:
         wait_until(lambda: set(names) <= set(self.get_stopped_node_names()), f"{names} exit")
 
     def pause_nodes(self, *names: str) -> None:
+        """Sends SIGSTOP, and returns when every thread has stopped, which is later than kill()."""
         self.send_signal(names, signal.SIGSTOP)
+        nodes = self.get_nodes()
+        wait_until(lambda: all(is_stopped(nodes[name]["pid"]) for name in names), f"{names} pause")
 
     def resume_nodes(self, *names: str) -> None:
         self.send_signal(names, signal.SIGCONT)

@@ -71,5 +71,5 @@ job still removes the chunks without live blocks.
 One run with 13 storage nodes of 256 MiB, one worker and one volume of 1400 MiB, which is 58% of the
 usable space. After the prefill, fio wrote 2387 MiB of random 16 KiB blocks without an error, at
 57 MiB/s on a loaded machine. Five seconds later raw usage was 1.884 GiB, against 1.880 GiB for the
-live data, and it stayed there. The space of a 1200 MiB discard returned within 12 s. The main job's
-write amplification has not been measured on a cluster.
+live data, and it stayed there. The space of a 1200 MiB discard returned within 12 s. [Performance](../docs/performance.md)
+has the main job's write amplification, and its rise from 70% full.

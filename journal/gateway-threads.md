@@ -33,8 +33,13 @@ Three. Two threads are the cheapest, but they are 96% busy at 60,000 ops/s on a 
 be the limit on any faster disk. Four gain nothing on this one. A hypervisor's own gateway, with a few
 thousand operations a second, should set `thread_count = 1`.
 
-The same holds for one shared gateway against many small ones: a gateway is its threads, and the cost
-follows their total number.
+The price shows in `bench/compare`. From four threads at 958d397 to three at 028fc4e, in single runs on
+different hosts and with other changes between them, the mixed job kept its 53,000 ops/s with 112 us of CPU
+in place of 154, but 4 KiB reads fell from 96,500 to 88,100 a second, uniform writes from 42,800 to 38,000,
+and 1 MiB reads from 1,688 to 1,486 MiB/s.
+
+One shared gateway against many small ones was not run by itself. Threads share nothing, so the cost
+should follow their total number.
 
 ## Not built
 

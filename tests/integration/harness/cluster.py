@@ -99,9 +99,9 @@ class Cluster:
             assert nodes[name]["pid"], f"{name} is not running"
             os.kill(nodes[name]["pid"], signal_number)
 
-    def kill_nodes(self, *names: str) -> None:
-        """Sends SIGKILL, and returns when the processes have exited."""
-        self.send_signal(names, signal.SIGKILL)
+    def kill_nodes(self, *names: str, signal_number: int = signal.SIGKILL) -> None:
+        """Sends the signal, and returns when the processes have exited."""
+        self.send_signal(names, signal_number)
         wait_until(lambda: set(names) <= set(self.get_stopped_node_names()), f"{names} exit")
 
     def pause_nodes(self, *names: str) -> None:

@@ -12,7 +12,8 @@ from pathlib import Path
 from harness.cluster import Cluster
 from promises.history import SUCCEEDED, VolumeHistory
 from promises.nbd_client import Command
-from promises.volume_load import BURST_REQUEST_COUNT, LoadOptions
+from promises.request_mix import BURST_REQUEST_COUNT
+from promises.volume_load import LoadOptions
 from promises.workload import run_workload
 
 MIN_REPORTED_STALL_SECONDS = 0.5

@@ -3,17 +3,24 @@
 import enum
 import errno
 import math
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 
 from promises.fields import FIELDS_PER_BLOCK, ZERO
-from promises.history import (MODIFYING_COMMANDS, SUCCEEDED, UNKNOWN, Connection, History, Interval,
-                              Request, VolumeHistory)
+from promises.history import (MODIFYING_COMMANDS, SUCCEEDED, UNKNOWN, Connection, Difference,
+                              History, Interval, Request, Snapshot, VolumeHistory)
 from promises.nbd_client import Command
 from promises.register import Access, find_conflict
 
 NEVER = Interval(math.inf, math.inf)
+
+# The failure_time of a write that may have no effect, and may also replace any later write.
+UNBOUNDED_FAILURE_TIME = sys.float_info.max
+
+# Maps the index of a block to the values of its fields.
+Contents = dict[int, dict[int, int]]
 
 
 class Rule(enum.Enum):
@@ -23,6 +30,7 @@ class Rule(enum.Enum):
     FENCED_REQUEST = "P3: a request that is sent after fencing does not succeed"
     FENCED_WRITE = "P3: a write that gets EPERM, or is sent after fencing, is never applied"
     SNAPSHOT_CONTENTS = "P4: a snapshot has the writes before its creation and none after it"
+    SNAPSHOT_DIFFERENCE = "a difference has every changed block, and its zero ranges are zero"
     FULL_REDUNDANCY = "P5: no write is acknowledged with fewer than 11 storage hosts"
     PERMITTED_ERROR = "a request within the volume and the capacity fails only when it is fenced"
 
@@ -61,7 +69,8 @@ def get_first_write_interval(connection: Connection) -> Interval:
 
 def get_fences(volume: VolumeHistory) -> Iterator[tuple[Connection, Fences]]:
     revocations = [*volume.forced_attaches, NEVER]
-    first_writes = [(other, get_first_write_interval(other)) for other in volume.connections]
+    first_writes = [(other, get_first_write_interval(other)) for other in volume.connections
+                    if not volume.is_shared]
     for connection in volume.connections:
         revocation = revocations[connection.attachment_index]
         displacement = get_earliest_interval(NEVER, *(
@@ -71,7 +80,19 @@ def get_fences(volume: VolumeHistory) -> Iterator[tuple[Connection, Fences]]:
         yield connection, Fences(revocation, get_earliest_interval(revocation, displacement))
 
 
-def check_outcomes(connection: Connection, fences: Fences) -> Iterator[Violation]:
+def may_lack_space(request: Request, space_shortages: list[Interval]) -> bool:
+    """A discard needs space only for a part of a block."""
+    is_partial = any(index % FIELDS_PER_BLOCK
+                     for index in (request.fields.start, request.fields.stop))
+    stores_data = (request.command == Command.WRITE
+                   or request.command in MODIFYING_COMMANDS and is_partial)
+    return stores_data and any(
+        shortage.start_time < request.end_time and request.start_time < shortage.end_time
+        for shortage in space_shortages)
+
+
+def check_outcomes(connection: Connection, fences: Fences,
+                   space_shortages: list[Interval]) -> Iterator[Violation]:
     handshake = connection.handshake
     if connection.refusal is None and handshake.start_time > fences.read.end_time:
         yield Violation(Rule.FENCED_REQUEST, f"revoked URI was accepted in {handshake}")
@@ -83,6 +104,9 @@ def check_outcomes(connection: Connection, fences: Fences) -> Iterator[Violation
             # A flush has no effect, and the writes that it covers are durable.
             if request.start_time > fence.end_time and request.command != Command.FLUSH:
                 yield Violation(Rule.FENCED_REQUEST, f"{request} succeeded after {fence}")
+        elif request.outcome == errno.ENOSPC:
+            if not may_lack_space(request, space_shortages):
+                yield Violation(Rule.PERMITTED_ERROR, f"{request}, full in {space_shortages}")
         elif request.outcome != UNKNOWN:
             if request.outcome != errno.EPERM or request.end_time < fence.start_time:
                 yield Violation(Rule.PERMITTED_ERROR, f"{request}, fenced in {fence}")
@@ -112,7 +136,8 @@ class BlockHistory:
     reads: list[Access]
     snapshot_reads: list[Access]
 
-    def add_request(self, request: Request, values: dict[int, int], fence: Interval) -> None:
+    def add_request(self, request: Request, values: dict[int, int], fence: Interval,
+                    is_shared: bool) -> None:
         start_time, end_time = request.start_time, request.end_time
         if request.command == Command.READ:
             self.reads.append(Access(False, values, start_time, end_time))
@@ -121,16 +146,21 @@ class BlockHistory:
         elif request.outcome == SUCCEEDED:
             self.writes.append(Access(True, values, start_time, min(end_time, fence.end_time)))
         else:
-            self.writes.append(Access(True, values, start_time, fence.end_time, end_time))
+            is_unordered = is_shared and request.outcome == UNKNOWN
+            self.writes.append(Access(True, values, start_time, fence.end_time,
+                                      UNBOUNDED_FAILURE_TIME if is_unordered else end_time))
 
 
-def get_block_histories(volume: VolumeHistory) -> dict[int, BlockHistory]:
+def get_block_histories(volume: VolumeHistory,
+                        initial_contents: Contents) -> dict[int, BlockHistory]:
     blocks: dict[int, BlockHistory] = defaultdict(lambda: BlockHistory([], [], [], []))
+    for block_index, values in initial_contents.items():
+        blocks[block_index].writes.append(Access(True, values, -math.inf, -math.inf))
     for connection, fences in get_fences(volume):
         for request in connection.requests:
             if request.command != Command.READ or request.outcome == SUCCEEDED:
                 for block_index, values in split_by_block(request):
-                    blocks[block_index].add_request(request, values, fences.write)
+                    blocks[block_index].add_request(request, values, fences.write, volume.is_shared)
     for snapshot in volume.snapshots:
         for request in snapshot.reads:
             if request.outcome == SUCCEEDED:
@@ -173,21 +203,51 @@ def check_block(block: BlockHistory) -> Iterator[Violation]:
         yield Violation(Rule.SNAPSHOT_CONTENTS, f"no order for{format_accesses(conflict)}")
 
 
-def check_volume(volume: VolumeHistory, storage_outages: list[Interval]) -> Iterator[Violation]:
+def get_contents(snapshot: Snapshot) -> Contents:
+    """check_block() reports reads of `snapshot` that disagree with its creation."""
+    return {block_index: values for request in snapshot.reads if request.outcome == SUCCEEDED
+            for block_index, values in split_by_block(request)}
+
+
+def check_difference(target: Snapshot, difference: Difference) -> Iterator[Violation]:
+    """A block that was rewritten with the same bytes may be reported as changed."""
+    base_contents = get_contents(difference.base)
+    for block_index, values in get_contents(target).items():
+        is_zero = difference.is_zero_by_block.get(block_index)
+        if (values != base_contents[block_index] if is_zero is None
+                else is_zero and set(values.values()) != {ZERO}):
+            yield Violation(Rule.SNAPSHOT_DIFFERENCE,
+                            f"block {block_index} is {base_contents[block_index]} in "
+                            f"{difference.base.name} and {values} in {target.name}: {is_zero=}")
+
+
+def check_snapshot(snapshot: Snapshot, history: History) -> Iterator[Violation]:
+    yield from (Violation(Rule.PERMITTED_ERROR, f"{request} on {snapshot.name}")
+                for request in snapshot.reads if request.outcome not in (SUCCEEDED, UNKNOWN))
+    for difference in snapshot.differences:
+        yield from check_difference(snapshot, difference)
+    for name, copy in snapshot.copies.items():
+        yield from add_location(f"copy {name}", check_volume(copy, history, get_contents(snapshot)))
+
+
+def add_location(location: str, violations: Iterable[Violation]) -> Iterator[Violation]:
+    return (Violation(violation.rule, f"{location}: {violation.details}")
+            for violation in violations)
+
+
+def check_volume(volume: VolumeHistory, history: History,
+                 initial_contents: Contents) -> Iterator[Violation]:
     for connection, fences in get_fences(volume):
-        yield from check_outcomes(connection, fences)
+        yield from check_outcomes(connection, fences, history.space_shortages)
     for snapshot in volume.snapshots:
-        yield from (Violation(Rule.PERMITTED_ERROR, f"{request} on {snapshot.name}")
-                    for request in snapshot.reads if request.outcome not in (SUCCEEDED, UNKNOWN))
-    for outage in storage_outages:
+        yield from check_snapshot(snapshot, history)
+    for outage in history.storage_outages:
         yield from check_redundancy(volume, outage)
-    for block_index, block in sorted(get_block_histories(volume).items()):
-        for violation in check_block(block):
-            yield Violation(violation.rule, f"block {block_index}: {violation.details}")
+    for block_index, block in sorted(get_block_histories(volume, initial_contents).items()):
+        yield from add_location(f"block {block_index}", check_block(block))
 
 
 def check_history(history: History) -> Iterator[Violation]:
-    """Assumes that volumes start empty, are not shared, and that the cluster is never full."""
+    """Assumes that the volumes of `history` start empty."""
     for name, volume in history.volumes.items():
-        for violation in check_volume(volume, history.storage_outages):
-            yield Violation(violation.rule, f"volume {name}: {violation.details}")
+        yield from add_location(f"volume {name}", check_volume(volume, history, {}))

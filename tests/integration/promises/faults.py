@@ -4,6 +4,7 @@ import contextlib
 import random
 import re
 import shutil
+import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
@@ -40,6 +41,13 @@ def get_leader_names(cluster: Cluster) -> list[str]:
 @contextlib.contextmanager
 def kill_nodes(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
     cluster.kill_nodes(*names)
+    yield
+    cluster.start_nodes(*names)
+
+
+@contextlib.contextmanager
+def terminate_nodes(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
+    cluster.kill_nodes(*names, signal_number=signal.SIGTERM)
     yield
     cluster.start_nodes(*names)
 
@@ -117,7 +125,7 @@ def corrupt_stopped_disks(cluster: Cluster, names: Sequence[str]) -> Iterator[No
         yield
 
 
-PROCESS_FAULTS: list[Fault] = [kill_nodes, pause_nodes]
+PROCESS_FAULTS: list[Fault] = [kill_nodes, terminate_nodes, pause_nodes]
 NETWORK_FAULTS: list[Fault] = [partition_nodes, drop_sent_packets, drop_received_packets]
 DISK_FAULTS: list[Fault] = [erase_disks, roll_back_disks, corrupt_stopped_disks]
 AVAILABLE_TRANSIENT_FAULTS = PROCESS_FAULTS + (NETWORK_FAULTS if CAN_PARTITION else [])

@@ -44,12 +44,22 @@ class Connection:
 
 
 @dataclass
+class Difference:
+    """The result of `snapshot diff`: for each changed block, whether it is reported as zero."""
+
+    base: "Snapshot"
+    is_zero_by_block: dict[int, bool]
+
+
+@dataclass
 class Snapshot:
-    """`reads` are the requests that were later sent to the snapshot's export."""
+    """`reads` returned its contents later. `copies` are the volumes that started with them."""
 
     name: str
     creation: Interval
     reads: list[Request] = field(default_factory=list)
+    differences: list[Difference] = field(default_factory=list)
+    copies: dict[str, "VolumeHistory"] = field(default_factory=dict)
 
 
 @dataclass
@@ -59,6 +69,7 @@ class VolumeHistory:
     connections: list[Connection] = field(default_factory=list)
     forced_attaches: list[Interval] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
+    is_shared: bool = False
 
     def get_requests(self) -> list[Request]:
         return [request for connection in self.connections for request in connection.requests]
@@ -66,7 +77,11 @@ class VolumeHistory:
 
 @dataclass
 class History:
-    """Throughout each of `storage_outages`, fewer than 11 storage hosts were reachable."""
+    """Throughout each of `storage_outages`, fewer than 11 storage hosts were reachable.
+
+    The cluster had free space outside of `space_shortages`.
+    """
 
     volumes: dict[str, VolumeHistory] = field(default_factory=dict)
     storage_outages: list[Interval] = field(default_factory=list)
+    space_shortages: list[Interval] = field(default_factory=list)

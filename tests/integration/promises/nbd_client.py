@@ -2,8 +2,10 @@
 
 import enum
 import socket
+import ssl
 import struct
 import urllib.parse
+from pathlib import Path
 
 GREETING = struct.Struct(">8s8sH")
 OPTION = struct.Struct(">8sII")
@@ -14,6 +16,7 @@ REPLY = struct.Struct(">IIQ")
 DEFAULT_PORT = 10809
 FLAG_FIXED_NEWSTYLE = 1
 OPTION_MAGIC = b"IHAVEOPT"
+OPTION_STARTTLS = 5
 OPTION_GO = 7
 OPTION_REPLY_ACK = 1
 OPTION_REPLY_ERROR_BIT = 1 << 31
@@ -30,20 +33,25 @@ class Command(enum.IntEnum):
 
 
 class ExportRefusedError(Exception):
-    """The server answered NBD_OPT_GO with an error."""
+    """The server answered an option with an error."""
 
 
 class NbdClient:
     """Every method raises OSError if the connection is lost, and none has a timeout."""
 
-    def __init__(self, uri: str) -> None:
+    def __init__(self, uri: str, authority_path: Path) -> None:
+        """The certificate at `authority_path` is read only for an nbds:// URI."""
         parts = urllib.parse.urlsplit(uri)
         self._read_sizes: dict[int, int] = {}
         self._socket = socket.create_connection((parts.hostname, parts.port or DEFAULT_PORT))
         self._reader = self._socket.makefile("rb")
         try:
             self._configure_socket()
-            self._negotiate(urllib.parse.unquote(parts.path[1:]).encode())
+            self._exchange_greeting()
+            if parts.scheme == "nbds":
+                self._start_tls(authority_path)
+            name = urllib.parse.unquote(parts.path[1:]).encode()
+            self._negotiate_option(OPTION_GO, struct.pack(f">I{len(name)}sH", len(name), name, 0))
         except (OSError, ExportRefusedError):
             self.close()
             raise
@@ -73,12 +81,21 @@ class NbdClient:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
 
-    def _negotiate(self, export_name: bytes) -> None:
+    def _exchange_greeting(self) -> None:
         _, magic, _ = GREETING.unpack(self._receive_bytes(GREETING.size))
         assert magic == OPTION_MAGIC, f"greeting magic is {magic!r}, expected {OPTION_MAGIC!r}"
-        option = struct.pack(">I", len(export_name)) + export_name + struct.pack(">H", 0)
-        self._socket.sendall(struct.pack(">I", FLAG_FIXED_NEWSTYLE)
-                             + OPTION.pack(OPTION_MAGIC, OPTION_GO, len(option)) + option)
+        self._socket.sendall(struct.pack(">I", FLAG_FIXED_NEWSTYLE))
+
+    def _start_tls(self, authority_path: Path) -> None:
+        self._negotiate_option(OPTION_STARTTLS, b"")
+        context = ssl.create_default_context(cafile=authority_path)
+        context.check_hostname = False  # A local cluster's certificates name no load balancer.
+        self._reader.close()
+        self._socket = context.wrap_socket(self._socket)
+        self._reader = self._socket.makefile("rb")
+
+    def _negotiate_option(self, option: int, payload: bytes) -> None:
+        self._socket.sendall(OPTION.pack(OPTION_MAGIC, option, len(payload)) + payload)
         reply_type = None
         while reply_type != OPTION_REPLY_ACK:
             _, _, reply_type, size = OPTION_REPLY.unpack(self._receive_bytes(OPTION_REPLY.size))
@@ -87,7 +104,10 @@ class NbdClient:
                 raise ExportRefusedError(f"option reply {reply_type:#x}: {message!r}")
 
     def _receive_bytes(self, size: int) -> bytes:
-        data = self._reader.read(size)
+        try:
+            data = self._reader.read(size)
+        except ssl.SSLError as error:  # It is an OSError, but must not count as a lost connection.
+            raise AssertionError("the server sent an invalid TLS record") from error
         if len(data) < size:
             raise ConnectionResetError(f"connection closed after {len(data)} of {size} bytes")
         return data

@@ -13,9 +13,10 @@ from datetime import datetime
 
 from harness.gateway_group import GROUP_NAME
 from harness.waiting import wait_until
+from promises.commands import COMMAND_TIMEOUT_SECONDS
 from promises.fields import BLOCK_SIZE
 from promises.history import Interval
-from promises.volume_load import COMMAND_TIMEOUT_SECONDS, LoadOptions
+from promises.volume_load import LoadOptions
 from promises.workload import Workload
 
 Arguments = list[object]

@@ -3,9 +3,10 @@
 import itertools
 import time
 
+from harness.cluster import Cluster
 from promises.fields import ZERO, decode_fields, encode_fields, get_byte_count, get_byte_offset
-from promises.history import SUCCEEDED, Request
-from promises.nbd_client import Command, NbdClient
+from promises.history import SUCCEEDED, Connection, Interval, Request, VolumeHistory
+from promises.nbd_client import Command, ExportRefusedError, NbdClient
 
 # The cookie of a write is also its value, so it is unique across volumes.
 COOKIES = itertools.count(1)
@@ -59,3 +60,22 @@ class Recorder:
             self.has_failed_request = True
         elif request.command == Command.READ:
             request.values = decode_fields(data, request.fields)
+
+
+def connect_client(cluster: Cluster, uri: str) -> NbdClient:
+    return NbdClient(uri, cluster.directory / "credentials/authority.crt")
+
+
+def record_connection(cluster: Cluster, uri: str, history: VolumeHistory,
+                      attachment_index: int = 0) -> Recorder | None:
+    """Adds a connection to `history`. Returns None if it fails or is refused."""
+    start_time = time.monotonic()
+    try:
+        client, refusal = connect_client(cluster, uri), None
+    except ExportRefusedError as error:
+        client, refusal = None, str(error)
+    except OSError:
+        return None
+    connection = Connection(attachment_index, Interval(start_time, time.monotonic()), refusal)
+    history.connections.append(connection)
+    return Recorder(client, connection.requests) if client else None

@@ -12,12 +12,12 @@ import time
 from pathlib import Path
 
 from harness.cluster import DEFAULT_OPTIONS, Cluster
-from harness.gateway_group import run_gateway_group
-from promises import faults, operations
-from promises.volume_load import LoadOptions
+from promises import all_features, faults
+from promises.full_cluster import fill_cluster
 from promises.workload import run_workload
 
 FAULTS_PER_ROUND = 6
+ROUNDS_PER_FILL = 2  # On average.
 MAX_VICTIM_COUNT = 3
 # The longest exceeds the session timeout.
 FAULT_SECONDS = (0, 0.2, 1, 2, 4, 7, 13)
@@ -50,17 +50,20 @@ def inject_fault(cluster: Cluster, generator: random.Random, fault: faults.Fault
 
 
 def run_round(cluster: Cluster, generator: random.Random, name_prefix: str,
-              has_operations: bool) -> None:
+              uses_all_features: bool) -> None:
     """Disks are damaged once, because redundancy is known to be restored only after a round."""
     round_faults = [generator.choice(faults.DISK_FAULTS),
                     *generator.choices(faults.AVAILABLE_TRANSIENT_FAULTS, k=FAULTS_PER_ROUND - 1)]
     generator.shuffle(round_faults)
-    options = operations.LOAD_OPTIONS if has_operations else LoadOptions()
-    with (run_workload(cluster, options, name_prefix) as workload,
-          operations.run_operations(workload, random.Random(generator.random()))
-          if has_operations else contextlib.nullcontext()):
-        for fault in round_faults:
-            inject_fault(cluster, generator, fault, choose_victims(cluster, generator))
+    full_fault_index = generator.randrange(FAULTS_PER_ROUND * ROUNDS_PER_FILL)
+    with (all_features.run_all_features(cluster, generator, name_prefix) if uses_all_features
+          else run_workload(cluster, name_prefix=name_prefix)) as workload:
+        for index, fault in enumerate(round_faults):
+            with contextlib.ExitStack() as stack:
+                if uses_all_features and index == full_fault_index:
+                    stack.enter_context(fill_cluster(workload))
+                    print(f"{time.strftime('%T')} ENOSPC at {workload.get_used_fraction():.0%}")
+                inject_fault(cluster, generator, fault, choose_victims(cluster, generator))
     workload.delete_volumes()
     assert not (reports := cluster.get_crash_reports()), "\n".join(reports)
     assert not (names := cluster.get_stopped_node_names()), f"{names} exited"
@@ -71,22 +74,22 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new directory that supports direct I/O")
     parser.add_argument("--minutes", type=float, default=60)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--operations", action="store_true",
-                        help="also move volumes and replicas, flatten, rebalance and so on")
+    parser.add_argument("--all-features", action="store_true",
+                        help="add TLS, shared attachments, management operations and full disks")
     arguments = parser.parse_args()
     deadline = time.monotonic() + 60 * arguments.minutes
     arguments.directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory.resolve())
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.stop_all)
-        if arguments.operations:
-            cluster.start_all(**DEFAULT_OPTIONS | operations.CLUSTER_OPTIONS)
-            stack.enter_context(run_gateway_group(cluster))
+        if arguments.all_features:
+            cluster.start_all(**DEFAULT_OPTIONS | all_features.CLUSTER_OPTIONS)
+            stack.enter_context(all_features.run_tls_gateway_group(cluster))
         else:
             cluster.start_all(**DEFAULT_OPTIONS)
         for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
             run_round(cluster, random.Random(f"{arguments.seed} {index}"), f"round{index}-",
-                      arguments.operations)
+                      arguments.all_features)
             print(f"round {index} passed", flush=True)
     shutil.rmtree(cluster.directory)
 

@@ -9,8 +9,8 @@ import pytest
 
 from promises.checker import Rule, check_history
 from promises.fields import CORRUPT, ZERO, decode_fields, encode_fields
-from promises.history import (SUCCEEDED, UNKNOWN, Connection, History, Interval, Request, Snapshot,
-                              VolumeHistory)
+from promises.history import (SUCCEEDED, UNKNOWN, Connection, Difference, History, Interval,
+                              Request, Snapshot, VolumeHistory)
 from promises.nbd_client import Command
 from promises.register import Access, find_conflict
 
@@ -32,9 +32,11 @@ def make_connection(*requests, attachment_index=0, time=0, refusal=None):
     return Connection(attachment_index, Interval(time, time), refusal, list(requests))
 
 
-def get_violated_rules(*connections, forced_attaches=(), snapshots=(), outages=()):
-    volume = VolumeHistory(list(connections), list(forced_attaches), list(snapshots))
-    return {violation.rule for violation in check_history(History({"v": volume}, list(outages)))}
+def get_violated_rules(*connections, forced_attaches=(), snapshots=(), outages=(), shortages=(),
+                       is_shared=False):
+    volume = VolumeHistory(list(connections), list(forced_attaches), list(snapshots), is_shared)
+    history = History({"v": volume}, list(outages), list(shortages))
+    return {violation.rule for violation in check_history(history)}
 
 
 W1, W2 = make_write(1, 1, 2), make_write(2, 3, 4)
@@ -139,6 +141,58 @@ def test_snapshot_contents(value, is_correct):
 ])
 def test_write_during_storage_outage(write, expected_rules):
     assert get_violated_rules(make_connection(write), outages=[Interval(10, 20)]) == expected_rules
+
+
+@pytest.mark.parametrize("old_request, value, expected_rules", [
+    (make_write(3, 5, 6), 3, set()),
+    (make_write(3, 5, 6), 2, {Rule.LINEARIZABLE_BLOCK}),
+    (make_write(3, 5, 6, errno.EPERM), 2, {Rule.PERMITTED_ERROR}),
+    (make_write(3, 1, 2, UNKNOWN), 2, set()),
+    (make_write(3, 1, 2, UNKNOWN), 3, set()),
+    (make_write(3, 1, 2, errno.ENOSPC), 3, {Rule.LINEARIZABLE_BLOCK}),
+])
+def test_shared_connections_all_write(old_request, value, expected_rules):
+    assert get_violated_rules(make_connection(old_request),
+                              make_connection(W2, make_read(value, 7, 8), time=2.5),
+                              shortages=[Interval(0, 2)], is_shared=True) == expected_rules
+
+
+@pytest.mark.parametrize("requests, expected_rules", [
+    ([make_write(2, 9, 11, errno.ENOSPC), make_read(1, 12, 13)], set()),
+    ([make_write(2, 9, 11, errno.ENOSPC), make_read(ZERO, 12, 13)], {Rule.LINEARIZABLE_BLOCK}),
+    ([make_write(2, 8, 9, errno.ENOSPC)], {Rule.PERMITTED_ERROR}),
+    ([make_write(2, 21, 22, errno.ENOSPC)], {Rule.PERMITTED_ERROR}),
+    ([make_write(ZERO, 11, 12, errno.ENOSPC, range(1, 4))], set()),
+    ([make_write(ZERO, 11, 12, errno.ENOSPC)], {Rule.PERMITTED_ERROR}),
+    ([make_read((), 11, 12, errno.ENOSPC)], {Rule.PERMITTED_ERROR}),
+])
+def test_requests_on_a_full_cluster(requests, expected_rules):
+    assert get_violated_rules(make_connection(W1, *requests),
+                              shortages=[Interval(10, 20)]) == expected_rules
+
+
+@pytest.mark.parametrize("value, is_zero_by_block, is_correct", [
+    (2, {0: False}, True), (2, {}, False), (2, {0: True}, False),
+    (ZERO, {0: True}, True), (ZERO, {}, False),
+])
+def test_snapshot_difference(value, is_zero_by_block, is_correct):
+    base = Snapshot("v@base", Interval(3, 4), [make_read(1, 20, 21)])
+    target = Snapshot("v@target", Interval(7, 8), [make_read(value, 20, 21)],
+                      [Difference(base, is_zero_by_block)])
+    expected_rules = set() if is_correct else {Rule.SNAPSHOT_DIFFERENCE}
+    assert get_violated_rules(make_connection(W1, make_write(value, 5, 6)),
+                              snapshots=[base, target]) == expected_rules
+
+
+@pytest.mark.parametrize("values, expected_rules", [
+    ((3, 1, 1, 1), set()), ((3, 0, 0, 0), {Rule.LINEARIZABLE_BLOCK}),
+    ((1, 1, 1, 1), {Rule.LINEARIZABLE_BLOCK}), ((3, 2, 2, 2), {Rule.WRITTEN_DATA}),
+])
+def test_copy_starts_with_the_contents_of_its_snapshot(values, expected_rules):
+    copy = VolumeHistory([make_connection(make_write(3, 10, 11, fields=range(1)),
+                                          make_read(values, 12, 13))])
+    snapshot = Snapshot("v@s", Interval(2.2, 2.4), [make_read(1, 8, 9)], copies={"copy": copy})
+    assert get_violated_rules(make_connection(W1, W2), snapshots=[snapshot]) == expected_rules
 
 
 def test_decoding_detects_damaged_and_misplaced_bytes():

@@ -7,9 +7,11 @@ import pytest
 
 from harness.firewall import CAN_PARTITION
 from harness.gateway_group import run_gateway_group
-from promises import faults, operations
+from promises import all_features, faults, operations
+from promises.full_cluster import fill_cluster
 from promises.nbd_client import Command
-from promises.volume_load import QUEUE_DEPTH, LoadOptions, send_burst
+from promises.request_mix import QUEUE_DEPTH, send_burst
+from promises.volume_load import LoadOptions
 from promises.workload import run_workload
 
 # Longer than the read lease, the failure detector's timeout and a Raft election.
@@ -167,3 +169,13 @@ def test_management_operations_overlap_with_faults(start_cluster):
         # The load balancer has no health check, so writes may wait for a paused gateway.
         with faults.pause_nodes(cluster, choose_names("gateway-1", "worker-1")):
             time.sleep(FAULT_SECONDS)
+
+
+def test_all_features_overlap_with_a_crash_of_the_full_cluster(start_cluster):
+    cluster = start_cluster(**all_features.CLUSTER_OPTIONS)
+    with (all_features.run_tls_gateway_group(cluster),
+          all_features.run_all_features(cluster, random.Random(0)) as workload):
+        with faults.terminate_nodes(cluster, ["gateway-0", "metadata-0", "storage-0", "worker-0"]):
+            workload.wait_for_progress()
+        with fill_cluster(workload), faults.kill_nodes(cluster, cluster.get_node_names()):
+            pass

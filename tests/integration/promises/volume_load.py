@@ -6,96 +6,51 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from harness.cluster import Cluster
 from harness.gateway_group import GROUP_NAME
 from harness.waiting import wait_until
-from promises.fields import BLOCK_SIZE, FIELDS_PER_BLOCK, get_block_fields
-from promises.history import SUCCEEDED, Connection, Interval, Request, Snapshot, VolumeHistory
-from promises.nbd_client import Command, ExportRefusedError, NbdClient
-from promises.recorder import Recorder
+from promises.commands import create_snapshot, delete_snapshot, run_until_success
+from promises.fields import BLOCK_SIZE
+from promises.history import SUCCEEDED, Interval, Snapshot, VolumeHistory
+from promises.nbd_client import Command
+from promises.recorder import Recorder, record_connection
+from promises.request_mix import (BLOCK_COUNT, BURST_REQUEST_COUNT, QUEUE_DEPTH, read_all_blocks,
+                                  send_burst)
+from promises.snapshot_load import (clone_snapshot, export_and_import_snapshot, read_snapshot,
+                                    record_difference, use_snapshot_copy)
 
-BLOCK_COUNT = 2048
-HOT_BLOCK_COUNT = 8
-READ_BACK_BLOCK_COUNT = 256
-QUEUE_DEPTH = 16
-BURST_REQUEST_COUNT = 64
 RETAINED_SNAPSHOT_COUNT = 2
+SHARED_WRITER_COUNT = 3
 RETRY_DELAY_SECONDS = 0.1
-COMMAND_TIMEOUT_SECONDS = 20
-
-HOT_PROBABILITY = 0.5
-UNALIGNED_PROBABILITY = 0.25
 RECONNECT_PROBABILITY = 0.04
-COMMAND_WEIGHTS = {Command.READ: 45, Command.WRITE: 48, Command.TRIM: 3, Command.WRITE_ZEROES: 2,
-                   Command.FLUSH: 2}
-BLOCK_COUNT_WEIGHTS = {1: 700, 2: 180, 5: 100, 32: 18, 300: 2}
 
 
 @dataclass(frozen=True)
 class LoadOptions:
-    """The rate and the intervals apply to each volume. A snapshot precedes each forced attach."""
+    """The rate applies to each writing connection. A snapshot precedes each forced attach."""
 
     volume_count: int = 3
+    shared_volume_count: int = 0  # How many of them have several writing connections at once.
     requests_per_second: float = 400
     snapshot_interval_seconds: float = 3
     forced_attach_probability: float = 0.25
     flatten_probability: float = 0
-    clone_probability: float = 0  # That a deleted snapshot is also read through a clone.
+    clone_probability: float = 0  # That a deleted snapshot is first cloned.
+    import_probability: float = 0  # That it is exported and imported instead.
     gateways: tuple[str, ...] = ()  # Empty: all gateways of the cluster.
     has_other_load: bool = False  # If so, the cluster need not become idle or empty.
-
-
-def choose_request(generator: random.Random) -> tuple[Command, range]:
-    [command] = generator.choices(list(COMMAND_WEIGHTS), list(COMMAND_WEIGHTS.values()))
-    if command == Command.FLUSH:
-        return command, range(0)
-    [count] = generator.choices(list(BLOCK_COUNT_WEIGHTS), list(BLOCK_COUNT_WEIGHTS.values()))
-    is_hot = generator.random() < HOT_PROBABILITY
-    first_block = generator.randrange(HOT_BLOCK_COUNT if is_hot else BLOCK_COUNT - count + 1)
-    fields = get_block_fields(first_block, count)
-    if generator.random() < UNALIGNED_PROBABILITY:
-        fields = fields[generator.randrange(FIELDS_PER_BLOCK):]
-        fields = fields[:len(fields) - generator.randrange(min(FIELDS_PER_BLOCK, len(fields)))]
-    return command, fields
-
-
-def send_burst(recorder: Recorder, generator: random.Random,
-               request_count: int = BURST_REQUEST_COUNT) -> None:
-    """Leaves requests in flight. Does not wait if `request_count` is at most QUEUE_DEPTH."""
-    for _ in range(request_count):
-        recorder.receive_replies(QUEUE_DEPTH - 1)
-        recorder.send_request(*choose_request(generator))
-
-
-def read_all_blocks(recorder: Recorder | None) -> bool:
-    """Closes `recorder`, and returns whether every read was answered."""
-    if recorder is None:
-        return False
-    for first_block in range(0, BLOCK_COUNT, READ_BACK_BLOCK_COUNT):
-        recorder.send_request(Command.READ, get_block_fields(first_block, READ_BACK_BLOCK_COUNT))
-    recorder.receive_replies()
-    is_complete = recorder.is_open
-    recorder.close()
-    return is_complete
-
-
-def read_export(uri: str, requests: list[Request]) -> bool:
-    """Appends the reads to `requests`, and returns whether every one was answered."""
-    try:
-        return read_all_blocks(Recorder(NbdClient(uri), requests))
-    except OSError:
-        return False
 
 
 class VolumeLoad:
     """Creates and attaches the volume. `start_thread` runs a function concurrently."""
 
     def __init__(self, cluster: Cluster, name: str, gateway: str, options: LoadOptions,
-                 stop_event: threading.Event,
+                 is_shared: bool, stop_event: threading.Event,
                  start_thread: Callable[[Callable[[], None]], None]) -> None:
         self.name = name
-        self.history = VolumeHistory()
+        self.history = VolumeHistory(is_shared=is_shared)
         self._cluster = cluster
         self._options = options
         self._stop_event = stop_event
@@ -105,10 +60,10 @@ class VolumeLoad:
         self._connect_locks = [threading.Lock()]
         cluster.run("volume", "create", name, "--size", BLOCK_COUNT * BLOCK_SIZE,
                     *([] if gateway == GROUP_NAME else ["--for-gateway", gateway]))
-        self._uris = [cluster.attach(name, "--gateway", gateway)]
+        self._uris = [self._attach(gateway)]
 
     def start(self, gateways: list[str]) -> None:
-        self._start_thread(lambda: self._send_requests(0))
+        self._start_writers(0)
         self._start_thread(lambda: self._send_commands(gateways))
 
     def connect(self, attachment_index: int | None = None) -> Recorder | None:
@@ -116,36 +71,23 @@ class VolumeLoad:
         index = len(self._uris) - 1 if attachment_index is None else attachment_index
         # Overlapping handshakes would leave it undefined which connection is the newer one.
         with self._connect_locks[index]:
-            start_time = time.monotonic()
-            try:
-                client, refusal = NbdClient(self._uris[index]), None
-            except ExportRefusedError as error:
-                client, refusal = None, str(error)
-            except OSError:
-                return None
-            connection = Connection(index, Interval(start_time, time.monotonic()), refusal)
-            self.history.connections.append(connection)
-        return Recorder(client, connection.requests) if client else None
+            return record_connection(self._cluster, self._uris[index], self.history, index)
 
     def force_attach(self, gateway: str) -> None:
         """The load on the old URI continues until it is refused. Calls must not overlap."""
         start_time = time.monotonic()
-        uri = self._run_until_success("volume", "attach", self.name, "--force",
-                                      "--gateway", gateway)
-        self._add_attachment(uri, start_time)
+        self._add_attachment(self._attach(gateway, "--force"), start_time)
 
     def flatten(self, gateway: str) -> None:
         """Rolls back to the current contents, so that it inherits them, and copies under load."""
         start_time = time.monotonic()
         snapshot = f"{self.name}@parent"
-        self._run_until_success("volume", "detach", self.name)
-        self._run_until_success("snapshot", "create", snapshot,
-                                is_done=lambda: self._has_snapshot(snapshot))
-        self._run_until_success("snapshot", "rollback", snapshot, "--yes")
-        self._delete_snapshot(snapshot)
-        uri = self._run_until_success("volume", "attach", self.name, "--gateway", gateway)
-        self._add_attachment(uri, start_time)
-        self._run_until_success("volume", "flatten", self.name)
+        run_until_success(self._cluster, "volume", "detach", self.name)
+        create_snapshot(self._cluster, snapshot)
+        run_until_success(self._cluster, "snapshot", "rollback", snapshot, "--yes")
+        delete_snapshot(self._cluster, snapshot)
+        self._add_attachment(self._attach(gateway), start_time)
+        run_until_success(self._cluster, "volume", "flatten", self.name)
 
     def record_snapshot(self, name: str, creation: Interval) -> None:
         """Adds a snapshot that the caller has taken, which read_back() then reads."""
@@ -165,17 +107,24 @@ class VolumeLoad:
         wait_until(lambda: read_all_blocks(self.connect()), f"{self.name} is read")
         snapshots = self._retained_snapshots + self._external_snapshots
         for snapshot, gateway in zip(snapshots, itertools.cycle(gateways)):
-            self._read_snapshot(snapshot, gateway)
+            read_snapshot(self._cluster, snapshot, gateway)
+
+    def _attach(self, gateway: str, *options: str) -> str:
+        return run_until_success(self._cluster, "volume", "attach", self.name, "--gateway", gateway,
+                                 *options, *(["--shared"] if self.history.is_shared else []))
 
     def _add_attachment(self, uri: str, revocation_start_time: float) -> None:
         self.history.forced_attaches.append(Interval(revocation_start_time, time.monotonic()))
         self._connect_locks.append(threading.Lock())
         self._uris.append(uri)
-        index = len(self._uris) - 1
-        self._start_thread(lambda: self._send_requests(index))
+        self._start_writers(len(self._uris) - 1)
 
-    def _send_requests(self, attachment_index: int) -> None:
-        generator = random.Random(f"{self.name} {attachment_index}")
+    def _start_writers(self, attachment_index: int) -> None:
+        for writer_index in range(SHARED_WRITER_COUNT if self.history.is_shared else 1):
+            seed = f"{self.name} {attachment_index} {writer_index or ''}".rstrip()
+            self._start_thread(partial(self._send_requests, attachment_index, random.Random(seed)))
+
+    def _send_requests(self, attachment_index: int, generator: random.Random) -> None:
         displaced: Recorder | None = None
         while not self._stop_event.is_set():
             is_revoked = attachment_index < len(self._uris) - 1
@@ -226,56 +175,27 @@ class VolumeLoad:
             if len(self._retained_snapshots) > RETAINED_SNAPSHOT_COUNT:
                 snapshot = self._retained_snapshots.pop(
                     generator.randrange(RETAINED_SNAPSHOT_COUNT))
-                self._read_snapshot(snapshot, generator.choice(gateways))
-                if clone_generator.random() < self._options.clone_probability:
-                    self._delete_cloned_snapshot(snapshot, clone_generator.choice(gateways))
-                else:
-                    self._delete_snapshot(snapshot.name)
+                read_snapshot(self._cluster, snapshot, generator.choice(gateways))
+                record_difference(self._cluster, self._retained_snapshots[0], snapshot)
+                self._delete_snapshot(snapshot, clone_generator, gateways)
 
-    def _delete_cloned_snapshot(self, snapshot: Snapshot, gateway: str) -> None:
-        """Reads the clone after the deletion. Those reads count as reads of `snapshot`."""
-        clone = snapshot.name.replace("@", "-")
-        self._run_until_success("volume", "clone", snapshot.name, clone,
-                                is_done=lambda: self._has_volume(clone))
-        self._delete_snapshot(snapshot.name)
-        uri = self._run_until_success("volume", "attach", clone, "--force", "--gateway", gateway)
-        wait_until(lambda: read_export(uri, snapshot.reads), f"{clone} is read")
-        self._run_until_success("volume", "detach", clone)
-        self._run_until_success("volume", "delete", clone, "--yes",
-                                is_done=lambda: not self._has_volume(clone))
-
-    def _has_volume(self, name: str) -> bool:
-        return any(volume["name"] == name for volume in self._cluster.run_json("volume", "list"))
-
-    def _delete_snapshot(self, name: str) -> None:
-        self._run_until_success("snapshot", "delete", name, "--yes",
-                                is_done=lambda: not self._has_snapshot(name))
+    def _delete_snapshot(self, snapshot: Snapshot, generator: random.Random,
+                         gateways: list[str]) -> None:
+        """May first copy `snapshot` to a volume, which is then used."""
+        copy_name = snapshot.name.replace("@", "-")
+        sample = generator.random()
+        if sample < self._options.clone_probability:
+            clone_snapshot(self._cluster, snapshot, copy_name)
+        elif sample < self._options.clone_probability + self._options.import_probability:
+            export_and_import_snapshot(self._cluster, snapshot, copy_name)
+        else:
+            delete_snapshot(self._cluster, snapshot.name)
+            return
+        use_snapshot_copy(self._cluster, snapshot, copy_name, generator.choice(gateways))
 
     def _create_snapshot(self, name: str) -> None:
         start_time = time.monotonic()
-        self._run_until_success("snapshot", "create", name,
-                                is_done=lambda: self._has_snapshot(name))
+        create_snapshot(self._cluster, name)
         snapshot = Snapshot(name, Interval(start_time, time.monotonic()))
         self.history.snapshots.append(snapshot)
         self._retained_snapshots.append(snapshot)
-
-    def _has_snapshot(self, name: str) -> bool:
-        snapshots = self._cluster.run_json("snapshot", "list", self.name)
-        return any(f"{self.name}@{snapshot['name']}" == name for snapshot in snapshots)
-
-    def _read_snapshot(self, snapshot: Snapshot, gateway: str) -> None:
-        uri = self._run_until_success("snapshot", "attach", snapshot.name, "--gateway", gateway)
-        wait_until(lambda: read_export(uri, snapshot.reads), f"{snapshot.name} is read")
-        self._run_until_success("snapshot", "detach", snapshot.name)
-
-    def _run_until_success(self, *arguments: str,
-                           is_done: Callable[[], bool] = lambda: False) -> str:
-        """Returns stdout. `is_done` tells whether a command that failed has taken effect."""
-        def run_command() -> list[str]:
-            result = self._cluster.run(*arguments, "--timeout", COMMAND_TIMEOUT_SECONDS,
-                                       expected_status=None)
-            if result.returncode != 0:
-                print(f"caldera {' '.join(arguments)}: {result.stderr.strip()}", flush=True)
-            return [result.stdout.strip()] if result.returncode == 0 or is_done() else []
-
-        return wait_until(run_command, f"caldera {' '.join(arguments)} succeeds")[0]

@@ -1,6 +1,7 @@
 """A recorded load on several volumes, and the verification that follows it."""
 
 import contextlib
+import errno
 import itertools
 import threading
 import time
@@ -17,7 +18,7 @@ from promises.volume_load import LoadOptions, VolumeLoad
 PROGRESS_REQUEST_COUNT = 100
 MAX_REPORTED_VIOLATION_COUNT = 10
 MAX_EMPTY_USED_FRACTION = 0.05
-OUTCOME_NAMES = {SUCCEEDED: "succeeded", UNKNOWN: "unknown"}
+OUTCOME_NAMES = {SUCCEEDED: "succeeded", UNKNOWN: "unknown", errno.ENOSPC: "out_of_space"}
 
 
 class Workload:
@@ -32,8 +33,8 @@ class Workload:
         self._threads: list[threading.Thread] = []
         self._errors: list[Exception] = []
         self.volumes = [
-            VolumeLoad(cluster, f"{name_prefix}{index}", gateway, options, self._stop_event,
-                       self.start_thread)
+            VolumeLoad(cluster, f"{name_prefix}{index}", gateway, options,
+                       index < options.shared_volume_count, self._stop_event, self.start_thread)
             for index, gateway in zip(range(options.volume_count), itertools.cycle(self.gateways))]
         self.history = History({volume.name: volume.history for volume in self.volumes})
 
@@ -48,9 +49,13 @@ class Workload:
         """Waits until each volume has completed `request_count` new writes."""
         start_time = time.monotonic()
         for volume in self.volumes:
-            wait_until(lambda: self._errors
-                       or volume.count_successes(Command.WRITE, start_time) >= request_count,
-                       f"{volume.name} completes {request_count} writes")
+            self.wait_until(
+                lambda: volume.count_successes(Command.WRITE, start_time) >= request_count,
+                f"{volume.name} completes {request_count} writes")
+
+    def wait_until(self, condition: Callable[[], bool], description: str) -> None:
+        """Polls `condition`. Raises the exception of a thread as soon as one has failed."""
+        wait_until(lambda: self._errors or condition(), description)
         self._raise_thread_error()
 
     @contextlib.contextmanager
@@ -110,7 +115,8 @@ class Workload:
             counts.update(OUTCOME_NAMES.get(request.outcome, "failed")
                           for request in volume.get_requests())
             counts.update(connections=len(volume.connections), snapshots=len(volume.snapshots),
-                          forced_attaches=len(volume.forced_attaches))
+                          forced_attaches=len(volume.forced_attaches),
+                          copies=sum(len(snapshot.copies) for snapshot in volume.snapshots))
         return dict(counts)
 
     def start_thread(self, function: Callable[[], None]) -> None:

@@ -1,0 +1,48 @@
+"""CLI commands that are repeated until they have taken effect, because a fault may fail them."""
+
+from collections.abc import Callable
+
+from harness.cluster import Cluster
+from harness.waiting import wait_until
+
+COMMAND_TIMEOUT_SECONDS = 20
+
+
+def run_until_success(cluster: Cluster, *arguments: object,
+                      is_done: Callable[[], bool] = lambda: False) -> str:
+    """Returns stdout. `is_done` tells whether a command that failed has taken effect."""
+    command_line = " ".join(map(str, ["caldera", *arguments]))
+
+    def run_command() -> list[str]:
+        result = cluster.run(*arguments, "--timeout", COMMAND_TIMEOUT_SECONDS, expected_status=None)
+        if result.returncode != 0:
+            print(f"{command_line}: {result.stderr.strip()}", flush=True)
+        assert result.returncode in (0, 1), f"{command_line} exited with {result.returncode}"
+        return [result.stdout.strip()] if result.returncode == 0 or is_done() else []
+
+    return wait_until(run_command, f"{command_line} succeeds")[0]
+
+
+def list_volume_names(cluster: Cluster) -> list[str]:
+    return [volume["name"] for volume in cluster.run_json("volume", "list")]
+
+
+def delete_volume(cluster: Cluster, name: str) -> None:
+    run_until_success(cluster, "volume", "detach", name)
+    run_until_success(cluster, "volume", "delete", name, "--yes",
+                      is_done=lambda: name not in list_volume_names(cluster))
+
+
+def has_snapshot(cluster: Cluster, name: str) -> bool:
+    snapshots = cluster.run_json("snapshot", "list", name.partition("@")[0])
+    return any(f"{snapshot['volume']}@{snapshot['name']}" == name for snapshot in snapshots)
+
+
+def create_snapshot(cluster: Cluster, name: str) -> None:
+    run_until_success(cluster, "snapshot", "create", name,
+                      is_done=lambda: has_snapshot(cluster, name))
+
+
+def delete_snapshot(cluster: Cluster, name: str) -> None:
+    run_until_success(cluster, "snapshot", "delete", name, "--yes",
+                      is_done=lambda: not has_snapshot(cluster, name))

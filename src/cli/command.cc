@@ -19,24 +19,25 @@ namespace {
 
 constexpr uint32_t kMaxTimeoutSeconds = 30 * 24 * 3600;
 
-// Returns the full name of the innermost command that the arguments selected.
-std::string get_selected_name(const CLI::App& program) {
+int report_usage_error(const CLI::App& program, const CLI::ParseError& error) {
   const CLI::App* command = &program;
   std::string full_name = program.get_name();
   while (!command->get_subcommands().empty()) {
     command = command->get_subcommands().front();
     full_name += " " + command->get_name();
   }
-  return full_name;
-}
-
-int report_usage_error(const CLI::App& program, const CLI::ParseError& error) {
   // CLI11 reports a missing requirement first, though a misspelled argument is usually its cause.
   const std::vector<std::string> unknown_arguments = program.remaining(true);
   print_notice(unknown_arguments.empty()
                    ? fmt::format("caldera: {}", error.what())
                    : fmt::format("caldera: unexpected argument {:?}", unknown_arguments.front()));
-  print_notice(fmt::format("Run '{} --help' for usage.", get_selected_name(program)));
+  std::vector<std::string> subcommand_names;
+  std::ranges::transform(command->get_subcommands(nullptr), std::back_inserter(subcommand_names),
+                         &CLI::App::get_name);
+  if (!subcommand_names.empty()) {
+    print_notice(fmt::format("Commands: {}", fmt::join(subcommand_names, ", ")));
+  }
+  print_notice(fmt::format("Run '{} --help' for usage.", full_name));
   return kExitUsageError;
 }
 
@@ -122,9 +123,9 @@ Command& Command::add_text_list(const std::string& name, std::vector<std::string
 }
 
 Command& Command::add_size(const std::string& name, uint64_t& value, const std::string& description,
-                           Presence presence) {
-  const auto store_value = [name, &value](const std::string& text) {
-    const Result<uint64_t> size = parse_size(text);
+                           Presence presence, uint64_t fraction_alignment) {
+  const auto store_value = [=, &value](const std::string& text) {
+    const Result<uint64_t> size = parse_size(text, fraction_alignment);
     if (!size) {
       throw CLI::ValidationError(name, size.error().message);
     }
@@ -138,7 +139,8 @@ Command& Command::add_size(const std::string& name, uint64_t& value, const std::
 }
 
 Command& Command::add_count(const std::string& name, uint32_t& value,
-                            const std::string& description, uint32_t minimum, uint32_t maximum) {
+                            const std::string& description, uint32_t minimum, uint32_t maximum,
+                            Presence presence) {
   // CLI11's own conversion would read "010" as octal.
   const auto store_value = [=, &value](const std::string& text) {
     const char* const text_end = text.data() + text.size();
@@ -151,7 +153,8 @@ Command& Command::add_count(const std::string& name, uint32_t& value,
   };
   app_->add_option_function<std::string>(name, store_value, description)
       ->type_name("N")
-      ->default_str(value == 0 ? "" : std::to_string(value));
+      ->default_str(value == 0 ? "" : std::to_string(value))
+      ->required(presence == Presence::kRequired);
   return *this;
 }
 

@@ -73,10 +73,12 @@ class Command {
 
   Command& add_text_list(const std::string& name, std::vector<std::string>& values,
                          const std::string& description, Presence presence = Presence::kRequired);
+
+  // See parse_size() for `fraction_alignment`.
   Command& add_size(const std::string& name, uint64_t& value, const std::string& description,
-                    Presence presence = Presence::kOptional);
+                    Presence presence = Presence::kOptional, uint64_t fraction_alignment = 1);
   Command& add_count(const std::string& name, uint32_t& value, const std::string& description,
-                     uint32_t minimum, uint32_t maximum);
+                     uint32_t minimum, uint32_t maximum, Presence presence = Presence::kOptional);
 
   // Builds a program with `add_commands`, runs the command that `arguments` select (without the
   // program name), prints any error, and returns the exit status.

@@ -5,6 +5,8 @@
 #include <limits>
 #include <optional>
 
+#include "base/units.h"
+
 namespace caldera::cli {
 namespace {
 
@@ -27,7 +29,7 @@ std::optional<int> parse_unit(std::string_view suffix) {
 
 }  // namespace
 
-Result<uint64_t> parse_size(std::string_view text) {
+Result<uint64_t> parse_size(std::string_view text, uint64_t fraction_alignment) {
   const std::string_view number = text.substr(0, text.find_first_not_of("0123456789."));
   std::string_view suffix = text.substr(number.size());
   if (suffix.size() > 1 && suffix.starts_with(' ')) {
@@ -56,7 +58,7 @@ Result<uint64_t> parse_size(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument, "invalid size {:?}: expected less than 8 EiB",
                       text);
   }
-  return static_cast<uint64_t>(size);
+  return round_up(static_cast<uint64_t>(size), point_count > 0 ? fraction_alignment : 1);
 }
 
 std::string format_size(uint64_t size_bytes) {

@@ -77,7 +77,7 @@ def test_rejected_command_names_the_value_and_changes_nothing(cluster):
 
 def test_sizes_follow_qemu_img(cluster):
     sizes = {"4096": 4096, "512M": 512 * MIB, "10G": 10 * GIB, "10g": 10 * GIB,
-             "1.5T": 3 * TIB // 2, "10GiB": 10 * GIB}
+             "1.5T": 3 * TIB // 2, "10GiB": 10 * GIB, "1.1G": 1_181_116_416}
     for text in sizes:
         cluster.run("volume", "create", text, "--size", text)
     volumes = cluster.run_json("volume", "list")

@@ -72,9 +72,6 @@ Status run_rebalance(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_add_shards(const GlobalOptions& options, const Arguments& arguments) {
-  if (arguments.shard_count == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "--total is required");
-  }
   RETURN_IF_ERROR(run_operation(options, management::add_shards, arguments.shard_count));
   return report_change(options, arguments);
 }
@@ -102,7 +99,7 @@ void add_metadata_commands(Command& program) {
                  3, management::kFullVoterCount);
   add_change("add-shards", "Add shards for new volumes", run_add_shards)
       .add_count("--total", arguments.shard_count, "The number of shards afterwards", 1,
-                 kMaxShardCount);
+                 kMaxShardCount, Presence::kRequired);
 }
 
 }  // namespace caldera::cli

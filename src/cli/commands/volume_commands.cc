@@ -21,6 +21,7 @@ struct Arguments {
   std::string name;
   std::string source;
   std::string gateway;
+  std::optional<std::string> paired_gateway;
   uint64_t size_bytes = 0;
   management::AttachOptions attach;
   std::optional<std::string> format;
@@ -64,7 +65,7 @@ Status check_size_has_no_separate_unit(const Arguments& arguments) {
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(check_size_has_no_separate_unit(arguments));
-  const std::optional<std::string>& gateway = arguments.attach.gateway;
+  const std::optional<std::string>& gateway = arguments.paired_gateway;
   if (gateway && arguments.neighbor) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--for-gateway and --shard-of exclude each other");
@@ -198,8 +199,8 @@ void add_volume_commands(Command& program) {
   group.add_command("create", "Create empty volumes, which use no space", run_create, arguments)
       .add_text_list("NAME", arguments.names, "The new volumes")
       .add_size("--size", arguments.size_bytes, "The size of each, such as 512M, 10G or 1.5T",
-                Presence::kRequired)
-      .add_optional_text("--for-gateway", arguments.attach.gateway,
+                Presence::kRequired, management::kVolumeSizeAlignment)
+      .add_optional_text("--for-gateway", arguments.paired_gateway,
                          "Use a shard that is paired with this gateway")
       .add_optional_text("--shard-of", arguments.neighbor, neighbor_description);
   group.add_command("attach", "Attach volumes, and print their NBD URIs", run_attach, arguments)
@@ -219,7 +220,8 @@ void add_volume_commands(Command& program) {
       .add_text("NAME", arguments.name, "The volume");
   group.add_command("resize", "Grow a volume", run_resize, arguments)
       .add_text("NAME", arguments.name, "The volume")
-      .add_size("--size", arguments.size_bytes, "The new size", Presence::kRequired);
+      .add_size("--size", arguments.size_bytes, "The new size", Presence::kRequired,
+                management::kVolumeSizeAlignment);
   group.add_command("limit", "Replace the rate limits of a volume", run_limit, arguments)
       .add_text("NAME", arguments.name, "The volume")
       .add_count("--iops", arguments.limits.iops, "Requests per second (default: unlimited)", 0,

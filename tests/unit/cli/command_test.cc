@@ -56,6 +56,8 @@ TEST_F(CommandTest, UsageErrorsNameTheArgumentAndChangeNothing) {
   const std::pair<TextList, std::string> cases[] = {
       {{}, "required"},
       {{"volum", "list"}, "\"volum\""},
+      {{"volume", "ls"}, "Commands: create, attach"},
+      {{"metadata", "add-shards"}, "--total"},
       {{"volume", "create", "a"}, "--size"},
       {{"volume", "create", "a", "--size", "10X"}, "\"10X\""},
       {{"volume", "create", "a", "--sise", "1G"}, "\"--sise\""},

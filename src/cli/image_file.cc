@@ -30,6 +30,9 @@ Status check_path_is_unused(const std::filesystem::path& path) {
 }  // namespace
 
 Result<ImageFile> ImageFile::open(const std::filesystem::path& path) {
+  if (std::error_code error; std::filesystem::is_directory(path, error)) {
+    return make_system_error(EISDIR, "cannot read " + path.string());
+  }
   ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
   const off_t size_bytes = lseek(file.get_value(), 0, SEEK_END);
   if (size_bytes < 0) {

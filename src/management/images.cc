@@ -158,8 +158,13 @@ Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsSt
                                                       std::move(start_tls), image, partial_name);
   const Status detached = co_await detach_volumes(steps.renew_deadline(), {partial_name});
   if (byte_count) {
-    CO_RETURN_IF_ERROR(detached);
-    CO_RETURN_IF_ERROR(co_await rename_volume(steps.renew_deadline(), partial_name, name));
+    const Status renamed =
+        detached ? co_await rename_volume(steps.renew_deadline(), partial_name, name) : detached;
+    if (!renamed) {
+      co_return make_error(renamed.error().code,
+                           "{}; the image was copied to volume '{}', which may need a rename",
+                           renamed.error(), partial_name);
+    }
   } else if (!detached || !co_await delete_volumes(steps.renew_deadline(), {partial_name})) {
     byte_count.error().message += fmt::format("; delete the incomplete volume '{}'", partial_name);
   }

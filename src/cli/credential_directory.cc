@@ -10,6 +10,10 @@
 namespace caldera::cli {
 namespace {
 
+Status save_credentials(const rpc::Credentials& credentials, const std::filesystem::path& path) {
+  return write_file(path, rpc::format_credentials(credentials), kPrivateFileMode);
+}
+
 Status create_missing_api_files(const std::filesystem::path& directory,
                                 const rpc::Credentials& authority) {
   for (const char* file_name : kTokenFileNames) {
@@ -47,10 +51,10 @@ Status create_credential_files(const std::filesystem::path& directory,
 
   RETURN_IF_ERROR(ensure_directory(directory));
   if (!has_authority) {
-    RETURN_IF_ERROR(rpc::save_credentials(authority, authority_path));
+    RETURN_IF_ERROR(save_credentials(authority, authority_path));
   }
   for (const auto& [path, credentials] : files) {
-    RETURN_IF_ERROR(rpc::save_credentials(credentials, path));
+    RETURN_IF_ERROR(save_credentials(credentials, path));
   }
   return create_missing_api_files(directory, authority);
 }

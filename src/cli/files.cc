@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "base/scope_exit.h"
+
 namespace caldera::cli {
 namespace {
 
@@ -42,8 +44,8 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_size
 
 Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count) {
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
-  lseek(file.get_value(), -kMaxTailSize,
-        SEEK_END);  // Fails, and stays at the start, in a shorter file.
+  // In a shorter file this fails, and the offset stays 0.
+  lseek(file.get_value(), -kMaxTailSize, SEEK_END);
   ASSIGN_OR_RETURN(std::string text, read_to_end(file, path, kMiB));
   if (text.ends_with('\n')) {
     text.pop_back();
@@ -62,6 +64,7 @@ Status write_file(const std::filesystem::path& path, std::string_view contents, 
   unlink(temporary_path.c_str());  // An existing file would keep its mode.
   ASSIGN_OR_RETURN(const FileDescriptor file,
                    open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+  const ScopeExit remove_after_failure([&] { unlink(temporary_path.c_str()); });
   while (!contents.empty()) {
     const ssize_t length = write(file.get_value(), contents.data(), contents.size());
     if (length < 0) {

@@ -7,8 +7,6 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
-#include <cstdio>
-#include <cstdlib>
 #include <vector>
 
 #include "base/units.h"
@@ -140,23 +138,6 @@ Result<Credentials> issue_credentials(const Credentials& authority, std::string_
 
 std::string format_credentials(const Credentials& credentials) {
   return credentials.private_key + credentials.certificate + credentials.authority_certificate;
-}
-
-Status save_credentials(const Credentials& credentials, const std::filesystem::path& path) {
-  const std::string text = format_credentials(credentials);
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));  // Has mode 0600.
-  if (!file.is_open()) {
-    return make_file_error("create credentials file", path);
-  }
-  errno = ENOSPC;  // The cause of a short write, which does not set errno.
-  if (::write(file.get_value(), text.data(), text.size()) != std::ssize(text) ||
-      ::fsync(file.get_value()) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    const Status failure = make_file_error("write credentials file", path);
-    ::unlink(temporary_path.c_str());
-    return failure;
-  }
-  return sync_parent_directory(path);
 }
 
 Result<Credentials> load_credentials(const std::filesystem::path& path) {

@@ -29,10 +29,7 @@ Result<Credentials> issue_credentials(const Credentials& authority, std::string_
 // Returns the contents of a credentials file.
 std::string format_credentials(const Credentials& credentials);
 
-// Atomically and durably writes one PEM file with mode 0600.
-Status save_credentials(const Credentials& credentials, const std::filesystem::path& path);
-
-// Reads a file that save_credentials() wrote.
+// Reads a file with the contents of format_credentials().
 Result<Credentials> load_credentials(const std::filesystem::path& path);
 
 }  // namespace caldera::rpc

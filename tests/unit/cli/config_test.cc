@@ -121,6 +121,10 @@ TEST_F(ConfigTest, SyntaxErrorNamesTheLine) {
 }
 
 TEST_F(ConfigTest, CredentialsShareOneAuthorityAndAreNeverReplaced) {
+  for (const char* name : {"authority.pem", "node.pem"}) {
+    EXPECT_EQ(std::filesystem::status(directory / name).permissions(),
+              std::filesystem::perms(0600));
+  }
   const rpc::Credentials first = rpc::load_credentials(directory / "node.pem").value();
   for (const char* name : {"node", "authority", "../escape"}) {
     EXPECT_FALSE(create_credential_files(directory, {"second", name}));

@@ -119,13 +119,12 @@ TEST_F(TlsTest, ServerAcceptsOnlyCertificatesOfItsCluster) {
   EXPECT_EQ(request_count, 1);
 }
 
-TEST(CredentialsTest, SavesPrivateFileAndLoadsIt) {
+TEST(CredentialsTest, LoadsFormattedFile) {
   const std::filesystem::path path = fmt::format("{}caldera-{}.pem", testing::TempDir(), getpid());
   const ScopeExit remove_file([&] { std::filesystem::remove(path); });
   EXPECT_TRUE(has_error(load_credentials(path), ErrorCode::kNotFound));
   const Credentials saved = issue_credentials(generate_authority().value(), "node").value();
-  ASSERT_TRUE(save_credentials(saved, path));
-  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms(0600));
+  std::ofstream(path) << format_credentials(saved);
   const Credentials loaded = load_credentials(path).value();
   EXPECT_EQ(loaded.private_key, saved.private_key);
   EXPECT_EQ(loaded.certificate, saved.certificate);

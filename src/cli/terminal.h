@@ -1,6 +1,7 @@
 // Results go to stdout. Progress, warnings and questions go to stderr.
 #pragma once
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
@@ -12,6 +13,13 @@ namespace caldera::cli {
 
 using Json = nlohmann::ordered_json;
 using TableRow = std::vector<std::string>;
+
+template <typename Item>
+Json make_json_array(const std::vector<Item>& items, Json (*make_json)(const Item&)) {
+  Json array = Json::array();
+  std::ranges::transform(items, std::back_inserter(array), make_json);
+  return array;
+}
 
 // Aligns the columns of `rows`, and replaces control characters with '?'.
 std::string format_table(const std::vector<TableRow>& rows);

@@ -2,41 +2,12 @@
 // operations. The first input byte selects the segmentation, the device, and whether the remainder
 // starts at the greeting or in the transmission phase.
 #include "nbd/server.h"
+#include "support/memory_stream.h"
 #include "support/simulator.h"
 #include "unit/nbd/memory_device.h"
 
 namespace caldera::nbd {
 namespace {
-
-// Delivers `input` in pieces of at most `segment_size` bytes, and discards the output.
-class InputStream final : public Stream {
- public:
-  InputStream(ByteSpan input, size_t segment_size) : input_(input), segment_size_(segment_size) {}
-
-  Result<size_t> read_available(MutableByteSpan destination) override {
-    if (input_.empty()) {
-      return make_error(ErrorCode::kUnavailable, "end of input");
-    }
-    const size_t size = std::min({destination.size(), input_.size(), segment_size_});
-    copy_bytes(input_.first(size), destination);
-    input_ = input_.subspan(size);
-    return size;
-  }
-
-  Task<> wait_readable() override { co_return; }
-  void write(Buffer /*buffer*/) override {}
-  size_t get_queued_bytes() const override { return 0; }
-  Task<> wait_writable(size_t /*queued_bytes_limit*/) override { co_return; }
-  Task<> end_output() override { co_return; }
-  Task<Result<DetachedStream>> detach() override {
-    co_return make_error(ErrorCode::kUnsupported, "InputStream cannot be detached");
-  }
-  std::string get_peer_name() const override { return "fuzzer"; }
-
- private:
-  ByteSpan input_;
-  size_t segment_size_;
-};
 
 Task<Result<std::unique_ptr<BlockDevice>>> open_device(MemoryDisk& disk, std::string name) {
   if (name.starts_with('x')) {
@@ -46,7 +17,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_device(MemoryDisk& disk, std::st
 }
 
 Task<Status> serve_input(uint8_t mode, ByteSpan input, Semaphore& shared_memory) {
-  InputStream stream(input, (mode & 1) != 0 ? 3 : input.size());
+  MemoryStream stream(input, (mode & 1) != 0 ? 3 : SIZE_MAX);
   MemoryDisk disk(4 * kKiB);
   disk.info.is_read_only = (mode & 2) != 0;
   disk.latency = (mode & 4) != 0 ? 1ms : 0ms;

@@ -1,13 +1,14 @@
-#include <boost/algorithm/string/split.hpp>
 #include <charconv>
 #include <random>
 
 #include "bench/benchmark.h"
+#include "cli/commands/bench_report.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "cli/nbd_tls.h"
 #include "cli/size.h"
 #include "cli/terminal.h"
+#include "cli/text_list.h"
 #include "nbd/wire.h"
 
 namespace caldera::cli {
@@ -43,11 +44,6 @@ struct Arguments {
   bool is_confirmed = false;
 };
 
-std::vector<std::string> split_list(const std::string& text, char separator) {
-  std::vector<std::string> items;
-  return boost::algorithm::split(items, text, [&](char value) { return value == separator; });
-}
-
 // Leaves `value` unchanged if `text` is absent.
 template <typename Number>
 Status parse_number(std::string_view option, const OptionalText& text, double minimum,
@@ -73,7 +69,7 @@ Status parse_seconds(std::string_view option, const OptionalText& text, double m
 
 Result<std::vector<bench::RequestSize>> parse_request_sizes(const std::string& text) {
   std::vector<bench::RequestSize> sizes;
-  for (const std::string& item : split_list(text, ',')) {
+  for (const std::string& item : split_list(text)) {
     const std::vector<std::string> fields = split_list(item, ':');
     ASSIGN_OR_RETURN(const uint64_t bytes, parse_size(fields.front()));
     if (fields.size() > 2 || bytes == 0 || bytes % kSectorSize != 0 ||
@@ -120,7 +116,7 @@ Result<bench::Workload> parse_workload(const Arguments& arguments) {
     load.rates.clear();
   }
   if (arguments.rates) {
-    for (const std::string& item : split_list(*arguments.rates, ',')) {
+    for (const std::string& item : split_list(*arguments.rates)) {
       RETURN_IF_ERROR(parse_number("--rate", item, 1, 1e8, load.rates.emplace_back()));
     }
   }
@@ -176,59 +172,6 @@ Status save_histories(const std::string& path, std::span<const bench::History> h
   return write_file(path, contents);
 }
 
-Json describe_latencies(const Histogram& latencies) {
-  const auto get_milliseconds = [&](double fraction) {
-    const uint64_t microseconds = latencies.get_quantile(fraction) / 1000;
-    return static_cast<double>(microseconds) / 1000;
-  };
-  return {{"count", latencies.get_count()},
-          {"p50_ms", get_milliseconds(0.5)},
-          {"p99_ms", get_milliseconds(0.99)},
-          {"p999_ms", get_milliseconds(0.999)},
-          {"max_ms", get_milliseconds(1)}};
-}
-
-Json describe_phase(const bench::PhaseStatistics& phase) {
-  const bench::Latencies total = phase.get_total();
-  const double seconds = std::chrono::duration<double>(phase.elapsed).count();
-  const auto operation_count =
-      static_cast<double>(total.reads.get_count() + total.writes.get_count());
-  Json timeline = Json::array();
-  for (const bench::Latencies& interval : phase.timeline) {
-    const std::chrono::duration<double> start = bench::kTimelineInterval * timeline.size();
-    timeline.push_back({{"start_seconds", start.count()},
-                        {"reads", describe_latencies(interval.reads)},
-                        {"writes", describe_latencies(interval.writes)}});
-  }
-  return {{"target_rate", phase.target_rate ? Json(*phase.target_rate) : Json()},
-          {"seconds", seconds},
-          {"operations_per_second", std::round(operation_count / seconds)},
-          {"read_bytes", phase.read_bytes},
-          {"written_bytes", phase.written_bytes},
-          {"flush_count", phase.flush_count},
-          {"unverified_read_count", phase.unverified_read_count},
-          {"reads", describe_latencies(total.reads)},
-          {"writes", describe_latencies(total.writes)},
-          {"timeline", std::move(timeline)}};
-}
-
-void print_phases(const Json& phases) {
-  std::vector<TableRow> rows = {
-      {"OPS/S", "MIB/S", "WRITE P50/P99/MAX MS", "READ P50/P99/MAX MS", "UNVERIFIED READS"}};
-  const auto format_latencies = [](const Json& latencies) {
-    return fmt::format("{} / {} / {}", latencies["p50_ms"].dump(), latencies["p99_ms"].dump(),
-                       latencies["max_ms"].dump());
-  };
-  for (const Json& phase : phases) {
-    const double bytes = phase["read_bytes"].get<double>() + phase["written_bytes"].get<double>();
-    rows.push_back({fmt::format("{:.0f}", phase["operations_per_second"].get<double>()),
-                    fmt::format("{:.1f}", bytes / kMiB / phase["seconds"].get<double>()),
-                    format_latencies(phase["writes"]), format_latencies(phase["reads"]),
-                    phase["unverified_read_count"].dump()});
-  }
-  print_table(rows);
-}
-
 Status run_bench(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(bench::Workload workload, parse_workload(arguments));
   std::vector<nbd::Uri> uris;
@@ -266,9 +209,7 @@ Status run_bench(const GlobalOptions& options, const Arguments& arguments) {
   if (arguments.state_path) {
     RETURN_IF_ERROR(save_verifiers(*arguments.state_path, verifiers));
   }
-  Json phases = Json::array();
-  std::ranges::transform(statistics, std::back_inserter(phases), describe_phase);
-  options.prints_json ? print_json(phases) : print_phases(phases);
+  print_bench_report(options, statistics);
   return {};
 }
 

@@ -1,8 +1,7 @@
-#include <boost/algorithm/string/split.hpp>
-
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "cli/credential_directory.h"
+#include "cli/text_list.h"
 
 namespace caldera::cli {
 namespace {
@@ -14,10 +13,7 @@ struct Arguments {
 };
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
-  std::vector<std::string> hosts;
-  if (arguments.hosts) {
-    boost::split(hosts, *arguments.hosts, std::bind_front(std::equal_to(), ','));
-  }
+  const auto hosts = arguments.hosts ? split_list(*arguments.hosts) : std::vector<std::string>();
   RETURN_IF_ERROR(create_credential_files(arguments.directory, arguments.names, hosts));
   print_change(options, "Created", "credential", arguments.names);
   return {};
@@ -34,7 +30,7 @@ void add_credentials_commands(Command& program) {
       .add_text("--dir", arguments.directory,
                 "The directory of the cluster's authority.pem, which is created if it is missing")
       .add_optional_text("--hosts", arguments.hosts,
-                         "The DNS names and IP addresses of the HTTPS API, separated by commas");
+                         "Comma-separated DNS names and IP addresses for HTTPS and NBD over TLS");
 }
 
 }  // namespace caldera::cli

@@ -60,11 +60,9 @@ TableRow make_node_row(const LocalNode& node) {
 }
 
 Json make_cluster_json(const LocalCluster& cluster) {
-  Json nodes = Json::array();
-  std::ranges::transform(cluster.get_nodes(), std::back_inserter(nodes), make_node_json);
   return {{"api_url", cluster.get_api_url()},
           {"client_config", cluster.get_client_config_path().string()},
-          {"nodes", std::move(nodes)}};
+          {"nodes", make_json_array(cluster.get_nodes(), make_node_json)}};
 }
 
 Status check_minimum_size(std::string_view option, uint64_t size, uint64_t minimum) {

@@ -18,12 +18,12 @@ Task<Result<ClusterStatus>> fetch_status(management::Context context) {
   co_return co_await management::get_status(context);
 }
 
-void print_sentences(std::string_view heading, const std::vector<std::string>& sentences) {
-  if (!sentences.empty()) {
+void print_section(std::string_view heading, const std::vector<std::string>& messages) {
+  if (!messages.empty()) {
     print_line(fmt::format("\n{}:", heading));
   }
-  for (const std::string& sentence : sentences) {
-    print_table({{"  - " + sentence}});
+  for (const std::string& message : messages) {
+    print_table({{"  - " + message}});
   }
 }
 
@@ -34,14 +34,14 @@ std::string_view describe_health(management::Health health) {
   return kDescriptions.at(std::to_underlying(health));
 }
 
-void print_figures(const ClusterStatus& status) {
+void print_summary(const ClusterStatus& status) {
   const auto up_count = std::ranges::count(status.nodes, true, &management::NodeInfo::is_up);
   // A retired node is expected to stop.
   const auto node_count = std::ranges::count_if(status.nodes, [](const auto& node) {
     return node.is_up || node.state != management::NodeState::kRetired;
   });
   std::vector<TableRow> rows = {{"Health:", std::string(describe_health(status.health))}};
-  // Without a leader the other figures are unknown, and 0 would be a wrong answer.
+  // Without a leader the other values are unknown, and 0 would be a wrong answer.
   if (!status.nodes.empty()) {
     rows.push_back({"Nodes:", fmt::format("{} of {} up", up_count, node_count)});
     rows.push_back({"Volumes:", std::to_string(status.volume_count)});
@@ -53,7 +53,7 @@ void print_figures(const ClusterStatus& status) {
   }
   print_table(rows);
   if (status.is_metadata_available) {
-    print_sentences(
+    print_section(
         "Further failures that can be survived",
         {fmt::format("{} of the storage hosts, with all data readable",
                      status.tolerated_data_failure_count),
@@ -70,9 +70,9 @@ Status run_status(const GlobalOptions& options) {
     print_json(management::make_status_json(status));
     return {};
   }
-  print_figures(status);
-  print_sentences("Problems", status.problems);
-  print_sentences("Warnings", status.warnings);
+  print_summary(status);
+  print_section("Problems", status.problems);
+  print_section("Warnings", status.warnings);
   return {};
 }
 
@@ -91,7 +91,7 @@ Status run_check(const GlobalOptions& options, const management::CheckOptions& c
                  {"Missing fragments:", std::to_string(report.missing_fragment_count)},
                  {"Corrupt fragments:", std::to_string(report.corrupt_fragment_count)},
                  {"Orphan fragments:", std::to_string(report.orphan_fragment_count)}});
-    print_sentences("Problems", report.problems);
+    print_section("Problems", report.problems);
   }
   if (report.missing_fragment_count + report.corrupt_fragment_count > 0) {
     return make_error(ErrorCode::kCorrupt, "{} fragments are missing and {} are corrupt",

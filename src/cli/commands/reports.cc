@@ -34,10 +34,7 @@ void print_attachments(const GlobalOptions& options,
     }
     return;
   }
-  Json document = Json::array();
-  std::ranges::transform(attachments, std::back_inserter(document),
-                         management::make_attachment_json);
-  print_json(document);
+  print_json(make_json_array(attachments, management::make_attachment_json));
 }
 
 }  // namespace caldera::cli

@@ -25,9 +25,7 @@ template <typename Item>
 void print_list(const GlobalOptions& options, const std::vector<Item>& items, TableRow heading,
                 TableRow (*make_row)(const Item&), Json (*make_json)(const Item&)) {
   if (options.prints_json) {
-    Json document = Json::array();
-    std::ranges::transform(items, std::back_inserter(document), make_json);
-    print_json(document);
+    print_json(make_json_array(items, make_json));
   } else {
     std::vector<TableRow> rows = {std::move(heading)};
     std::ranges::transform(items, std::back_inserter(rows), make_row);

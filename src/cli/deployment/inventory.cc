@@ -7,6 +7,7 @@
 
 #include "cli/config/node_config.h"
 #include "cli/files.h"
+#include "cli/text_list.h"
 #include "management/layout_planner.h"
 #include "nbd/wire.h"
 
@@ -59,11 +60,7 @@ Result<std::vector<std::string>> split_words(std::string_view location, std::str
 
 TomlValue parse_value(std::string_view key, std::string_view text) {
   if (key.ends_with("_addresses")) {
-    std::vector<std::string> elements;
-    for (const auto element : std::views::split(text, ',')) {
-      elements.emplace_back(element.begin(), element.end());
-    }
-    return elements;
+    return split_list(text);
   }
   int64_t integer = 0;
   std::from_chars(text.begin(), text.end(), integer);

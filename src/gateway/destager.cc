@@ -39,8 +39,9 @@ const Tail& get_tail(const Hold& hold) { return hold.view->get_tail(); }
 
 }  // namespace
 
-Destager::Destager(MapContext& context, const GatewayOptions& options)
+Destager::Destager(MapContext& context, CommitPipeline& pipeline, const GatewayOptions& options)
     : context_(context),
+      pipeline_(pipeline),
       options_(options.destage),
       buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)),
       read_cache_size_(options.read_cache_size) {
@@ -186,7 +187,7 @@ Task<> Destager::run_destage(Entry& entry) {
   Hold& hold = *entry.hold;
   const Version last_version = choose_destage_prefix(
       get_tail(hold), choose_prefix_entry_count(hold), options_.max_block_count);
-  co_await hold.segments.seal_segments();
+  co_await pipeline_.seal_segments(hold);
   const Status status =
       co_await destage_prefix(*hold.view, hold.session->get_session(), last_version);
   kDestageStage.add(get_time() - start_time);

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "gateway/hold.h"
+#include "gateway/commit_pipeline.h"
 #include "gateway/options.h"
 
 namespace caldera {
@@ -14,7 +14,7 @@ namespace caldera {
 // as late as they allow, because a block that is overwritten first is never destaged.
 class Destager {
  public:
-  Destager(MapContext& context, const GatewayOptions& options);
+  Destager(MapContext& context, CommitPipeline& pipeline, const GatewayOptions& options);
 
   // Destages `hold` until it ends.
   void add_hold(std::shared_ptr<Hold> hold);
@@ -64,6 +64,7 @@ class Destager {
   Task<> run_timer();
 
   MapContext& context_;
+  CommitPipeline& pipeline_;
   DestageOptions options_;
   uint64_t buffer_block_budget_;
   uint64_t read_cache_size_;

@@ -11,8 +11,8 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-DirectWriter::DirectWriter(ChunkWriter& writer, Committer& committer)
-    : writer_(writer), committer_(committer) {}
+DirectWriter::DirectWriter(ChunkWriter& writer, CommitPipeline& pipeline)
+    : writer_(writer), pipeline_(pipeline) {}
 
 void DirectWriter::submit(PendingWrite& write) {
   const Hold& hold = *write.hold;
@@ -34,7 +34,7 @@ void DirectWriter::start_chunks() {
 
 Task<> DirectWriter::write_chunk(Queue& queue) {
   ++queue.active_chunk_count;
-  StoredWrites stored{.hold = queue.waiting.front()->hold};
+  StoredWrites stored;
   std::vector<Buffer> blocks;
   uint32_t block_count = 0;
   do {
@@ -46,19 +46,19 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
            block_count + queue.waiting.front()->block_count <= kTargetChunkBlockCount);
 
   while (true) {
-    if (stored.hold->is_ended) {
-      stored.finish(PendingWrite::Outcome::kNotApplied);
+    if (stored.get_hold().is_ended) {
+      finish_writes(stored.writes, PendingWrite::Outcome::kNotApplied);
       break;
     }
-    auto written = co_await writer_.write_chunk(stored.hold->session->get_session(), blocks,
+    auto written = co_await writer_.write_chunk(stored.get_hold().session->get_session(), blocks,
                                                 proto::SPACE_CLASS_USER);
     if (written) {
       stored.chunk = *std::move(written);
-      committer_.submit(std::move(stored));
+      pipeline_.commit_writes(std::move(stored));
       break;
     }
     if (written.error().code == ErrorCode::kNoSpace) {
-      stored.finish(PendingWrite::Outcome::kNoSpace);
+      finish_writes(stored.writes, PendingWrite::Outcome::kNoSpace);
       break;
     }
     co_await sleep_for(kRetryDelay);

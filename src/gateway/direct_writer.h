@@ -4,15 +4,15 @@
 #include <map>
 
 #include "chunk/chunk_writer.h"
-#include "gateway/committer.h"
+#include "gateway/commit_pipeline.h"
 
 namespace caldera {
 
 // Stores large writes in chunks, so that their data is written once, and passes them to the
-// Committer. Writes of one hold that wait together share a chunk.
+// CommitPipeline. Writes of one hold that wait together share a chunk.
 class DirectWriter {
  public:
-  DirectWriter(ChunkWriter& writer, Committer& committer);
+  DirectWriter(ChunkWriter& writer, CommitPipeline& pipeline);
 
   // `write` lies within one range, and fits in one chunk.
   void submit(PendingWrite& write);
@@ -28,7 +28,7 @@ class DirectWriter {
   Task<> write_chunk(Queue& queue);
 
   ChunkWriter& writer_;
-  Committer& committer_;
+  CommitPipeline& pipeline_;
   std::map<QueueKey, Queue> queues_;
   Callback start_callback_{[this] { start_chunks(); }};
   TaskScope chunks_;

@@ -19,16 +19,20 @@ size_t get_owner_thread(std::string_view export_name, size_t thread_count) {
 }
 
 Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
-                 size_t thread_index, size_t thread_count)
+                 GatewayThreadOptions thread)
     : client_network_(client_network),
       options_(std::move(options)),
-      thread_index_(thread_index),
-      thread_count_(thread_count),
+      thread_index_(thread.index),
+      thread_count_(thread.count),
       cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}),
       io_(cluster_),
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
       sessions_(cluster_, options_.name),
-      write_path_(maps_, options_),
+      write_path_(maps_,
+                  thread.shared_pipeline != nullptr
+                      ? *thread.shared_pipeline
+                      : own_pipeline_.emplace(io_, execute_inline, options_.journal),
+                  std::move(thread.executor), options_),
       request_memory_(kRequestMemorySize) {}
 
 void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {

@@ -12,13 +12,21 @@ namespace caldera {
 // sequence are spread evenly.
 size_t get_owner_thread(std::string_view export_name, size_t thread_count);
 
+// How one thread relates to the others of its gateway. The defaults are those of a single thread.
+struct GatewayThreadOptions {
+  size_t index = 0;
+  size_t count = 1;
+  CommitPipeline* shared_pipeline = nullptr;  // If null, the thread runs its own.
+  Executor executor = execute_inline;         // How the pipeline reaches the thread.
+};
+
 // One thread of a gateway. It has its own connections, sessions and buffers, and serves the exports
 // that get_owner_thread() assigns to it.
 class Gateway {
  public:
   // `client_network` carries NBD, and must outlive the Gateway.
-  Gateway(Runtime runtime, Network& client_network, GatewayOptions options, size_t thread_index = 0,
-          size_t thread_count = 1);
+  Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
+          GatewayThreadOptions thread = {});
 
   // Takes over a connection whose client has named an export.
   void add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);
@@ -42,6 +50,7 @@ class Gateway {
   ObjectIo io_;
   MapContext maps_;
   SessionTable sessions_;
+  std::optional<CommitPipeline> own_pipeline_;
   WritePath write_path_;
   Semaphore request_memory_;
   HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By canonical export name.

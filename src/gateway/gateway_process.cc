@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "gateway/gateway.h"
 #include "gateway/nbd_acceptor.h"
 #include "gateway/volume_activity.h"
@@ -31,72 +33,114 @@ struct NodeLoop {
   }
 
   Runtime get_runtime() const { return {*tls, loop->get_random()}; }
+  Executor get_executor() const { return std::bind_front(&EventLoop::post, loop.get()); }
 
   std::unique_ptr<EventLoop> loop;
   std::unique_ptr<rpc::TlsNetwork> tls;
 };
 
-// A thread that runs a Gateway from start() until destruction.
-class GatewayThread {
+// A thread that creates a `Service` on its own loop, runs that loop, and destroys the service.
+template <typename Service>
+class ServiceThread {
  public:
-  ~GatewayThread() {
-    if (loop_ != nullptr) {
-      loop_->post([this] { stop_requested_.notify_all(); });
-    }
+  ~ServiceThread() {
+    stop_loop();
+    may_destroy_.count_down();
   }
 
-  Status start(const GatewayProcessOptions& options, size_t index, size_t count) {
-    thread_ = std::jthread([=, this] { run(options, index, count); });
+  // Constructs the service from the thread's NodeLoop, `options` and `arguments`.
+  Status start(const GatewayProcessOptions& options, auto... arguments) {
+    thread_ = std::jthread([=, this] { run(options, arguments...); });
     return started_.get_future().get();
   }
 
-  void add_connection(DetachedStream stream, nbd::Handshake handshake) {
-    loop_->post([this, stream = std::move(stream), handshake = std::move(handshake)]() mutable {
-      gateway_->add_connection(stream(loop_->get_network()), std::move(handshake));
-    });
+  Service& get_service() const { return *service_; }
+  EventLoop& get_loop() const { return *loop_; }
+
+  // Returns after Service::stop(). The service then exists, but no longer runs.
+  void stop_loop() {
+    if (EventLoop* const loop = std::exchange(loop_, nullptr)) {
+      loop->post([this] { stop_requested_.notify_all(); });
+      has_stopped_.wait();
+    }
   }
 
  private:
-  void run(const GatewayProcessOptions& options, size_t index, size_t count) {
+  void run(const GatewayProcessOptions& options, auto... arguments) {
     const Result<NodeLoop> node = NodeLoop::create(options);
     if (!node) {
       started_.set_value(std::unexpected(node.error()));
       return;
     }
-    GatewayOptions share = options.gateway;
-    share.write_buffer_size /= count;
-    share.read_cache_size /= count;
-    share.map_cache_size /= count;
-    Gateway gateway(node->get_runtime(), node->loop->get_network(), std::move(share), index, count);
+    Service service(*node, options, arguments...);
     loop_ = node->loop.get();
-    gateway_ = &gateway;
-    TaskScope heartbeats;
-    if (index == 0) {
-      heartbeats.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
-    }
+    service_ = &service;
     started_.set_value({});
-    loop_->run(serve_until_stopped());
+    node->loop->run(serve_until_stopped());
+    has_stopped_.count_down();
+    may_destroy_.wait();
   }
 
   Task<> serve_until_stopped() {
     co_await stop_requested_.wait();
-    co_await gateway_->stop();
+    co_await service_->stop();
   }
 
   EventLoop* loop_ = nullptr;
-  Gateway* gateway_ = nullptr;
+  Service* service_ = nullptr;
   WaitQueue stop_requested_;
   std::promise<Status> started_;
+  std::latch has_stopped_{1};
+  std::latch may_destroy_{1};
   std::jthread thread_;
 };
 
-Task<> pass_to_owner(std::span<GatewayThread> threads, std::unique_ptr<Stream> stream,
+struct PipelineService : SharedPipeline {
+  PipelineService(const NodeLoop& node, const GatewayProcessOptions& options)
+      : SharedPipeline(node.get_runtime(), node.get_executor(), options.gateway) {}
+
+  static Task<> stop() { co_return; }
+};
+
+GatewayOptions get_thread_share(const GatewayProcessOptions& options) {
+  GatewayOptions share = options.gateway;
+  share.write_buffer_size /= options.thread_count;
+  share.read_cache_size /= options.thread_count;
+  share.map_cache_size /= options.thread_count;
+  return share;
+}
+
+// The volumes of one thread.
+struct VolumeService {
+  VolumeService(const NodeLoop& node, const GatewayProcessOptions& options, size_t index,
+                CommitPipeline* shared_pipeline)
+      : gateway(node.get_runtime(), node.loop->get_network(), get_thread_share(options),
+                {index, options.thread_count, shared_pipeline,
+                 shared_pipeline != nullptr ? node.get_executor() : execute_inline}) {
+    if (index == 0) {
+      heartbeats.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
+    }
+  }
+
+  Task<> stop() { return gateway.stop(); }
+
+  Gateway gateway;
+  TaskScope heartbeats;
+};
+
+using VolumeThread = ServiceThread<VolumeService>;
+
+Task<> pass_to_owner(std::span<VolumeThread> threads, std::unique_ptr<Stream> stream,
                      nbd::Handshake handshake) {
   auto detached =
       co_await run_until_deadline(stream->detach(), get_time() + nbd::kDefaultHandshakeTimeout);
   if (detached && *detached) {
-    GatewayThread& owner = threads[get_owner_thread(handshake.export_name, threads.size())];
-    owner.add_connection(**std::move(detached), std::move(handshake));
+    const VolumeThread& owner = threads[get_owner_thread(handshake.export_name, threads.size())];
+    owner.get_loop().post(
+        [&gateway = owner.get_service().gateway, &network = owner.get_loop().get_network(),
+         attach = **std::move(detached), handshake = std::move(handshake)]() mutable {
+          gateway.add_connection(attach(network), std::move(handshake));
+        });
   }
 }
 
@@ -119,12 +163,20 @@ Status run_gateway_process(GatewayProcessOptions options) {
   counter_server.handle(methods::kGetVolumeActivity, get_volume_activity);
   RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
 
-  std::vector<GatewayThread> threads(
-      options.thread_count != 0
-          ? options.thread_count
-          : std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxDefaultThreadCount));
+  if (options.thread_count == 0) {
+    options.thread_count =
+        std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxDefaultThreadCount);
+  }
+  ServiceThread<PipelineService> pipeline_thread;
+  CommitPipeline* shared_pipeline = nullptr;
+  if (options.thread_count > 1) {
+    RETURN_IF_ERROR(pipeline_thread.start(options));
+    shared_pipeline = &pipeline_thread.get_service().pipeline;
+  }
+  std::vector<VolumeThread> threads(options.thread_count);
+  const ScopeExit stop_pipeline([&] { pipeline_thread.stop_loop(); });
   for (size_t index = 0; index < threads.size(); ++index) {
-    RETURN_IF_ERROR(threads[index].start(options, index, threads.size()));
+    RETURN_IF_ERROR(threads[index].start(options, index, shared_pipeline));
   }
   TaskScope acceptors;
   for (std::unique_ptr<Listener>& listener : listeners) {

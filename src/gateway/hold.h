@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 
 #include "blockmap/map_view.h"
 #include "gateway/segment_list.h"
+#include "runtime/executor.h"
 
 namespace caldera {
 
@@ -13,6 +15,9 @@ class ShardSession;
 // The right to serve one attachment under one epoch, and the state that is valid for that long.
 // A hold ends when it is revoked, when its session closes, or when a commit is rejected. Its volume
 // then opens a new one, whose epoch stops every commit of this one that may still be in transit.
+//
+// One thread owns a hold. While that thread waits for a write or a seal, the CommitPipeline reads
+// the hold's identifiers and `is_ended`, and changes `pipeline_state`.
 struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   void end() {
     is_ended = true;
@@ -24,15 +29,18 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   Epoch epoch;
   std::shared_ptr<MapView> view;
   std::shared_ptr<WaitQueue> state_changed;  // The volume's.
-  bool is_ended = false;
+  const Executor* executor = nullptr;        // Of the owner's thread, if it may be written.
+  std::atomic<bool> is_ended = false;
 
-  // The version of the last entry that was sent in a commit.
-  Version sent_version;
   // The map's version when this hold ended. The next hold of the same volume determines it.
   std::optional<Version> final_version;
 
-  SegmentList segments;
   bool is_destage_requested = false;  // The shard asks for the whole tail.
+
+  struct {
+    Version sent_version;  // Of the last entry that was sent in a commit.
+    SegmentList segments;
+  } pipeline_state;
 };
 
 }  // namespace caldera

@@ -10,7 +10,7 @@ JournalBatch::JournalBatch(std::span<PendingWrite* const> writes) {
   for (PendingWrite* write : writes) {
     const auto [position, is_new] = group_indexes.try_emplace(write->hold.get(), groups_.size());
     if (is_new) {
-      groups_.push_back({.hold = write->hold});
+      groups_.push_back({.hold = write->hold.get()});
     }
     Group& group = groups_[position->second];
     group.writes.push_back(write);
@@ -37,10 +37,8 @@ void JournalBatch::encode_group(Group& group, uint32_t first_block_index) {
   }
   size_t length = 0;
   for (PendingWrite* write : group.writes) {
-    write->checksums.clear();
     for (uint32_t block = 0; block < write->block_count; ++block, length += kCellSize) {
       const ByteSpan data = write->data.get_bytes().subspan(block * kBlockSize, kBlockSize);
-      write->checksums.push_back(compute_checksum(data));
       for (uint32_t index = 0; index < kDataFragmentCount; ++index) {
         std::memcpy(stripe[index] + length, data.data() + index * kCellSize, kCellSize);
       }

@@ -12,13 +12,12 @@ class JournalBatch {
  public:
   // The writes of one hold, which go to one segment.
   struct Group {
-    std::shared_ptr<Hold> hold;
-    std::vector<PendingWrite*> writes;
+    Hold* hold;
+    PendingWriteList writes;
     uint32_t block_count = 0;
     std::array<uint32_t, kFragmentCount> checksums;  // Of the group's cells in each fragment.
   };
 
-  // Codes `writes`, and sets their block checksums.
   explicit JournalBatch(std::span<PendingWrite* const> writes);
 
   std::vector<Group>& get_groups() { return groups_; }

@@ -15,6 +15,11 @@ const Counter kJournalHedges("journal_hedges");
 const StageHistogram kQueueStage("write_queue");
 const StageHistogram kAppendStage("journal_append");
 
+// Batches with many volumes are spaced, because more independent writers then join the next one. A
+// few volumes get an interval below the duration of an append, so they never wait for it.
+constexpr Duration kBatchIntervalPerVolume = 100us;
+constexpr Duration kMaxBatchInterval = 2ms;
+
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Duration kRetryStep = 20ms;
 constexpr Duration kMaxRetryDelay = 250ms;
@@ -45,35 +50,27 @@ bool has_live_hold(JournalBatch& batch) {
 
 }  // namespace
 
-JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options)
+JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, const Executor& executor,
+                             JournalOptions options)
     : io_(io),
       committer_(committer),
       options_(options),
+      queue_([this, &executor] { executor([this] { start_callback_.schedule_last(); }); }),
       hedge_budget_(kHedgesPerBatch, kHedgeBurstSize) {}
 
-void JournalWriter::submit(PendingWrite& write) {
-  write.submit_time = get_time();
-  waiting_.push_back(&write);
-  waiting_block_count_ += write.block_count;
-  start_callback_.schedule_last();
-}
-
-// A small batch waits for the one in flight, as it would in each node's log. See
+// A small batch waits for the one in flight, and for `next_batch_time_`. See
 // journal/batch-pacing.md.
-bool JournalWriter::should_start_batch() const {
-  return !waiting_.empty() &&
-         (batches_.empty() || (batches_.size() < options_.max_batches_in_flight &&
-                               waiting_block_count_ >= options_.max_batch_block_count / 4));
-}
-
 void JournalWriter::start_batches() {
-  while (should_start_batch()) {
-    std::vector<PendingWrite*> writes;
-    for (uint32_t block_count = 0;
-         !waiting_.empty() && block_count < options_.max_batch_block_count; waiting_.pop_front()) {
-      writes.push_back(waiting_.front());
-      block_count += writes.back()->block_count;
-      waiting_block_count_ -= writes.back()->block_count;
+  while (batches_.size() < options_.max_batches_in_flight) {
+    const bool is_due = batches_.empty() && get_time() >= next_batch_time_;
+    std::vector<PendingWrite*> writes =
+        queue_.take_writes(is_due ? 1 : divide_round_up(options_.max_batch_block_count, 4),
+                           options_.max_batch_block_count);
+    if (writes.empty()) {
+      if (batches_.empty() && !is_due) {
+        start_callback_.schedule_at(next_batch_time_);
+      }
+      return;
     }
     batches_.spawn(run_batch(std::move(writes)));
   }
@@ -83,6 +80,9 @@ Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
   const Instant start_time = get_time();
   kQueueStage.add(start_time - writes.front()->submit_time);
   JournalBatch batch(writes);
+  next_batch_time_ =
+      start_time +
+      std::min<Duration>(kBatchIntervalPerVolume * batch.get_groups().size(), kMaxBatchInterval);
   if (auto groups = co_await store_batch(batch)) {
     kAppendStage.add(get_time() - start_time);
     for (size_t index = 0; index < groups->size(); ++index) {
@@ -90,10 +90,10 @@ Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
       committer_.submit(std::move((*groups)[index]));
     }
   } else {
-    for (PendingWrite* write : writes) {
-      write->finish(groups.error().code == ErrorCode::kNoSpace
-                        ? PendingWrite::Outcome::kNoSpace
-                        : PendingWrite::Outcome::kNotApplied);
+    for (JournalBatch::Group& group : batch.get_groups()) {
+      post_outcome(std::move(group.writes), groups.error().code == ErrorCode::kNoSpace
+                                                ? PendingWrite::Outcome::kNoSpace
+                                                : PendingWrite::Outcome::kNotApplied);
     }
   }
   start_callback_.schedule_last();
@@ -147,7 +147,7 @@ Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& att
     request.mutable_extents()->reserve(batch.get_groups().size() * sizeof(AppendExtent));
   }
   for (const JournalBatch::Group& group : batch.get_groups()) {
-    std::shared_ptr<OpenSegment> segment = group.hold->segments.get_open_segment(
+    std::shared_ptr<OpenSegment> segment = group.hold->pipeline_state.segments.get_open_segment(
         group.hold->session->get_session(), placement_, options_.max_segment_block_count);
     const uint32_t offset = segment->block_count;
     segment->block_count += group.block_count;
@@ -159,8 +159,9 @@ Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& att
                                  .length = group.block_count * kCellSize,
                                  .checksum = group.checksums[index]});
     }
-    attempt.groups.push_back(
-        {.hold = group.hold, .segment = std::move(segment), .segment_offset = offset});
+    attempt.groups.push_back({.segment = Segment{.id = segment->id, .placement = *placement_},
+                              .segment_offset = offset,
+                              .open_segment = std::move(segment)});
   }
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
     appends.spawn(append_cells(attempt, index, std::move(requests[index]), batch.get_cells(index)));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "chunk/hedging.h"
@@ -8,19 +7,23 @@
 #include "gateway/committer.h"
 #include "gateway/journal_batch.h"
 #include "gateway/options.h"
+#include "gateway/write_queue.h"
 
 namespace caldera {
 
-// Appends the small writes of all of a thread's volumes to their segments, with one message for
+// Appends the small writes of all of a gateway's volumes to their segments, with one message for
 // each node and batch, and passes them to the Committer once 11 of 11 nodes have them.
 //
 // If a node fails or is late, the batch is written again, to fresh segments on other nodes. The
 // first complete attempt is committed, and the others are garbage.
 class JournalWriter {
  public:
-  JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options);
+  // `executor` belongs to the calling thread.
+  JournalWriter(ObjectIo& io, Committer& committer, const Executor& executor,
+                JournalOptions options);
 
-  void submit(PendingWrite& write);
+  // Thread-safe.
+  void submit(std::span<PendingWrite* const> writes) { queue_.add_writes(writes); }
 
  private:
   // One transmission of a batch to 11 nodes.
@@ -32,7 +35,6 @@ class JournalWriter {
     bool has_failed = false;
   };
 
-  bool should_start_batch() const;
   void start_batches();
   Task<> run_batch(std::vector<PendingWrite*> writes);
   Task<Result<std::vector<StoredWrites>>> store_batch(JournalBatch& batch);
@@ -48,8 +50,8 @@ class JournalWriter {
   ObjectIo& io_;
   Committer& committer_;
   JournalOptions options_;
-  std::deque<PendingWrite*> waiting_;
-  uint64_t waiting_block_count_ = 0;
+  WriteQueue queue_;
+  Instant next_batch_time_;
 
   std::shared_ptr<const Placement> placement_;  // Of all open segments.
   int64_t placement_budget_bytes_ = 0;          // What each node may still get from it.

@@ -3,14 +3,13 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
-#include <vector>
 
-#include "chunk/chunk_writer.h"
 #include "gateway/hold.h"
 
 namespace caldera {
 
-// A write of whole blocks on its way to a commit. Its submitter keeps it alive until finish().
+// A write of whole blocks on its way to a commit. Its submitter keeps it alive until
+// finish_writes(), which runs on the submitter's thread.
 struct PendingWrite {
   enum class Outcome {
     kApplied,
@@ -19,37 +18,31 @@ struct PendingWrite {
     kUnknown,     // The hold ended. It was applied if `last_version` <= Hold::final_version.
   };
 
-  void finish(Outcome final_outcome) {
-    outcome = final_outcome;
-    finished.notify_all();
-  }
-
   std::shared_ptr<Hold> hold;
   uint64_t first_block = 0;
   uint32_t block_count = 0;
   Buffer data;  // Empty for zeros.
 
   Instant submit_time;  // When it joined the queue of the journal.
-  boost::container::small_vector<uint32_t, 4> checksums;  // Of each block, once it is journaled.
+  boost::container::small_vector<uint32_t, 4> checksums;  // Of each block, if it is journaled.
   Version last_version;                                   // Once it is sent in a commit.
   std::optional<Outcome> outcome;
   WaitQueue finished;
 };
 
-// Writes of one hold whose data is durable: consecutive in a segment or in a chunk, or all zeros.
-struct StoredWrites {
-  void finish(PendingWrite::Outcome outcome) const {
-    for (PendingWrite* write : writes) {
-      write->finish(outcome);
-    }
+using PendingWriteList = boost::container::small_vector<PendingWrite*, 4>;
+
+inline void finish_writes(const PendingWriteList& writes, PendingWrite::Outcome outcome) {
+  for (PendingWrite* write : writes) {
+    write->outcome = outcome;
+    write->finished.notify_all();
   }
+}
 
-  std::shared_ptr<Hold> hold;
-  std::vector<PendingWrite*> writes;
-
-  std::shared_ptr<OpenSegment> segment;
-  uint32_t segment_offset = 0;
-  std::optional<WrittenChunk> chunk;
-};
+// Finishes `writes`, which have one hold, on that hold's thread.
+inline void post_outcome(PendingWriteList writes, PendingWrite::Outcome outcome) {
+  const Executor& executor = *writes.front()->hold->executor;
+  executor([writes = std::move(writes), outcome] { finish_writes(writes, outcome); });
+}
 
 }  // namespace caldera

@@ -137,7 +137,7 @@ Task<Status> Volume::open_hold() {
     co_return status;
   }
   if (hold_) {
-    hold_->final_version = opened.hold->sent_version;
+    hold_->final_version = opened.hold->pipeline_state.sent_version;
   }
   hold_ = std::move(opened.hold);
   description_ = std::move(opened.description);
@@ -158,7 +158,7 @@ Task<Status> Volume::load_view(Hold& hold, const proto::OpenAttachmentResponse& 
     hold.end();
     co_return make_error(ErrorCode::kFenced, "epoch {} has been replaced", hold.epoch);
   }
-  hold.sent_version = hold.view->get_tail().get_last_version();
+  hold.pipeline_state.sent_version = hold.view->get_tail().get_last_version();
   context_.write_path.add_hold(hold.shared_from_this());
   co_return Status();
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/duration_histogram.h"
 
 namespace caldera {
@@ -20,13 +21,20 @@ constexpr Duration kMaxTimePerBlock = 100us;
 
 }  // namespace
 
-WritePath::WritePath(MapContext& context, const GatewayOptions& options)
+WritePath::WritePath(MapContext& context, CommitPipeline& pipeline, Executor executor,
+                     const GatewayOptions& options)
     : nodes_(context.io.nodes),
       direct_write_block_count_(options.direct_write_block_count),
       no_space_timeout_(options.no_space_timeout),
-      journal_(context.io, committer_, options.journal),
-      direct_writer_(context.io.writer, committer_),
-      destager_(context, options) {}
+      pipeline_(pipeline),
+      executor_(std::move(executor)),
+      direct_writer_(context.io.writer, pipeline),
+      destager_(context, pipeline, options) {}
+
+void WritePath::add_hold(std::shared_ptr<Hold> hold) {
+  hold->executor = &executor_;
+  destager_.add_hold(std::move(hold));
+}
 
 Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
   const Hold& hold = *write.hold;
@@ -71,11 +79,18 @@ Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
 void WritePath::submit(PendingWrite& write) {
   write.outcome.reset();
   if (write.data.empty()) {
-    committer_.submit({.hold = write.hold, .writes = {&write}});
+    pipeline_.commit_writes({.writes = {&write}});
   } else if (write.block_count >= direct_write_block_count_) {
     direct_writer_.submit(write);
   } else {
-    journal_.submit(write);
+    write.submit_time = get_time();
+    write.checksums.clear();
+    for (size_t offset = 0; offset < write.data.size(); offset += kBlockSize) {
+      write.checksums.push_back(
+          compute_checksum(write.data.get_bytes().subspan(offset, kBlockSize)));
+    }
+    journal_writes_.push_back(&write);
+    submit_callback_.schedule_last();
   }
 }
 

@@ -2,17 +2,18 @@
 
 #include "gateway/destager.h"
 #include "gateway/direct_writer.h"
-#include "gateway/journal_writer.h"
 
 namespace caldera {
 
 // Takes writes of whole blocks from all volumes of a thread through admission, storage and commit.
 class WritePath {
  public:
-  WritePath(MapContext& context, const GatewayOptions& options);
+  // `executor` belongs to the calling thread.
+  WritePath(MapContext& context, CommitPipeline& pipeline, Executor executor,
+            const GatewayOptions& options);
 
   // Call once for each hold that may be written.
-  void add_hold(std::shared_ptr<Hold> hold) { destager_.add_hold(std::move(hold)); }
+  void add_hold(std::shared_ptr<Hold> hold);
 
   // Waits for buffer and disk space, and returns when the outcome is known or the hold has ended.
   // A write with data lies within one range, and fits in one chunk.
@@ -27,8 +28,14 @@ class WritePath {
   Duration no_space_timeout_;
   Instant next_admission_time_;
   Instant fail_fast_end_time_;  // Until then, a write without space fails at once.
-  Committer committer_;
-  JournalWriter journal_;
+  CommitPipeline& pipeline_;
+  Executor executor_;
+  // The small writes of this loop iteration, which enter the pipeline together.
+  std::vector<PendingWrite*> journal_writes_;
+  Callback submit_callback_{[this] {
+    pipeline_.append_and_commit(journal_writes_);
+    journal_writes_.clear();
+  }};
   DirectWriter direct_writer_;
   Destager destager_;
 };

@@ -14,24 +14,6 @@ constexpr Duration kMinRenewalInterval = 20ms;
 
 }  // namespace
 
-ObjectReservation::ObjectReservation(ObjectId id,
-                                     std::shared_ptr<std::set<uint64_t>> open_sequences)
-    : id_(id), open_sequences_(std::move(open_sequences)) {
-  open_sequences_->insert(id_.sequence);
-}
-
-ObjectReservation& ObjectReservation::operator=(ObjectReservation other) noexcept {
-  std::swap(id_, other.id_);
-  std::swap(open_sequences_, other.open_sequences_);
-  return *this;
-}
-
-ObjectReservation::~ObjectReservation() {
-  if (open_sequences_) {
-    open_sequences_->erase(id_.sequence);
-  }
-}
-
 Task<Result<std::unique_ptr<Session>>> Session::open(ClusterClient& cluster, ShardId shard,
                                                      std::string owner, Observer observer) {
   proto::OpenSessionRequest request;
@@ -45,12 +27,6 @@ Task<Result<std::unique_ptr<Session>>> Session::open(ClusterClient& cluster, Sha
 Session::Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer)
     : cluster_(cluster), shard_(shard), id_(id), observer_(std::move(observer)) {
   tasks_.spawn(run_renewal_loop());
-}
-
-ObjectReservation Session::reserve_object() { return {{id_, next_sequence_++}, open_sequences_}; }
-
-uint64_t Session::get_watermark() const {
-  return open_sequences_->empty() ? next_sequence_ : *open_sequences_->begin();
 }
 
 Task<Status> Session::close(Instant deadline) {

@@ -2,30 +2,13 @@
 
 #include <functional>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "protocol/cluster_client.h"
+#include "protocol/object_reservation.h"
 #include "protocol/shard.pb.h"
 
 namespace caldera {
-
-// A fresh object name. While it exists, the session's watermark stays at or below it, so the
-// object's fragments are not garbage. Keep it until the edit that references the object is
-// answered.
-class ObjectReservation {
- public:
-  ObjectReservation(ObjectId id, std::shared_ptr<std::set<uint64_t>> open_sequences);
-  ObjectReservation(ObjectReservation&&) = default;
-  ObjectReservation& operator=(ObjectReservation other) noexcept;
-  ~ObjectReservation();
-
-  ObjectId get_id() const { return id_; }
-
- private:
-  ObjectId id_;
-  std::shared_ptr<std::set<uint64_t>> open_sequences_;
-};
 
 // A writer's session with one shard. It names objects, and renews itself and its read lease until
 // the shard closes it. A closed session never reopens.
@@ -46,8 +29,9 @@ class Session {
   bool is_closed() const { return is_closed_; }
   bool has_lease() const { return !is_closed_ && get_time() < lease_expiry_; }
 
-  ObjectReservation reserve_object();
-  uint64_t get_watermark() const;
+  // Both are thread-safe.
+  ObjectReservation reserve_object() { return {id_, sequences_}; }
+  uint64_t get_watermark() const { return sequences_->get_watermark(); }
 
   // Calls the shard with the `session` field of `request` set.
   template <typename Request, typename Response>
@@ -69,8 +53,7 @@ class Session {
   Observer observer_;
   bool is_closed_ = false;
   Instant lease_expiry_ = Instant::min();
-  uint64_t next_sequence_ = 1;
-  std::shared_ptr<std::set<uint64_t>> open_sequences_ = std::make_shared<std::set<uint64_t>>();
+  const std::shared_ptr<ObjectSequences> sequences_ = std::make_shared<ObjectSequences>();
   TaskScope tasks_;
 };
 

@@ -1,39 +1,11 @@
 #include "simulation/cluster.h"
 
-#include "gateway/gateway.h"
-#include "gateway/nbd_acceptor.h"
 #include "management/status.h"
 #include "nbd/wire.h"
 #include "simulation/load_balancer.h"
 #include "storage/storage_node.h"
 
 namespace caldera::simulation {
-namespace {
-
-Task<> add_connection(Gateway& gateway, std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
-  gateway.add_connection(std::move(stream), std::move(handshake));
-  co_return;
-}
-
-// Does what a gateway process with one thread does.
-Task<Status> run_gateway(Runtime runtime, GatewayOptions options,
-                         WaitQueue& termination_requested) {
-  const Address nbd_address{options.name, nbd::kDefaultPort};
-  CO_ASSIGN_OR_RETURN(auto listener, runtime.network.listen(nbd_address));
-  options.group.member_address = format_address(nbd_address);
-  Gateway gateway(runtime, runtime.network, std::move(options));
-  TaskScope heartbeats;
-  heartbeats.spawn(gateway.send_heartbeats(nbd_address));
-  TaskScope acceptor;
-  acceptor.spawn(
-      accept_nbd_clients(std::move(listener), std::bind_front(add_connection, std::ref(gateway))));
-  co_await termination_requested.wait();
-  acceptor.cancel_all();
-  co_await gateway.stop();
-  co_return Status();
-}
-
-}  // namespace
 
 Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOptions options)
     : configuration_(std::move(configuration)), simulator_(seed, options) {
@@ -142,7 +114,7 @@ Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
   }
   return node.role == NodeRole::kGateway
              ? run_gateway(runtime, complete_options(configuration_.gateway),
-                           node.termination_requested)
+                           configuration_.gateway_threads, node.termination_requested)
              : run_worker(runtime, complete_options(configuration_.worker));
 }
 

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "gateway/options.h"
 #include "management/context.h"
 #include "management/nodes.h"
 #include "metadata/metadata_server.h"
+#include "simulation/gateway_threads.h"
 #include "simulation/monitored_network.h"
 #include "simulation/report.h"
 #include "storage/options.h"
@@ -32,6 +32,7 @@ struct ClusterConfiguration {
   StorageOptions storage;
   MetadataOptions metadata{.initial_shard_count = 1};
   GatewayOptions gateway;
+  GatewayThreads gateway_threads;
   WorkerOptions worker;
 };
 

@@ -144,6 +144,8 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.cluster.disk.size = 2 * kMiB;
   }
   scenario.workload.may_run_out_of_space = scenario.cluster.disk.size <= 4 * kMiB;
+  scenario.cluster.gateway_threads = {draw_one_of<size_t>(random, {1, 2, 3}),
+                                      draw_one_of<Duration>(random, {50us, 1ms, 20ms})};
   return scenario;
 }
 

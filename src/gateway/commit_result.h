@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/stored_writes.h"
+
+namespace caldera {
+
+// A shard's answer to one commit.
+struct CommitResult {
+  std::vector<StoredWrites> items;
+  Result<proto::CommitResponse> response;
+  bool may_be_applied = false;  // An attempt ended with an unknown outcome.
+};
+
+// Adds the applied writes to their volumes' views, and finishes them with kApplied. Finishes the
+// others with kNotApplied or kUnknown, after ending their holds. It runs on the holds' thread.
+void finish_commit(const CommitResult& result);
+
+}  // namespace caldera

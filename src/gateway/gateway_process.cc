@@ -117,7 +117,6 @@ struct VolumeService {
       : gateway(node.get_runtime(), node.loop->get_network(), get_thread_share(options),
                 {index, options.thread_count, shared_pipeline,
                  shared_pipeline != nullptr ? node.get_executor() : execute_inline}) {
-    node.loop->set_wakeup_interval([] { return 300us; });
     if (index == 0) {
       heartbeats.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
     }

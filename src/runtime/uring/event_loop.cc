@@ -111,7 +111,6 @@ struct EventLoop::State {
   std::unique_ptr<uring::Ring> ring;
   uring::SocketNetwork network;
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
-  std::function<Duration()> get_wakeup_interval = &Duration::zero;
   TaskScope scope;
 };
 
@@ -154,10 +153,6 @@ void EventLoop::post(std::move_only_function<void()> function) {
   }
 }
 
-void EventLoop::set_wakeup_interval(std::function<Duration()> get_interval) {
-  state_->get_wakeup_interval = std::move(get_interval);
-}
-
 Task<> EventLoop::wait_for_termination_signal() {
   const int event = install_termination_handler();
   while (co_await state_->ring->wait_readable(event, nullptr) < 0) {
@@ -177,18 +172,13 @@ void EventLoop::run_until_finished(Task<> task) {
   TaskScope scope;
   scope.spawn(std::move(task));
   scheduler.run_ready();
-  std::optional<Instant> next_wakeup_time;
   while (!scope.empty()) {
-    std::optional<Instant> deadline = scheduler.get_next_deadline();
-    if (next_wakeup_time) {
-      deadline = std::min(*next_wakeup_time, deadline.value_or(Instant::max()));
+    std::optional<Duration> timeout;
+    if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
+      const Instant now = state_->clock.get_time();
+      timeout = std::max(*deadline, now) - now;
     }
-    const bool has_completions = state_->ring->poll(
-        deadline.transform([](Instant time) { return std::max(time, Instant()) - get_time(); }),
-        next_wakeup_time ? uring::Ring::Wakeup::kFullQueue : uring::Ring::Wakeup::kFirstCompletion);
-    const Duration interval = has_completions ? state_->get_wakeup_interval() : Duration::zero();
-    next_wakeup_time =
-        interval > Duration::zero() ? std::optional(get_time() + interval) : std::nullopt;
+    state_->ring->poll(timeout);
     scheduler.run_ready();
   }
   // Submits the last output, and closes the sockets that `task` has released.

@@ -51,10 +51,6 @@ class EventLoop {
   // run when the loop is destroyed are discarded.
   void post(std::move_only_function<void()> function);
 
-  // While completions keep arriving, they do not wake the loop until `get_interval()` after its
-  // previous wakeup. This trades latency for CPU time. Timers are not delayed.
-  void set_wakeup_interval(std::function<Duration()> get_interval);
-
   // Resumes once the process has received SIGTERM or SIGINT. From the start of the first call,
   // these signals no longer terminate the process. Any number of loops may wait.
   Task<> wait_for_termination_signal();

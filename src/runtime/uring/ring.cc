@@ -106,7 +106,7 @@ void Ring::run_before_submit(Runnable& runnable) {
   }
 }
 
-bool Ring::poll(std::optional<Duration> timeout, Wakeup wakeup) {
+void Ring::poll(std::optional<Duration> timeout) {
   kLoopIterations.add();
   while (!before_submit_.empty()) {
     Runnable& runnable = before_submit_.front();
@@ -118,15 +118,12 @@ bool Ring::poll(std::optional<Duration> timeout, Wakeup wakeup) {
   } else if (timeout) {
     __kernel_timespec limit{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
     io_uring_cqe* first = nullptr;
-    const unsigned count = wakeup == Wakeup::kFullQueue ? kCompletionQueueSize : 1;
-    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first, count, &limit, nullptr));
+    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first, 1, &limit, nullptr));
   } else {
     check_enter_result(io_uring_submit_and_wait(&ring_, 1));
   }
   collect_completions();
-  const bool has_completions = !completions_.empty();
   dispatch_completions();
-  return has_completions;
 }
 
 void Ring::collect_completions() {

@@ -56,12 +56,8 @@ class Ring {
   // Runs `runnable` at the start of the next poll(), after all other work of this iteration.
   void run_before_submit(Runnable& runnable);
 
-  // What ends the wait of poll() before its timeout.
-  enum class Wakeup { kFirstCompletion, kFullQueue };
-
-  // Submits the new entries, waits for up to `timeout`, and runs the handlers of the completions.
-  // Returns whether there were any.
-  bool poll(std::optional<Duration> timeout, Wakeup wakeup = Wakeup::kFirstCompletion);
+  // Submits the new entries, waits up to `timeout` for a completion, and runs the handlers.
+  void poll(std::optional<Duration> timeout);
 
  private:
   struct Completion {

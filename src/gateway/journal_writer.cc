@@ -17,8 +17,8 @@ const StageHistogram kAppendStage("journal_append");
 
 // Batches with many volumes are spaced, because more independent writers then join the next one. A
 // few volumes get an interval below the duration of an append, so they never wait for it.
-constexpr Duration kBatchIntervalPerVolume = 100us;
-constexpr Duration kMaxBatchInterval = 2ms;
+constexpr Duration kBatchIntervalPerVolume = 150us;
+constexpr Duration kMaxBatchInterval = 2500us;
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Duration kRetryStep = 20ms;
@@ -96,6 +96,8 @@ Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
                                                 : PendingWrite::Outcome::kNotApplied);
     }
   }
+  // The commit is sent before the next batch is coded, so it also reaches a shared disk first.
+  co_await yield_to_loop();
   start_callback_.schedule_last();
 }
 

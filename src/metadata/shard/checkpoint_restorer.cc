@@ -83,8 +83,10 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
   if (map.is_unused()) {
     state.unused_maps.insert(id);
   }
-  ASSIGN_OR_RETURN(std::vector<MapEntry> tail, parse_records<MapEntry>(root.tail()));
-  map.tail = AppendOnlyVector(std::move(tail));
+  ASSIGN_OR_RETURN(const std::vector<MapEntry> tail, parse_records<MapEntry>(root.tail()));
+  for (const MapEntry& entry : tail) {
+    map.tail.push_back(entry);
+  }
   state.tail_entry_count += map.tail.size();
   for (int index = 0; index < root.segments_size(); ++index) {
     ASSIGN_OR_RETURN(const Segment segment, from_proto(root.segments(index)));

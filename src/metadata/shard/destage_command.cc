@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <span>
+#include <ranges>
 
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
@@ -14,8 +14,11 @@ struct DestagePlan {
   std::map<ObjectId, uint64_t> moved_chunks;  // With their range indexes.
 };
 
-std::span<const MapEntry> get_tail_prefix(const MapState& map, Version last_version) {
-  return std::span(map.tail).first(last_version - map.destaged_version);
+using TailPrefix = std::ranges::subrange<PagedQueue<MapEntry>::Iterator>;
+
+TailPrefix get_tail_prefix(const MapState& map, Version last_version) {
+  return {map.tail.begin(),
+          map.tail.begin() + static_cast<ptrdiff_t>(last_version - map.destaged_version)};
 }
 
 Status check_interval(const MapState& map, const proto::DestageRequest& request) {
@@ -96,8 +99,7 @@ Status plan_tail_chunks(const MapState& map, const proto::DestageRequest& reques
 }
 
 // Counts the blocks that the zero entries in `entries` cover in each range of `plan`.
-std::map<uint64_t, uint64_t> count_zeroed_blocks(const MapState& map,
-                                                 std::span<const MapEntry> entries,
+std::map<uint64_t, uint64_t> count_zeroed_blocks(const MapState& map, TailPrefix entries,
                                                  const DestagePlan& plan) {
   std::map<uint64_t, uint64_t> counts;
   const uint64_t size = map.range_block_count;
@@ -144,15 +146,14 @@ void apply_plan(ShardState& state, MapState& map, Version last_version, DestageP
     moved_ids.insert(id);
   }
   map.tail_chunks.erase(moved_ids);
-  const std::span<const MapEntry> prefix = get_tail_prefix(map, last_version);
+  const TailPrefix prefix = get_tail_prefix(map, last_version);
   std::map<uint64_t, uint64_t> zeroed_block_counts = count_zeroed_blocks(map, prefix, plan);
   for (auto& [range_index, added] : plan.runs) {
     add_run(state, map, range_index, std::move(added), zeroed_block_counts[range_index]);
   }
   remove_segments(state, map, last_version);
   state.tail_entry_count -= prefix.size();
-  // A new vector, so that an idle map does not keep the capacity of its longest tail.
-  map.tail = AppendOnlyVector(std::vector(map.tail.begin() + prefix.size(), map.tail.end()));
+  map.tail.erase_prefix(prefix.size());
   map.destaged_version = last_version;
 }
 

@@ -48,7 +48,11 @@ proto::MapHeader make_map_header(const MapState& map) {
 proto::MapRoot make_map_root(const MapState& map) {
   proto::MapRoot root;
   *root.mutable_header() = make_map_header(map);
-  root.mutable_tail()->assign(to_string_view(std::as_bytes(std::span(map.tail))));
+  std::string& tail = *root.mutable_tail();
+  tail.reserve(map.tail.size() * sizeof(MapEntry));
+  for (const MapEntry& entry : map.tail) {
+    append_record(tail, entry);
+  }
   for (const TailSegment& tail_segment : map.segments) {
     *root.add_segments() = to_proto(tail_segment.segment);
   }

@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "metadata/shard/append_only_vector.h"
 #include "metadata/shard/chunk_table.h"
 #include "metadata/shard/copy_on_write_table.h"
+#include "metadata/shard/paged_queue.h"
 #include "protocol/map_types.h"
 
 namespace caldera {
@@ -70,7 +70,7 @@ struct MapState {
   // Incremented when a version stops being retained, or the map stops being writable.
   uint64_t release_count = 0;
 
-  AppendOnlyVector<MapEntry> tail;  // Element I has version destaged_version + I + 1.
+  PagedQueue<MapEntry> tail;  // Element I has version destaged_version + I + 1.
   std::vector<TailSegment> segments;
   ChunkTable tail_chunks;
   CopyOnWriteTable<uint64_t, RangeState> ranges;  // By range index.

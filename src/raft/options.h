@@ -37,8 +37,8 @@ struct StoreOptions {
   // last checkpoint. It bounds the work of a restart.
   uint64_t checkpoint_interval_bytes = 64 * kMiB;
 
-  uint32_t log_zone_size = 4 * kMiB;     // See wal::LogOptions.
-  uint64_t disk_growth_step = 4 * kMiB;  // Zero for a disk of fixed size.
+  uint32_t log_zone_size = 4 * kMiB;        // See wal::LogOptions.
+  uint64_t disk_growth_reserve = 4 * kMiB;  // Zero for a disk of fixed size.
 };
 
 }  // namespace caldera::raft

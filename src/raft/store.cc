@@ -64,7 +64,7 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, Sto
                                                  std::function<Task<>()> wait_until_replicated) {
   const wal::LogOptions log_options{.owner = wal::Owner::kMetadataServer,
                                     .zone_size = options.log_zone_size,
-                                    .growth_step = options.disk_growth_step};
+                                    .growth_reserve = options.disk_growth_reserve};
   auto recovered = co_await recover(co_await wal::Log::open(disk, random, log_options), options);
   if (has_error(recovered, ErrorCode::kCorrupt) && wait_until_replicated) {
     log_error("raft_log_damaged: action=wait_for_other_replicas error={}", recovered.error());

@@ -7,26 +7,53 @@
 #include "wal/superblock.h"
 
 namespace caldera::wal {
+namespace {
 
-DiskSpace::DiskSpace(Disk& disk, uint64_t growth_step)
+// Extending a file blocks the other writes to it, so growth that no write awaits proceeds in small
+// increments. Each is followed by a pause of kGrowthPauseFactor times its duration.
+constexpr uint64_t kGrowthIncrement = 256 * kKiB;
+constexpr int kGrowthPauseFactor = 4;
+
+}  // namespace
+
+DiskSpace::DiskSpace(Disk& disk, uint64_t growth_reserve)
     : disk_(disk),
-      growth_step_(round_up(growth_step, kPageSize)),
+      growth_reserve_(round_up(growth_reserve, kPageSize)),
       allocatable_end_(round_down(disk.get_size(), kPageSize)) {
   allocator_->free({{{kSuperblockAreaSize, allocatable_end_ - kSuperblockAreaSize}}});
 }
 
 Result<SharedAllocation> DiskSpace::allocate(uint64_t size) {
-  if (growth_step_ != 0 && size > allocator_->get_free_bytes()) {
-    const Extent added{allocatable_end_, round_up(size, growth_step_)};
-    allocator_->free({&added, 1});
-    allocatable_end_ = added.get_end();
+  if (growth_reserve_ != 0 && size > allocator_->get_free_bytes()) {
+    extend_allocator(allocatable_end_ + round_up(size, kPageSize));
   }
   std::optional<ExtentList> extents = allocator_->allocate(size);
   if (!extents) {
     return make_error(ErrorCode::kNoSpace, "disk is full: requested_bytes={} free_bytes={}", size,
                       allocator_->get_free_bytes());
   }
+  if (allocator_->get_free_bytes() < growth_reserve_ && background_growth_.empty()) {
+    background_growth_.spawn(restore_reserve());
+  }
   return std::make_shared<Allocation>(allocator_, *std::move(extents));
+}
+
+void DiskSpace::extend_allocator(uint64_t end_offset) {
+  if (end_offset > allocatable_end_) {
+    allocator_->free({{{allocatable_end_, end_offset - allocatable_end_}}});
+    allocatable_end_ = end_offset;
+  }
+}
+
+// A failure is left to the write that needs the space.
+Task<> DiskSpace::restore_reserve() {
+  while (allocator_->get_free_bytes() < growth_reserve_) {
+    const Instant start_time = get_time();
+    if (!co_await grow_disk(allocatable_end_ + std::min(kGrowthIncrement, growth_reserve_))) {
+      co_return;
+    }
+    co_await sleep_for(kGrowthPauseFactor * (get_time() - start_time));
+  }
 }
 
 Result<SharedAllocation> DiskSpace::claim(ExtentList extents) {
@@ -38,13 +65,13 @@ Result<SharedAllocation> DiskSpace::claim(ExtentList extents) {
   return std::make_shared<Allocation>(allocator_, std::move(extents));
 }
 
-Task<Status> DiskSpace::apply_growth() {
-  const uint64_t required_size = allocatable_end_;
-  if (disk_.get_size() >= required_size) {
-    co_return Status();
+Task<Status> DiskSpace::grow_disk(uint64_t size) {
+  if (disk_.get_size() < size) {
+    const Semaphore::Permit lock = co_await growth_lock_.acquire();
+    CO_RETURN_IF_ERROR(co_await disk_.grow(size));
   }
-  const Semaphore::Permit lock = co_await growth_lock_.acquire();
-  co_return disk_.get_size() >= required_size ? Status() : co_await disk_.grow(allocatable_end_);
+  extend_allocator(size);
+  co_return Status();
 }
 
 Task<Result<BlobPart>> DiskSpace::write_blob_part(Buffer data) {
@@ -54,6 +81,12 @@ Task<Result<BlobPart>> DiskSpace::write_blob_part(Buffer data) {
 Task<Result<BlobPart>> DiskSpace::store_blob_part(Buffer data) {
   BlobPart part{.length = static_cast<uint32_t>(data.size()),
                 .checksum = compute_checksum(data.get_bytes())};
+  // The reserve is left to the log.
+  if (const uint64_t required_bytes = growth_reserve_ + round_up(data.size(), kPageSize);
+      growth_reserve_ != 0 && allocator_->get_free_bytes() < required_bytes) {
+    CO_RETURN_IF_ERROR(
+        co_await grow_disk(allocatable_end_ + required_bytes - allocator_->get_free_bytes()));
+  }
   CO_ASSIGN_OR_RETURN(part.allocation, allocate(data.size()));
   CO_RETURN_IF_ERROR(co_await apply_growth());
   CO_RETURN_IF_ERROR(co_await write_extents(disk_, part.allocation->get_extents(), 0,

@@ -24,8 +24,8 @@ using Blob = std::vector<BlobPart>;
 // The allocatable part of a Disk: everything after the superblocks.
 class DiskSpace {
  public:
-  // If `growth_step` is not 0, the disk grows by multiples of it whenever it is full.
-  DiskSpace(Disk& disk, uint64_t growth_step);
+  // If `growth_reserve` is not 0, the disk grows in the background until that many bytes are free.
+  DiskSpace(Disk& disk, uint64_t growth_reserve);
 
   Disk& get_disk() const { return disk_; }
   ExtentAllocator& get_allocator() const { return *allocator_; }
@@ -37,8 +37,8 @@ class DiskSpace {
   // they are free.
   Result<SharedAllocation> claim(ExtentList extents);
 
-  // Grows the disk until it holds every allocation.
-  Task<Status> apply_growth();
+  // Grows the disk until it holds every allocation. Waits only if the reserve was exhausted.
+  Task<Status> apply_growth() { return grow_disk(allocatable_end_); }
 
   // Stores `data`, which is durable once a Checkpoint that lists the part is committed. Does not
   // copy page-aligned data. Safe to cancel: the extents are not reused while the write is in
@@ -49,13 +49,17 @@ class DiskSpace {
   Task<Result<Buffer>> read_blob_part(BlobPart part) const;
 
  private:
+  void extend_allocator(uint64_t end_offset);
+  Task<> restore_reserve();
+  Task<Status> grow_disk(uint64_t size);
   Task<Result<BlobPart>> store_blob_part(Buffer data);
 
   Disk& disk_;
-  uint64_t growth_step_;
+  uint64_t growth_reserve_;
   uint64_t allocatable_end_;  // Above the disk's size while growth is pending.
   std::shared_ptr<ExtentAllocator> allocator_ = std::make_shared<ExtentAllocator>();
   Semaphore growth_lock_{1};
+  TaskScope background_growth_;
   TaskScope writes_;
 };
 

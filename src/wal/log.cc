@@ -18,7 +18,7 @@ constexpr uint64_t kMaxRecordSize = kGiB;
 Log::Log(Disk& disk, Random& random, const LogOptions& options, Superblock superblock)
     : random_(random),
       superblock_(std::move(superblock)),
-      space_(disk, options.growth_step),
+      space_(disk, options.growth_reserve),
       zones_(superblock_.zone_size),
       start_writer_([this] {
         if (writer_.empty()) {

@@ -26,8 +26,9 @@ struct LogOptions {
   // The unit in which the log takes and returns space: a multiple of kPageSize, and at least
   // kMinZoneSize. Used when formatting only. An empty log occupies up to three zones.
   uint32_t zone_size = 4 * kMiB;
-  // If not 0, a full disk grows by this many bytes, and append() never fails with kNoSpace.
-  uint64_t growth_step = 0;
+  // If not 0, the disk grows ahead of demand to keep this many bytes free, and append() never fails
+  // with kNoSpace. With at least `zone_size`, a log write does not normally wait for growth.
+  uint64_t growth_reserve = 0;
 };
 
 // The state from which the owner recovers: `header` and `blobs`, then the records from

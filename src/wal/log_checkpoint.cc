@@ -31,7 +31,11 @@ Task<Status> Log::commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t>
   }
 
   Superblock superblock = superblock_;
-  CO_ASSIGN_OR_RETURN(Blob manifest_parts, co_await store_manifest(space_, manifest, superblock));
+  Result<Blob> stored_manifest = co_await store_manifest(space_, manifest, superblock);
+  if (has_error(stored_manifest, ErrorCode::kIo)) {
+    fail_log(stored_manifest.error());
+  }
+  CO_ASSIGN_OR_RETURN(Blob manifest_parts, std::move(stored_manifest));
   CO_RETURN_IF_ERROR(co_await wait_until_durable(manifest.durable_end()));
   if (Status status = co_await switch_superblock(std::move(superblock)); !status) {
     fail_log(status.error());

@@ -11,7 +11,7 @@ Task<Status> ensure_minimum_size(Disk& disk, const LogOptions& options) {
   if (disk.get_size() >= minimum_size) {
     co_return Status();
   }
-  if (options.growth_step == 0) {
+  if (options.growth_reserve == 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "disk size {} is below the minimum of {}",
                          disk.get_size(), minimum_size);
   }

@@ -41,7 +41,7 @@ void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
   replica.max_retained_bytes = draw_one_of(random, {2 * kKiB, 32 * kMiB});
   options.raft.store.checkpoint_interval_bytes = draw_one_of(random, {32, 256, 4096}) * kKiB;
   options.raft.store.log_zone_size = draw_one_of(random, {64, 256}) * kKiB;
-  options.raft.store.disk_growth_step = kMiB;
+  options.raft.store.disk_growth_reserve = kMiB;
 
   ShardOptions& shard = options.shard;
   shard.range_block_count = draw_one_of<uint64_t>(random, {16, 100, shard.range_block_count});

@@ -78,6 +78,8 @@ class DiskRequest : public std::enable_shared_from_this<DiskRequest> {
                                  fmt::format("{} disk {} at offset {}",
                                              kind_ == RequestKind::kRead ? "read from" : "write to",
                                              disk_->file->get_path().string(), offset_));
+      // Callers retry after kNoSpace, but ENOSPC from thin storage fails the disk like any error.
+      status.error().code = ErrorCode::kIo;
     }
   }
 

@@ -69,7 +69,7 @@ struct Node {
                               .replica = {.max_retained_bytes = 4 * kKiB},
                               .store = {.checkpoint_interval_bytes = 256 * kKiB,
                                         .log_zone_size = 64 * kKiB,
-                                        .disk_growth_step = 0},
+                                        .disk_growth_reserve = 0},
                               .wait_until_replicated = []() -> Task<> { co_return; }};
     host = (co_await Host::open(runtime, disk, server, options)).value();
     stored_groups = host->list_stored_groups();

@@ -243,7 +243,7 @@ TEST(LogPowerLossTest, RecoversAPrefixThatHoldsEveryDurableRecord) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     SCOPED_TRACE(seed);
     LogHarness harness(seed, 0);
-    harness.options.growth_step = 64 * kKiB;
+    harness.options.growth_reserve = 64 * kKiB;
     ASSERT_EQ(harness.reopen_log(), ReplayOutcome::kComplete);
     std::vector<std::string> appended;
     for (int round = 0; round < 20; ++round) {
@@ -261,6 +261,43 @@ TEST(LogPowerLossTest, RecoversAPrefixThatHoldsEveryDurableRecord) {
       }
     }
   }
+}
+
+TEST_F(LogTest, FailsPermanentlyAfterAFailedManifestWrite) {
+  disk.fail_next_write();
+  EXPECT_TRUE(has_error(commit_checkpoint({.header = draw_payload(2 * kMaxSuperblockRootSize)}),
+                        ErrorCode::kIo));
+  EXPECT_TRUE(has_error(append_record("later"), ErrorCode::kIo));
+}
+
+class LogGrowthTest : public testing::Test, public LogHarness {
+ protected:
+  LogGrowthTest() : LogHarness(1, 0) { options.growth_reserve = kMinZoneSize; }
+
+  void SetUp() override {
+    ASSERT_EQ(reopen_log(), ReplayOutcome::kComplete);
+    append_durably("first");
+    simulator.run_for(1s);
+  }
+};
+
+TEST_F(LogGrowthTest, WritesToNewZonesWithoutWaitingForGrowth) {
+  for (int index = 0; index < 20; ++index) {
+    const uint64_t previous_size = disk.get_size();
+    append_durably(draw_payload(kMinZoneSize / 2));
+    const SharedAllocation& last_zone = log->get_zones().get_allocations().rbegin()->second;
+    for (const Extent& extent : last_zone->get_extents()) {
+      EXPECT_LE(extent.get_end(), previous_size);
+    }
+    simulator.run_for(1s);
+  }
+}
+
+TEST_F(LogGrowthTest, AcceptsRecordsAfterABlobFindsTheFileSystemFull) {
+  disk.set_max_size(disk.get_size());
+  const Buffer data = simulator.get_random().draw_buffer(kMiB);
+  EXPECT_TRUE(has_error(process.run(log->get_space().write_blob_part(data)), ErrorCode::kNoSpace));
+  append_durably("second");
 }
 
 TEST_F(LogTest, StoresAManifestThatExceedsTheSuperblock) {

@@ -84,7 +84,8 @@ def run_operation(workload: Workload, generator: random.Random, operation: Opera
         arguments = operation(workload, generator)
         result = workload.cluster.run(*arguments, "--timeout", COMMAND_TIMEOUT_SECONDS,
                                       expected_status=None)
-        print(*arguments, f"-> {result.returncode}", result.stderr.strip(), flush=True)
+        print(f"{' '.join(map(str, arguments))} -> {result.returncode} {result.stderr.strip()}",
+              flush=True)
         assert result.returncode in (0, 1)
         return result.returncode == 0
 

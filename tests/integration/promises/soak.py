@@ -24,13 +24,16 @@ FAULT_SECONDS = (0, 0.2, 1, 2, 4, 7, 13)
 RECOVERY_SECONDS = (0, 0.5, 3)
 
 
-def choose_victims(cluster: Cluster, generator: random.Random) -> list[str]:
+def choose_victims(cluster: Cluster, generator: random.Random, fault: faults.Fault) -> list[str]:
     """Returns up to three nodes of each role, so that no data may be lost."""
     groups = [cluster.get_node_names(role) for role in ("storage", "metadata", "gateway", "worker")]
     groups[1] = generator.choice([groups[1], faults.get_leader_names(cluster)])
-    return [name for names in generator.sample(groups, generator.randint(1, len(groups)))
-            for name in generator.sample(
-                names, generator.randint(1, min(MAX_VICTIM_COUNT, len(names))))]
+    victims = [name for names in generator.sample(groups, generator.randint(1, len(groups)))
+               for name in generator.sample(
+                   names, generator.randint(1, min(MAX_VICTIM_COUNT, len(names))))]
+    if fault in faults.DISK_FAULTS and set(victims).isdisjoint(groups[0] + groups[1]):
+        return choose_victims(cluster, generator, fault)  # Gateways and workers have no disk.
+    return victims
 
 
 def inject_fault(cluster: Cluster, generator: random.Random, fault: faults.Fault,
@@ -63,7 +66,7 @@ def run_round(cluster: Cluster, generator: random.Random, name_prefix: str,
                 if uses_all_features and index == full_fault_index:
                     stack.enter_context(fill_cluster(workload))
                     print(f"{time.strftime('%T')} ENOSPC at {workload.get_used_fraction():.0%}")
-                inject_fault(cluster, generator, fault, choose_victims(cluster, generator))
+                inject_fault(cluster, generator, fault, choose_victims(cluster, generator, fault))
     workload.delete_volumes()
     assert not (reports := cluster.get_crash_reports()), "\n".join(reports)
     assert not (names := cluster.get_stopped_node_names()), f"{names} exited"

@@ -58,6 +58,19 @@ bool Destager::has_capacity(const Hold& hold) const {
               1 - kStartPressure);
 }
 
+WaitQueue::Awaiter Destager::wait_for_capacity(const std::shared_ptr<Hold>& hold) {
+  if (waiting_holds_.empty() || waiting_holds_.back() != hold) {
+    waiting_holds_.push_back(hold);
+  }
+  return hold->capacity_changed.wait();
+}
+
+void Destager::wake_all_writes() {
+  for (const std::shared_ptr<Hold>& hold : std::exchange(waiting_holds_, {})) {
+    hold->capacity_changed.notify_all();
+  }
+}
+
 void Destager::check_budgets(const Hold& hold) {
   resize_read_cache();
   const bool is_tight = get_destage_pressure() >= kStartPressure ||
@@ -199,7 +212,10 @@ Task<> Destager::run_destage(Entry& entry) {
     }
   }
   entry.is_running = false;
-  destage_finished_.notify_all();
+  hold.capacity_changed.notify_all();
+  if (is_out_of_space_ || get_pressure(context_.head_usage, max_entry_count_) < 1) {
+    wake_all_writes();
+  }
   start_callback_.schedule_last();
 }
 
@@ -227,7 +243,7 @@ Task<> Destager::run_timer() {
     update_budgets();
     resize_read_cache();
     start_destages();
-    destage_finished_.notify_all();
+    wake_all_writes();
     co_await sleep_for(kTimerInterval);
   }
 }

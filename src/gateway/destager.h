@@ -23,8 +23,8 @@ class Destager {
   // cannot starve it.
   bool has_capacity(const Hold& hold) const;
 
-  // Resumes when has_capacity() may have changed.
-  WaitQueue::Awaiter wait_for_capacity() { return destage_finished_.wait(); }
+  // Resumes when has_capacity() or is_out_of_space() may have changed.
+  WaitQueue::Awaiter wait_for_capacity(const std::shared_ptr<Hold>& hold);
 
   // Whether the last destage failed for lack of space.
   bool is_out_of_space() const { return is_out_of_space_; }
@@ -59,6 +59,7 @@ class Destager {
   size_t get_max_concurrency() const;
   void rank_entries(bool is_under_pressure, Instant now);
   Entry* take_best_entry(bool is_under_pressure, Instant now);
+  void wake_all_writes();
   void start_destages();
   Task<> run_destage(Entry& entry);
   Task<> run_timer();
@@ -74,7 +75,7 @@ class Destager {
   bool is_out_of_space_ = false;
   Instant next_pressure_scan_time_;
   std::array<Ranking, 2> rankings_;  // Without and with pressure.
-  WaitQueue destage_finished_;
+  std::vector<std::shared_ptr<Hold>> waiting_holds_;
   Callback start_callback_{[this] { start_destages(); }};
   TaskScope destages_;
   TaskScope timer_;

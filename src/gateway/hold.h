@@ -36,6 +36,7 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   std::optional<Version> final_version;
 
   bool is_destage_requested = false;  // The shard asks for the whole tail.
+  WaitQueue capacity_changed;         // See Destager::wait_for_capacity().
 
   struct {
     Version sent_version;  // Of the last entry that was sent in a commit.

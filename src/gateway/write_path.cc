@@ -55,7 +55,7 @@ Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
     } else if (!destager_.is_out_of_space()) {
       destager_.check_budgets(hold);
       const Instant start_time = get_time();
-      co_await destager_.wait_for_capacity();
+      co_await destager_.wait_for_capacity(write.hold);
       kBackpressureStage.add(get_time() - start_time);
       continue;
     }

@@ -16,8 +16,10 @@ using Names = std::vector<std::string>;
 
 constexpr Duration kDrainPollInterval = 500ms;
 
-// Longer than a node that has stopped still counts as up.
-constexpr Duration kStopDetectionTimeout = 5s;
+// The leader measures a node's timeout in timer steps, which are late if it is paused or lacks CPU
+// time. It runs a step between any two of these polls, so their count covers that timeout.
+constexpr Duration kStopPollInterval = 250ms;
+constexpr int kStopPollCount = 20;
 
 // The cluster group checks the hosts and racks of the active nodes. This adds what is volatile.
 Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names) {
@@ -148,15 +150,14 @@ Task<Result<Names>> remove_nodes(Context context, NodeSelection selection) {
   const auto may_be_stopping = [](const NodeInfo& node) {
     return node.is_up && (node.role != NodeRole::kStorage || node.state == NodeState::kRetired);
   };
-  const Instant wait_deadline =
-      std::min(get_time() + kStopDetectionTimeout, context.deadline - 2 * kDrainPollInterval);
-  while (true) {
+  for (int poll_count = 1;; ++poll_count) {
     CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
     CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kRoles));
-    if (get_time() >= wait_deadline || std::ranges::none_of(nodes, may_be_stopping)) {
+    if (poll_count == kStopPollCount || get_time() + 2 * kDrainPollInterval >= context.deadline ||
+        std::ranges::none_of(nodes, may_be_stopping)) {
       co_return co_await change_nodes(context, methods::kRemoveNodes, list_node_names(nodes));
     }
-    co_await sleep_for(kDrainPollInterval);
+    co_await sleep_for(kStopPollInterval);
   }
 }
 

@@ -3,7 +3,9 @@
 import socket
 import ssl
 import struct
+import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -231,3 +233,15 @@ def test_protocol_version_is_negotiated(cluster: Cluster) -> None:
     assert negotiate_version("caldera/2", "caldera/1") == "caldera/1"
     with pytest.raises(ssl.SSLError, match="no application protocol"):
         negotiate_version("caldera/2")
+
+
+def test_stopped_node_is_removed_after_a_pause_of_the_metadata_leader(start_cluster):
+    cluster = start_cluster(metadata_nodes=1, storage_nodes=11)
+    cluster.kill_nodes("worker-0")
+    with ThreadPoolExecutor() as executor:
+        removal = executor.submit(cluster.run, "node", "remove", "worker-0")
+        time.sleep(0.5)
+        cluster.pause_nodes("metadata-0")
+        time.sleep(6)  # Longer than the command waits for a running node.
+        cluster.resume_nodes("metadata-0")
+        removal.result()

@@ -133,12 +133,50 @@ Soaks on one busy machine, with the disks on a tmpfs. Only those after 7c957cd h
 | 6cb5bd1 | 22 | No | 34 | 313 | 695,330 |
 | a583de5 | 15 | Yes | 19 | 171 | 496,856 |
 
+## All features
+
+The soaks above had no shared attachments, writes to clones, storage drains, TLS for NBD or full disks.
+`--all-features` replaced `--operations`, and adds these checks:
+
+| Feature | Check |
+|---|---|
+| A shared attachment with 3 writers | No connection displaces another. A write of a lost connection may apply until the attachment is revoked, but one that got an error never replaces a later one. |
+| Full disks | `ENOSPC` is permitted only for requests that store data, and only from the time at which half of the raw space is used until the load writes again after a deletion. |
+| Clones and imported images | Each has its own history, which starts with what was read from its snapshot. |
+| `volume export`, `snapshot diff` | The file counts as a read of the snapshot. A difference has every block that reads differently. |
+| Drain | It is cancelled once, and ends with no referenced fragment. The node is then removed and joins again, under load. |
+| TLS | An invalid record fails the run, and does not count as a lost connection. |
+
+The volume that fills the cluster is not in the history: it has a hundred times the blocks of the
+others, and each has one value. Every acknowledged block is read back before its deletion. `ENOSPC`
+came at 82% to 83% of the raw space of 96 MiB disks.
+
+Three bugs were built into the executable, and one run of
+`test_all_features_overlap_with_a_crash_of_the_full_cluster` detected each: a small write that is
+acknowledged instead of getting `ENOSPC`, a difference without its zero ranges, and shared connections
+that displace each other.
+
+| Product | Seed | Rounds | Faults | Fills | Successful requests | `ENOSPC` | Result |
+|---|---|---|---|---|---|---|---|
+| 883ecb6 | 1 | 8 | 67 | 3 | 440,626 | 2,543 | Passed |
+| 883ecb6 | 2 | 8 | 73 | 4 | 387,690 | 1,980 | Passed |
+| 95ac76a | 3 | 7 | 59 | 6 | 361,443 | 3,660 | Passed |
+| 95ac76a | 4 | 4 | 48 | 1 | 193,989 | 291 | `node remove` failed in round 5 |
+
+Each run had 10 minutes on a tmpfs of an overloaded machine. `node remove` refused a stopped node as
+running. It waited 5 s by its own clock, but the leader counts 13 timer steps of 250 ms, so that its
+own pause does not count against the nodes, and this leader needed 5.8 s. The command now counts its
+polls, between which the leader runs at least one step. A test that pauses the leader fails without that.
+
+Several of the first rounds had a disk fault that chose only gateways and workers, which have no
+disk. Such a choice is now drawn again.
+
 ## Not covered
 
 - The VMs' power loss drops the page cache, but keeps direct writes and tears no 4 KiB block. Caldera
   uses direct I/O, so these runs cannot detect a missing sync. Only the simulated disk does.
-- The load has no shared attachments, writes to clones, storage drains, TLS for NBD or full disks, and
-  its volumes are 8 MiB. Other integration tests cover each of these without a recorded history.
+- The load has no block status, structured replies or atomic snapshots, and its volumes are 8 MiB. The
+  simulation and other integration tests cover these.
 - On separate machines the checker does not know when hosts are unreachable. P5 was checked there by
   comparing the stall with the time of the partition.
 

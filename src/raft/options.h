@@ -33,8 +33,8 @@ struct ReplicaOptions {
 };
 
 struct StoreOptions {
-  // All groups are checkpointed once the log has grown by this much, and by twice the size of the
-  // last checkpoint. It bounds the work of a restart.
+  // All groups are checkpointed once the log has grown by a random 75 to 100% of this, or of twice
+  // the size of the last checkpoint if that is more. It bounds the work of a restart.
   uint64_t checkpoint_interval_bytes = 64 * kMiB;
 
   uint32_t log_zone_size = 4 * kMiB;        // See wal::LogOptions.

@@ -46,18 +46,6 @@ wal::Checkpoint make_damage_checkpoint() {
   return {.header = header.SerializeAsString(), .blobs = std::vector<wal::Blob>(kBlobsPerGroup)};
 }
 
-wal::LogPosition get_next_checkpoint_position(const wal::Checkpoint& checkpoint,
-                                              const StoreOptions& options) {
-  uint64_t checkpoint_size = 0;
-  for (const wal::Blob& blob : checkpoint.blobs) {
-    for (const wal::BlobPart& part : blob) {
-      checkpoint_size += part.length;
-    }
-  }
-  return checkpoint.replay_position +
-         std::max(options.checkpoint_interval_bytes, 2 * checkpoint_size);
-}
-
 }  // namespace
 
 Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, StoreOptions options,
@@ -65,13 +53,15 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, Sto
   const wal::LogOptions log_options{.owner = wal::Owner::kMetadataServer,
                                     .zone_size = options.log_zone_size,
                                     .growth_reserve = options.disk_growth_reserve};
-  auto recovered = co_await recover(co_await wal::Log::open(disk, random, log_options), options);
+  auto recovered =
+      co_await recover(co_await wal::Log::open(disk, random, log_options), random, options);
   if (has_error(recovered, ErrorCode::kCorrupt) && wait_until_replicated) {
     log_error("raft_log_damaged: action=wait_for_other_replicas error={}", recovered.error());
     co_await wait_until_replicated();
     log_warning("raft_log_formatted: action=rejoin_as_empty");
     recovered = co_await recover(
-        co_await wal::Log::format(disk, random, log_options, make_damage_checkpoint()), options);
+        co_await wal::Log::format(disk, random, log_options, make_damage_checkpoint()), random,
+        options);
   }
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, std::move(recovered));
   store->tasks_.spawn(store->report_durable_writes());
@@ -80,9 +70,9 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, Sto
 }
 
 Task<Result<std::unique_ptr<Store>>> Store::recover(Result<std::unique_ptr<wal::Log>> log,
-                                                    StoreOptions options) {
+                                                    Random& random, StoreOptions options) {
   CO_ASSIGN_OR_RETURN(std::unique_ptr<wal::Log> opened_log, std::move(log));
-  std::unique_ptr<Store> store(new Store(std::move(opened_log), options));
+  std::unique_ptr<Store> store(new Store(std::move(opened_log), random, options));
   CO_RETURN_IF_ERROR(co_await store->load_checkpoint());
   CO_ASSIGN_OR_RETURN(const wal::ReplayOutcome outcome,
                       co_await store->log_->replay([&](wal::LogPosition, ByteSpan record) {
@@ -96,7 +86,7 @@ Task<Result<std::unique_ptr<Store>>> Store::recover(Result<std::unique_ptr<wal::
 
 Task<Status> Store::load_checkpoint() {
   const wal::Checkpoint& checkpoint = log_->get_checkpoint();
-  next_checkpoint_position_ = get_next_checkpoint_position(checkpoint, options_);
+  schedule_checkpoint();
   if (checkpoint.header.empty()) {
     co_return Status();
   }
@@ -171,6 +161,21 @@ Task<> Store::report_durable_writes() {
   }
 }
 
+// Replicas have nearly equal logs. Without the random factor they would all write their checkpoints
+// at the same time, and every quorum would be slow.
+void Store::schedule_checkpoint() {
+  const wal::Checkpoint& checkpoint = log_->get_checkpoint();
+  uint64_t checkpoint_size = 0;
+  for (const wal::Blob& blob : checkpoint.blobs) {
+    for (const wal::BlobPart& part : blob) {
+      checkpoint_size += part.length;
+    }
+  }
+  const uint64_t interval = std::max(options_.checkpoint_interval_bytes, 2 * checkpoint_size);
+  next_checkpoint_position_ =
+      checkpoint.replay_position + interval - random_.draw_below(interval / 4 + 1);
+}
+
 void Store::request_checkpoint() {
   is_checkpoint_requested_ = true;
   checkpoint_requested_.notify_all();
@@ -222,7 +227,7 @@ Task<Status> Store::write_checkpoint() {
   checkpoint.header = header.SerializeAsString();
   CO_RETURN_IF_ERROR(co_await log_->commit_checkpoint(std::move(checkpoint)));
 
-  next_checkpoint_position_ = get_next_checkpoint_position(log_->get_checkpoint(), options_);
+  schedule_checkpoint();
   for (StoreClient* client : clients) {
     client->complete_checkpoint();
   }

@@ -83,17 +83,19 @@ class Store {
     StoreClient* client;
   };
 
-  Store(std::unique_ptr<wal::Log> log, const StoreOptions& options)
-      : options_(options), log_(std::move(log)) {}
+  Store(std::unique_ptr<wal::Log> log, Random& random, const StoreOptions& options)
+      : random_(random), options_(options), log_(std::move(log)) {}
 
   static Task<Result<std::unique_ptr<Store>>> recover(Result<std::unique_ptr<wal::Log>> log,
-                                                      StoreOptions options);
+                                                      Random& random, StoreOptions options);
   Task<Status> load_checkpoint();
   Status replay_record(ByteSpan record);
   Task<> report_durable_writes();
+  void schedule_checkpoint();
   Task<> run_checkpoints();
   Task<Status> write_checkpoint();
 
+  Random& random_;
   StoreOptions options_;
   std::unique_ptr<wal::Log> log_;
   std::map<GroupId, GroupRecord> groups_;

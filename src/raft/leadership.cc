@@ -10,6 +10,10 @@ namespace {
 
 constexpr size_t kTypicalMemberCount = 8;
 
+// A commit is late after this multiple of the mean commit latency.
+constexpr int kLateCommitFactor = 3;
+constexpr int kLatencySmoothingFactor = 16;
+
 // Rounding makes the groups of one process send at the same instants, and so share messages.
 Instant get_next_multiple(Instant time, Duration interval) {
   return time - time.time_since_epoch() % interval + interval;
@@ -145,7 +149,11 @@ void Leadership::update_quorum_state(Instant now) {
   }
   if (has_new_commit || round > confirmed_read_round_) {
     confirmed_read_round_ = std::max(confirmed_read_round_, round);
-    stall_start_.reset();
+    if (const std::optional<Instant> start_time = std::exchange(stall_start_, std::nullopt)) {
+      // The limit keeps one stall from delaying the reaction to the next.
+      const Duration latency = std::min(now - *start_time, get_eager_timeout());
+      mean_commit_latency_ += (latency - mean_commit_latency_) / kLatencySmoothingFactor;
+    }
     select_eager_followers();
   }
   for (FollowerProgress& follower : followers_) {
@@ -176,6 +184,11 @@ void Leadership::select_eager_followers() {
   }
 }
 
+Duration Leadership::get_eager_timeout() const {
+  return std::max(state_.options.eager_replication_timeout,
+                  kLateCommitFactor * mean_commit_latency_);
+}
+
 Instant Leadership::get_send_time(const FollowerProgress& follower) const {
   const ReplicaOptions& options = state_.options;
   const bool has_entries = follower.can_send_entries(state_);
@@ -194,8 +207,7 @@ Instant Leadership::get_send_time(const FollowerProgress& follower) const {
     send_time = std::min(send_time,
                          get_next_multiple(follower.send_time, options.lazy_replication_interval));
   }
-  return stall_start_ ? std::min(send_time, *stall_start_ + options.eager_replication_timeout)
-                      : send_time;
+  return stall_start_ ? std::min(send_time, *stall_start_ + get_eager_timeout()) : send_time;
 }
 
 void Leadership::advance_replication(Instant now, std::vector<Envelope>& messages) {

@@ -66,6 +66,7 @@ class Leadership {
   uint64_t get_min_commit_index() const;
   void update_quorum_state(Instant now);
   void select_eager_followers();
+  Duration get_eager_timeout() const;
   Instant get_send_time(const FollowerProgress& follower) const;
   Instant get_quorum_deadline() const { return quorum_time_ + 2 * state_.options.election_timeout; }
 
@@ -93,6 +94,7 @@ class Leadership {
   Instant quorum_time_;  // When a quorum last answered.
   // Since when entries or a read round have been waiting without progress.
   std::optional<Instant> stall_start_;
+  Duration mean_commit_latency_{};  // An exponential moving average of those waits.
   std::optional<Transfer> transfer_;
 };
 

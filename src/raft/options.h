@@ -23,7 +23,8 @@ struct ReplicaOptions {
   // every entry to every follower at once.
   Duration lazy_replication_interval = 20ms;
 
-  // An entry that stays uncommitted for this long is sent to every follower.
+  // An entry that stays uncommitted for this long, and for three times the mean commit latency, is
+  // sent to every follower.
   Duration eager_replication_timeout = 3ms;
 
   uint64_t max_append_bytes = 512 * kKiB;      // For one message.

@@ -58,6 +58,21 @@ TEST_F(RaftReplication, LazyFollowersReplaceEagerOnesThatAreLate) {
   EXPECT_TRUE(cluster.is_committed("b"));
 }
 
+TEST_F(RaftReplication, LazyFollowersStayLazyWhenEveryCommitIsSlow) {
+  constexpr size_t kCommitCount = 200;
+  size_t packet_count = 0;
+  cluster.set_filter([&](const Packet&) { return ++packet_count > 0; });
+  for (size_t index = 0; index < kCommitCount; ++index) {
+    ASSERT_TRUE(get_leadership().propose(std::to_string(index)));
+    cluster.process_output(0);
+    cluster.advance_time(ReplicaOptions().eager_replication_timeout);
+    cluster.process_output(0);
+    cluster.exchange_packets();
+  }
+  // A commit takes 6 packets with three followers, and 12 with all.
+  EXPECT_LT(packet_count, 8 * kCommitCount);
+}
+
 TEST_F(RaftReplication, LeaderSendsEntriesBeforeItsOwnWriteIsDurable) {
   ASSERT_TRUE(get_leadership().propose("a"));
   cluster.process_output(0);

@@ -1,2 +1,5 @@
 add_executable(rpc_benchmark EXCLUDE_FROM_ALL rpc_benchmark.cc)
 target_link_libraries(rpc_benchmark PRIVATE caldera_rpc)
+
+add_executable(write_floor EXCLUDE_FROM_ALL write_floor.cc)
+target_link_libraries(write_floor PRIVATE caldera_runtime)

@@ -7,10 +7,11 @@
 
 // Options of jemalloc. By default it returns each freed block of 8 MiB or more to the kernel at
 // once, gives each 4 KiB block a slab of its own, and keeps no socket buffer in a thread's cache.
+// It also trims that cache after every 64 KiB of allocations, which is once for each message.
 extern "C" {
 const char* malloc_conf =
     "oversize_threshold:0,slab_sizes:4096-4096:32,tcache_max:131072,background_thread:true,"
-    "max_background_threads:1";
+    "max_background_threads:1,tcache_gc_incr_bytes:4194304";
 }
 
 namespace caldera {
@@ -20,9 +21,12 @@ Buffer Buffer::allocate(size_t size) {
   if (size == 0) {
     return buffer;
   }
-  void* memory = size < kIoAlignment
-                     ? std::malloc(size)
-                     : std::aligned_alloc(kIoAlignment, round_up(size, kIoAlignment));
+  if (size < kIoAlignment) {  // The bytes follow the Allocation, whose `memory` is null.
+    buffer.owner_ = new (operator new(sizeof(Allocation) + size)) Allocation{.reference_count = 1};
+    buffer.bytes_ = {reinterpret_cast<std::byte*>(buffer.owner_ + 1), size};
+    return buffer;
+  }
+  void* memory = std::aligned_alloc(kIoAlignment, round_up(size, kIoAlignment));
   CALDERA_ASSERT(memory != nullptr);
   buffer.owner_ = new Allocation{.reference_count = 1, .memory = memory};
   buffer.bytes_ = {static_cast<std::byte*>(memory), size};
@@ -42,8 +46,10 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 }
 
 void Buffer::free_allocation(Allocation* allocation) {
-  std::free(allocation->memory);
-  delete allocation;
+  if (allocation->memory != nullptr) {  // jemalloc handles a null pointer on its slow path.
+    std::free(allocation->memory);
+  }
+  operator delete(allocation);
 }
 
 size_t get_total_size(const BufferChain& chain) {

@@ -11,10 +11,16 @@ namespace {
 
 constexpr size_t kMaxConcurrentObjectReads = 64;
 
-// Larger reads are scans, which would only displace the cache's contents.
+// Larger reads are scans, which would only displace the cache's contents. Scans do not search it
+// either, because each hit would split a disk read in two.
 constexpr size_t kMaxCachedReadBlockCount = 32;
 // Other clones are likely to read the same inherited blocks, as when guests boot with readahead.
 constexpr size_t kMaxSharedReadBlockCount = 256;
+
+bool is_cacheable(const Location& location, size_t read_block_count) {
+  return read_block_count <=
+         (location.ancestor_depth > 0 ? kMaxSharedReadBlockCount : kMaxCachedReadBlockCount);
+}
 
 }  // namespace
 
@@ -31,9 +37,10 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
   boost::container::small_vector<Miss, 1> misses;
   Buffer* output = blocks.data();
   for (const Location& location : locations) {
+    const bool uses_cache = is_cacheable(location, block_count);
     for (uint32_t index = 0; index < location.entry.block_count; ++index, ++output) {
       const Miss block{&location, location.entry.object_offset + index, output};
-      if (*output = find_block(block); output->empty()) {
+      if (*output = find_block(block, uses_cache); output->empty()) {
         misses.push_back(block);
       }
     }
@@ -43,9 +50,10 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
   }
 
   const CacheKey first_key = misses.front().get_key();
-  const bool is_shared = priority == ReadPriority::kForeground &&
-                         misses.front().location->ancestor_depth > 0 &&
-                         block_count <= kMaxSharedReadBlockCount;
+  const Location& first_location = *misses.front().location;
+  const bool fills_cache =
+      priority == ReadPriority::kForeground && is_cacheable(first_location, block_count);
+  const bool is_shared = fills_cache && first_location.ancestor_depth > 0;
   const bool is_first_reader = is_shared && shared_reads_.insert(first_key).second;
   const ScopeExit end_shared_read([&] {
     if (is_first_reader) {
@@ -58,7 +66,7 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
       co_await shared_read_ended_.wait();
     }
     const auto cached = std::ranges::remove_if(
-        misses, [&](const Miss& miss) { return !(*miss.output = find_block(miss)).empty(); });
+        misses, [&](const Miss& miss) { return !(*miss.output = find_block(miss, true)).empty(); });
     misses.erase(cached.begin(), cached.end());
   }
 
@@ -82,8 +90,7 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
   co_await reads.join();
   CO_RETURN_IF_ERROR(status);
 
-  if (is_shared ||
-      (priority == ReadPriority::kForeground && block_count <= kMaxCachedReadBlockCount)) {
+  if (fills_cache) {
     for (const Miss& miss : misses) {
       // The copy releases the response that the block is a slice of.
       cache_.insert(miss.get_key(), Buffer::copy_from(miss.output->get_bytes()));
@@ -92,22 +99,29 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
   co_return blocks;
 }
 
-Buffer BlockFetcher::find_block(const Miss& block) {
+Buffer BlockFetcher::find_block(const Miss& block, bool uses_cache) {
   if (block.location->entry.kind == EntryKind::kZero) {
     return zero_block_;
   }
   if (!block.location->data.empty()) {
     return block.location->data;
   }
-  const Buffer* cached = cache_.find(block.get_key());
+  const Buffer* cached = uses_cache ? cache_.find(block.get_key()) : nullptr;
   return cached == nullptr ? Buffer() : *cached;
 }
 
 Task<> BlockFetcher::read_object(std::span<const Miss> misses, ReadPriority priority,
                                  Status& status) {
-  const bool is_segment = misses.front().location->entry.kind == EntryKind::kJournal;
-  auto blocks =
-      co_await (is_segment ? read_segment(misses, priority) : read_chunk(misses, priority));
+  const Location& location = *misses.front().location;
+  Result<std::vector<Buffer>> blocks;
+  if (location.entry.kind == EntryKind::kJournal) {
+    blocks = co_await reader_.read_segment(location.shard, *location.segment,
+                                           list_journal_blocks(misses), priority);
+  } else {
+    const BlockSpanList spans = list_spans(misses);
+    blocks = co_await reader_.read_chunk(location.shard, *location.chunk,
+                                         {spans.data(), spans.size()}, priority);
+  }
   if (!blocks) {
     status = std::unexpected(std::move(blocks.error()));
     co_return;
@@ -117,20 +131,17 @@ Task<> BlockFetcher::read_object(std::span<const Miss> misses, ReadPriority prio
   }
 }
 
-Task<Result<std::vector<Buffer>>> BlockFetcher::read_segment(std::span<const Miss> misses,
-                                                             ReadPriority priority) {
+std::vector<JournalBlock> BlockFetcher::list_journal_blocks(std::span<const Miss> misses) {
   std::vector<JournalBlock> blocks;
   blocks.reserve(misses.size());
   for (const Miss& miss : misses) {
     blocks.push_back({miss.object_offset, miss.location->entry.checksum});
   }
-  const Location& location = *misses.front().location;
-  co_return co_await reader_.read_segment(location.shard, *location.segment, blocks, priority);
+  return blocks;
 }
 
-Task<Result<std::vector<Buffer>>> BlockFetcher::read_chunk(std::span<const Miss> misses,
-                                                           ReadPriority priority) {
-  boost::container::small_vector<BlockSpan, 1> spans;
+BlockFetcher::BlockSpanList BlockFetcher::list_spans(std::span<const Miss> misses) {
+  BlockSpanList spans;
   for (const Miss& miss : misses) {
     if (spans.empty() ||
         spans.back().first_block + spans.back().block_count != miss.object_offset) {
@@ -138,9 +149,7 @@ Task<Result<std::vector<Buffer>>> BlockFetcher::read_chunk(std::span<const Miss>
     }
     ++spans.back().block_count;
   }
-  const Location& location = *misses.front().location;
-  co_return co_await reader_.read_chunk(location.shard, *location.chunk,
-                                        {spans.data(), spans.size()}, priority);
+  return spans;
 }
 
 }  // namespace caldera

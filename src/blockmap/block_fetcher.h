@@ -43,11 +43,13 @@ class BlockFetcher {
     CacheKey get_key() const { return {location->entry.object, location->shard, object_offset}; }
   };
 
-  Buffer find_block(const Miss& block);
+  using BlockSpanList = boost::container::small_vector<BlockSpan, 1>;
+
+  // Returns an empty Buffer unless the block is in memory.
+  Buffer find_block(const Miss& block, bool uses_cache);
   Task<> read_object(std::span<const Miss> misses, ReadPriority priority, Status& status);
-  Task<Result<std::vector<Buffer>>> read_segment(std::span<const Miss> misses,
-                                                 ReadPriority priority);
-  Task<Result<std::vector<Buffer>>> read_chunk(std::span<const Miss> misses, ReadPriority priority);
+  static std::vector<JournalBlock> list_journal_blocks(std::span<const Miss> misses);
+  static BlockSpanList list_spans(std::span<const Miss> misses);
 
   BlockReader& reader_;
   LruCache<CacheKey, Buffer> cache_;

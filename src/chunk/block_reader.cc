@@ -13,10 +13,10 @@ const StageHistogram kChunkReadStage("chunk_read");
 
 constexpr size_t kMaxCellsPerRead = 128;
 
-// Rows of one data fragment.
+// The same rows of consecutive data fragments.
 struct RowRequest {
   StripeRequest stripe;
-  uint32_t fragment_index;
+  FragmentMask fragments;
 };
 using RowRequestList = boost::container::small_vector<RowRequest, 1>;
 
@@ -55,14 +55,29 @@ RowRequestList split_spans(const StripeRequest& prototype, std::span<const Block
   RowRequestList requests;
   for (const BlockSpan& span : spans) {
     for (uint32_t block = span.first_block; block < span.first_block + span.block_count; ++block) {
-      if (requests.empty() || requests.back().fragment_index != block / row_count ||
+      const FragmentMask fragment = to_fragment_mask(block / row_count);
+      if (requests.empty() || requests.back().fragments != fragment ||
           requests.back().stripe.length == kMaxRowsPerRead * kRowSize) {
-        requests.push_back({prototype, block / row_count});
+        requests.push_back({prototype, fragment});
       }
       requests.back().stripe.add_range(block % row_count * kRowSize, kRowSize);
     }
   }
   return requests;
+}
+
+// Joins adjacent requests for the same rows, so that a reconstruction reuses their fragments.
+void merge_requests(RowRequestList& requests) {
+  const auto is_same_range = [](ByteRange left, ByteRange right) {
+    return left.offset == right.offset && left.length == right.length;
+  };
+  for (size_t index = requests.size(); index-- > 1;) {
+    if (std::ranges::equal(requests[index - 1].stripe.ranges, requests[index].stripe.ranges,
+                           is_same_range)) {
+      requests[index - 1].fragments |= requests[index].fragments;
+      requests.erase(requests.nth(index));
+    }
+  }
 }
 
 // Decodes the block whose cells are at `offset` of `sources`, and returns whether it is intact.
@@ -102,21 +117,23 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_chunk(ShardId shard, const C
                                                           std::span<const BlockSpan> spans,
                                                           ReadPriority priority) {
   CO_ASSIGN_OR_RETURN(const size_t block_count, validate_spans(chunk, spans));
-  const RowRequestList requests = split_spans({.shard = shard,
-                                               .chunk = &chunk,
-                                               .priority = priority,
-                                               .concurrent_bytes = block_count * kRowSize},
-                                              spans);
+  RowRequestList requests = split_spans({.shard = shard,
+                                         .chunk = &chunk,
+                                         .priority = priority,
+                                         .concurrent_bytes = block_count * kRowSize},
+                                        spans);
+  merge_requests(requests);
   std::vector<Buffer> blocks(block_count);
   if (requests.size() == 1) {
-    CO_RETURN_IF_ERROR(co_await read_rows(requests[0].stripe, requests[0].fragment_index, blocks));
+    CO_RETURN_IF_ERROR(co_await read_rows(requests[0].stripe, requests[0].fragments, blocks));
     co_return blocks;
   }
   std::vector<Task<Status>> reads;
   std::span<Buffer> output = blocks;
   for (const RowRequest& request : requests) {
-    const size_t row_count = request.stripe.length / kRowSize;
-    reads.push_back(read_rows(request.stripe, request.fragment_index, output.first(row_count)));
+    const size_t row_count =
+        size_t{request.stripe.length} / kRowSize * count_fragments(request.fragments);
+    reads.push_back(read_rows(request.stripe, request.fragments, output.first(row_count)));
     output = output.subspan(row_count);
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(reads)));
@@ -142,9 +159,8 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_segment(ShardId shard, const
   co_return output;
 }
 
-Task<Status> BlockReader::read_rows(const StripeRequest& request, uint32_t fragment_index,
+Task<Status> BlockReader::read_rows(const StripeRequest& request, FragmentMask required,
                                     std::span<Buffer> output) {
-  const FragmentMask required = to_fragment_mask(fragment_index);
   const Instant start_time = get_time();
   Result<StripeData> data = co_await stripes_.read_sufficient(request, required);
   if (request.priority == ReadPriority::kForeground) {
@@ -154,8 +170,11 @@ Task<Status> BlockReader::read_rows(const StripeRequest& request, uint32_t fragm
     co_return std::unexpected(std::move(data.error()));
   }
   reconstruct_rows(request, *data, required);
-  for (size_t row = 0; row < output.size(); ++row) {
-    output[row] = data->buffers[fragment_index].get_slice(row * kRowSize, kBlockSize);
+  auto block = output.begin();
+  for (const uint32_t index : list_fragments(required)) {
+    for (size_t offset = 0; offset < request.length; offset += kRowSize) {
+      *block++ = data->buffers[index].get_slice(offset, kBlockSize);
+    }
   }
   co_return Status();
 }

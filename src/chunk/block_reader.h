@@ -46,8 +46,8 @@ class BlockReader {
   StripeReader& get_stripe_reader() { return stripes_; }
 
  private:
-  // These read one storage request's worth of blocks into `output`.
-  Task<Status> read_rows(const StripeRequest& request, uint32_t fragment_index,
+  // These read the blocks of one StripeRequest into `output`.
+  Task<Status> read_rows(const StripeRequest& request, FragmentMask required,
                          std::span<Buffer> output);
   Task<Status> read_cells(StripeRequest request, std::span<const JournalBlock> blocks,
                           std::span<Buffer> output);

@@ -99,6 +99,14 @@ TEST(BlockReaderTest, SplitsLargeReads) {
   EXPECT_TRUE(fixture.read_chunk(chunk));
 }
 
+TEST(BlockReaderTest, ReconstructionReusesTheOtherFragmentsOfTheRead) {
+  ObjectIoFixture fixture(256);
+  Chunk chunk = fixture.write_chunk().value().chunk;
+  chunk.missing_fragments = to_fragment_mask(1) | to_fragment_mask(6);
+  EXPECT_TRUE(fixture.read_chunk(chunk));
+  EXPECT_EQ(fixture.get_read_count(), kDataFragmentCount);
+}
+
 class SegmentReadTest : public testing::Test, public ObjectIoFixture {
  protected:
   SegmentReadTest() : ObjectIoFixture(150) {}

@@ -10,10 +10,10 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 
 // A live server sends a frame within kHeartbeatDelay of receiving a request.
-constexpr Duration kSilenceTimeout = 1500ms;
+constexpr Duration kResponseTimeout = 1500ms;
 
-// Replaces kSilenceTimeout for the first frame. A TLS handshake takes milliseconds of CPU time, and
-// a restarted server has one to perform for each of its clients.
+// Replaces kResponseTimeout for the first frame. A TLS handshake takes milliseconds of CPU time,
+// and a restarted server has one to perform for each of its clients.
 constexpr Duration kHandshakeTimeout = 4s;
 
 constexpr Duration kReconnectBackoff = 20ms;
@@ -52,13 +52,13 @@ void ClientConnection::Call::set_result(Result<IncomingFrame> result) {
 
 ClientConnection::ClientConnection(Address address)
     : address_(std::move(address)),
-      silence_timer_([this] { close_connection(stream_ ? "no response" : "connect timeout"); }),
+      response_timer_([this] { close_connection(stream_ ? "no response" : "connect timeout"); }),
       idle_timer_([this] { check_idle(); }) {}
 
 ClientConnection::~ClientConnection() { close_connection("the client was destroyed"); }
 
 Task<> ClientConnection::run(Network& network) {
-  silence_timer_.schedule_at(get_time() + kConnectTimeout);
+  response_timer_.schedule_at(get_time() + kConnectTimeout);
   idle_timer_.schedule_at(get_time() + kIdleCheckInterval);
   TaskScope scope;
   scope.spawn(connect_and_read(network));
@@ -95,7 +95,7 @@ Task<> ClientConnection::connect_and_read(Network& network) {
     co_return;
   }
   stream_ = *std::move(stream);
-  silence_timer_.cancel();
+  response_timer_.cancel();
   TaskScope writer;
   writer.spawn(write_queued_requests());
   const Status status = co_await read_replies();
@@ -108,12 +108,15 @@ Task<Status> ClientConnection::read_replies() {
   while (true) {
     CO_ASSIGN_OR_RETURN(std::optional<IncomingFrame> frame, reader.read_frame());
     if (reader.take_progress()) {
-      silence_timer_.cancel();
+      response_timer_.cancel();
     }
     if (frame) {
       has_received_frame_ = true;
       CO_RETURN_IF_ERROR(complete_call(*std::move(frame)));
     } else {
+      if (reader.is_inside_frame()) {
+        expect_response();
+      }
       co_await stream_->wait_readable();
     }
   }
@@ -179,9 +182,9 @@ void ClientConnection::enqueue_request(QueuedRequest& request) {
 
 void ClientConnection::expect_response() {
   was_used_since_idle_check_ = true;
-  if (!silence_timer_.is_pending()) {
-    silence_timer_.schedule_at(get_time() +
-                               (has_received_frame_ ? kSilenceTimeout : kHandshakeTimeout));
+  if (!response_timer_.is_pending()) {
+    response_timer_.schedule_at(get_time() +
+                                (has_received_frame_ ? kResponseTimeout : kHandshakeTimeout));
   }
 }
 

@@ -71,7 +71,7 @@ class ClientConnection {
   bool try_write(OutgoingFrame& request);
   void enqueue_request(QueuedRequest& request);
 
-  // Starts the silence timer, unless it is running.
+  // Starts the response timer, unless it is running.
   void expect_response();
   void check_idle();
   void close_connection(std::string_view reason);
@@ -88,7 +88,7 @@ class ClientConnection {
   bool was_used_since_idle_check_ = false;
   WaitQueue queue_changed_;
   WaitQueue closed_;
-  Callback silence_timer_;
+  Callback response_timer_;
   Callback idle_timer_;
 };
 

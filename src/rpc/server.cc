@@ -46,9 +46,7 @@ void IncomingCall::send_response(const google::protobuf::MessageLite& body, Buff
   frame ? connection_.send_reply(request_id_, *std::move(frame)) : send_error(frame.error());
 }
 
-void IncomingCall::send_error(const Error& error) {
-  connection_.send_reply(request_id_, encode_error_frame(request_id_, error));
-}
+void IncomingCall::send_error(const Error& error) { connection_.send_error(request_id_, error); }
 
 Server::Server(Runtime runtime, ServerOptions options)
     : state_(new ServerState{.network = runtime.network,

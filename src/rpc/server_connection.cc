@@ -39,6 +39,10 @@ void ServerConnection::send_reply(uint64_t request_id, OutgoingFrame frame) {
   }
 }
 
+void ServerConnection::send_error(uint64_t request_id, const Error& error) {
+  send_reply(request_id, encode_error_frame(request_id, error));
+}
+
 Task<> ServerConnection::read_until_failure() { close_stream((co_await read_requests()).error()); }
 
 Task<Status> ServerConnection::read_requests() {
@@ -82,12 +86,10 @@ Task<Status> ServerConnection::read_requests() {
 }
 
 Task<> ServerConnection::wait_for_input() {
-  if (reader_.take_progress()) {
-    schedule_heartbeat();
-  }
+  acknowledge_input();
   const ServerOptions& options = server_.options;
   const Duration timeout = reader_.is_inside_frame() ? options.stall_timeout : options.idle_timeout;
-  timeout_timer_.schedule_at(has_received_header_ ? get_time() + timeout : handshake_deadline_);
+  set_deadline(has_received_header_ ? get_time() + timeout : handshake_deadline_);
   return stream_->wait_readable();
 }
 
@@ -97,7 +99,7 @@ Task<> ServerConnection::wait_for_output_space() {
   const size_t limit = server_.options.max_queued_response_bytes;
   // The wait proceeds in steps, so that only a client that stops reading times out.
   for (size_t queued_bytes = stream_->get_queued_bytes(); queued_bytes > limit;) {
-    timeout_timer_.schedule_at(get_time() + server_.options.stall_timeout);
+    set_deadline(get_time() + server_.options.stall_timeout);
     const size_t target = queued_bytes - std::min(queued_bytes - limit, 1 * kMiB);
     co_await stream_->wait_writable(target);
     const size_t previous_bytes = std::exchange(queued_bytes, stream_->get_queued_bytes());
@@ -126,24 +128,23 @@ Task<Status> ServerConnection::reject_request() {
   }
   CO_RETURN_IF_ERROR(std::move(is_skipped));
   kRequestsRejected.add();
-  const auto busy = make_error(ErrorCode::kOverloaded,
-                               "RPC server is overloaded: method_id={} request_size={} "
-                               "running_request_count={}",
-                               header.method_id, header.get_content_size(), handlers_.size());
-  send_reply(header.request_id, encode_error_frame(header.request_id, busy.error()));
+  send_error(header.request_id,
+             make_error(ErrorCode::kOverloaded,
+                        "RPC server is overloaded: method_id={} request_size={} "
+                        "running_request_count={}",
+                        header.method_id, header.get_content_size(), handlers_.size())
+                 .error());
   co_return Status();
 }
 
 void ServerConnection::dispatch_request(IncomingFrame frame, Semaphore::Permit permit) {
   const FrameHeader& header = frame.header;
-  if (reader_.take_progress()) {
-    schedule_heartbeat();
-  }
+  acknowledge_input();
   const auto handler = server_.handlers.find(header.method_id);
   if (handler == server_.handlers.end()) {
-    const auto unknown =
-        make_error(ErrorCode::kUnsupported, "RPC server has no method_id {}", header.method_id);
-    send_reply(header.request_id, encode_error_frame(header.request_id, unknown.error()));
+    send_error(header.request_id, make_error(ErrorCode::kUnsupported,
+                                             "RPC server has no method_id {}", header.method_id)
+                                      .error());
     return;
   }
   handlers_.spawn(run_handler(handler->second, std::move(frame), std::move(permit)));
@@ -154,6 +155,12 @@ Task<> ServerConnection::run_handler(UntypedHandler& handler, IncomingFrame fram
   IncomingCall call(*this, frame.header.request_id, std::move(frame.body),
                     std::move(frame.payload));
   co_await handler(call);
+}
+
+void ServerConnection::acknowledge_input() {
+  if (reader_.take_progress()) {
+    schedule_heartbeat();
+  }
 }
 
 void ServerConnection::schedule_heartbeat() {
@@ -174,10 +181,15 @@ void ServerConnection::send_frame(OutgoingFrame frame) {
   }
 }
 
+void ServerConnection::set_deadline(Instant deadline) {
+  timeout_timer_.cancel();  // It is already in the run queue if it expired while the loop stalled.
+  timeout_timer_.schedule_at(deadline);
+}
+
 void ServerConnection::handle_timeout() {
   const bool is_between_frames = has_received_header_ && !is_paused_ && !reader_.is_inside_frame();
   if (is_between_frames && (std::exchange(has_sent_since_timeout_, false) || !handlers_.empty())) {
-    timeout_timer_.schedule_at(get_time() + server_.options.idle_timeout);
+    set_deadline(get_time() + server_.options.idle_timeout);
     return;
   }
   close_stream({ErrorCode::kTimeout, is_between_frames ? "idle timeout" : "transfer timeout"});

@@ -30,8 +30,9 @@ class ServerConnection {
   // Finishes once the Stream has closed and all handlers have returned.
   Task<> serve();
 
-  // Has no effect for kNotificationId, or after the Stream has closed.
+  // These have no effect for kNotificationId, or after the Stream has closed.
   void send_reply(uint64_t request_id, OutgoingFrame frame);
+  void send_error(uint64_t request_id, const Error& error);
 
  private:
   Task<> read_until_failure();
@@ -46,8 +47,11 @@ class ServerConnection {
   void dispatch_request(IncomingFrame frame, Semaphore::Permit permit);
   Task<> run_handler(UntypedHandler& handler, IncomingFrame frame, Semaphore::Permit permit);
 
+  // Schedules a heartbeat if bytes have arrived since the previous call.
+  void acknowledge_input();
   void schedule_heartbeat();
   void send_frame(OutgoingFrame frame);
+  void set_deadline(Instant deadline);
   void handle_timeout();
   void close_stream(const Error& reason);
 

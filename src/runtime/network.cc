@@ -24,15 +24,17 @@ Result<Address> parse_address(std::string_view text) {
     return Address{.host = std::string(text)};
   }
   const size_t separator = text.rfind(':');
-  if (separator != std::string_view::npos && separator > 0) {
+  if (separator != std::string_view::npos) {
     std::string_view host = text.substr(0, separator);
-    if (host.starts_with('[') && host.ends_with(']')) {
+    const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+    if (has_brackets) {
       host = host.substr(1, host.size() - 2);
     }
     Address address{.host = std::string(host)};
     const auto [end, error] =
         std::from_chars(text.begin() + separator + 1, text.end(), address.port);
-    if (error == std::errc() && end == text.end()) {
+    if (error == std::errc() && end == text.end() && !host.empty() &&
+        (has_brackets || !host.contains(':'))) {
       return address;
     }
   }

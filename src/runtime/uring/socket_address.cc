@@ -57,7 +57,7 @@ Result<SocketAddressList> resolve_address_blocking(const Address& address) {
   return look_up_address(address, 0);
 }
 
-Address describe_socket_address(const SocketAddress& address) {
+Address convert_to_address(const SocketAddress& address) {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{"0"};
   ::getnameinfo(address.get_pointer(), address.length, host.data(), host.size(), port.data(),

@@ -31,7 +31,7 @@ Result<SocketAddressList> convert_numeric_address(const Address& address);
 Result<SocketAddressList> resolve_address_blocking(const Address& address);
 
 // Returns the numeric form of an IP socket address.
-Address describe_socket_address(const SocketAddress& address);
+Address convert_to_address(const SocketAddress& address);
 
 // Resolves host names without blocking the loop. Concurrent requests for one address share a
 // lookup, which outlives their cancellation, and whose result is reused for a short time.

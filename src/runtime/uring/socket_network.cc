@@ -53,7 +53,7 @@ bool is_connected_to_itself(const FileDescriptor& socket, const SocketAddress& t
   SocketAddress local;
   return target.get_family() != AF_UNIX &&
          ::getsockname(socket.get_value(), local.get_pointer(), &local.length) == 0 &&
-         describe_socket_address(local) == describe_socket_address(target);
+         convert_to_address(local) == convert_to_address(target);
 }
 
 class SocketListener final : public Listener {
@@ -79,7 +79,7 @@ class SocketListener final : public Listener {
       if (socket.is_open()) {
         co_return std::make_unique<SocketStream>(
             ring_, std::move(socket),
-            format_address(address_.is_unix_socket() ? address_ : describe_socket_address(peer)));
+            format_address(address_.is_unix_socket() ? address_ : convert_to_address(peer)));
       }
       if (errno != EAGAIN && errno != ECONNABORTED) {
         co_return make_system_error(errno, "accept connection");
@@ -113,7 +113,7 @@ Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address) 
     const int error_number = errno;
     return make_system_error(error_number, fmt::format("listen on {}", address));
   }
-  const uint16_t port = address.is_unix_socket() ? 0 : describe_socket_address(local).port;
+  const uint16_t port = address.is_unix_socket() ? 0 : convert_to_address(local).port;
   return std::make_unique<SocketListener>(ring_, std::move(socket), Address{address.host, port});
 }
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "rpc/builtin_methods.h"
+#include "rpc/frame.h"
 #include "support/simulator.h"
 #include "unit/rpc/test_methods.h"
 
@@ -131,7 +132,7 @@ TEST_F(RpcTest, DoesNotSendRequestThatWasCancelledWhileQueued) {
   EXPECT_THAT(started_codes, testing::ElementsAre(6));
 }
 
-TEST_F(RpcTest, LongPollOutlastsSilenceAndIdleTimeouts) {
+TEST_F(RpcTest, LongPollOutlastsResponseAndIdleTimeouts) {
   start_server();
   EXPECT_TRUE(user.run(start_call(kSleep, 300'000, 0, 6min)));
 }
@@ -175,6 +176,18 @@ TEST_F(RpcTest, DetectsPartitionAndRecovers) {
   EXPECT_LT(simulator.get_time(), Instant(3s));
   simulator.get_links().heal();
   EXPECT_TRUE(call_echo());
+}
+
+TEST_F(RpcTest, DetectsPartitionInsideAResponse) {
+  start_server();
+  spawn_call(start_call(kEcho, 1, 8 * kMiB, 1min));
+  while (simulator.get_links().get_sent_bytes() < 10 * kMiB) {
+    simulator.run_for(100us);
+  }
+  simulator.get_links().isolate_host("node");
+  simulator.run_for(5s);
+  ASSERT_TRUE(responses[0]);
+  EXPECT_TRUE(has_error(*responses[0], ErrorCode::kUnavailable));
 }
 
 TEST_F(RpcTest, RejectsRequestsAboveCountLimit) {
@@ -223,6 +236,25 @@ TEST_F(RpcTest, SilentConnectionLosesItsSlotAtHandshakeTimeout) {
   EXPECT_TRUE(has_error(call_echo(), ErrorCode::kUnavailable));
   simulator.run_for(6s);
   EXPECT_TRUE(call_echo());
+}
+
+TEST_F(RpcTest, InputDuringAServerPausePostponesTheTimeout) {
+  start_server();
+  auto& stream = user.create<std::unique_ptr<Stream>>(
+      user.run(user.get_runtime().network.connect(node.get_address())).value());
+  const Buffer frame = encode_frame({.method_id = kRecord.id}, make_message(7))->header_and_body;
+  const auto send_bytes = [&](size_t offset, size_t length) {
+    user.execute([&] { stream->write(frame.get_slice(offset, length)); });
+    simulator.run_for(1s);
+  };
+  send_bytes(0, sizeof(FrameHeader));
+  node.pause();
+  send_bytes(sizeof(FrameHeader), 1);
+  simulator.run_for(ServerOptions().stall_timeout);
+  node.resume();
+  simulator.run_for(1s);
+  send_bytes(sizeof(FrameHeader) + 1, 1);
+  EXPECT_THAT(started_codes, testing::ElementsAre(7));
 }
 
 TEST_F(RpcTest, ClientClosesIdleConnection) {

@@ -39,6 +39,13 @@ class SocketTest : public testing::Test {
   std::unique_ptr<Listener> listener = network.listen({"127.0.0.1", 0}).value();
 };
 
+TEST(AddressTest, RequiresAHostAndBracketsAroundIpv6) {
+  EXPECT_EQ(parse_address("[::1]:80").value(), (Address{"::1", 80}));
+  for (const char* text : {"::1", "fe80::1:7500", "[]:80", ":80", "host", "host:65536"}) {
+    EXPECT_TRUE(has_error(parse_address(text), ErrorCode::kInvalidArgument)) << text;
+  }
+}
+
 TEST_F(SocketTest, UsesSourceHost) {
   EXPECT_TRUE(connect_pair().server->get_peer_name().starts_with("127.0.0.9:"));
 }

@@ -1,4 +1,4 @@
-# Batches are not paced by a timer
+# When a batch starts
 
 ## Problem
 
@@ -56,3 +56,17 @@ more, but a default cannot know which cores are free; an operator can set `CPUAf
 
 An unaligned write's partial blocks used to join the batch after its whole blocks, which with one batch
 in flight would cost a whole round. They now yield only within the loop iteration.
+
+## An interval that grows with the number of volumes
+
+With one pipeline for all threads ([gateway-threads.md](gateway-threads.md)), a timer no longer has to align
+anything, and the disk no longer limits the batch rate. At 40,000 ops/s, in two alternating pairs of phases:
+
+| Pause after an append | Batches a second | Operations for each core second | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|
+| None | 560, 470 | 7,702, 7,654 | 5.1, 5.9 | 8.5, 10.2 |
+| 0.8 ms | 344, 330 | 9,243, 8,832 | 6.2, 6.4 | 10.2, 10.2 |
+
+A pause helps only if more writers arrive during it. A few volumes with fixed queue depths send nothing
+until they are answered, so it would only slow them down. The next batch therefore starts no earlier than
+150 us for each volume of the last one, and at most 2.5 ms, after that one started. A lone volume never waits.

@@ -173,6 +173,7 @@ void EventLoop::run_until_finished(Task<> task) {
   scope.spawn(std::move(task));
   scheduler.run_ready();
   while (!scope.empty()) {
+    state_->ring->finish_iteration();
     std::optional<Duration> timeout;
     if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
       const Instant now = state_->clock.get_time();
@@ -181,7 +182,8 @@ void EventLoop::run_until_finished(Task<> task) {
     state_->ring->poll(timeout);
     scheduler.run_ready();
   }
-  // Submits the last output, and closes the sockets that `task` has released.
+  // Sends the last output, and closes the sockets that `task` has released.
+  state_->ring->finish_iteration();
   state_->ring->poll(Duration::zero());
 }
 

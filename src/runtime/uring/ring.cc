@@ -100,19 +100,26 @@ Task<int> Ring::wait_readable(int descriptor, std::shared_ptr<void> owner) {
   return execute_entry(entry, std::move(owner));
 }
 
-void Ring::run_before_submit(Runnable& runnable) {
+void Ring::run_before_wait(Runnable& runnable) {
   if (!runnable.is_pending()) {
-    before_submit_.push_back(runnable);
+    before_wait_.push_back(runnable);
+  }
+}
+
+void Ring::finish_iteration() {
+  // Disk requests start first, so that they overlap with the sends.
+  if (!before_wait_.empty() && io_uring_sq_ready(&ring_) > 0) {
+    check_enter_result(io_uring_submit(&ring_));
+  }
+  while (!before_wait_.empty()) {
+    Runnable& runnable = before_wait_.front();
+    runnable.cancel();
+    runnable.run();
   }
 }
 
 void Ring::poll(std::optional<Duration> timeout) {
   kLoopIterations.add();
-  while (!before_submit_.empty()) {
-    Runnable& runnable = before_submit_.front();
-    runnable.cancel();
-    runnable.run();
-  }
   if (!completions_.empty() || (timeout && *timeout <= Duration::zero())) {
     check_enter_result(io_uring_submit_and_get_events(&ring_));
   } else if (timeout) {

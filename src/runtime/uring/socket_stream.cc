@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <system_error>
 
 #include "base/counters.h"
@@ -134,7 +135,8 @@ class SocketInput : public std::enable_shared_from_this<SocketInput> {
   WaitQueue became_readable_;
 };
 
-// The sending half. It has at most one gathered send in flight.
+// The sending half. One sendmsg() takes the output of a loop iteration, and a poll waits for space
+// for any remainder. A send through the ring would cost another iteration for its completion.
 class SocketOutput : public std::enable_shared_from_this<SocketOutput> {
  public:
   SocketOutput(Ring& ring, std::shared_ptr<FileDescriptor> socket,
@@ -148,8 +150,8 @@ class SocketOutput : public std::enable_shared_from_this<SocketOutput> {
     if (!is_closed_ && !buffer.empty()) {
       queued_bytes_ += buffer.size();
       queue_.push_back(std::move(buffer));
-      if (!send_.is_in_flight()) {
-        ring_.run_before_submit(flush_);
+      if (!poll_.is_in_flight()) {
+        ring_.run_before_wait(flush_);
       }
     }
   }
@@ -164,52 +166,49 @@ class SocketOutput : public std::enable_shared_from_this<SocketOutput> {
   void close_output() {
     if (flush_.is_pending()) {
       flush_.cancel();
-      ::sendmsg(socket_->get_value(), prepare_message(), MSG_NOSIGNAL | MSG_DONTWAIT);
+      send_bytes();
     }
     is_closed_ = true;
-    ring_.cancel_operation(send_);
+    ring_.cancel_operation(poll_);
   }
 
  private:
-  const msghdr* prepare_message() {
-    fill_io_vectors(queue_, vectors_);
-    message_ = {.msg_iov = vectors_.data(), .msg_iovlen = vectors_.size()};
-    return &message_;
-  }
-
-  void start_send() {
-    io_uring_sqe* entry = ring_.allocate_entry();
-    io_uring_prep_sendmsg(entry, socket_->get_value(), prepare_message(), MSG_NOSIGNAL);
-    ring_.start_operation(entry, send_, shared_from_this());
-  }
-
-  void handle_send(int result) {
-    if (result < 0) {
+  // Returns the number of queued bytes that the socket has accepted.
+  size_t send_bytes() {
+    boost::container::static_vector<iovec, IOV_MAX> vectors;
+    fill_io_vectors(queue_, vectors);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t result = ::sendmsg(socket_->get_value(), &message, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (result < 0 && errno != EAGAIN) {
       is_closed_ = true;
-      input_->end_input(make_socket_error(-result));
-    } else {
-      kBytesSent.add(result);
+      input_->end_input(make_socket_error(errno));
     }
-    const size_t byte_count = is_closed_ ? queued_bytes_ : result;
+    const size_t byte_count = std::max<ssize_t>(result, 0);
+    kBytesSent.add(byte_count);
+    return byte_count;
+  }
+
+  void flush_queue() {
+    const size_t sent_count = is_closed_ ? 0 : send_bytes();
+    const size_t byte_count = is_closed_ ? queued_bytes_ : sent_count;
     remove_transferred_bytes(queue_, byte_count);
     queued_bytes_ -= byte_count;
     sent_.notify_all();
     if (!queue_.empty()) {
-      ring_.run_before_submit(flush_);
+      io_uring_sqe* entry = ring_.allocate_entry();
+      io_uring_prep_poll_add(entry, socket_->get_value(), POLLOUT);
+      ring_.start_operation(entry, poll_, shared_from_this());
     } else if (queue_.capacity() > kMaxRetainedQueueCapacity) {
       queue_ = std::vector<Buffer>();
-      vectors_ = std::vector<iovec>();
     }
   }
 
   Ring& ring_;
   std::shared_ptr<FileDescriptor> socket_;
   std::shared_ptr<SocketInput> input_;
-  Ring::Operation send_{[this](int result) { handle_send(result); }};
-  Callback flush_{[this] { start_send(); }};
+  Ring::Operation poll_{[this](int /*result*/) { ring_.run_before_wait(flush_); }};
+  Callback flush_{[this] { flush_queue(); }};
   std::vector<Buffer> queue_;
-  std::vector<iovec> vectors_;
-  msghdr message_{};
   size_t queued_bytes_ = 0;
   bool is_closed_ = false;
   WaitQueue sent_;

@@ -54,21 +54,22 @@ class SystemRandom final : public Random {
 };
 
 // Functions that other threads have posted.
-struct Mailbox {
+struct PostedFunctions {
   FileDescriptor event{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   std::mutex mutex;
   std::vector<std::move_only_function<void()>> functions;
 };
 
-Task<> run_posted_functions(uring::Ring& ring, std::shared_ptr<Mailbox> mailbox) {
+Task<> run_posted_functions(uring::Ring& ring, std::shared_ptr<PostedFunctions> posted) {
   while (true) {
-    co_await ring.wait_readable(mailbox->event.get_value(), mailbox);
+    co_await ring.wait_readable(posted->event.get_value(), posted);
+    // The event is reset first, so it is set again for any function that the swap misses.
+    eventfd_t count = 0;
+    ::eventfd_read(posted->event.get_value(), &count);
     std::vector<std::move_only_function<void()>> functions;
     {
-      const std::scoped_lock lock(mailbox->mutex);
-      eventfd_t count = 0;
-      ::eventfd_read(mailbox->event.get_value(), &count);
-      functions.swap(mailbox->functions);
+      const std::scoped_lock lock(posted->mutex);
+      functions.swap(posted->functions);
     }
     for (auto& function : functions) {
       function();
@@ -110,7 +111,7 @@ struct EventLoop::State {
   Scheduler::Activation activation{scheduler};
   std::unique_ptr<uring::Ring> ring;
   uring::SocketNetwork network;
-  std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
+  std::shared_ptr<PostedFunctions> posted = std::make_shared<PostedFunctions>();
   TaskScope scope;
 };
 
@@ -124,10 +125,10 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(const EventLoopOptions& opt
   }
   ASSIGN_OR_RETURN(std::unique_ptr<uring::Ring> ring, uring::Ring::create());
   auto state = std::make_unique<State>(std::move(ring), source);
-  if (!state->mailbox->event.is_open()) {
+  if (!state->posted->event.is_open()) {
     return make_system_error(errno, "create eventfd");
   }
-  state->scope.spawn(run_posted_functions(*state->ring, state->mailbox));
+  state->scope.spawn(run_posted_functions(*state->ring, state->posted));
   return std::unique_ptr<EventLoop>(new EventLoop(std::move(state)));
 }
 
@@ -145,11 +146,12 @@ Network& EventLoop::get_network() { return state_->network; }
 
 void EventLoop::post(std::move_only_function<void()> function) {
   // The copy outlives the loop, which `function` may stop before this call returns.
-  const std::shared_ptr<Mailbox> mailbox = state_->mailbox;
-  const std::scoped_lock lock(mailbox->mutex);
-  mailbox->functions.push_back(std::move(function));
-  if (mailbox->functions.size() == 1) {
-    ::eventfd_write(mailbox->event.get_value(), 1);
+  const std::shared_ptr<PostedFunctions> posted = state_->posted;
+  std::unique_lock lock(posted->mutex);
+  posted->functions.push_back(std::move(function));
+  if (posted->functions.size() == 1) {
+    lock.unlock();  // The loop's thread would otherwise wake only to block on the mutex.
+    ::eventfd_write(posted->event.get_value(), 1);
   }
 }
 

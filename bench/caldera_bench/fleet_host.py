@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -14,14 +13,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cluster import Cluster
-from .history import Snapshot, check_snapshot, read_history
+from .history import Snapshot, check_snapshot, read_export, read_history
 from .load import Figures, run_bench
 from .usage import read_cpu_seconds, read_memory_bytes
 
 USAGE_FILE_NAME = "usage.jsonl"
 SAMPLE_INTERVAL_SECONDS = 5
 COMMAND_TIMEOUT = "--timeout=300"
-EXPORT_THREAD_COUNT = 4
+READER_THREAD_COUNT = 4
 INTERVALS_PER_SECOND = 4  # In the timeline of `caldera bench`.
 
 
@@ -138,17 +137,20 @@ def check_gateway_snapshots(cluster: Cluster, arguments: argparse.Namespace) -> 
     snapshot = Snapshot(arguments.snapshot,
                         int((arguments.request_time - arguments.clock_error - boot_time) * 1e9),
                         int((arguments.completion_time + arguments.clock_error - boot_time) * 1e9))
+    names = [f"{get_volume_name(arguments.gateway, index)}@{snapshot.name}" for index in writes]
+    uris = cluster.run("snapshot", "attach", *names, "--gateway", arguments.gateway,
+                       COMMAND_TIMEOUT).split()
 
-    def find_violation(index: int) -> str | None:
-        name = f"{get_volume_name(arguments.gateway, index)}@{snapshot.name}"
-        with tempfile.TemporaryDirectory(dir=arguments.state_directory) as directory:
-            image = Path(directory) / "image"
-            cluster.run("volume", "export", name, str(image), COMMAND_TIMEOUT)
-            problem = check_snapshot(snapshot, image.read_bytes(), writes[index])
+    def find_violation(index: int, name: str, uri: str) -> str | None:
+        problem = check_snapshot(snapshot, read_export(uri), writes[index])
         return problem and f"{name}: {problem}"
 
-    with ThreadPoolExecutor(EXPORT_THREAD_COUNT) as executor:
-        if violations := list(filter(None, executor.map(find_violation, writes))):
-            raise RuntimeError(f"{len(violations)} of {len(writes)} snapshots are wrong:\n"
-                               + "\n".join(violations))
+    try:
+        with ThreadPoolExecutor(READER_THREAD_COUNT) as executor:
+            violations = list(filter(None, executor.map(find_violation, writes, names, uris)))
+    finally:
+        cluster.run("snapshot", "detach", *names, COMMAND_TIMEOUT)
+    if violations:
+        raise RuntimeError(f"{len(violations)} of {len(writes)} snapshots are wrong:\n"
+                           + "\n".join(violations))
     return len(writes)

@@ -8,7 +8,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+import nbd
+
 BLOCK_SIZE = 4096
+MAX_READ_SIZE = 32 * 2**20
 RECORD = struct.Struct("<IIQqqq")  # bench::WriteRecord
 LAST_WORD = struct.Struct("<Q")
 
@@ -33,6 +36,14 @@ class Snapshot:
 
 def read_history(path: Path) -> Iterator[Write]:
     return map(Write._make, RECORD.iter_unpack(path.read_bytes()))
+
+
+def read_export(uri: str) -> bytes:
+    handle = nbd.NBD()
+    handle.connect_uri(uri)
+    size = handle.get_size()
+    return b"".join(handle.pread(min(MAX_READ_SIZE, size - offset), offset)
+                    for offset in range(0, size, MAX_READ_SIZE))
 
 
 def check_snapshot(snapshot: Snapshot, contents: bytes, writes: Sequence[Write]) -> str | None:

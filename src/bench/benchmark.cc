@@ -12,6 +12,8 @@
 namespace caldera::bench {
 namespace {
 
+constexpr size_t kMaxConcurrentHandshakes = 32;  // For each thread.
+
 class Benchmark {
  public:
   Benchmark(const std::vector<nbd::Uri>& uris, std::span<Verifier> verifiers,
@@ -67,14 +69,23 @@ class Benchmark {
     return status_;
   }
 
+  Task<Status> add_volumes(LoadGenerator& generator, size_t thread_index) {
+    std::vector<Task<Status>> additions;
+    for (size_t index = thread_index; index < uris_.size(); index += thread_count_) {
+      additions.push_back(generator.add_volume(
+          uris_[index], verifiers_[index], get_weight(index) / total_weight_,
+          fmt::format("URI {}", index + 1), histories_.empty() ? nullptr : &histories_[index]));
+      if (additions.size() == kMaxConcurrentHandshakes) {
+        CO_RETURN_IF_ERROR(co_await run_all(std::exchange(additions, {})));
+      }
+    }
+    co_return co_await run_all(std::move(additions));
+  }
+
   Status run_thread(size_t thread_index) {
     ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
     LoadGenerator generator({loop->get_network(), loop->get_random()}, workload_);
-    for (size_t index = thread_index; index < uris_.size(); index += thread_count_) {
-      RETURN_IF_ERROR(loop->run(generator.add_volume(
-          uris_[index], verifiers_[index], get_weight(index) / total_weight_,
-          fmt::format("URI {}", index + 1), histories_.empty() ? nullptr : &histories_[index])));
-    }
+    RETURN_IF_ERROR(loop->run(add_volumes(generator, thread_index)));
     if (workload_.prefills) {
       RETURN_IF_ERROR(begin_step(thread_index, "prefill"));
       RETURN_IF_ERROR(loop->run(generator.transfer_all_blocks(nbd::Command::kWrite)));

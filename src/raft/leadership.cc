@@ -198,7 +198,9 @@ Instant Leadership::get_send_time(const FollowerProgress& follower) const {
   if (!has_entries && !has_read_round) {
     return follower.is_send_due ? Instant() : send_time;
   }
-  if (follower.is_send_due || follower.is_eager || options.lazy_replication_interval == 0s ||
+  const bool is_transfer_target = transfer_ && transfer_->target == follower.member.address();
+  if (follower.is_send_due || follower.is_eager || is_transfer_target ||
+      options.lazy_replication_interval == 0s ||
       (has_entries &&
        state_.log.get_bytes_after(follower.next_index - 1) >= options.max_append_bytes)) {
     return {};

@@ -32,6 +32,7 @@ void FailureDetector::record_failure(NodeId node) {
                             ? std::min(history.probe_delay * kProbeDelayFactor, kMaxProbeDelay)
                             : kMinProbeDelay;
   log_debug("storage node suspected: node={}", node);
+  probed_nodes_.push_back(node);
   probes_.spawn(probe_until_recovered(node));
 }
 
@@ -56,6 +57,7 @@ Task<> FailureDetector::probe_until_recovered(NodeId node) {
   }
   History& history = histories_.at(node);
   history.is_suspect = false;
+  std::erase(probed_nodes_, node);
   history.probation_end =
       get_time() + std::clamp(2 * (get_time() - start_time), kMinProbation, kMaxProbation);
 }

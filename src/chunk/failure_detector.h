@@ -13,6 +13,9 @@ class FailureDetector {
   // Whether `node` is down in the view, or has not answered a probe since its last failure.
   bool is_suspect(NodeId node) const;
 
+  // The suspects that are being probed. Those that the view reports as down soon leave this list.
+  const std::vector<NodeId>& get_probed_nodes() const { return probed_nodes_; }
+
   // Makes `node` suspect. The delay before the probe grows if it fails again soon after a recovery.
   void record_failure(NodeId node);
 
@@ -28,6 +31,7 @@ class FailureDetector {
 
   ClusterClient& cluster_;
   HashMap<NodeId, History> histories_;
+  std::vector<NodeId> probed_nodes_;
   TaskScope probes_;
 };
 

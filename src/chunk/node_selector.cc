@@ -12,6 +12,9 @@ constexpr double kWeightJitter = 0.1;
 // weight.
 constexpr double kCoverageWeightRatio = 0.8;
 
+// A failure may be the first sign of a failed rack, so the other nodes of that rack rank last.
+constexpr double kSuspectRackWeightRatio = 0.25;
+
 // The number of consecutive copysets that supply substitutes before the whole cluster does.
 constexpr size_t kSubstituteCopysetCount = 4;
 
@@ -101,6 +104,13 @@ bool NodeSelector::is_eligible(const NodeTable::Node& node, const Constraints& c
          std::ranges::find(constraints.excluded, id) == constraints.excluded.end();
 }
 
+bool NodeSelector::is_rack_suspect(uint32_t rack_index) const {
+  return std::ranges::any_of(failures_.get_probed_nodes(), [&](NodeId id) {
+    const auto entry = table_.get_nodes().find(id);
+    return entry != table_.get_nodes().end() && entry->second.location.rack_index == rack_index;
+  });
+}
+
 // Preferring the most free bytes maximizes the capacity at which 11 hosts still have space.
 std::vector<NodeSelector::Candidate> NodeSelector::rank_candidates(std::span<const NodeId> nodes,
                                                                    const Constraints& constraints) {
@@ -112,8 +122,9 @@ std::vector<NodeSelector::Candidate> NodeSelector::rank_candidates(std::span<con
     const NodeTable::Node& node = table_.get_nodes().at(id);
     if (is_eligible(node, constraints, now)) {
       const double jitter = 1 + kWeightJitter * random.draw_fraction();
+      const double ratio = is_rack_suspect(node.location.rack_index) ? kSuspectRackWeightRatio : 1;
       candidates.push_back(
-          {node.location, static_cast<double>(node.get_free_bytes() + 1) * jitter});
+          {node.location, static_cast<double>(node.get_free_bytes() + 1) * jitter * ratio});
     }
   }
   std::ranges::sort(candidates, std::greater(), &Candidate::weight);

@@ -79,6 +79,7 @@ class NodeSelector {
 
   size_t choose_copyset(const Constraints& constraints);
   bool is_eligible(const NodeTable::Node& node, const Constraints& constraints, Instant now) const;
+  bool is_rack_suspect(uint32_t rack_index) const;
   double measure_free_fraction(size_t copyset_index, const Constraints& constraints) const;
   size_t find_closest_copyset(const Placement& placement) const;
   size_t get_rack_limit() const;

@@ -84,6 +84,17 @@ TEST(NodeSelectorTest, RackLimitYieldsWhenARackIsDown) {
             (std::vector<size_t>{4, 4, 3}));
 }
 
+TEST(NodeSelectorTest, AvoidsTheRackOfASuspectWithinTheRackLimit) {
+  for (const uint32_t rack_count : {4, 5}) {
+    FakeCluster cluster({.node_count = 15, .rack_count = rack_count});
+    record_failure(cluster, cluster.nodes[0].id);
+    EXPECT_EQ(count_by_rack(cluster, choose_placement(cluster).value()),
+              (std::vector<size_t>{3, 3, 3, 2}));
+    cluster.simulator.run_for(1s);  // The suspect answers its probe.
+    EXPECT_EQ(count_by_rack(cluster, choose_placement(cluster).value()).size(), rack_count);
+  }
+}
+
 TEST(NodeSelectorTest, UsesSuspectsOnlyIfNecessaryAndOtherUnusableNodesNever) {
   FakeCluster cluster({.node_count = 13});
   const NodeId suspect = cluster.nodes[0].id;

@@ -56,10 +56,7 @@ Task<Result<proto::FindSnapshotSetResponse>> find_snapshot_set(Context context,
 template <typename Function>
 Task<Status> run_in_shards_staggered(Context context, Function make_task) {
   CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
-  std::vector<Task<Status>> tasks;
-  std::ranges::transform(context.cluster.get_shards(), std::back_inserter(tasks),
-                         std::ref(make_task));
-  co_return co_await run_staggered(std::move(tasks));
+  co_return co_await run_staggered(context.cluster.get_group_layouts(), make_task);
 }
 
 struct SnapshotSetCounts {

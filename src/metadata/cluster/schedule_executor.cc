@@ -47,11 +47,10 @@ Task<Status> run_in_shard(ClusterClient& cluster, ShardId shard, const Schedule&
 }
 
 Task<Status> attempt_run(const ClusterContext& context, const Schedule& schedule) {
-  std::vector<Task<Status>> tasks;
-  for (const proto::GroupLayout& shard : context.get_state().shards) {
-    tasks.push_back(run_in_shard(context.cluster, ShardId(shard.id()), schedule));
-  }
-  CO_RETURN_IF_ERROR(co_await run_staggered(std::move(tasks)));
+  const auto& shards = context.get_state().shards;
+  CO_RETURN_IF_ERROR(co_await run_staggered({shards.begin(), shards.end()}, [&](ShardId shard) {
+    return run_in_shard(context.cluster, shard, schedule);
+  }));
   log_info("scheduled snapshots taken: name={}", format_snapshot_name(schedule));
   Command command;
   *command.mutable_finish_schedule_run() = schedule.last_run();

@@ -242,7 +242,7 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
     request.set_known_edit_count(range ? range->edit_count : 0);
     CO_ASSIGN_OR_RETURN(const auto response, co_await context_.io.cluster.call_shard(
                                                  reference_.shard, methods::kLoadRange, request,
-                                                 {.attempt_timeout = kDataPathAttemptTimeout}));
+                                                 {.hedge_delay = kDataPathHedgeDelay}));
     CO_RETURN_IF_ERROR(check_version_retained(response.header()));
     if (response.header().has_parent() != parent_reference_.has_value()) {
       CO_RETURN_IF_ERROR(co_await load_root(false));

@@ -66,7 +66,7 @@ Task<Result<proto::CommitResponse>> send_commit(ClusterClient& cluster, const Se
   request.set_watermark(session.get_watermark());
   CO_ASSIGN_OR_RETURN(auto response, co_await cluster.call_shard(
                                          session.get_shard(), methods::kCommit, std::move(request),
-                                         {.attempt_timeout = kDataPathAttemptTimeout,
+                                         {.hedge_delay = kDataPathHedgeDelay,
                                           .has_unknown_attempt = &may_be_applied}));
   if (response.outcomes_size() != count || response.last_snapshot_versions_size() != count ||
       response.edit_counts_size() != count) {

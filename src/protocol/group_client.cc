@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/wait.h"
+#include "runtime/task_scope.h"
 
 namespace caldera {
 namespace {
@@ -11,8 +11,112 @@ constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr size_t kEqualTimeoutCount = 6;
 constexpr Duration kBackoffStep = 2ms;
 constexpr Duration kMaxBackoff = 50ms;
+constexpr Duration kHedgeInterval = 50ms;
 
 }  // namespace
+
+// The attempts of one request. At most one is in flight to each replica.
+class GroupClient::Call {
+ public:
+  Call(GroupClient& group, RequestSender send_request, RetryOptions options)
+      : group_(group), send_request_(std::move(send_request)), options_(options) {
+    group.observers_.push_back(observer_);
+  }
+
+  Task<Status> run() {
+    do {
+      const Instant wake_time = start_due_attempt();
+      if (!result_) {
+        co_await observer_.changed.wait_until(std::min(wake_time, options_.deadline));
+      }
+    } while (!result_ && get_time() < options_.deadline);
+    if (!result_) {
+      co_await attempts_.join();  // They time out at the deadline.
+    }
+    co_return result_ ? *std::move(result_)
+                      : make_error(ErrorCode::kUnavailable,
+                                   "no metadata leader answered; last error: {}", last_error_);
+  }
+
+ private:
+  bool is_pending(const Address& replica) const {
+    return std::ranges::count(pending_replicas_, replica) != 0;
+  }
+
+  // Returns the time at which the next attempt is due.
+  Instant start_due_attempt() {
+    const Instant now = get_time();
+    if (now < retry_time_) {
+      return retry_time_;
+    }
+    if (!is_pending(group_.get_presumed_leader())) {
+      hedge_time_ = options_.hedge_delay ? now + *options_.hedge_delay : Instant::max();
+      attempts_.spawn(run_attempt(group_.get_presumed_leader()));
+    } else if (now >= hedge_time_) {
+      hedge_time_ = now + kHedgeInterval;
+      start_hedge();
+    }
+    return hedge_time_;
+  }
+
+  void start_hedge() {
+    for (size_t count = 0; count < group_.replicas_.size(); ++count) {
+      const Address& replica = group_.replicas_[hedge_index_++ % group_.replicas_.size()];
+      if (!is_pending(replica)) {
+        attempts_.spawn(run_attempt(replica));
+        return;
+      }
+    }
+  }
+
+  Task<> run_attempt(Address replica) {
+    pending_replicas_.push_back(replica);
+    Status status = co_await send_request_(
+        replica, {.timeout = std::min(options_.attempt_timeout, options_.deadline - get_time()),
+                  .lane = options_.lane});
+    std::erase(pending_replicas_, replica);
+    const bool is_unknown =
+        has_error(status, ErrorCode::kUnavailable) || has_error(status, ErrorCode::kTimeout);
+    const bool is_final = !is_unknown && !has_error(status, ErrorCode::kOverloaded) &&
+                          !has_error(status, ErrorCode::kNotLeader);
+    if (options_.has_unknown_attempt != nullptr) {
+      *options_.has_unknown_attempt |= is_unknown || (is_final && !pending_replicas_.empty());
+    }
+    if (status) {
+      group_.record_success(replica);
+    }
+    if (!is_final) {
+      group_.record_failure(replica, status.error());
+      schedule_retry(std::move(status.error()));
+    } else if (!result_) {
+      result_ = std::move(status);
+    }
+    observer_.changed.notify_all();
+  }
+
+  void schedule_retry(Error error) {
+    if (error.code == ErrorCode::kTimeout && ++timeout_count_ >= kEqualTimeoutCount &&
+        options_.attempt_timeout < kMaxAttemptTimeout) {
+      options_.attempt_timeout *= 2;
+    }
+    retry_time_ = get_time() + std::min<Duration>(kBackoffStep * failure_count_++, kMaxBackoff);
+    last_error_ = std::move(error);
+  }
+
+  GroupClient& group_;
+  RequestSender send_request_;
+  RetryOptions options_;
+  LeaderObserver observer_;  // Also notified when an attempt ends.
+  std::vector<Address> pending_replicas_;
+  size_t failure_count_ = 0;
+  size_t timeout_count_ = 0;
+  size_t hedge_index_ = 0;
+  Instant retry_time_ = Instant::min();
+  Instant hedge_time_ = Instant::max();
+  Error last_error_{};
+  std::optional<Status> result_;
+  TaskScope attempts_;
+};
 
 GroupClient::GroupClient(rpc::Client& rpc, std::vector<Address> replicas)
     : rpc_(rpc), replicas_(std::move(replicas)) {
@@ -33,44 +137,27 @@ void GroupClient::set_presumed_leader(const Address& address) {
   }
 }
 
-rpc::CallOptions GroupClient::Retry::get_call_options() const {
-  return {.timeout = std::min(options.attempt_timeout, options.deadline - get_time()),
-          .lane = options.lane};
+Task<Status> GroupClient::run_call(RequestSender send_request, RetryOptions options) {
+  Call call(*this, std::move(send_request), options);
+  co_return co_await call.run();
 }
 
-void GroupClient::select_next_replica(const Error& error) {
-  const Result<Address> hint = parse_address(error.detail);
-  if (!hint || *hint == replicas_[leader_index_]) {
+void GroupClient::record_success(const Address& replica) {
+  set_presumed_leader(replica);
+  if (confirmed_leader_ != replica) {
+    confirmed_leader_ = replica;
+    for (LeaderObserver& observer : observers_) {
+      observer.changed.notify_all();
+    }
+  }
+}
+
+void GroupClient::record_failure(const Address& replica, const Error& error) {
+  if (const Result<Address> hint = parse_address(error.detail); hint && *hint != replica) {
+    set_presumed_leader(*hint);
+  } else if (error.code != ErrorCode::kOverloaded && get_presumed_leader() == replica) {
     leader_index_ = (leader_index_ + 1) % replicas_.size();
-    return;
   }
-  set_presumed_leader(*hint);
-}
-
-Task<Status> GroupClient::prepare_retry(Retry& retry, Address failed_replica, Error error) {
-  const bool is_unknown =
-      error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
-  const bool is_overloaded = error.code == ErrorCode::kOverloaded;
-  if (!is_unknown && !is_overloaded && error.code != ErrorCode::kNotLeader) {
-    co_return std::unexpected(std::move(error));
-  }
-  if (is_unknown && retry.options.has_unknown_attempt != nullptr) {
-    *retry.options.has_unknown_attempt = true;
-  }
-  // A concurrent call may already have found a better replica.
-  if (!is_overloaded && replicas_[leader_index_] == failed_replica) {
-    select_next_replica(error);
-  }
-  if (error.code == ErrorCode::kTimeout && ++retry.timeout_count >= kEqualTimeoutCount &&
-      retry.options.attempt_timeout < kMaxAttemptTimeout) {
-    retry.options.attempt_timeout *= 2;
-  }
-  co_await sleep_for(std::min<Duration>(kBackoffStep * retry.failure_count++, kMaxBackoff));
-  if (get_time() >= retry.options.deadline) {
-    co_return make_error(ErrorCode::kUnavailable, "no metadata leader answered; last error: {}",
-                         error);
-  }
-  co_return Status();
 }
 
 }  // namespace caldera

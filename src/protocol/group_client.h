@@ -2,9 +2,11 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <functional>
 #include <vector>
 
 #include "rpc/client.h"
+#include "runtime/wait.h"
 
 namespace caldera {
 
@@ -13,14 +15,16 @@ struct RetryOptions {
   // For the first attempts. It then doubles with each timeout, up to a bound, so slow requests
   // finish.
   Duration attempt_timeout = 1s;
+  // If the presumed leader has not answered after this time, the other replicas get the request in
+  // turn, until one of them or that leader answers.
+  std::optional<Duration> hedge_delay;
   rpc::Lane lane = rpc::Lane::kForeground;
   // If not null, set to true when an attempt ends with an unknown outcome.
   bool* has_unknown_attempt = nullptr;
 };
 
-// The attempt timeout of small requests that a client's I/O waits for. A leader that has paused is
-// replaced within a few of them.
-inline constexpr Duration kDataPathAttemptTimeout = 150ms;
+// For small requests that a client's I/O waits for.
+inline constexpr Duration kDataPathHedgeDelay = 150ms;
 
 // Sends requests to the leader of one Raft group. A replica may name a leader that is not among
 // the known replicas, so one current address is enough to find the group.
@@ -42,33 +46,39 @@ class GroupClient {
   template <typename Request, typename Response>
   Task<Result<Response>> call(rpc::Method<Request, Response> method, const Request& request,
                               RetryOptions options = {}) {
-    for (Retry retry{options};;) {
-      const Address replica = replicas_[leader_index_];
-      auto response = co_await rpc_.call(replica, method, request, {}, retry.get_call_options());
-      if (response) {
-        co_return std::move(response->body);
-      }
-      CO_RETURN_IF_ERROR(co_await prepare_retry(retry, replica, std::move(response.error())));
-    }
+    Response response;
+    CO_RETURN_IF_ERROR(co_await run_call(
+        [&](const Address& replica, rpc::CallOptions call_options) {
+          return store_body(rpc_.call(replica, method, request, {}, call_options), response);
+        },
+        options));
+    co_return response;
   }
 
  private:
-  struct Retry {
-    RetryOptions options;
-    size_t failure_count = 0;
-    size_t timeout_count = 0;
+  class Call;
+  using RequestSender = std::function<Task<Status>(const Address&, rpc::CallOptions)>;
 
-    rpc::CallOptions get_call_options() const;
+  struct LeaderObserver : ListHook {
+    WaitQueue changed;
   };
 
-  // Chooses the next replica and waits, or returns the error that ends the call.
-  Task<Status> prepare_retry(Retry& retry, Address failed_replica, Error error);
+  template <typename Response>
+  static Task<Status> store_body(Task<Result<rpc::Received<Response>>> call, Response& body) {
+    CO_ASSIGN_OR_RETURN(auto response, co_await call);
+    body = std::move(response.body);
+    co_return Status();
+  }
 
-  void select_next_replica(const Error& error);
+  Task<Status> run_call(RequestSender send_request, RetryOptions options);
+  void record_success(const Address& replica);
+  void record_failure(const Address& replica, const Error& error);
 
   rpc::Client& rpc_;
   std::vector<Address> replicas_;
   size_t leader_index_ = 0;
+  Address confirmed_leader_;  // The last replica that answered a request.
+  IntrusiveList<LeaderObserver> observers_;
 };
 
 }  // namespace caldera

@@ -41,6 +41,13 @@ class GroupClientTest : public testing::Test {
                                   {.deadline = client.get_clock().get_time() + timeout}));
   }
 
+  Task<Result<proto::OpenSessionResponse>> start_hedged_call() {
+    return group->call(methods::kOpenSession, request,
+                       {.attempt_timeout = 8s,
+                        .hedge_delay = kDataPathHedgeDelay,
+                        .has_unknown_attempt = &has_unknown_attempt});
+  }
+
   Simulator simulator{1};
   Process& client = simulator.add_process("client");
   std::vector<Process*> replicas;
@@ -49,6 +56,8 @@ class GroupClientTest : public testing::Test {
   Duration leader_delay{};
   Result<proto::OpenSessionResponse> leader_result;
   std::vector<size_t> called_replicas;
+  proto::OpenSessionRequest request;
+  bool has_unknown_attempt = false;
 };
 
 TEST_F(GroupClientTest, FollowsTheHintAndRemembersTheLeader) {
@@ -66,6 +75,28 @@ TEST_F(GroupClientTest, SkipsCrashedAndPausedReplicas) {
 TEST_F(GroupClientTest, ExtendsTheTimeoutForASlowLeader) {
   leader_delay = 3s;
   EXPECT_TRUE(call_group());
+}
+
+TEST_F(GroupClientTest, HedgesDoNotRepeatTheRequestToASlowLeader) {
+  leader_delay = 700ms;
+  EXPECT_TRUE(client.run(start_hedged_call()));
+  EXPECT_EQ(std::ranges::count(called_replicas, leader_index), 1);
+  EXPECT_GT(std::ranges::count(called_replicas, 1), 0);
+}
+
+TEST_F(GroupClientTest, HedgeFindsTheSuccessorOfASilentLeaderForAllCalls) {
+  EXPECT_TRUE(call_group());
+  replicas[std::exchange(leader_index, 1)]->pause();
+  replicas[0]->pause();
+  const Instant start_time = simulator.get_time();
+  std::vector<Task<Result<proto::OpenSessionResponse>>> calls;
+  calls.push_back(group->call(methods::kOpenSession, request));
+  calls.push_back(start_hedged_call());
+  for (const auto& result : client.run(wait_for_all(std::move(calls)))) {
+    EXPECT_TRUE(result);
+  }
+  EXPECT_LT(simulator.get_time() - start_time, 2 * kDataPathHedgeDelay);
+  EXPECT_TRUE(has_unknown_attempt);
 }
 
 TEST_F(GroupClientTest, DoesNotRetryADefiniteError) {

@@ -14,6 +14,7 @@ constexpr Duration kMaxTotalDelay = 500ms;
 struct Round {
   HashSet<std::string> nodes;
   std::vector<Task<Status>> tasks;
+  TaskScope scope;
 };
 
 // Returns the first round that uses no node of `layout`, and adds those nodes to it.
@@ -32,26 +33,29 @@ Round& assign_round(std::deque<Round>& rounds, const proto::GroupLayout& layout)
 
 Task<Status> run_staggered(std::vector<proto::GroupLayout> layouts,
                            std::function<Task<Status>(ShardId)> make_task) {
+  std::deque<std::optional<Status>> statuses;
   std::deque<Round> rounds;
   for (const proto::GroupLayout& layout : layouts) {
     if (layout.id() != 0) {
       assign_round(rounds, layout).tasks.push_back(make_task(ShardId(layout.id())));
     }
   }
-  std::vector<std::optional<Status>> statuses(rounds.size());
-  TaskScope scope;
-  for (size_t index = 0; index < rounds.size(); ++index) {
+  for (Round& round : rounds) {
     const Instant start_time = get_time();
     const Instant deadline = start_time + kMaxTotalDelay / rounds.size();
-    scope.spawn(store_result(run_all(std::move(rounds[index].tasks)), statuses[index]));
-    while (!statuses[index] && get_time() < deadline) {
-      co_await scope.wait_for_next(deadline);
+    for (Task<Status>& task : round.tasks) {
+      round.scope.spawn(store_result(std::move(task), statuses.emplace_back()));
     }
-    if (index + 1 < rounds.size()) {
+    if (round.scope.size() == round.tasks.size()) {
+      co_await round.scope.wait_for_next(deadline);
+    }
+    if (&round != &rounds.back()) {
       co_await sleep_until(std::min(deadline, get_time() + (get_time() - start_time)));
     }
   }
-  co_await scope.join();
+  for (Round& round : rounds) {
+    co_await round.scope.join();
+  }
   for (std::optional<Status>& status : statuses) {
     CO_RETURN_IF_ERROR(*std::move(status));
   }

@@ -5,9 +5,10 @@
 namespace caldera {
 namespace {
 
-Task<> run_seal(Hold& hold, Future<bool> is_sealed) {
+Task<> run_seal(Hold& hold, Future<bool> seal_finished) {
   co_await hold.pipeline_state.segments.seal_segments();
-  (*hold.executor)([is_sealed = std::move(is_sealed)] { is_sealed.set_value(true); });
+  (*hold.owner_executor)(
+      [seal_finished = std::move(seal_finished)] { seal_finished.set_value(true); });
 }
 
 }  // namespace
@@ -22,9 +23,9 @@ void CommitPipeline::commit_writes(StoredWrites stored) {
 }
 
 Task<> CommitPipeline::seal_segments(Hold& hold) {
-  const Future<bool> is_sealed;
-  executor_([this, &hold, is_sealed] { seals_.spawn(run_seal(hold, is_sealed)); });
-  co_await is_sealed.wait();
+  const Future<bool> seal_finished;
+  executor_([this, &hold, seal_finished] { seals_.spawn(run_seal(hold, seal_finished)); });
+  co_await seal_finished.wait();
 }
 
 }  // namespace caldera

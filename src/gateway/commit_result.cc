@@ -38,7 +38,7 @@ void finish_commit(const CommitResult& result) {
   const Result<proto::CommitResponse>& response = result.response;
   for (int index = 0; const StoredWrites& stored : result.items) {
     Hold& hold = stored.get_hold();
-    if (response && response->outcomes(index) == proto::CommitResponse::APPLIED) {
+    if (result.is_applied(index)) {
       if (!hold.is_ended) {
         apply_to_view(stored, Version(response->last_snapshot_versions(index)));
         hold.view->observe_edit_count(response->edit_counts(index));

@@ -8,6 +8,10 @@ namespace caldera {
 
 // A shard's answer to one commit.
 struct CommitResult {
+  bool is_applied(int index) const {
+    return response && response->outcomes(index) == proto::CommitResponse::APPLIED;
+  }
+
   std::vector<StoredWrites> items;
   Result<proto::CommitResponse> response;
   bool may_be_applied = false;  // An attempt ended with an unknown outcome.

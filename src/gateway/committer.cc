@@ -129,15 +129,17 @@ Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
   }
   kCommitStage.add(get_time() - start_time);
 
-  for (int index = 0; StoredWrites & stored : items) {
-    if (const auto segment = std::move(stored.open_segment);
-        segment && response && response->outcomes(index) == proto::CommitResponse::APPLIED) {
+  CommitResult result{std::move(items), std::move(response), may_be_applied};
+  // The segments belong to this thread. Nothing suspends between their release and the post, so a
+  // seal cannot overtake the result.
+  for (int index = 0; auto& stored : result.items) {
+    const std::shared_ptr<OpenSegment> segment = std::exchange(stored.open_segment, nullptr);
+    if (segment && result.is_applied(index)) {
       stored.get_hold().pipeline_state.segments.mark_committed(segment);
     }
     ++index;
   }
-  (*first_hold.executor)(std::bind_front(
-      finish_commit, CommitResult{std::move(items), std::move(response), may_be_applied}));
+  (*first_hold.owner_executor)(std::bind_front(finish_commit, std::move(result)));
   ++queue.resolved_count;
   queue.commit_resolved.notify_all();
   send_callback_.schedule_last();

@@ -59,15 +59,17 @@ bool Destager::has_capacity(const Hold& hold) const {
 }
 
 WaitQueue::Awaiter Destager::wait_for_capacity(const std::shared_ptr<Hold>& hold) {
-  if (waiting_holds_.empty() || waiting_holds_.back() != hold) {
+  if (waiting_holds_.empty() || waiting_holds_.back().lock() != hold) {
     waiting_holds_.push_back(hold);
   }
   return hold->capacity_changed.wait();
 }
 
-void Destager::wake_all_writes() {
-  for (const std::shared_ptr<Hold>& hold : std::exchange(waiting_holds_, {})) {
-    hold->capacity_changed.notify_all();
+void Destager::wake_throttled_writes() {
+  for (const std::weak_ptr<Hold>& waiting : std::exchange(waiting_holds_, {})) {
+    if (const std::shared_ptr<Hold> hold = waiting.lock()) {
+      hold->capacity_changed.notify_all();
+    }
   }
 }
 
@@ -214,7 +216,7 @@ Task<> Destager::run_destage(Entry& entry) {
   entry.is_running = false;
   hold.capacity_changed.notify_all();
   if (is_out_of_space_ || get_pressure(context_.head_usage, max_entry_count_) < 1) {
-    wake_all_writes();
+    wake_throttled_writes();
   }
   start_callback_.schedule_last();
 }
@@ -243,7 +245,7 @@ Task<> Destager::run_timer() {
     update_budgets();
     resize_read_cache();
     start_destages();
-    wake_all_writes();
+    wake_throttled_writes();
     co_await sleep_for(kTimerInterval);
   }
 }

@@ -59,7 +59,7 @@ class Destager {
   size_t get_max_concurrency() const;
   void rank_entries(bool is_under_pressure, Instant now);
   Entry* take_best_entry(bool is_under_pressure, Instant now);
-  void wake_all_writes();
+  void wake_throttled_writes();
   void start_destages();
   Task<> run_destage(Entry& entry);
   Task<> run_timer();
@@ -75,7 +75,7 @@ class Destager {
   bool is_out_of_space_ = false;
   Instant next_pressure_scan_time_;
   std::array<Ranking, 2> rankings_;  // Without and with pressure.
-  std::vector<std::shared_ptr<Hold>> waiting_holds_;
+  std::vector<std::weak_ptr<Hold>> waiting_holds_;
   Callback start_callback_{[this] { start_destages(); }};
   TaskScope destages_;
   TaskScope timer_;

@@ -11,6 +11,13 @@ constexpr size_t kMaxConnectionCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;
 
+GatewayOptions get_thread_share(GatewayOptions options, size_t thread_count) {
+  options.write_buffer_size /= thread_count;
+  options.read_cache_size /= thread_count;
+  options.map_cache_size /= thread_count;
+  return options;
+}
+
 }  // namespace
 
 size_t get_owner_thread(std::string_view export_name, size_t thread_count) {
@@ -19,20 +26,19 @@ size_t get_owner_thread(std::string_view export_name, size_t thread_count) {
 }
 
 Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
-                 GatewayThreadOptions thread)
+                 std::optional<GatewayThreadOptions> thread)
     : client_network_(client_network),
-      options_(std::move(options)),
-      thread_index_(thread.index),
-      thread_count_(thread.count),
+      options_(get_thread_share(std::move(options), thread ? thread->count : 1)),
+      thread_index_(thread ? thread->index : 0),
+      thread_count_(thread ? thread->count : 1),
       cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}),
       io_(cluster_),
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
       sessions_(cluster_, options_.name),
       write_path_(maps_,
-                  thread.shared_pipeline != nullptr
-                      ? *thread.shared_pipeline
-                      : own_pipeline_.emplace(io_, execute_inline, options_.journal),
-                  std::move(thread.executor), options_),
+                  thread ? thread->shared_pipeline
+                         : own_pipeline_.emplace(io_, execute_inline, options_.journal),
+                  thread ? std::move(thread->executor) : execute_inline, options_),
       request_memory_(kRequestMemorySize) {}
 
 void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {

@@ -12,21 +12,22 @@ namespace caldera {
 // sequence are spread evenly.
 size_t get_owner_thread(std::string_view export_name, size_t thread_count);
 
-// How one thread relates to the others of its gateway. The defaults are those of a single thread.
+// The position of one thread in a gateway that has several.
 struct GatewayThreadOptions {
-  size_t index = 0;
-  size_t count = 1;
-  CommitPipeline* shared_pipeline = nullptr;  // If null, the thread runs its own.
-  Executor executor = execute_inline;         // How the pipeline reaches the thread.
+  size_t index;
+  size_t count;
+  CommitPipeline& shared_pipeline;
+  Executor executor;  // How the pipeline reaches the thread.
 };
 
 // One thread of a gateway. It has its own connections, sessions and buffers, and serves the exports
 // that get_owner_thread() assigns to it.
 class Gateway {
  public:
-  // `client_network` carries NBD, and must outlive the Gateway.
+  // `client_network` carries NBD, and must outlive the Gateway. The threads share the buffer and
+  // cache sizes of `options` equally.
   Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
-          GatewayThreadOptions thread = {});
+          std::optional<GatewayThreadOptions> thread = {});
 
   // Takes over a connection whose client has named an export.
   void add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);

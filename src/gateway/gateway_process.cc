@@ -18,7 +18,7 @@
 namespace caldera {
 namespace {
 
-// Each thread batches by itself, so more threads raise the cost of a write.
+// More threads wake up for fewer requests each, which raises the cost of an operation.
 // journal/gateway-threads.md has the measurements.
 constexpr size_t kMaxDefaultThreadCount = 3;
 
@@ -102,21 +102,15 @@ struct PipelineService : SharedPipeline {
   static Task<> stop() { co_return; }
 };
 
-GatewayOptions get_thread_share(const GatewayProcessOptions& options) {
-  GatewayOptions share = options.gateway;
-  share.write_buffer_size /= options.thread_count;
-  share.read_cache_size /= options.thread_count;
-  share.map_cache_size /= options.thread_count;
-  return share;
-}
-
 // The volumes of one thread.
 struct VolumeService {
   VolumeService(const NodeLoop& node, const GatewayProcessOptions& options, size_t index,
                 CommitPipeline* shared_pipeline)
-      : gateway(node.get_runtime(), node.loop->get_network(), get_thread_share(options),
-                {index, options.thread_count, shared_pipeline,
-                 shared_pipeline != nullptr ? node.get_executor() : execute_inline}) {
+      : gateway(node.get_runtime(), node.loop->get_network(), options.gateway,
+                shared_pipeline == nullptr
+                    ? std::nullopt
+                    : std::optional(GatewayThreadOptions{index, options.thread_count,
+                                                         *shared_pipeline, node.get_executor()})) {
     if (index == 0) {
       heartbeats.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
     }

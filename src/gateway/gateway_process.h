@@ -8,7 +8,6 @@
 namespace caldera {
 
 struct GatewayProcessOptions {
-  // The buffer and cache sizes are totals, which the threads share equally.
   GatewayOptions gateway;
   rpc::Credentials credentials;
   std::string source_host;             // For outgoing connections. Empty: any.

@@ -22,6 +22,7 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   void end() {
     is_ended = true;
     state_changed->notify_all();
+    capacity_changed.notify_all();
   }
 
   std::shared_ptr<ShardSession> session;
@@ -29,7 +30,7 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   Epoch epoch;
   std::shared_ptr<MapView> view;
   std::shared_ptr<WaitQueue> state_changed;  // The volume's.
-  const Executor* executor = nullptr;        // Of the owner's thread, if it may be written.
+  const Executor* owner_executor = nullptr;  // Set if the hold may be written.
   std::atomic<bool> is_ended = false;
 
   // The map's version when this hold ended. The next hold of the same volume determines it.

@@ -41,7 +41,6 @@ struct GatewayGroupOptions {
   std::string member_address;  // Where the other members reach this one.
 };
 
-// The settings of one gateway thread.
 struct GatewayOptions {
   std::string name;
   std::string rpc_address;  // Where the process serves its counters, if it does.

@@ -41,7 +41,7 @@ inline void finish_writes(const PendingWriteList& writes, PendingWrite::Outcome 
 
 // Finishes `writes`, which have one hold, on that hold's thread.
 inline void post_outcome(PendingWriteList writes, PendingWrite::Outcome outcome) {
-  const Executor& executor = *writes.front()->hold->executor;
+  const Executor& executor = *writes.front()->hold->owner_executor;
   executor([writes = std::move(writes), outcome] { finish_writes(writes, outcome); });
 }
 

@@ -32,7 +32,7 @@ WritePath::WritePath(MapContext& context, CommitPipeline& pipeline, Executor exe
       destager_(context, pipeline, options) {}
 
 void WritePath::add_hold(std::shared_ptr<Hold> hold) {
-  hold->executor = &executor_;
+  hold->owner_executor = &executor_;
   destager_.add_hold(std::move(hold));
 }
 

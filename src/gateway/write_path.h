@@ -5,7 +5,8 @@
 
 namespace caldera {
 
-// Takes writes of whole blocks from all volumes of a thread through admission, storage and commit.
+// Admits the writes of whole blocks from all volumes of a thread, and passes them to the
+// CommitPipeline or the DirectWriter.
 class WritePath {
  public:
   // `executor` belongs to the calling thread.

@@ -46,6 +46,8 @@ BUGS = [
         "!references.find_object(fragment)"),
     Bug("destage-across-snapshot", "blockmap/destage.cc",
         "retained_versions_.emplace_back(version);", ""),
+    Bug("destage-without-seal", "gateway/destager.cc",
+        "co_await pipeline_.seal_segments(hold);", ""),
     Bug("compact-across-snapshot", "worker/run_merger.cc",
         "retention.versions.push_back(version);", ""),
     Bug("drop-zeros-of-clone", "worker/run_merger.cc",

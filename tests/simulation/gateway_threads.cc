@@ -61,7 +61,7 @@ Task<Status> run_gateway(Runtime runtime, GatewayOptions options, GatewayThreads
     for (size_t index = 0; index < threads.count; ++index) {
       gateways.emplace_back(
           runtime, runtime.network, options,
-          GatewayThreadOptions{index, threads.count, &shared->pipeline, create_executor()});
+          GatewayThreadOptions{index, threads.count, shared->pipeline, create_executor()});
     }
   }
   TaskScope heartbeats;

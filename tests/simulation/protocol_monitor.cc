@@ -73,6 +73,10 @@ ProtocolMonitor::ResponseObserver ProtocolMonitor::observe_request(const Request
           for (const int outcome : response.outcomes()) {
             report_.increment_counter("commit." + proto::CommitResponse::Outcome_Name(outcome));
           }
+          if (std::ranges::count(response.outcomes(), proto::CommitResponse::APPLIED) > 0 &&
+              std::ranges::count(response.outcomes(), proto::CommitResponse::OUT_OF_ORDER) > 0) {
+            report_.increment_counter("commit.partly_out_of_order");
+          }
         }
       };
 }

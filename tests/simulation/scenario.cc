@@ -144,7 +144,7 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.cluster.disk.size = 2 * kMiB;
   }
   scenario.workload.may_run_out_of_space = scenario.cluster.disk.size <= 4 * kMiB;
-  scenario.cluster.gateway_threads = {draw_one_of<size_t>(random, {1, 2, 3}),
+  scenario.cluster.gateway_threads = {draw_one_of<size_t>(random, {1, 1, 2, 3}),
                                       draw_one_of<Duration>(random, {50us, 1ms, 20ms})};
   return scenario;
 }
@@ -153,12 +153,12 @@ std::string format_scenario(const Scenario& scenario) {
   const ClusterConfiguration& cluster = scenario.cluster;
   return fmt::format(
       "storage_nodes={} racks={} metadata_nodes={} shards={} disk_size_mib={} range_blocks={} "
-      "volume_blocks={} fills_cluster={} drains_node={} rounds={} faults={}",
+      "volume_blocks={} fills_cluster={} drains_node={} rounds={} gateway_threads={} faults={}",
       cluster.storage_node_count, cluster.rack_count, cluster.metadata_node_count,
       cluster.metadata.initial_shard_count, cluster.disk.size / kMiB,
       cluster.metadata.shard.range_block_count, scenario.workload.volume_block_count,
       scenario.workload.fills_cluster, scenario.workload.drains_node, scenario.round_count,
-      fmt::join(std::views::keys(scenario.faults.weights), ","));
+      cluster.gateway_threads.count, fmt::join(std::views::keys(scenario.faults.weights), ","));
 }
 
 }  // namespace caldera::simulation

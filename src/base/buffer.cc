@@ -15,6 +15,21 @@ const char* malloc_conf =
 }
 
 namespace caldera {
+namespace {
+
+// From 16 KiB, jemalloc's aligned_alloc() bypasses the thread's cache, although free() puts the
+// block there. malloc() returns the block of this `size` that was freed last, which is usually
+// aligned.
+void* allocate_pages(size_t size) {
+  void* const memory = std::malloc(size);
+  if (reinterpret_cast<uintptr_t>(memory) % kIoAlignment == 0) {
+    return memory;
+  }
+  std::free(memory);
+  return std::aligned_alloc(kIoAlignment, size);
+}
+
+}  // namespace
 
 Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
@@ -26,7 +41,7 @@ Buffer Buffer::allocate(size_t size) {
     buffer.bytes_ = {reinterpret_cast<std::byte*>(buffer.owner_ + 1), size};
     return buffer;
   }
-  void* memory = std::aligned_alloc(kIoAlignment, round_up(size, kIoAlignment));
+  void* memory = allocate_pages(round_up(size, kIoAlignment));
   CALDERA_ASSERT(memory != nullptr);
   buffer.owner_ = new Allocation{.reference_count = 1, .memory = memory};
   buffer.bytes_ = {static_cast<std::byte*>(memory), size};

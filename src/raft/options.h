@@ -21,7 +21,7 @@ struct ReplicaOptions {
 
   // Followers outside the fastest quorum get their entries in batches, this often. Zero sends
   // every entry to every follower at once.
-  Duration lazy_replication_interval = 20ms;
+  Duration lazy_replication_interval = 50ms;
 
   // An entry that stays uncommitted for this long, and for three times the mean commit latency, is
   // sent to every follower.

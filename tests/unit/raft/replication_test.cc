@@ -30,7 +30,7 @@ class RaftReplication : public testing::Test {
 
 TEST_F(RaftReplication, CommitCostsOneRoundTripToEachEagerFollower) {
   cluster.replicate_command(0, "starts a lazy interval");
-  cluster.advance_time(20ms);
+  cluster.advance_time(ReplicaOptions().lazy_replication_interval);
   ASSERT_TRUE(get_leadership().propose("is sent to all"));
   cluster.exchange_packets();
   size_t packet_count = 0;

@@ -21,8 +21,15 @@ const ChunkFragment* FragmentIndex::find_chunk(const FragmentId& id) const {
 }
 
 const SegmentFragment* FragmentIndex::find_segment(const FragmentId& id) const {
+  if (const auto cached = segment_cache_.find(id); cached != segment_cache_.end()) {
+    return cached->second;
+  }
   const auto position = segments_.find(id);
-  return position == segments_.end() ? nullptr : &position->second;
+  if (position == segments_.end()) {
+    return nullptr;
+  }
+  segment_cache_.emplace(id, &position->second);
+  return &position->second;
 }
 
 uint32_t FragmentIndex::get_length(const FragmentId& id) const {
@@ -60,14 +67,14 @@ void FragmentIndex::insert_chunk(const FragmentId& id, ChunkFragment chunk) {
 void FragmentIndex::apply_extent(const LocatedExtent& located) {
   const AppendExtent& extent = located.extent;
   const SegmentExtent entry{located.position, extent.offset + extent.length, extent.checksum};
-  const auto position = segments_.find(extent.fragment);
-  if (position == segments_.end()) {
+  auto* const found = const_cast<SegmentFragment*>(find_segment(extent.fragment));
+  if (found == nullptr) {
     if (extent.offset != 0 || chunks_.contains(extent.fragment)) {
       return;
     }
     segments_.emplace(extent.fragment, SegmentFragment{entry});
-  } else if (SegmentFragment& segment = position->second;
-             extent.offset == segment.back().end_offset) {
+    segment_cache_.clear();
+  } else if (SegmentFragment& segment = *found; extent.offset == segment.back().end_offset) {
     segment.push_back(entry);
   } else {
     const size_t index = find_extent_index(segment, extent.offset);
@@ -86,6 +93,7 @@ void FragmentIndex::apply_extent(const LocatedExtent& located) {
 
 wal::ExtentList FragmentIndex::erase_fragment(const FragmentId& id) {
   if (const auto segment = segments_.extract(id)) {
+    segment_cache_.clear();
     for (size_t index = 0; index < segment.mapped().size(); ++index) {
       account_extent(locate_extent(id, segment.mapped(), index), -1);
     }

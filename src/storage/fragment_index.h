@@ -86,6 +86,8 @@ class FragmentIndex {
   uint32_t zone_size_;
   Map<ChunkFragment> chunks_;
   Map<SegmentFragment> segments_;
+  // The results of find_segment() since the last insertion into or removal from `segments_`.
+  mutable HashMap<FragmentId, const SegmentFragment*> segment_cache_;
   HashMap<uint64_t, uint64_t> live_bytes_by_zone_;
   uint64_t used_bytes_ = 0;
   uint64_t extent_count_ = 0;

@@ -80,6 +80,12 @@ Status FragmentStore::accept_extents(std::span<const AppendExtent> extents, Byte
 
 Status FragmentStore::validate_extents(std::span<const AppendExtent> extents, ByteSpan data) {
   RETURN_IF_ERROR(validate_extent_lengths(extents, data.size()));
+  // The cache misses of different segments overlap in this short loop.
+  for (const AppendExtent& extent : extents) {
+    if (const SegmentFragment* segment = state_->index.find_segment(extent.fragment)) {
+      __builtin_prefetch(&segment->back(), 1);
+    }
+  }
   request_lengths_.clear();
   for (const AppendExtent& extent : extents) {
     const auto [entry, is_first] = request_lengths_.try_emplace(extent.fragment, 0);

@@ -64,22 +64,12 @@ void HostedGroup::process_output() {
   if (output.write) {
     context_.store.append_write(id_, *output.write);
   }
-  static const int apply_interval_ms = std::getenv("CALDERA_APPLY_INTERVAL_MS")
-                                           ? std::atoi(std::getenv("CALDERA_APPLY_INTERVAL_MS"))
-                                           : 0;
-  // A follower submits its write first, and applies entries in batches while the disk works.
-  const bool defers_apply = apply_interval_ms != 0 && replica_.get_leadership() == nullptr &&
-                            (now < apply_time_ || (output.write && !was_apply_deferred_));
-  was_apply_deferred_ = defers_apply && now >= apply_time_;
-  if (!defers_apply && applied_index_ < replica_.get_state().commit_index) {
-    apply_entries();
-    apply_time_ = now + (apply_interval_ms - 1) * 1ms;
-  }
+  apply_entries();
   update_leadership();
   replica_.discard_entries(applied_index_, !transfer_targets_.empty(), now);
   start_checkpoint_transfers(now);
   output_processed_.notify_all();
-  if (applied_index_ < replica_.get_state().commit_index && now >= apply_time_) {
+  if (applied_index_ < replica_.get_state().commit_index) {
     timer_.cancel();
     Scheduler::get_current().schedule_after_poll(timer_);
   } else {

@@ -77,8 +77,6 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   StateMachine& state_machine_;
   Replica replica_;
   uint64_t applied_index_;
-  Instant apply_time_;
-  bool was_apply_deferred_ = false;
   uint64_t announced_leader_term_ = 0;  // Zero if is_leader() was false.
   IntrusiveList<Proposal> proposals_;   // In index order.
   WaitQueue output_processed_;

@@ -21,11 +21,7 @@ Log::Log(Disk& disk, Random& random, const LogOptions& options, Superblock super
       space_(disk, options.growth_reserve),
       zones_(superblock_.zone_size),
       start_writer_([this] {
-        static const int extra_write_count =
-            std::getenv("CALDERA_EXTRA_LOG_WRITES")
-                ? std::atoi(std::getenv("CALDERA_EXTRA_LOG_WRITES"))
-                : 0;
-        if (std::cmp_less_equal(writer_.size(), extra_write_count)) {
+        if (writer_.empty()) {
           writer_.spawn(write_batches());
         }
       }) {}
@@ -107,7 +103,6 @@ Task<Status> Log::write_batch(SealedBatch batch) {
   CO_RETURN_IF_ERROR(co_await write_extents(space_.get_disk(), mapping.extents, mapping.offset,
                                             std::move(batch.pages), Disk::Durability::kDurable));
   kWriteStage.add(get_time() - start_time);
-  CO_RETURN_IF_ERROR(co_await wait_until_durable(batch.position));
   durable_end_ = batch.position + size;
   progress_.notify_all();
   co_return Status();

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 #include <limits>
 
 #include "base/log.h"
@@ -192,25 +191,6 @@ uint64_t get_last_snapshot_version(const MapState& map) {
   return map.retained_versions.empty() ? 0 : map.retained_versions.rbegin()->first.value;
 }
 
-using MapList = boost::container::small_vector<MapState*, 64>;
-
-// Returns the map of each commit, or null. Their cache misses overlap in these short loops.
-MapList prefetch_maps(ShardState& state, const proto::CommitRequest& request) {
-  MapList maps;
-  for (const proto::MapCommit& commit : request.commits()) {
-    maps.push_back(state.maps.find_mutable(MapId(commit.map())));
-  }
-  for (const MapState* map : maps) {
-    if (map != nullptr && !map->segments.empty()) {
-      __builtin_prefetch(&map->segments.back().segment);
-      __builtin_prefetch(&map->segments.back().last_version);
-      __builtin_prefetch(map->retained_versions.sequence().data());
-      map->tail.prefetch_end();
-    }
-  }
-  return maps;
-}
-
 }  // namespace
 
 Result<proto::CommitResponse> commit_entries(ShardState& state,
@@ -221,8 +201,8 @@ Result<proto::CommitResponse> commit_entries(ShardState& state,
   response.mutable_outcomes()->Reserve(request.commits_size());
   response.mutable_last_snapshot_versions()->Reserve(request.commits_size());
   response.mutable_edit_counts()->Reserve(request.commits_size());
-  for (int index = 0; MapState* const map : prefetch_maps(state, request)) {
-    const proto::MapCommit& commit = request.commits(index++);
+  for (const proto::MapCommit& commit : request.commits()) {
+    MapState* const map = state.maps.find_mutable(MapId(commit.map()));
     response.add_outcomes(map == nullptr ? proto::CommitResponse::FENCED
                                          : commit_to_map(state, *map, request, commit));
     response.add_last_snapshot_versions(map == nullptr ? 0 : get_last_snapshot_version(*map));

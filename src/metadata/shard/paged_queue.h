@@ -59,9 +59,6 @@ class PagedQueue {
     last_page_.push_back(element);
   }
 
-  // Starts to load the memory that the next push_back() writes.
-  void prefetch_end() const { __builtin_prefetch(last_page_.data() + last_page_.size(), 1); }
-
   // Removes the first `count` elements. An empty queue holds no memory.
   void erase_prefix(size_t count) {
     CALDERA_ASSERT(count <= size());

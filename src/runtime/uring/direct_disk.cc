@@ -1,7 +1,5 @@
 #include "runtime/uring/direct_disk.h"
 
-#include <sys/uio.h>
-
 #include "base/counters.h"
 #include "runtime/uring/blocking_call.h"
 #include "runtime/uring/io_vector.h"
@@ -9,21 +7,11 @@
 
 namespace caldera::uring {
 
-// Experiment: a thread that makes one blocking durable write at a time.
-struct WriterThread {
-  FileDescriptor event{::eventfd(0, EFD_CLOEXEC)};
-  FileDescriptor start;
-  std::function<void()> request;
-  eventfd_t count = 0;
-  bool is_busy = false;
-};
-
 // Shared with the requests in flight, which may outlive the DirectDisk.
 struct DiskState {
   Ring& ring;
   std::shared_ptr<DiskFile> file;
   Status write_status;  // Holds the first failure of a write or a sync.
-  std::shared_ptr<WriterThread> writer;
 };
 
 namespace {
@@ -117,45 +105,6 @@ Task<Status> execute_request(std::shared_ptr<DiskState> disk, RequestKind kind, 
   co_return request->get_status();
 }
 
-// Experiment: CALDERA_DURABLE_WRITE selects "fsync", "inline" or "thread".
-Task<Status> write_in_mode(std::string_view mode, std::shared_ptr<DiskState> disk, uint64_t offset,
-                           BufferChain data) {
-  if (mode == "fsync" || (disk->writer && disk->writer->is_busy)) {
-    CO_RETURN_IF_ERROR(co_await execute_request(disk, RequestKind::kWrite, offset, data));
-    co_return co_await execute_request(disk, RequestKind::kSync, 0, {});
-  }
-  std::vector<iovec> vectors;
-  fill_io_vectors(data, vectors);
-  const auto write = [&, size = get_total_size(data)] {
-    CALDERA_ASSERT(std::cmp_equal(size, ::pwritev2(disk->file->get_descriptor(), vectors.data(),
-                                                   vectors.size(), offset, RWF_DSYNC)));
-  };
-  if (mode == "inline") {
-    co_await yield_to_loop();
-    write();
-    co_return Status();
-  }
-  if (!disk->writer) {
-    disk->writer = std::make_shared<WriterThread>();
-    disk->writer->start = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
-    std::thread([writer = disk->writer] {
-      for (eventfd_t count = 0; ::eventfd_read(writer->start.get_value(), &count) == 0;) {
-        writer->request();
-        ::eventfd_write(writer->event.get_value(), 1);
-      }
-    }).detach();
-  }
-  WriterThread& writer = *disk->writer;
-  writer.is_busy = true;
-  writer.request = write;
-  ::eventfd_write(writer.start.get_value(), 1);
-  io_uring_sqe entry{};
-  io_uring_prep_read(&entry, writer.event.get_value(), &writer.count, sizeof(writer.count), 0);
-  co_await disk->ring.execute_entry(entry, disk->writer);
-  writer.is_busy = false;
-  co_return Status();
-}
-
 }  // namespace
 
 DirectDisk::DirectDisk(Ring& ring, std::shared_ptr<DiskFile> file)
@@ -182,10 +131,6 @@ Task<Status> DirectDisk::write(uint64_t offset, BufferChain data, Durability dur
   const bool is_durable = durability == Durability::kDurable;
   kWrites.add();
   kDurableWrites.add(is_durable ? 1 : 0);
-  static const char* const mode = std::getenv("CALDERA_DURABLE_WRITE");
-  if (is_durable && mode != nullptr) {
-    co_return co_await write_in_mode(mode, state_, offset, std::move(data));
-  }
   co_return co_await execute_request(state_,
                                      is_durable ? RequestKind::kDurableWrite : RequestKind::kWrite,
                                      offset, std::move(data));

@@ -120,18 +120,6 @@ void Ring::finish_iteration() {
 
 void Ring::poll(std::optional<Duration> timeout) {
   kLoopIterations.add();
-  static const int poll_duration_us =
-      std::getenv("CALDERA_POLL_US") ? std::atoi(std::getenv("CALDERA_POLL_US")) : 0;
-  if (poll_duration_us != 0) {
-    const auto start_time = std::chrono::steady_clock::now();
-    const Duration limit = std::min<Duration>(poll_duration_us * 1us, timeout.value_or(1s));
-    check_enter_result(io_uring_submit_and_get_events(&ring_));
-    while (completions_.empty() && std::chrono::steady_clock::now() < start_time + limit) {
-      collect_completions();
-      ::sched_yield();
-    }
-    timeout = timeout.transform([&](Duration value) { return value - limit; });
-  }
   if (!completions_.empty() || (timeout && *timeout <= Duration::zero())) {
     check_enter_result(io_uring_submit_and_get_events(&ring_));
   } else if (timeout) {

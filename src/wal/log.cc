@@ -104,21 +104,21 @@ Task<Status> Log::write_batch(SealedBatch batch) {
                                             std::move(batch.pages), Disk::Durability::kDurable));
   kWriteStage.add(get_time() - start_time);
   durable_end_ = batch.position + size;
-  progress_.notify_all();
+  durable_end_changed_.notify_all();
   co_return Status();
 }
 
 Task<Status> Log::wait_until_durable(LogPosition position) {
   while (durable_end_ < position) {
     CO_RETURN_IF_ERROR(Status(status_));
-    co_await progress_.wait();
+    co_await durable_end_changed_.wait();
   }
   co_return Status();
 }
 
 Task<Error> Log::wait_for_failure() {
   while (status_) {
-    co_await failure_.wait();
+    co_await failed_.wait();
   }
   co_return status_.error();
 }
@@ -127,11 +127,12 @@ void Log::fail_log(Error error) {
   if (status_) {
     status_ = std::unexpected(std::move(error));
   }
-  progress_.notify_all();
-  failure_.notify_all();
+  durable_end_changed_.notify_all();
+  failed_.notify_all();
 }
 
 Task<Result<Buffer>> Log::read(LogPosition position, uint32_t length) const {
+  CALDERA_ASSERT(position + length <= durable_end_);
   return read_log_range(space_.get_disk(), zones_, position, length);
 }
 

@@ -87,8 +87,8 @@ class Log {
   // Fails the log, for an owner whose own write to the disk has failed.
   void fail_log(Error error);
 
-  // Reads durable bytes in place, without verifying them. Fails with kNotFound if their zone has
-  // been released.
+  // Reads bytes before get_durable_end() in place, without verifying them. Fails with kNotFound if
+  // their zone has been released.
   Task<Result<Buffer>> read(LogPosition position, uint32_t length) const;
 
   // Ends the current group commit, and returns a position from which a replay yields exactly the
@@ -134,8 +134,8 @@ class Log {
   Status status_;
   std::optional<BatchBuilder> open_batch_;
   std::deque<SealedBatch> sealed_batches_;
-  WaitQueue progress_;
-  WaitQueue failure_;
+  WaitQueue durable_end_changed_;
+  WaitQueue failed_;
   Callback start_writer_;
   TaskScope writer_;
 };

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
-#include <map>
-#include <vector>
 
 #include "wal/extent_allocator.h"
 
@@ -27,14 +27,14 @@ class ZoneTable {
   struct Mapping {
     ExtentList extents;
     uint64_t offset = 0;  // Of the range within `extents`.
-    std::vector<SharedAllocation> zones;
+    absl::InlinedVector<SharedAllocation, 2> zones;
   };
 
   explicit ZoneTable(uint32_t zone_size) : zone_size_(zone_size) {}
 
   uint32_t get_zone_size() const { return zone_size_; }
   uint64_t get_zone_index(LogPosition position) const { return position / zone_size_; }
-  const std::map<uint64_t, SharedAllocation>& get_allocations() const { return zones_; }
+  const absl::btree_map<uint64_t, SharedAllocation>& get_allocations() const { return zones_; }
 
   // The position after the last zone.
   LogPosition get_end() const;
@@ -50,7 +50,7 @@ class ZoneTable {
 
  private:
   uint32_t zone_size_;
-  std::map<uint64_t, SharedAllocation> zones_;
+  absl::btree_map<uint64_t, SharedAllocation> zones_;
 };
 
 }  // namespace caldera::wal

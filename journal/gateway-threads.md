@@ -59,6 +59,17 @@ inline, and does not pay it.
 | Send each node's cells before encrypting the next node's | Nothing in four pairs. |
 | Pause for 0.6 ms between the slices of a destage's encoding | Write p99 of 15, 11 and 15 ms against 18, 14 and 14: within the noise. |
 
+## What a review found
+
+A second reader found no race, but several things that had depended on one thread seeing every reply.
+
+- Commits had led the volume threads to a new leader. Renewals and the first request of a destage are now
+  hedged, so they find it by themselves.
+- A volume thread now learns free space and late nodes only from its own puts and reads, and from the view.
+  A burst can therefore reach a full cluster unthrottled for up to 2 s, and then waits as for ENOSPC. Not fixed.
+- The simulation had become weaker, because each simulated thread had the whole write buffer. `Gateway` now
+  divides it, and half of the seeds keep one thread.
+
 ## One shared gateway against many small ones
 
 The same rig, with three phases for each cell, and the same total write buffer. The cells have operations

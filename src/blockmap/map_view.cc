@@ -103,7 +103,8 @@ Status MapView::apply_destage(Version last_version, const proto::DestageResponse
 Task<Result<proto::MapHeader>> MapView::load_header() const {
   proto::LoadMapRequest request;
   request.set_map(reference_.map.value);
-  return context_.io.cluster.call_shard(reference_.shard, methods::kLoadMapHeader, request);
+  return context_.io.cluster.call_shard(reference_.shard, methods::kLoadMapHeader, request,
+                                        {.hedge_delay = kDataPathHedgeDelay});
 }
 
 MapReference MapView::get_source(const Location& location) const {

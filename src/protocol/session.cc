@@ -43,7 +43,10 @@ Task<> Session::run_renewal_loop() {
     proto::RenewSessionRequest request;
     request.set_watermark(get_watermark());
     request.set_is_urgent(send_time + lease_duration / 2 >= lease_expiry_);
-    const auto response = co_await call(methods::kRenewSession, request);
+    // The leader may hold a renewal for a small part of the lease.
+    const Duration hedge_delay = lease_duration / 5 + kDataPathHedgeDelay;
+    const auto response =
+        co_await call(methods::kRenewSession, request, {.hedge_delay = hedge_delay});
     is_closed_ = has_error(response, ErrorCode::kSessionClosed);
     if (!response) {
       log_warning("session not renewed: shard={} session={}: {}", shard_, id_, response.error());

@@ -11,6 +11,9 @@ const StageHistogram kReadStage("storage_read");
 
 constexpr size_t kListPageSize = 16384;
 
+// Bounds the memory of the reads in progress, for each priority.
+constexpr uint64_t kMaxReadBytesInFlight = 256 * kMiB;
+
 Result<FragmentId> parse_fragment_id(std::string_view bytes) {
   if (bytes.size() != sizeof(FragmentId)) {
     return make_error(ErrorCode::kInvalidArgument, "fragment name has {} bytes, expected {}",
@@ -29,10 +32,26 @@ Result<std::vector<T>> parse_request_records(std::string_view bytes) {
   return records;
 }
 
+Result<Semaphore::Permit> admit_read(Semaphore& read_bytes, std::span<const ByteRange> ranges) {
+  uint64_t total_length = 0;
+  for (const ByteRange& range : ranges) {
+    total_length += range.length;
+  }
+  if (Semaphore::Permit permit = read_bytes.try_acquire(total_length)) {
+    return permit;
+  }
+  return make_error(ErrorCode::kOverloaded,
+                    "too many bytes are being read: total_length={} limit={}", total_length,
+                    kMaxReadBytesInFlight);
+}
+
 }  // namespace
 
 StorageServer::StorageServer(Runtime runtime, FragmentStore& store)
-    : store_(store), server_(runtime) {
+    : store_(store),
+      foreground_read_bytes_(kMaxReadBytesInFlight),
+      background_read_bytes_(kMaxReadBytesInFlight),
+      server_(runtime) {
   server_.handle(methods::kAppend, std::bind_front(&StorageServer::handle_append, this));
   server_.handle(methods::kPut, std::bind_front(&StorageServer::handle_put, this));
   server_.handle(methods::kRead, std::bind_front(&StorageServer::handle_read, this));
@@ -70,6 +89,9 @@ StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
   CO_ASSIGN_OR_RETURN(const auto ranges, parse_request_records<ByteRange>(request.body.ranges()));
   const IoPriority priority =
       request.body.is_background() ? IoPriority::kBackground : IoPriority::kForeground;
+  Semaphore& read_bytes =
+      priority == IoPriority::kForeground ? foreground_read_bytes_ : background_read_bytes_;
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, admit_read(read_bytes, ranges));
   rpc::Reply<proto::Empty> reply;
   const Instant start_time = get_time();
   CO_ASSIGN_OR_RETURN(reply.payload, co_await store_.read_fragment(id, ranges, priority));

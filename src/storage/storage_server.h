@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rpc/server.h"
+#include "runtime/semaphore.h"
 #include "storage/fragment_store.h"
 
 namespace caldera::storage {
@@ -28,6 +29,8 @@ class StorageServer {
   rpc::Reply<proto::WriteResponse> make_write_reply() const;
 
   FragmentStore& store_;
+  Semaphore foreground_read_bytes_;
+  Semaphore background_read_bytes_;
   rpc::Server server_;
 };
 

@@ -197,6 +197,25 @@ TEST_F(StorageNodeTest, RejectsAnotherNodeAndMalformedRequests) {
   EXPECT_TRUE(has_error(call_node(methods::kRead, request), ErrorCode::kUnavailable));
 }
 
+TEST_F(StorageNodeTest, BoundsTheBytesBeingReadForEachPriority) {
+  ASSERT_TRUE(put_rows(make_fragment_id(1), draw_rows(simulator.get_random(), 30)));
+  proto::ReadRequest request;
+  request.set_node(kNode);
+  append_record(*request.mutable_fragment(), make_fragment_id(1));
+  request.set_ranges(encode_records(std::vector(500, ByteRange{0, 30 * kRowSize})));  // 59 MiB.
+  disk.set_latency(1min, 1min);
+  std::array<std::optional<Result<rpc::Received<proto::Empty>>>, 6> responses;
+  for (auto& response : responses) {
+    request.set_is_background(&response != &responses.back());
+    user.spawn(store_result(client.call(node.get_address(), methods::kRead, request), response));
+  }
+  simulator.run_for(6s);
+  for (size_t index = 0; index < responses.size(); ++index) {
+    EXPECT_TRUE(has_error(responses[index].value(),
+                          index == 4 ? ErrorCode::kOverloaded : ErrorCode::kTimeout));
+  }
+}
+
 TEST_F(StorageNodeTest, RefusesAnotherClusterAndDeletesNothing) {
   ASSERT_TRUE(append_cell(make_fragment_id(1)));
   state.cluster_uuid = "second";

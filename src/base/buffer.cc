@@ -1,5 +1,7 @@
 #include "base/buffer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -60,8 +62,26 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
   return buffer;
 }
 
+Buffer Buffer::map_huge_pages(size_t size) {
+  const size_t mapped_size = size + kHugePageSize;  // The excess allows for alignment.
+  void* const memory =
+      ::mmap(nullptr, mapped_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  CALDERA_ASSERT(memory != MAP_FAILED);
+  const auto address = reinterpret_cast<uintptr_t>(memory);
+  const size_t padding_size = round_up(address, kHugePageSize) - address;
+  Buffer buffer;
+  buffer.owner_ =
+      new Allocation{.reference_count = 1, .memory = memory, .mapped_size = mapped_size};
+  buffer.bytes_ = {static_cast<std::byte*>(memory) + padding_size, size};
+  // A kernel without transparent huge pages rejects the advice, and uses base pages.
+  ::madvise(buffer.data(), size, MADV_HUGEPAGE);
+  return buffer;
+}
+
 void Buffer::free_allocation(Allocation* allocation) {
-  if (allocation->memory != nullptr) {  // jemalloc handles a null pointer on its slow path.
+  if (allocation->mapped_size != 0) {
+    ::munmap(allocation->memory, allocation->mapped_size);
+  } else if (allocation->memory != nullptr) {  // jemalloc handles a null pointer on its slow path.
     std::free(allocation->memory);
   }
   operator delete(allocation);

@@ -11,6 +11,8 @@ namespace caldera {
 // The memory alignment that direct I/O requires.
 inline constexpr size_t kIoAlignment = 4096;
 
+inline constexpr size_t kHugePageSize = 512 * kIoAlignment;
+
 // A slice of reference-counted memory. Copies and slices share the bytes, and keep the whole
 // allocation alive. All Buffers of one allocation must stay on one thread.
 class Buffer {
@@ -39,10 +41,17 @@ class Buffer {
   static Buffer allocate_zeroed(size_t size);
   static Buffer copy_from(ByteSpan bytes);
 
+  // Returns a new memory mapping that requests transparent huge pages. `size` is a multiple of
+  // kHugePageSize.
+  static Buffer map_huge_pages(size_t size);
+
   std::byte* data() const { return bytes_.data(); }
   size_t size() const { return bytes_.size(); }
   bool empty() const { return bytes_.empty(); }
   MutableByteSpan get_bytes() const { return bytes_; }
+
+  // Whether another Buffer references the same allocation.
+  bool is_shared() const { return owner_ != nullptr && owner_->reference_count > 1; }
 
   Buffer get_slice(size_t offset, size_t length) const {
     CALDERA_ASSERT(offset <= size() && length <= size() - offset);
@@ -55,6 +64,7 @@ class Buffer {
   struct Allocation {
     size_t reference_count;
     void* memory;
+    size_t mapped_size = 0;  // If not 0, `memory` is a result of mmap().
   };
 
   static void free_allocation(Allocation* allocation);

@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "rpc/method.h"
 #include "rpc/rpc.pb.h"
+#include "runtime/disk_buffer_pool.h"
 
 namespace caldera::rpc {
 namespace {
@@ -126,7 +127,7 @@ Result<std::optional<IncomingFrame>> FrameReader::read_frame() {
   const FrameHeader& header = frame_.header;
   if (frame_.body.empty() && frame_.payload.empty()) {
     frame_.body = Buffer::allocate(header.body_size);
-    frame_.payload = Buffer::allocate(header.payload_size);
+    frame_.payload = allocate_disk_buffer(header.payload_size);
   }
   ASSIGN_OR_RETURN(is_complete, read_section(frame_.body.get_bytes(), kHeaderSize));
   if (is_complete) {

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
+#include "runtime/disk_buffer_pool.h"
 #include "wal/extent_io.h"
 
 namespace caldera::wal {
@@ -23,7 +24,7 @@ uint32_t finish_checksum(const BatchHeader& header, uint32_t records_checksum) {
 BatchBuilder::BatchBuilder(LogPosition position)
     : position_(position),
       length_(sizeof(BatchHeader)),
-      blocks_{Buffer::allocate(kFirstBlockSize)},
+      blocks_{allocate_disk_buffer(kFirstBlockSize)},
       unused_(blocks_.back().get_bytes().subspan(length_)) {}
 
 LogPosition BatchBuilder::add_record(RecordType type, std::span<const ByteSpan> parts) {
@@ -40,7 +41,7 @@ void BatchBuilder::append_bytes(ByteSpan bytes) {
   length_ += bytes.size();
   while (!bytes.empty()) {
     if (unused_.empty()) {
-      blocks_.push_back(Buffer::allocate(std::min(2 * blocks_.back().size(), kMaxBlockSize)));
+      blocks_.push_back(allocate_disk_buffer(std::min(2 * blocks_.back().size(), kMaxBlockSize)));
       unused_ = blocks_.back().get_bytes();
     }
     const size_t count = std::min(bytes.size(), unused_.size());

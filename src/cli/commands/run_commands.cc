@@ -8,6 +8,7 @@
 #include "cli/pid_file.h"
 #include "cli/secure_loop.h"
 #include "rpc/server.h"
+#include "runtime/disk_buffer_pool.h"
 
 namespace caldera::cli {
 namespace {
@@ -30,8 +31,9 @@ Result<SecureLoop> create_loop(const NodeConfig& node) {
 
 Task<Status> serve_storage_until_signal(const SecureLoop& secure, Disk& disk,
                                         StorageOptions options) {
-  return serve_until_signal(*secure.loop,
-                            run_storage_node(secure.get_runtime(), disk, std::move(options)));
+  DiskBufferPool buffer_pool;
+  co_return co_await serve_until_signal(
+      *secure.loop, run_storage_node(secure.get_runtime(), disk, std::move(options)));
 }
 
 Task<> report_signal(EventLoop& loop, Future<Status> termination) {

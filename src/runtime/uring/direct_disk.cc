@@ -1,6 +1,7 @@
 #include "runtime/uring/direct_disk.h"
 
 #include "base/counters.h"
+#include "runtime/disk_buffer_pool.h"
 #include "runtime/uring/blocking_call.h"
 #include "runtime/uring/io_vector.h"
 #include "runtime/wait.h"
@@ -116,7 +117,7 @@ uint32_t DirectDisk::get_sector_size() const { return state_->file->get_sector_s
 
 Task<Result<Buffer>> DirectDisk::read(uint64_t offset, uint32_t length) {
   CO_RETURN_IF_ERROR(check_range(offset, length, get_sector_size()));
-  Buffer buffer = Buffer::allocate(std::max<size_t>(length, kIoAlignment)).get_slice(0, length);
+  Buffer buffer = allocate_disk_buffer(std::max<size_t>(length, kIoAlignment)).get_slice(0, length);
   kReads.add();
   CO_RETURN_IF_ERROR(co_await execute_request(state_, RequestKind::kRead, offset, {buffer}));
   co_return buffer;

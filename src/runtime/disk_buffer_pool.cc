@@ -1,0 +1,76 @@
+#include "runtime/disk_buffer_pool.h"
+
+#include "runtime/wait.h"
+
+namespace caldera {
+namespace {
+
+thread_local DiskBufferPool* current_pool = nullptr;
+
+}  // namespace
+
+DiskBufferPool::DiskBufferPool() {
+  CALDERA_ASSERT(current_pool == nullptr);
+  current_pool = this;
+}
+
+DiskBufferPool::~DiskBufferPool() { current_pool = nullptr; }
+
+Buffer DiskBufferPool::allocate_slice(size_t size) {
+  Slab* const slab = find_or_add_slab(size);
+  if (slab == nullptr) {
+    return {};
+  }
+  Buffer slice = slab->memory.get_slice(slab->used_size, size);
+  slab->used_size += round_up(size, kIoAlignment);
+  slab->last_use_time = get_time();
+  if (releaser_.empty()) {
+    releaser_.spawn(release_idle_slabs());
+  }
+  return slice;
+}
+
+size_t DiskBufferPool::get_total_size() const {
+  size_t total_size = 0;
+  for (const Slab& slab : slabs_) {
+    total_size += slab.memory.size();
+  }
+  return total_size;
+}
+
+// First fit, so that the last slabs become idle when the load falls.
+DiskBufferPool::Slab* DiskBufferPool::find_or_add_slab(size_t size) {
+  for (Slab& slab : slabs_) {
+    if (!slab.memory.is_shared()) {
+      slab.used_size = 0;
+    }
+    if (size <= slab.memory.size() - slab.used_size) {
+      return &slab;
+    }
+  }
+  const size_t slab_size = round_up(size, kHugePageSize);
+  if (get_total_size() + slab_size > kMaxTotalSize) {
+    return nullptr;
+  }
+  return &slabs_.emplace_back(Buffer::map_huge_pages(slab_size));
+}
+
+Task<> DiskBufferPool::release_idle_slabs() {
+  while (!slabs_.empty()) {
+    co_await sleep_for(kIdleSlabTimeout);
+    std::erase_if(slabs_, [now = get_time()](const Slab& slab) {
+      return !slab.memory.is_shared() && now - slab.last_use_time >= kIdleSlabTimeout;
+    });
+  }
+}
+
+Buffer allocate_disk_buffer(size_t size) {
+  if (size >= DiskBufferPool::kMinBufferSize && current_pool != nullptr) {
+    if (Buffer slice = current_pool->allocate_slice(size); !slice.empty()) {
+      return slice;
+    }
+  }
+  return Buffer::allocate(size);
+}
+
+}  // namespace caldera

@@ -40,6 +40,8 @@ Task<Result<WrittenChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
     fragments[index] = Buffer::allocate(get_row_count(chunk.block_count) * kRowSize);
   }
   for (const StripeRequest& request : split_chunk(session.get_shard(), chunk)) {
+    const Semaphore::Permit permit =
+        co_await io.repair_read_window.acquire(request.length * kDataFragmentCount);
     CO_ASSIGN_OR_RETURN(StripeData data,
                         co_await io.reader.get_stripe_reader().read_sufficient(request, targets));
     reconstruct_rows(request, data, targets);

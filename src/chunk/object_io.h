@@ -2,8 +2,12 @@
 
 #include "chunk/block_reader.h"
 #include "chunk/chunk_writer.h"
+#include "runtime/semaphore.h"
 
 namespace caldera {
+
+// Bounds the bytes that a thread's repairs have in the nodes' read queues, which compaction shares.
+inline constexpr uint64_t kRepairReadWindowBytes = 16 * kMiB;
 
 // One thread's access to coded objects.
 struct ObjectIo {
@@ -14,6 +18,7 @@ struct ObjectIo {
   NodeSelector nodes;
   BlockReader reader;
   ChunkWriter writer;
+  Semaphore repair_read_window{kRepairReadWindowBytes};
 };
 
 }  // namespace caldera

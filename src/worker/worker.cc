@@ -18,6 +18,7 @@
 namespace caldera {
 namespace {
 
+const Counter kRepairedBytes("repaired_bytes");
 const StageHistogram kCompactionStage("compaction");
 const StageHistogram kDestageStage("destage");
 const StageHistogram kRepairStage("repair");
@@ -110,8 +111,9 @@ class Worker final : public JobExecutor {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid fragments={:#x} for chunk {}",
                            job.fragments(), chunk.id);
     }
-    co_await sleep_until(reserve_repair_time(uint64_t{get_row_count(chunk.block_count)} * kRowSize *
-                                             count_fragments(job.fragments())));
+    const uint64_t byte_count =
+        uint64_t{get_row_count(chunk.block_count)} * kRowSize * count_fragments(job.fragments());
+    co_await sleep_until(reserve_repair_time(byte_count));
     CO_ASSIGN_OR_RETURN(const WrittenChunk repaired,
                         co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
                                                    NodeId(job.destination())));
@@ -120,6 +122,7 @@ class Worker final : public JobExecutor {
     *request.mutable_expected() = job.chunk();
     *request.mutable_repaired() = to_proto(repaired.chunk);
     CO_RETURN_IF_ERROR(co_await session.call(methods::kRepair, std::move(request)));
+    kRepairedBytes.add(byte_count);
     co_return Status();
   }
 

@@ -17,9 +17,9 @@ struct WorkerOptions {
 
   // The jobs that run at once, over all shards. Each holds a few chunks in memory.
   uint32_t max_job_count = 8;  // Compactions, destages and flattenings.
-  uint32_t max_repair_count = 4;
+  uint32_t max_repair_count = 16;
   // Limits the fragment bytes that this worker rebuilds. It reads 8 times as many.
-  uint64_t repair_bytes_per_second = 128 * kMiB;
+  uint64_t repair_bytes_per_second = 256 * kMiB;
   Duration heartbeat_interval = 1s;
   CompactionOptions compaction;
 };

@@ -36,7 +36,7 @@ class JobScheduler {
 
   // Whether neither commits nor a sweep call for frequent checks.
   bool is_idle() const {
-    return compactions_.is_idle() && !repairs_.is_sweeping() && !moves_.is_active();
+    return compactions_.is_idle() && repairs_.is_idle() && !moves_.is_active();
   }
 
  private:

@@ -14,10 +14,10 @@ constexpr int kRetryDelayFactor = 5;
 
 void RepairPlanner::advance_sweep() {
   if (!sweep_ && get_time() >= next_sweep_time_) {
-    next_sweep_time_ = get_time() + options_.repair_sweep_interval;
     boost::unordered::erase_if(
         retry_times_, [now = get_time()](const auto& entry) { return entry.second <= now; });
     if (has_unhealthy_fragments()) {
+      next_sweep_time_ = get_time() + options_.repair_sweep_interval;
       sweep_.emplace();
     }
   }

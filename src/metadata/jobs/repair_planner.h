@@ -20,7 +20,7 @@ class RepairPlanner {
       : state_(state), cluster_(cluster), options_(options) {}
 
   void advance_sweep();
-  bool is_sweeping() const { return sweep_.has_value(); }
+  bool is_idle() const { return !sweep_ && queue_.empty() && claimed_chunks_.empty(); }
 
   // The job's chunk stays claimed until release_job().
   std::optional<proto::RepairJob> claim_job();

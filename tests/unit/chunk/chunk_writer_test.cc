@@ -123,6 +123,25 @@ TEST(ChunkRepairTest, RebuildsInPlaceOrOnAnotherNode) {
   expect_fully_redundant(fixture, repaired.chunk);
 }
 
+TEST(ChunkRepairTest, ConcurrentRebuildsShareTheReadWindow) {
+  constexpr size_t kRebuildCount = 8;
+  std::optional<std::vector<Result<WrittenChunk>>> results;
+  ObjectIoFixture fixture(kDataFragmentCount * kMaxRowsPerRead);
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  FakeStorageNode& source = fixture.get_node(chunk.placement[0]);
+  source.delay = 100ms;
+  std::vector<Task<Result<WrittenChunk>>> rebuilds;
+  rebuilds.reserve(kRebuildCount);
+  for (size_t index = 0; index < kRebuildCount; ++index) {
+    rebuilds.push_back(rebuild_fragments(fixture.io, fixture.session, chunk, to_fragment_mask(0)));
+  }
+  fixture.client.spawn(store_result(wait_for_all(std::move(rebuilds)), results));
+  fixture.simulator.run_for(source.delay / 2);
+  EXPECT_EQ(source.read_count,
+            kRepairReadWindowBytes / (kDataFragmentCount * kMaxRowsPerRead * kRowSize));
+  EXPECT_TRUE(fixture.simulator.run_until([&] { return results.has_value(); }));
+}
+
 TEST(ChunkRepairTest, VerifyParityClassifiesDamage) {
   ObjectIoFixture fixture(20);
   const Chunk chunk = fixture.write_chunk().value().chunk;

@@ -177,6 +177,13 @@ TEST_F(JobSchedulerTest, RepairsTheChunkWithTheFewestFragmentsFirst) {
   EXPECT_FALSE(poll_job(options.repair_sweep_interval));
 }
 
+TEST_F(JobSchedulerTest, StartsTheFirstRepairWithoutWaitingForTheSweepInterval) {
+  EXPECT_FALSE(poll_job());
+  add_run(1, 8000, 0b001);
+  EXPECT_EQ(poll_job(options.refresh_interval).value().repair().fragments(), 0b001);
+  EXPECT_FALSE(scheduler.is_idle());
+}
+
 TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {
   add_run(1);
   get_info(1).set_is_up(false);

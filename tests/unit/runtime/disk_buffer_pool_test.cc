@@ -1,0 +1,62 @@
+#include "runtime/disk_buffer_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace caldera {
+namespace {
+
+class DiskBufferPoolTest : public testing::Test, public Clock {
+ public:
+  Instant get_time() const override { return now; }
+  WallTime get_wall_time() const override { return {}; }
+
+  void advance_time(Duration duration) {
+    now += duration;
+    scheduler.run_ready();
+  }
+
+  Instant now;
+  Scheduler scheduler{*this};
+  Scheduler::Activation activation{scheduler};
+  std::optional<DiskBufferPool> pool{std::in_place};
+};
+
+TEST_F(DiskBufferPoolTest, BuffersAreAlignedAndDisjointBeyondTheLimitAndOutliveThePool) {
+  std::vector<Buffer> buffers;
+  for (size_t index = 0; index < 48; ++index) {
+    const size_t size = DiskBufferPool::kMinBufferSize + index * 100'001;
+    const Buffer& buffer = buffers.emplace_back(allocate_disk_buffer(size));
+    ASSERT_EQ(buffer.size(), size);
+    ASSERT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % kIoAlignment, 0);
+    std::ranges::fill(buffer.get_bytes(), static_cast<std::byte>(index));
+  }
+  EXPECT_LE(pool->get_total_size(), DiskBufferPool::kMaxTotalSize);
+  pool.reset();
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    EXPECT_EQ(std::ranges::count(buffers[index].get_bytes(), static_cast<std::byte>(index)),
+              buffers[index].size());
+  }
+}
+
+TEST_F(DiskBufferPoolTest, ReusesASlabOnlyAfterItsLastSliceIsReleased) {
+  Buffer slice = allocate_disk_buffer(kHugePageSize).get_slice(0, 1);
+  const std::byte* const address = slice.data();
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(address) % kHugePageSize, 0);
+  EXPECT_NE(allocate_disk_buffer(kMiB).data(), address);
+  slice = Buffer();
+  EXPECT_EQ(allocate_disk_buffer(kMiB).data(), address);
+}
+
+TEST_F(DiskBufferPoolTest, ReleasesIdleSlabs) {
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    allocate_disk_buffer(kMiB);
+    EXPECT_EQ(pool->get_total_size(), kHugePageSize);
+    advance_time(DiskBufferPool::kIdleSlabTimeout);
+    EXPECT_EQ(pool->get_total_size(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace caldera

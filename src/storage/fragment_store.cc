@@ -10,9 +10,6 @@
 namespace caldera::storage {
 namespace {
 
-// After this time without an append, background records no longer wait for one.
-constexpr Duration kMaxAppendInterval = 5ms;
-
 using LogResult = Result<std::unique_ptr<wal::Log>>;
 
 Task<Result<std::unique_ptr<FragmentStore>>> recover_store(LogResult opened, StoreOptions options) {
@@ -72,8 +69,6 @@ Status FragmentStore::accept_extents(std::span<const AppendExtent> extents, Byte
   RETURN_IF_ERROR(validate_extents(extents, data));
   RETURN_IF_ERROR(check_space(proto::SPACE_CLASS_USER, extents.size_bytes() + data.size()));
   RETURN_IF_ERROR(state_->log_extents(extents, data));
-  last_append_time_ = get_time();
-  append_accepted_.notify_all();
   state_->pacer.record_foreground_io();
   for (const AppendExtent& extent : extents) {
     if (extent.offset == 0) {
@@ -81,14 +76,6 @@ Status FragmentStore::accept_extents(std::span<const AppendExtent> extents, Byte
     }
   }
   return {};
-}
-
-// Lets a background record share the log write of the next append. A write of its own would delay
-// that append.
-Task<> FragmentStore::wait_for_next_append() {
-  if (const Instant deadline = last_append_time_ + kMaxAppendInterval; get_time() < deadline) {
-    co_await append_accepted_.wait_until(deadline);
-  }
 }
 
 Status FragmentStore::validate_extents(std::span<const AppendExtent> extents, ByteSpan data) {
@@ -167,9 +154,6 @@ Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::Spa
       !status) {
     state_->log->fail_log(status.error());
     co_return status;
-  }
-  if (space_class != proto::SPACE_CLASS_USER) {
-    co_await wait_for_next_append();
   }
   if (state_->index.get_length(id) != 0) {
     co_return Status();  // A concurrent request has stored it.
@@ -254,7 +238,6 @@ Task<Status> FragmentStore::delete_fragments(std::vector<FragmentId> fragments) 
 }
 
 Task<Status> FragmentStore::erase_fragments(std::vector<FragmentId> fragments) {
-  co_await wait_for_next_append();
   std::erase_if(fragments, [&](const FragmentId& id) { return get_index().get_length(id) == 0; });
   // Bounded records keep a large deletion within the reserve: each one frees space for the next.
   const size_t batch_size = state_->log->get_zones().get_zone_size() / 2 / sizeof(FragmentId);

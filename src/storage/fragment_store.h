@@ -61,7 +61,6 @@ class FragmentStore {
 
  private:
   Status accept_extents(std::span<const AppendExtent> extents, ByteSpan data);
-  Task<> wait_for_next_append();
   Status validate_extents(std::span<const AppendExtent> extents, ByteSpan data);
   Status check_space(proto::SpaceClass space_class, uint64_t size);
   Task<Status> store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
@@ -75,8 +74,6 @@ class FragmentStore {
   std::unique_ptr<StoreState> state_;
   FragmentReader reader_;
   Observers observers_;
-  Instant last_append_time_ = Instant::min();
-  WaitQueue append_accepted_;
   HashMap<FragmentId, uint32_t> request_lengths_;  // Reused by validate_extents().
   TaskScope operations_;                           // Those that outlive a cancelled caller.
   LogCleaner cleaner_;

@@ -32,26 +32,6 @@ TEST_F(FragmentStoreTest, PipelinedAppendsShareOneWrite) {
             expected.substr(100, 500) + expected.substr(300, 10) + expected.substr(1600));
 }
 
-Task<> delete_and_count(FragmentStore& store, FragmentId id, int& count) {
-  EXPECT_TRUE(co_await store.delete_fragments({id}));
-  ++count;
-}
-
-TEST_F(FragmentStoreTest, DeletionBetweenAppendsSharesTheNextWrite) {
-  const Buffer cell = random.draw_buffer(kCellSize);
-  ASSERT_TRUE(append_data(first_id, 0, cell));
-  const uint64_t write_count = disk.get_counters().write_count;
-  int completed_count = 0;
-  process.spawn(delete_and_count(*store, first_id, completed_count));
-  simulator.run_for(1ms);
-  ASSERT_TRUE(append_data(second_id, 0, cell));
-  ASSERT_TRUE(simulator.run_until([&] { return completed_count == 1; }));
-  EXPECT_EQ(disk.get_counters().write_count, write_count + 1);
-  process.lose_power();
-  reopen_store();
-  EXPECT_EQ(store->get_index().get_length(first_id), 0);
-}
-
 TEST_F(FragmentStoreTest, RejectedAppendStoresNothing) {
   const Buffer data = random.draw_buffer(2 * kCellSize);
   const auto append_pair = [&](AppendExtent second) {

@@ -162,9 +162,17 @@ that displace each other.
 | 883ecb6 | 2 | 8 | 73 | 4 | 387,690 | 1,980 | Passed |
 | 95ac76a | 3 | 7 | 59 | 6 | 361,443 | 3,660 | Passed |
 | 95ac76a | 4 | 4 | 48 | 1 | 193,989 | 291 | `node remove` failed in round 5 |
+| f4f5ca6 with the fix a661b84 | 4 | 9 | 86 | 4 | 480,433 | 1,861 | Passed |
+| da06981 | 5 | 7 | 68 | 3 | 311,025 | 500 | Passed |
+| 9a746bd | 6 | 10 | 89 | 6 | 429,385 | 5,657 | Passed |
+| 203fbfa | 8 | 7 | 67 | 3 | 359,578 | 1,960 | Passed |
+| 203fbfa | 9 | 6 | 53 | 2 | 313,560 | 512 | Passed |
 
-Each run had 10 minutes on a tmpfs of an overloaded machine. `node remove` refused a stopped node as
-running. It waited 5 s by its own clock, but the leader counts 13 timer steps of 250 ms, so that its
+The runs used a tmpfs of an overloaded machine, with `--minutes` 8 for seed 5, 6 for seeds 8 and 9, and
+otherwise 10.
+
+`node remove` refused a stopped node as running.
+It waited 5 s by its own clock, but the leader counts 13 timer steps of 250 ms, so that its
 own pause does not count against the nodes, and this leader needed 5.8 s. The command now counts its
 polls, between which the leader runs at least one step. A test that pauses the leader fails without that.
 

@@ -75,7 +75,7 @@ afterwards, and 32 to 66 ms in the traced run, which also had huge pages on.
 
 | Source | Stall | Change |
 |---|---|---|
-| A metadata disk grows by writing 64 MiB of zeros | 25 to 30 ms | Steps of 4 MiB |
+| A metadata disk grows by writing 64 MiB of zeros | 25 to 30 ms | Steps of 4 MiB, and [later in the background](commit-latency.md#stalls) |
 | All storage nodes write a checkpoint at about the same time | About 10 ms | Through the pacer, as a destage |
 | A gateway shrinks its read cache every 250 ms | Not separated | It follows each write |
 

@@ -41,11 +41,10 @@ about 100 puts were in progress. The disk took 1,000 to 1,200 MiB/s from them, a
 fio's durable writes of 128 to 516 KiB. A put is two durable writes in a row, the rows and then their
 record, and the second waits in the same queue as other puts' rows. That is the remaining suspect.
 
-## Queue depth 1 (not profiled)
+## Reads at queue depth 1 (not profiled)
 
-A write takes 1.7 to 2.1 ms and 2.9 to 3.7 ms of server CPU, where one durable write takes 0.12 ms. A
-read takes 0.35 ms and 0.31 ms of server CPU, where the disk takes 0.04 ms. So CPU time and wakeups
-dominate both ([roofline.md](roofline.md)). Eight gateway threads made 4 KiB reads at 8 x QD32 slower:
+A read takes 0.35 ms and 0.31 ms of server CPU, where the disk takes 0.04 ms. So CPU time and wakeups
+dominate it ([roofline.md](roofline.md)). Eight gateway threads made 4 KiB reads at 8 x QD32 slower:
 92,000 against 102,000 ops/s.
 
 ## Mistakes in the benchmark

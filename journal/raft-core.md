@@ -29,7 +29,8 @@ The six defects are scripted in `tests/unit/raft/regression_test.cc`.
   a follower that installs a received checkpoint is suspended until all changed groups are written.
 - **The commit index is never stored or sent alone.** It travels with the next append or heartbeat.
 - **Only the fastest quorum gets each entry at once.** The rest get batches every 20 ms, or
-  everything once a commit is 3 ms late, which also selects the quorum anew.
+  everything once a commit is 3 ms late, which also selects the quorum anew. Both times were
+  [raised later](commit-latency.md#cpu-time).
 - **A follower keeps a long poll open to its leader.** When the connection breaks, the voters stand
   20 ms apart. The election timeout can then stay at 600 ms, which a loaded machine does not trip
   easily, and pre-vote makes a false alarm harmless.

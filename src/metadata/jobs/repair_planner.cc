@@ -51,9 +51,16 @@ void RepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
   const ObjectId id = from_proto(job.chunk().id());
   claimed_chunks_.erase(id);
   // Compaction removes chunks during their repair, which is no reason to slow down.
-  if (has_failed && state_.find_chunk(id)) {
+  const std::optional<Chunk> chunk = state_.find_chunk(id);
+  if (!chunk) {
+    return;
+  }
+  if (has_failed) {
     retry_times_[id] = get_time() + options_.retry_delay * kRetryDelayFactor;
     resume_time_ = get_time() + options_.refresh_interval;
+  } else if (const Diagnosis diagnosis = diagnose_chunk(*chunk); diagnosis.targets != 0) {
+    // Usually the worker has abandoned the poll that claimed the job.
+    queue_.emplace(diagnosis.available_fragment_count, id);
   }
 }
 

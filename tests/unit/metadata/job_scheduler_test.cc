@@ -184,6 +184,13 @@ TEST_F(JobSchedulerTest, StartsTheFirstRepairWithoutWaitingForTheSweepInterval) 
   EXPECT_FALSE(scheduler.is_idle());
 }
 
+TEST_F(JobSchedulerTest, RequeuesTheRepairOfAnAbandonedPoll) {
+  add_run(1, 8000, 0b001);
+  EXPECT_TRUE(poll_job().value().has_repair());
+  requests[1].clear_running_jobs();
+  EXPECT_TRUE(poll_job(1ms).value().has_repair());
+}
+
 TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {
   add_run(1);
   get_info(1).set_is_up(false);

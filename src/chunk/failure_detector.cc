@@ -10,10 +10,11 @@ namespace {
 
 constexpr Duration kMinProbeDelay = 10ms;
 constexpr Duration kMaxProbeDelay = 5s;
-constexpr int kProbeDelayFactor = 4;
+constexpr int kProbeDelayFactor = 8;
 constexpr Duration kProbeRetryInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
-constexpr Duration kMinProbation = 200ms;
+// Covers the time until a journal placement uses the recovered node again.
+constexpr Duration kMinProbation = 3s;
 constexpr Duration kMaxProbation = 10s;
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace caldera {
 namespace {
 
 const Counter kJournalHedges("journal_hedges");
+const Counter kResentBytes("journal_resent_bytes");
 const StageHistogram kQueueStage("write_queue");
 const StageHistogram kAppendStage("journal_append");
 
@@ -27,8 +28,12 @@ constexpr Duration kMaxRetryDelay = 250ms;
 // Hedges are limited to a share of the batches, so that overload does not amplify itself.
 constexpr double kHedgesPerBatch = 0.02;
 constexpr double kHedgeBurstSize = 16;
-constexpr int kHedgeDelayFactor = 5;
-// Without budget, a batch is hedged after this long.
+// The delay is a multiple of the mean time until 8 fragments are durable, which a slow node does
+// not raise. See journal/hedging.md.
+constexpr int kHedgeDelayFactor = 3;
+// After this multiple of the delay, a hedge needs no budget and may use a suspect node.
+constexpr int kForcedHedgeFactor = 4;
+// A batch with fewer than 8 durable fragments is hedged after this long.
 constexpr Duration kMaxHedgeDelay = 1s;
 
 // A placement is replaced after it has filled this part of its smallest node's free space, within
@@ -112,11 +117,10 @@ Task<Result<std::vector<StoredWrites>>> JournalWriter::store_batch(JournalBatch&
     const auto complete =
         std::ranges::find(attempts, kAllFragmentsMask, &Attempt::durable_fragments);
     if (complete != attempts.end()) {
-      record_latency(get_time() - complete->start_time);
       co_return std::move(complete->groups);
     }
     if (!attempts.empty() && !attempts.back().has_failed && !try_hedge(attempts.back())) {
-      co_await appends.wait_for_next(get_time() + get_hedge_delay() / 2);
+      co_await appends.wait_for_next(get_time() + get_hedge_delay() / 4);
       continue;
     }
     if (get_time() < retry_time) {
@@ -141,6 +145,7 @@ Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& att
                                     TaskScope& appends) {
   RETURN_IF_ERROR(update_placement());
   placement_budget_bytes_ -= int64_t{batch.get_block_count()} * kCellSize;
+  kResentBytes.add(attempts.empty() ? 0 : uint64_t{batch.get_block_count()} * kBlockSize);
   Attempt& attempt = attempts.emplace_back(placement_);
   attempt.start_time = get_time();
   attempt.groups.reserve(batch.get_groups().size());
@@ -182,6 +187,9 @@ Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::Appe
   }
   if (result) {
     attempt.durable_fragments |= 1U << index;
+    if (count_fragments(attempt.durable_fragments) == kDataFragmentCount) {
+      record_latency(get_time() - attempt.start_time);
+    }
     co_return;
   }
   log_debug("append failed: node={}: {}", node, result.error());
@@ -195,9 +203,10 @@ Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::Appe
 // Returns whether `attempt` is late because of a few nodes that another placement can avoid.
 bool JournalWriter::try_hedge(const Attempt& attempt) {
   const Duration age = get_time() - attempt.start_time;
-  const bool is_straggler =
-      count_fragments(attempt.durable_fragments) >= kDataFragmentCount && hedge_budget_.has_token();
-  if (age < (is_straggler ? get_hedge_delay() : kMaxHedgeDelay)) {
+  const bool is_straggler = count_fragments(attempt.durable_fragments) >= kDataFragmentCount;
+  const bool is_optional = age < std::min(kForcedHedgeFactor * get_hedge_delay(), kMaxHedgeDelay);
+  if (age < (is_straggler ? get_hedge_delay() : kMaxHedgeDelay) ||
+      (is_optional && !hedge_budget_.has_token())) {
     return false;
   }
   std::vector<NodeId> late_nodes;
@@ -207,7 +216,8 @@ bool JournalWriter::try_hedge(const Attempt& attempt) {
     }
   }
   const auto placement = io_.nodes.choose_placement(proto::SPACE_CLASS_USER, late_nodes);
-  if (!placement) {
+  const auto is_suspect = [&](NodeId node) { return io_.nodes.is_suspect(node); };
+  if (!placement || (is_optional && std::ranges::any_of(*placement, is_suspect))) {
     return false;
   }
   for (const NodeId node : late_nodes) {

@@ -15,7 +15,7 @@ struct JournalOptions {
   uint32_t max_segment_block_count = 1024;
   size_t max_batches_in_flight = 2;
   // A batch is never hedged earlier than this.
-  Duration min_hedge_delay = 15ms;
+  Duration min_hedge_delay = 4ms;
 };
 
 struct DestageOptions {

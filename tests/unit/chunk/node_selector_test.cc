@@ -203,6 +203,16 @@ TEST(NodeSelectorTest, SuspicionBacksOffWhileANodeFlaps) {
   EXPECT_LT(measure_suspicion(cluster, node), 20ms);
 }
 
+TEST(NodeSelectorTest, SuspicionBacksOffForANodeThatFailsAtEachInfrequentUse) {
+  FakeCluster cluster;
+  const NodeId node = cluster.nodes[0].id;
+  for (int iteration = 0; iteration < 3; ++iteration) {
+    measure_suspicion(cluster, node);
+    cluster.simulator.run_for(2s);
+  }
+  EXPECT_GT(measure_suspicion(cluster, node), 4s);
+}
+
 TEST(NodeSelectorTest, SuspicionLastsUntilTheNodeAnswers) {
   FakeCluster cluster;
   FakeStorageNode& node = cluster.nodes[0];

@@ -78,6 +78,22 @@ TEST_F(WritePathTest, HedgesAroundEachFrozenNode) {
   }
 }
 
+TEST_F(WritePathTest, HedgesAroundAFrozenNodeWithAnExhaustedBudget) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  const std::vector<simulation::Node*> nodes = cluster->get_nodes(NodeRole::kStorage);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  for (size_t index = 0; index < 3 * nodes.size(); ++index) {
+    Process& process = nodes[index % nodes.size()]->process;
+    process.pause();
+    const Reply& reply = start_request(client, Command::kWrite, 0, kBlockSize, 'b');
+    run_for(500ms);
+    ASSERT_TRUE(reply && *reply) << "index=" << index;
+    process.resume();
+    run_for(500ms);
+  }
+}
+
 TEST_F(WritePathTest, PrefersALateNodeToACrashedOneWithMoreFreeSpace) {
   start_cluster({.storage_node_count = kFragmentCount + 1, .disk = {.size = 8 * kMiB}});
   ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"large"}, 12 * kMiB)));

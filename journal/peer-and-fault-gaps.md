@@ -27,20 +27,6 @@ Repair and relocation share the highest space class, and compaction only reacts 
 free now. Not tried: counting the data of unavailable nodes as used when the thresholds are computed,
 or holding back the repair of chunks with 10 fragments while free space is critical.
 
-## Rebuild without load: 52 to 146 MiB/s (not fixed)
-
-The two workers, of one thread each, used about 1.7 cores at 1,100 MiB/s of reads. So their CPU is the
-likely limit, not the disk or `repair_bytes_per_second`. They also compact for about 40 s after a load
-ends. In RAM on a loaded machine, 2 workers gave 56 and 53 MiB/s, and 4 gave 60 and 79.
-
-## 1 MiB writes: 663 to 967 MiB/s (not fixed)
-
-The first guess, throttling for space, was wrong: nodes stayed half full, and compaction moved nothing.
-Eight gateway threads instead of four changed nothing (710 and 705 MiB/s). The gateway used 2 cores, and
-about 100 puts were in progress. The disk took 1,000 to 1,200 MiB/s from them, and 1,530 to 1,570 from
-fio's durable writes of 128 to 516 KiB. A put is two durable writes in a row, the rows and then their
-record, and the second waits in the same queue as other puts' rows. That is the remaining suspect.
-
 ## Reads at queue depth 1 (not profiled)
 
 A read takes 0.35 ms and 0.31 ms of server CPU, where the disk takes 0.04 ms. So CPU time and wakeups

@@ -33,8 +33,8 @@ the rack limit, the following are given up in order: the copyset, the rack limit
 suspects.
 
 A suspect is probed in the background until it answers, so client requests never pay to discover that
-it is still frozen. The delay before the probe starts at 10 ms, and grows fourfold up to 5 s if the
-node fails again soon after a recovery.
+it is still frozen. The delay before the probe starts at 10 ms, and grows eightfold up to 5 s if the
+node fails again soon after a recovery ([hedging.md](hedging.md)).
 
 ## Measurements
 

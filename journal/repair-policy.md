@@ -5,7 +5,7 @@
 Rebuilding a fragment reads eight times its size. Starting at once wastes that on every reboot, and a
 flapping rack would repeat it. Starting late leaves chunks close to loss. These rules were reasoned,
 and are checked by `job_scheduler_test.cc`. In one run on 13 nodes, the 75 chunks of a killed node were
-all repaired between 27 and 45 s after the kill. The peak rebuild rate was not measured.
+all repaired between 27 and 45 s after the kill. The peak rate is in [rebuild-rate.md](rebuild-rate.md).
 
 ## Decision
 
@@ -17,7 +17,7 @@ all repaired between 27 and 45 s after the kill. The peak rebuild rate was not m
 | How are they found? | A sweep over the chunk tables, 50,000 chunks a step, only while the shard references an unhealthy node or a missing fragment. The queue keeps the worst 65,536. | An index from nodes to chunks: 11 more entries for each chunk, on every replica, for a rare event. |
 | No spare host? | The leader counts the healthy hosts without a fragment of the chunk, and hands out only what fits. | Letting the worker fail, which reads 8 fragments each time. |
 | A failed job? | The chunk waits 10 s, and the shard hands out no repair for 100 ms. | An immediate retry, which keeps a lost chunk at the head of the queue. |
-| How fast? | Workers pull one chunk a job: 4 at once and 128 MiB/s of rebuilt fragments for each worker, and 64 at once for each shard. Repairs have their own slots. | Slots shared with compaction, which would let a rebuild fill the cluster with garbage. |
+| How fast? | Workers pull one chunk a job: 16 at once and 256 MiB/s of rebuilt fragments for each worker, and 64 at once for each shard. Repairs have their own slots. | Slots shared with compaction, which would let a rebuild fill the cluster with garbage. |
 
 Down times are volatile, so a new leader restarts the delay. Degraded segments are not repaired: they
 are destaged, by their gateway or, without one, by a worker.

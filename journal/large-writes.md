@@ -63,6 +63,7 @@ nothing. The other roles keep their buffers for too long for slabs.
 
 The share exceeds 100% because fio uses base pages. Against fio with huge pages in the table above, it is
 87%. On a busier host, the starting commit gave 643 and 624 MiB/s, and the new code 1,275 and 1,227.
+At 8b94d42, three runs gave 1,327, 1,455 and 1,459 MiB/s beside fio's 1,835, or 99 to 109%.
 With the pool, the parallel record gave 1,564 MiB/s, no flush of the rows 1,750, and one chunk in flight
 1,598, in one run each.
 

@@ -49,6 +49,7 @@ fio read 1,323 and wrote 1,164 MiB/s in that run, which gives a limit of 145 MiB
 rate was 216 MiB/s and the limit 182. `bench/faults` at 8b94d42, with volumes of 96 MiB, gave 202 MiB/s
 beside a limit of 165. The rate can exceed the limit because fio uses base pages.
 
+Three more rebuilds at 8b94d42 gave 204, 210 and 163 MiB/s, or 102, 105 and 82% of that run's limit.
 A rebuild can still start up to about 2 s late: the shard refreshes its view, and an idle poll returns,
 once a second.
 

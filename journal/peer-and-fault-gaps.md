@@ -27,12 +27,6 @@ Repair and relocation share the highest space class, and compaction only reacts 
 free now. Not tried: counting the data of unavailable nodes as used when the thresholds are computed,
 or holding back the repair of chunks with 10 fragments while free space is critical.
 
-## Reads at queue depth 1 (not profiled)
-
-A read takes 0.35 ms and 0.31 ms of server CPU, where the disk takes 0.04 ms. So CPU time and wakeups
-dominate it ([roofline.md](roofline.md)). Eight gateway threads made 4 KiB reads at 8 x QD32 slower:
-92,000 against 102,000 ops/s.
-
 ## Mistakes in the benchmark
 
 - Deleting and recreating a disk file stalled all nodes for 1.2 s. The file's start is now zeroed.

@@ -53,6 +53,13 @@ An early hedge now needs a placement without suspects. After four deadlines it t
 suspicion cannot block the hedge around a frozen node. On 12 nodes with the slow disk, the p99 was
 26.5 ms with this rule and 56.6 ms without, and 0.5% was resent against 6.1%.
 
+## What a review found
+
+A deadline that ignores the slowest three fragments never adapts to nodes that are always slow. A distant
+rack would have been avoided for good, with 4 fragments in another rack. With a slow node in every placement,
+every batch would have been sent four times. An early hedge must now keep the rack limit, and a forced one
+also waits for four times the mean of all 11 fragments. The results below precede this change.
+
 ## Result
 
 | Adjacent phases of 6 s | | | | | | |

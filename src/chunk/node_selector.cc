@@ -71,6 +71,14 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
   return selection.get_nodes().back().node;
 }
 
+bool NodeSelector::exceeds_rack_limit(const Placement& placement) const {
+  SpreadSelection selection(kFragmentCount);
+  for (const NodeId node : placement) {
+    selection.try_add(table_.get_nodes().at(node).location, get_rack_limit());
+  }
+  return !selection.is_complete();
+}
+
 bool NodeSelector::accepts_writes(NodeId node) const {
   const StorageNode* storage_node = cluster_.find_storage_node(node);
   return storage_node != nullptr && storage_node->info.state() == proto::NODE_STATE_ACTIVE &&

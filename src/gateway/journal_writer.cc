@@ -31,7 +31,8 @@ constexpr double kHedgeBurstSize = 16;
 // The delay is a multiple of the mean time until 8 fragments are durable, which a slow node does
 // not raise. See journal/hedging.md.
 constexpr int kHedgeDelayFactor = 3;
-// After this multiple of the delay, a hedge needs no budget and may use a suspect node.
+// A forced hedge needs no budget, and may use a suspect node or exceed the rack limit. It waits for
+// a multiple of that delay, and of the mean time of all 11 fragments.
 constexpr int kForcedHedgeFactor = 4;
 // A batch with fewer than 8 durable fragments is hedged after this long.
 constexpr Duration kMaxHedgeDelay = 1s;
@@ -48,6 +49,8 @@ Duration get_retry_delay(size_t retry_count) {
              ? Duration::zero()
              : std::min<Duration>(kRetryStep * retry_count, kMaxRetryDelay);
 }
+
+void update_mean(Duration& mean, Duration sample) { mean += (sample - mean) / 16; }
 
 bool has_live_hold(JournalBatch& batch) {
   return std::ranges::any_of(batch.get_groups(), [](auto& group) { return !group.hold->is_ended; });
@@ -117,6 +120,8 @@ Task<Result<std::vector<StoredWrites>>> JournalWriter::store_batch(JournalBatch&
     const auto complete =
         std::ranges::find(attempts, kAllFragmentsMask, &Attempt::durable_fragments);
     if (complete != attempts.end()) {
+      update_mean(mean_complete_latency_,
+                  std::min(get_time() - complete->start_time, get_forced_hedge_delay()));
       co_return std::move(complete->groups);
     }
     if (!attempts.empty() && !attempts.back().has_failed && !try_hedge(attempts.back())) {
@@ -188,7 +193,7 @@ Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::Appe
   if (result) {
     attempt.durable_fragments |= 1U << index;
     if (count_fragments(attempt.durable_fragments) == kDataFragmentCount) {
-      record_latency(get_time() - attempt.start_time);
+      update_mean(mean_latency_, std::min(get_time() - attempt.start_time, get_hedge_delay()));
     }
     co_return;
   }
@@ -204,7 +209,7 @@ Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::Appe
 bool JournalWriter::try_hedge(const Attempt& attempt) {
   const Duration age = get_time() - attempt.start_time;
   const bool is_straggler = count_fragments(attempt.durable_fragments) >= kDataFragmentCount;
-  const bool is_optional = age < std::min(kForcedHedgeFactor * get_hedge_delay(), kMaxHedgeDelay);
+  const bool is_optional = age < get_forced_hedge_delay();
   if (age < (is_straggler ? get_hedge_delay() : kMaxHedgeDelay) ||
       (is_optional && !hedge_budget_.has_token())) {
     return false;
@@ -217,7 +222,8 @@ bool JournalWriter::try_hedge(const Attempt& attempt) {
   }
   const auto placement = io_.nodes.choose_placement(proto::SPACE_CLASS_USER, late_nodes);
   const auto is_suspect = [&](NodeId node) { return io_.nodes.is_suspect(node); };
-  if (!placement || (is_optional && std::ranges::any_of(*placement, is_suspect))) {
+  if (!placement || (is_optional && (std::ranges::any_of(*placement, is_suspect) ||
+                                     io_.nodes.exceeds_rack_limit(*placement)))) {
     return false;
   }
   for (const NodeId node : late_nodes) {
@@ -263,12 +269,13 @@ void JournalWriter::set_placement(const Placement& placement) {
   placement_review_time_ = get_time() + (has_suspect ? kMaxHedgeDelay : Duration::zero());
 }
 
-void JournalWriter::record_latency(Duration latency) {
-  mean_latency_ += (std::min(latency, get_hedge_delay()) - mean_latency_) / 16;
-}
-
 Duration JournalWriter::get_hedge_delay() const {
   return std::clamp(kHedgeDelayFactor * mean_latency_, options_.min_hedge_delay, kMaxHedgeDelay);
+}
+
+Duration JournalWriter::get_forced_hedge_delay() const {
+  return std::min(kForcedHedgeFactor * std::max(get_hedge_delay(), mean_complete_latency_),
+                  kMaxHedgeDelay);
 }
 
 }  // namespace caldera

@@ -44,8 +44,8 @@ class JournalWriter {
 
   Status update_placement();
   void set_placement(const Placement& placement);
-  void record_latency(Duration latency);
   Duration get_hedge_delay() const;
+  Duration get_forced_hedge_delay() const;
 
   ObjectIo& io_;
   Committer& committer_;
@@ -58,7 +58,8 @@ class JournalWriter {
   Instant placement_review_time_;
   std::vector<NodeId> failed_nodes_;  // Those whose append failed since `placement_` was updated.
 
-  Duration mean_latency_ = 1ms;
+  Duration mean_latency_ = 1ms;           // Until 8 fragments are durable.
+  Duration mean_complete_latency_ = 1ms;  // Until all are.
   HedgeBudget hedge_budget_;
 
   Callback start_callback_{[this] { start_batches(); }};

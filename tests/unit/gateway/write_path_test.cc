@@ -1,5 +1,7 @@
 #include "base/duration_histogram.h"
 #include "management/volumes.h"
+#include "protocol/shard_methods.h"
+#include "protocol/volume_methods.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace caldera {
@@ -32,6 +34,15 @@ class WritePathTest : public GatewayFixture {
   static uint64_t get_batch_count() {
     CounterValues values = read_counters();
     return StageHistogram::extract_stages(values)["journal_append"].get_count();
+  }
+
+  // Returns the number of hedges during 100 consecutive writes.
+  uint64_t count_hedges_of_writes(nbd::Client& client) {
+    const uint64_t initial_count = read_counters()["journal_hedges"];
+    for (int index = 0; index < 100; ++index) {
+      EXPECT_TRUE(write_block(client, 0, 'a'));
+    }
+    return read_counters()["journal_hedges"] - initial_count;
   }
 
   // Writes all 8 sectors of block 0 at once, spread over `connection_count` connections.
@@ -118,6 +129,42 @@ TEST_F(WritePathTest, PrefersALateNodeToACrashedOneWithMoreFreeSpace) {
     run_for(50ms);
     ASSERT_TRUE(next && *next) << "delay_count=" << delay_count;
   }
+}
+
+TEST_F(WritePathTest, KeepsTheRackLimitWithADistantRack) {
+  start_cluster({.storage_node_count = 15, .rack_count = 4});
+  const std::vector<simulation::Node*> nodes = cluster->get_nodes(NodeRole::kStorage);
+  for (const simulation::Node* node : nodes) {
+    if (node->rack == nodes[3]->rack) {  // Every placement needs two of its three nodes.
+      node->disk->set_latency(8ms, 8ms);
+    }
+  }
+  count_hedges_of_writes(connect(volume_uri));
+  ClusterClient& client = cluster->make_context().cluster;
+  ASSERT_TRUE(run(client.refresh_view()));
+  proto::LoadMapRequest request;
+  request.set_map(run(client.call_shard(ShardId(1), methods::kListMaps, {})).value().maps(0));
+  const proto::MapRoot root =
+      run(client.call_shard(ShardId(1), methods::kLoadMap, request)).value();
+  ASSERT_GT(root.segments_size(), 0);
+  for (const proto::Segment& message : root.segments()) {
+    const Segment segment = from_proto(message).value();
+    std::map<std::string, uint32_t> fragment_counts;
+    for (const NodeId node : segment.placement) {
+      EXPECT_LE(++fragment_counts[client.find_storage_node(node)->info.rack()],
+                kParityFragmentCount);
+    }
+  }
+}
+
+TEST_F(WritePathTest, StopsHedgingIfEveryPlacementHasASlowNode) {
+  start_cluster({.storage_node_count = kFragmentCount + 1});
+  for (const size_t index : {0, 1}) {
+    cluster->get_node(NodeRole::kStorage, index).disk->set_latency(60ms, 60ms);
+  }
+  nbd::Client& client = connect(volume_uri);
+  EXPECT_GT(count_hedges_of_writes(client), 0);
+  EXPECT_LE(count_hedges_of_writes(client), 10);
 }
 
 TEST_F(WritePathTest, JournalsAnUnalignedWriteInOneBatch) {

@@ -180,7 +180,9 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
     data.lost |= fragment;
     co_return;
   }
-  nodes_.record_failure(node);
+  if (code != ErrorCode::kOverloaded) {
+    nodes_.record_failure(node);
+  }
   const StorageNode* storage_node = cluster_.find_storage_node(node);
   const bool is_retired =
       storage_node != nullptr && storage_node->info.state() == proto::NODE_STATE_RETIRED;

@@ -31,7 +31,7 @@ Task<Result<Response>> query_node(rpc::Client& rpc, Address address,
 }
 
 // Returns the response of the leader among `replicas`, or fails after
-// `context.query_timeout`. A GroupClient abandons a slow leader to try the next replica, so a call
+// `context.query_timeout`. A GroupClient abandons an attempt after its timeout, so a call
 // that is not answered promptly is hedged with one query_node() for each replica.
 template <typename Request, typename Response>
 Task<Result<Response>> query_group(Context context, std::vector<Address> replicas,

@@ -143,8 +143,9 @@ Task<Status> GroupClient::run_call(RequestSender send_request, RetryOptions opti
 }
 
 void GroupClient::record_success(const Address& replica) {
+  const bool was_presumed = get_presumed_leader() == replica;
   set_presumed_leader(replica);
-  if (confirmed_leader_ != replica) {
+  if (confirmed_leader_ != replica || !was_presumed) {
     confirmed_leader_ = replica;
     for (LeaderObserver& observer : observers_) {
       observer.changed.notify_all();

@@ -28,6 +28,10 @@ const SegmentFragment* FragmentIndex::find_segment(const FragmentId& id) const {
   if (position == segments_.end()) {
     return nullptr;
   }
+  constexpr size_t kMaxCacheSize = 4096;
+  if (segment_cache_.size() >= kMaxCacheSize) {
+    segment_cache_.clear();
+  }
   segment_cache_.emplace(id, &position->second);
   return &position->second;
 }

@@ -31,7 +31,9 @@ Result<SecureLoop> create_loop(const NodeConfig& node) {
 
 Task<Status> serve_storage_until_signal(const SecureLoop& secure, Disk& disk,
                                         StorageOptions options) {
+#if !__has_feature(address_sanitizer)  // It cannot check the slices of a slab.
   DiskBufferPool buffer_pool;
+#endif
   co_return co_await serve_until_signal(
       *secure.loop, run_storage_node(secure.get_runtime(), disk, std::move(options)));
 }

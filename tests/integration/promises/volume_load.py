@@ -60,7 +60,8 @@ class VolumeLoad:
         self._connect_locks = [threading.Lock()]
         cluster.run("volume", "create", name, "--size", BLOCK_COUNT * BLOCK_SIZE,
                     *([] if gateway == GROUP_NAME else ["--for-gateway", gateway]))
-        self._uris = [self._attach(gateway)]
+        self._attach_options = ["--shared"] if self.history.is_shared else []
+        self._uris = [cluster.attach(name, "--gateway", gateway, *self._attach_options)]
 
     def start(self, gateways: list[str]) -> None:
         self._start_writers(0)
@@ -111,7 +112,7 @@ class VolumeLoad:
 
     def _attach(self, gateway: str, *options: str) -> str:
         return run_until_success(self._cluster, "volume", "attach", self.name, "--gateway", gateway,
-                                 *options, *(["--shared"] if self.history.is_shared else []))
+                                 *options, *self._attach_options)
 
     def _add_attachment(self, uri: str, revocation_start_time: float) -> None:
         self.history.forced_attaches.append(Interval(revocation_start_time, time.monotonic()))

@@ -8,8 +8,9 @@
 namespace caldera {
 namespace {
 
-// The rest covers the age of the view, page chunks and repairs.
-constexpr double kRelocationShareOfFreeSpace = 0.5;
+// A job frees its victims only when it ends. This share keeps the copies within the nodes' reserve
+// for reclamation while free space is short, so that they do not take what writes need.
+constexpr double kRelocationShareOfFreeSpace = 0.125;
 
 uint64_t get_free_bytes(const proto::NodeSpace* space) {
   return space->capacity_bytes() - std::min(space->used_bytes(), space->capacity_bytes());

@@ -91,9 +91,11 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
     }
   }
   next_sweep_time_ = get_time() + options_.refresh_interval;
-  if (get_unclaimed_block_limit() > 0) {
-    adapted_min_score_ *= kScoreDecreaseFactor;
-  }
+  const ReclaimThresholds thresholds = compute_reclaim_thresholds(
+      cluster_.get_free_fraction(), adapted_min_score_, is_idle(), options_);
+  adapted_min_score_ =
+      std::max(thresholds.min_score, kMinAdaptedScore) *
+      (get_unclaimed_block_limit() > 0 ? kScoreDecreaseFactor : kScoreIncreaseFactor);
   return std::nullopt;
 }
 
@@ -142,9 +144,6 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
   // While other jobs hold the space for relocation, a scan waits for them.
   const bool is_waiting = policy.max_block_count() == 0 && claimed_block_count_ > 0;
   if (tracked.claims.empty() && !is_waiting && is_scan_worthwhile(map, range, job, thresholds)) {
-    if (!map.has_released_versions(range)) {
-      adapted_min_score_ = std::max(thresholds.min_score, kMinAdaptedScore) * kScoreIncreaseFactor;
-    }
     return job;
   }
   if (tracked.claims.empty() && range.chunks.size() > options_.max_range_chunk_count) {

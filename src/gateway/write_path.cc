@@ -14,10 +14,12 @@ const StageHistogram kBackpressureStage("write_backpressure");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
 
-// As free space falls from this share to zero, the time per block rises to the maximum, which gives
-// reclamation time to catch up.
+// Below this share of free space, the write rate falls about in proportion to the free space, until
+// it equals the rate of reclamation. The lower bound lets a full cluster reach ENOSPC.
 constexpr double kThrottleSpaceFraction = 0.02;
-constexpr Duration kMaxTimePerBlock = 100us;
+constexpr double kMinThrottleSpaceFraction = 0.002;
+constexpr Duration kTimePerBlock = 100us;    // At half of kThrottleSpaceFraction.
+constexpr Duration kMinThrottleDelay = 2ms;  // Shorter delays accumulate.
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void WritePath::add_hold(std::shared_ptr<Hold> hold) {
 Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
   const Hold& hold = *write.hold;
   if (!write.data.empty() && nodes_.get_free_space_fraction() < kThrottleSpaceFraction) {
-    co_await sleep_until(reserve_admission_time(write.block_count));
+    co_await throttle_write(write);
   }
   for (std::optional<Instant> no_space_deadline; !hold.is_ended;) {
     // Zeros need no buffer, and may be the only way to free space.
@@ -94,12 +96,21 @@ void WritePath::submit(PendingWrite& write) {
   }
 }
 
-Instant WritePath::reserve_admission_time(uint32_t block_count) {
-  const double scarcity = 1 - nodes_.get_free_space_fraction() / kThrottleSpaceFraction;
-  const Instant admission_time = std::max(next_admission_time_, get_time());
-  next_admission_time_ = admission_time + std::chrono::duration_cast<Duration>(
-                                              kMaxTimePerBlock * block_count * scarcity * scarcity);
-  return admission_time;
+// Each delay is computed when its write is next, so the queue speeds up as soon as space returns.
+Task<> WritePath::throttle_write(const PendingWrite& write) {
+  const Semaphore::Permit lock = co_await throttle_lock_.acquire();
+  if (write.hold->is_ended || get_time() < fail_fast_end_time_) {
+    co_return;
+  }
+  if (next_admission_time_ > get_time() + kMinThrottleDelay) {
+    co_await sleep_until(next_admission_time_);
+  }
+  const double free_fraction = std::clamp(nodes_.get_free_space_fraction(),
+                                          kMinThrottleSpaceFraction, kThrottleSpaceFraction);
+  const double scarcity = kThrottleSpaceFraction / free_fraction - 1;
+  next_admission_time_ =
+      std::max(next_admission_time_, get_time()) +
+      std::chrono::duration_cast<Duration>(kTimePerBlock * write.block_count * scarcity);
 }
 
 }  // namespace caldera

@@ -2,6 +2,7 @@
 
 #include "gateway/destager.h"
 #include "gateway/direct_writer.h"
+#include "runtime/semaphore.h"
 
 namespace caldera {
 
@@ -22,11 +23,12 @@ class WritePath {
 
  private:
   void submit(PendingWrite& write);
-  Instant reserve_admission_time(uint32_t block_count);
+  Task<> throttle_write(const PendingWrite& write);
 
   NodeSelector& nodes_;
   uint32_t direct_write_block_count_;
   Duration no_space_timeout_;
+  Semaphore throttle_lock_{1};
   Instant next_admission_time_;
   Instant fail_fast_end_time_;  // Until then, a write without space fails at once.
   CommitPipeline& pipeline_;

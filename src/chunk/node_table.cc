@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "protocol/geometry.h"
+#include "protocol/space_balance.h"
+
 namespace caldera {
 namespace {
 
@@ -37,6 +40,7 @@ void NodeTable::update(const ClusterClient& cluster) {
   bool has_new_members = false;
   size_t active_count = 0;
   available_bytes_ = used_bytes_ = 0;
+  std::vector<uint64_t> node_available_bytes;
   for (const auto& [id, storage_node] : cluster.get_storage_nodes()) {
     const proto::StorageNodeInfo& info = storage_node.info;
     if (info.state() != proto::NODE_STATE_ACTIVE) {
@@ -50,9 +54,17 @@ void NodeTable::update(const ClusterClient& cluster) {
       node.space = info.space();
     }
     adjust_totals(node, 1);
+    if (node.is_up && node.space.capacity_bytes() > 0) {
+      node_available_bytes.push_back(node.space.user_available_bytes());
+    }
     has_new_members |= is_new || node.rack != info.rack() ||
                        node.copyset_capacity_bytes != node.space.capacity_bytes();
   }
+  // With fewer than 11 nodes, writes wait for nodes and not for space.
+  surplus_bytes_ =
+      node_available_bytes.size() < kFragmentCount
+          ? 0
+          : available_bytes_ - compute_stripe_capacity(std::move(node_available_bytes));
   if (has_new_members || active_count != nodes_.size()) {
     update_members(cluster);
   }
@@ -94,8 +106,9 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
 }
 
 double NodeTable::get_free_space_fraction() const {
-  const uint64_t total_bytes = available_bytes_ + used_bytes_;
-  return total_bytes == 0 ? 1 : static_cast<double>(available_bytes_) / total_bytes;
+  const uint64_t usable_bytes = subtract_saturating(available_bytes_, surplus_bytes_);
+  const uint64_t total_bytes = usable_bytes + used_bytes_;
+  return total_bytes == 0 ? 1 : static_cast<double>(usable_bytes) / total_bytes;
 }
 
 void NodeTable::adjust_totals(const Node& node, int sign) {

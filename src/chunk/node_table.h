@@ -52,6 +52,7 @@ class NodeTable {
   size_t rack_count_ = 0;
   uint64_t available_bytes_ = 0;  // Totals of the nodes that are up.
   uint64_t used_bytes_ = 0;
+  uint64_t surplus_bytes_ = 0;  // The available bytes that no stripe can fill, as of the last view.
   std::vector<Copyset> copysets_;
 };
 

@@ -1,9 +1,9 @@
 #include "metadata/jobs/cluster_conditions.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "protocol/geometry.h"
+#include "protocol/space_balance.h"
 
 namespace caldera {
 namespace {
@@ -41,26 +41,25 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
       spaces.push_back(&storage_node.info.space());
     }
   }
-  record_space(std::move(spaces), shard_count);
+  record_space(spaces, shard_count);
 }
 
-void ClusterConditions::record_space(std::vector<const proto::NodeSpace*> spaces,
+void ClusterConditions::record_space(std::span<const proto::NodeSpace* const> spaces,
                                      size_t shard_count) {
   if (healthy_hosts_.size() < kFragmentCount) {
     available_block_count_ = relocation_capacity_ = 0;
     return;
   }
-  // A chunk needs 11 nodes, so no node's space counts beyond that of the one in 11th position.
-  const auto limiting = spaces.begin() + (kFragmentCount - 1);
-  std::ranges::nth_element(spaces, limiting, std::greater(), get_free_bytes);
-  uint64_t free_bytes = 0;
-  uint64_t available_bytes = 0;
+  std::vector<uint64_t> node_free_bytes;
+  std::vector<uint64_t> node_available_bytes;
   uint64_t used_bytes = 0;
   for (const proto::NodeSpace* const space : spaces) {
-    free_bytes += std::min(get_free_bytes(space), get_free_bytes(*limiting));
-    available_bytes += std::min(space->user_available_bytes(), (*limiting)->user_available_bytes());
+    node_free_bytes.push_back(get_free_bytes(space));
+    node_available_bytes.push_back(space->user_available_bytes());
     used_bytes += space->used_bytes();
   }
+  const uint64_t free_bytes = compute_stripe_capacity(std::move(node_free_bytes));
+  const uint64_t available_bytes = compute_stripe_capacity(std::move(node_available_bytes));
   free_fraction_ = compute_free_fraction(available_bytes, used_bytes);
   available_block_count_ = available_bytes / kFragmentCount * kDataFragmentCount / kBlockSize;
   const uint64_t free_block_count = free_bytes / kFragmentCount * kDataFragmentCount / kBlockSize;

@@ -35,7 +35,7 @@ class ClusterConditions {
   uint64_t get_relocation_capacity() const { return relocation_capacity_; }
 
  private:
-  void record_space(std::vector<const proto::NodeSpace*> spaces, size_t shard_count);
+  void record_space(std::span<const proto::NodeSpace* const> spaces, size_t shard_count);
 
   HashMap<NodeId, Node> nodes_;
   HashSet<HostId> healthy_hosts_;

@@ -183,6 +183,19 @@ TEST(NodeSelectorTest, FillsClustersEvenly) {
   }
 }
 
+TEST(NodeSelectorTest, FreeSpaceCountsOnlyWhatStripesCanFill) {
+  FakeCluster cluster({.node_count = kFragmentCount + 1});
+  cluster.refresh_view();
+  const Placement placement = choose_placement(cluster).value();
+  for (const NodeId node : placement) {
+    record_space(cluster, node, cluster.get_node(node).capacity_bytes / 100 * 99);
+  }
+  cluster.refresh_view();
+  // The empty node takes one fragment of each stripe, and so adds a tenth.
+  EXPECT_NEAR(cluster.client.execute([&] { return cluster.io.nodes.get_free_space_fraction(); }),
+              0.011, 0.0001);
+}
+
 // Returns how long `node` stays suspect after a failure.
 Duration measure_suspicion(FakeCluster& cluster, NodeId node) {
   const Instant start_time = cluster.simulator.get_time();

@@ -12,6 +12,8 @@ namespace {
 // maximum never.
 constexpr uint64_t kMinGarbageZones = 2;
 constexpr uint64_t kMaxGarbageZones = 256;
+// The minimum while clients can write. Destaging then empties most zones within seconds.
+constexpr uint64_t kMinBusyGarbageZones = 8;
 
 constexpr uint64_t kMaxRelocatedZones = 4;  // Live bytes for each pass, in zones.
 
@@ -110,8 +112,9 @@ bool LogCleaner::should_relocate(const LogUsage& usage) const {
   const SpaceState space = state_.get_space_state();
   const uint64_t spare_bytes =
       space.get_available_bytes(proto::SPACE_CLASS_USER) + usage.empty_zone_bytes;
-  return usage.sparse_garbage_bytes > std::clamp(spare_bytes / 2,
-                                                 kMinGarbageZones * space.zone_size,
+  const bool is_busy = state_.pacer.is_contended() && spare_bytes >= space.zone_size;
+  const uint64_t min_zone_count = is_busy ? kMinBusyGarbageZones : kMinGarbageZones;
+  return usage.sparse_garbage_bytes > std::clamp(spare_bytes / 2, min_zone_count * space.zone_size,
                                                  kMaxGarbageZones * space.zone_size);
 }
 

@@ -44,6 +44,7 @@ class IoPacer {
       co_return co_await transfer;
     }
     Queue& queue = queues_[std::to_underlying(priority) - 1];
+    const Instant arrival_time = get_time();
     const Semaphore::Permit permit =
         co_await queue.window.acquire(is_contended() ? contended_cost_factor_ * size : size);
     if (get_time() < queue.pause_end_time) {
@@ -52,8 +53,14 @@ class IoPacer {
     const Instant start_time = get_time();
     T result = co_await transfer;
     if (is_contended()) {
-      queue.pause_end_time = std::max(queue.pause_end_time, get_time()) +
-                             compute_pause(queue.pause_factor, size, get_time() - start_time);
+      // A backlog of destages means that write buffers are filling up.
+      const double backlog =
+          priority == IoPriority::kDestage
+              ? std::min(1.0 * (start_time - arrival_time) / kUrgentDestageDelay, 1.0)
+              : 0;
+      queue.pause_end_time =
+          std::max(queue.pause_end_time, get_time()) +
+          compute_pause((1 - backlog) * queue.pause_factor, size, get_time() - start_time);
     }
     co_return result;
   }
@@ -70,6 +77,7 @@ class IoPacer {
   static constexpr double kAmpleFreeFraction = 0.1;
   static constexpr double kDestagePauseFactor = 3;
   static constexpr double kBackgroundPauseFactor = 11;
+  static constexpr Duration kUrgentDestageDelay = 100ms;
   static constexpr Duration kMaxPause = 20ms;
 
   // Transfers that share the window also share one pause.

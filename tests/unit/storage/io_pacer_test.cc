@@ -47,7 +47,8 @@ TEST_F(IoPacerTest, NeverDelaysForegroundIo) {
 }
 
 TEST_F(IoPacerTest, PausesBackgroundIoLongerThanDestaging) {
-  EXPECT_EQ(count_transfer_times(IoPriority::kDestage, true), 1 + 4 * (kTransferCount - 1));
+  // The backlog shortens the later pauses.
+  EXPECT_EQ(count_transfer_times(IoPriority::kDestage, true), 4 * (kTransferCount - 1) - 2);
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), 1 + 12 * (kTransferCount - 1));
 }
 

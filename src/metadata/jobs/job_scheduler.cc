@@ -96,7 +96,7 @@ std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& re
 }
 
 std::optional<proto::RepairJob> JobScheduler::find_repair_job() {
-  std::optional<proto::RepairJob> job = repairs_.claim_job();
+  std::optional<proto::RepairJob> job = repairs_.claim_job(!compactions_.is_idle());
   return job ? job : moves_.claim_job();
 }
 

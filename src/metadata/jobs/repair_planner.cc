@@ -28,11 +28,13 @@ void RepairPlanner::advance_sweep() {
   }
 }
 
-std::optional<proto::RepairJob> RepairPlanner::claim_job() {
+std::optional<proto::RepairJob> RepairPlanner::claim_job(bool has_writes) {
   if (claimed_chunks_.size() >= options_.max_repair_job_count || get_time() < resume_time_) {
     return std::nullopt;
   }
-  while (!queue_.empty()) {
+  const bool is_throttled = has_writes && !claimed_chunks_.empty() &&
+                            cluster_.get_free_fraction() < options_.critical_free_fraction;
+  while (!queue_.empty() && (!is_throttled || queue_.begin()->first < kFragmentCount - 1)) {
     const ObjectId id = queue_.extract(queue_.begin()).value().second;
     const std::optional<Chunk> chunk = state_.find_chunk(id);
     const FragmentMask targets = !chunk ? 0 : diagnose_chunk(*chunk).targets;

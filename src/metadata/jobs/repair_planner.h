@@ -22,8 +22,9 @@ class RepairPlanner {
   void advance_sweep();
   bool is_idle() const { return !sweep_ && queue_.empty() && claimed_chunks_.empty(); }
 
-  // The job's chunk stays claimed until release_job().
-  std::optional<proto::RepairJob> claim_job();
+  // The job's chunk stays claimed until release_job(). If `has_writes` and space is critical,
+  // chunks that lack at most one fragment are repaired one at a time.
+  std::optional<proto::RepairJob> claim_job(bool has_writes);
   void release_job(const proto::RepairJob& job, bool has_failed);
 
  private:

@@ -126,6 +126,15 @@ TEST_F(JobSchedulerTest, ReclaimsWhenSpaceIsScarce) {
   EXPECT_TRUE(poll_job());
 }
 
+TEST_F(JobSchedulerTest, RelocationFitsTheReserveOfAFullCluster) {
+  set_free_percent(0);
+  ClusterConditions conditions;
+  conditions.record_sample(nodes, 1);
+  const uint64_t reserve_bytes = nodes.size() * get_info(1).space().capacity_bytes() / 50;
+  EXPECT_GT(conditions.get_relocation_capacity(), 0);
+  EXPECT_LT(conditions.get_relocation_capacity() * kCellSize * kFragmentCount, reserve_bytes);
+}
+
 TEST_F(JobSchedulerTest, ReclaimsWhenIdleButLeavesNearlyFullChunks) {
   add_run(7990, 7990);
   EXPECT_FALSE(poll_job());
@@ -189,6 +198,20 @@ TEST_F(JobSchedulerTest, RequeuesTheRepairOfAnAbandonedPoll) {
   EXPECT_TRUE(poll_job().value().has_repair());
   requests[1].clear_running_jobs();
   EXPECT_TRUE(poll_job(1ms).value().has_repair());
+}
+
+TEST_F(JobSchedulerTest, SerializesTheRepairOfSingleFragmentsWhileWritesLackSpace) {
+  set_free_percent(1);
+  for (const FragmentMask missing : {0b011, 0b011, 0b001, 0b001}) {
+    add_run(1, 8000, missing);
+  }
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b011);
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b011);
+  EXPECT_FALSE(poll_job());
+  requests[1].clear_running_jobs();
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b001);
+  EXPECT_FALSE(poll_job(options.idle_delay / 2));
+  EXPECT_EQ(poll_job(options.idle_delay / 2).value().repair().fragments(), 0b001);
 }
 
 TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {

@@ -13,12 +13,6 @@ constexpr size_t kRangeWorkCount = 32;
 // range.
 constexpr uint64_t kEntriesPerRelocatedBlock = 4;
 
-// The score threshold rises with each job and falls with each sweep that finds none. If workers
-// cannot do all that the free space calls for, they therefore get only the best victims.
-constexpr double kScoreIncreaseFactor = 1.1;
-constexpr double kScoreDecreaseFactor = 0.95;
-constexpr double kMinAdaptedScore = 0.001;
-
 // Returns the element of the non-empty `keys` that follows `last_key` cyclically.
 auto find_next(const auto& keys, const auto& last_key) {
   const auto position = keys.upper_bound(last_key);
@@ -91,11 +85,6 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
     }
   }
   next_sweep_time_ = get_time() + options_.refresh_interval;
-  const ReclaimThresholds thresholds = compute_reclaim_thresholds(
-      cluster_.get_free_fraction(), adapted_min_score_, is_idle(), options_);
-  adapted_min_score_ =
-      std::max(thresholds.min_score, kMinAdaptedScore) *
-      (get_unclaimed_block_limit() > 0 ? kScoreDecreaseFactor : kScoreIncreaseFactor);
   return std::nullopt;
 }
 
@@ -126,9 +115,9 @@ std::optional<proto::CompactionJob> CompactionPlanner::examine_range(RangeKey ke
 
 std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, const MapState& map,
                                                                 const RangeState& range,
-                                                                const TrackedRange& tracked) {
-  const ReclaimThresholds thresholds = compute_reclaim_thresholds(
-      cluster_.get_free_fraction(), adapted_min_score_, is_idle(), options_);
+                                                                const TrackedRange& tracked) const {
+  const ReclaimThresholds thresholds =
+      compute_reclaim_thresholds(cluster_.get_free_fraction(), is_idle(), options_);
   proto::CompactionJob job;
   job.set_map(key.map.value);
   job.set_range_index(key.index);
@@ -168,17 +157,15 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
 
 // Takes half of the unclaimed capacity, so that several jobs can run. A job's first victim may
 // exceed its limit, so a small limit goes to one job at a time.
-uint64_t CompactionPlanner::get_unclaimed_block_limit() const {
+uint64_t CompactionPlanner::compute_relocation_limit(const RangeState& range) const {
   const uint64_t capacity = cluster_.get_relocation_capacity();
   const uint64_t available_count = (capacity - std::min(claimed_block_count_, capacity)) / 2;
-  return claimed_block_count_ > 0 && available_count < kMaxChunkBlockCount / 4 ? 0
-                                                                               : available_count;
-}
-
-uint64_t CompactionPlanner::compute_relocation_limit(const RangeState& range) const {
+  if (claimed_block_count_ > 0 && available_count < kMaxChunkBlockCount / 2) {
+    return 0;
+  }
   const uint64_t job_limit = std::max(options_.max_relocated_block_count,
                                       count_entries(range) / kEntriesPerRelocatedBlock);
-  return std::min({get_unclaimed_block_limit(), job_limit, range.chunks.get_live_block_count()});
+  return std::min({available_count, job_limit, range.chunks.get_live_block_count()});
 }
 
 }  // namespace caldera

@@ -47,8 +47,7 @@ class CompactionPlanner {
   std::optional<proto::CompactionJob> examine_range(RangeKey key, size_t& work_count);
   std::optional<proto::CompactionJob> plan_job(RangeKey key, const MapState& map,
                                                const RangeState& range,
-                                               const TrackedRange& tracked);
-  uint64_t get_unclaimed_block_limit() const;
+                                               const TrackedRange& tracked) const;
   uint64_t compute_relocation_limit(const RangeState& range) const;
 
   const ShardState& state_;
@@ -62,7 +61,6 @@ class CompactionPlanner {
   RangeKey last_swept_key_;
   Instant next_sweep_time_ = Instant::min();
   uint64_t claimed_block_count_ = 0;  // The relocation limits of the running jobs.
-  double adapted_min_score_ = 0;      // The lowest score for which the workers have had time.
 };
 
 }  // namespace caldera

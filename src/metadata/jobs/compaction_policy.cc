@@ -21,8 +21,8 @@ constexpr size_t kMinConcurrentMergeRunCount = 3;
 
 }  // namespace
 
-ReclaimThresholds compute_reclaim_thresholds(double free_fraction, double adapted_min_score,
-                                             bool is_idle, const JobOptions& options) {
+ReclaimThresholds compute_reclaim_thresholds(double free_fraction, bool is_idle,
+                                             const JobOptions& options) {
   const double free_space_weight =
       std::clamp((free_fraction - options.critical_free_fraction) /
                      (options.ample_free_fraction - options.critical_free_fraction),
@@ -33,8 +33,7 @@ ReclaimThresholds compute_reclaim_thresholds(double free_fraction, double adapte
     thresholds.min_gain =
         std::lerp(kCriticalThresholds.min_gain, kIdleThresholds.min_gain, free_space_weight);
   } else {
-    thresholds.min_score = std::clamp(
-        adapted_min_score, kAmpleMinScore * free_space_weight * free_space_weight, kAmpleMinScore);
+    thresholds.min_score = kAmpleMinScore * free_space_weight * free_space_weight;
     thresholds.min_scan_yield =
         std::lerp(thresholds.min_scan_yield, kAmpleMinScanYield, free_space_weight);
   }

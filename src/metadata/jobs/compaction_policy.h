@@ -18,9 +18,8 @@ struct ReclaimThresholds {
   uint64_t scan_overhead_entry_count = 0;  // The fixed cost of a job.
 };
 
-// Unless the shard is idle, a lack of space does not lower `min_score` below `adapted_min_score`.
-ReclaimThresholds compute_reclaim_thresholds(double free_fraction, double adapted_min_score,
-                                             bool is_idle, const JobOptions& options);
+ReclaimThresholds compute_reclaim_thresholds(double free_fraction, bool is_idle,
+                                             const JobOptions& options);
 
 // Whether any thresholds could lead to a job for `range` while it does not change.
 bool may_need_compaction(const MapState& map, const RangeState& range);

@@ -202,16 +202,14 @@ TEST_F(JobSchedulerTest, RequeuesTheRepairOfAnAbandonedPoll) {
 
 TEST_F(JobSchedulerTest, SerializesTheRepairOfSingleFragmentsWhileWritesLackSpace) {
   set_free_percent(1);
-  for (const FragmentMask missing : {0b011, 0b011, 0b001, 0b001}) {
-    add_run(1, 8000, missing);
-  }
-  EXPECT_EQ(poll_job().value().repair().fragments(), 0b011);
-  EXPECT_EQ(poll_job().value().repair().fragments(), 0b011);
-  EXPECT_FALSE(poll_job());
-  requests[1].clear_running_jobs();
+  add_run(1, 8000, 0b001);
+  add_run(1, 8000, 0b010);
   EXPECT_EQ(poll_job().value().repair().fragments(), 0b001);
-  EXPECT_FALSE(poll_job(options.idle_delay / 2));
-  EXPECT_EQ(poll_job(options.idle_delay / 2).value().repair().fragments(), 0b001);
+  EXPECT_FALSE(poll_job());
+  add_run(1, 8000, 0b011);
+  EXPECT_EQ(poll_job(options.repair_sweep_interval).value().repair().fragments(), 0b011);
+  EXPECT_FALSE(poll_job());
+  EXPECT_EQ(poll_job(options.idle_delay).value().repair().fragments(), 0b010);
 }
 
 TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {

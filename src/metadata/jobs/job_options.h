@@ -22,7 +22,7 @@ struct JobOptions {
   // Reclamation is least aggressive at and above the first share of free user space, and most
   // aggressive at and below the second.
   double ample_free_fraction = 0.15;
-  double critical_free_fraction = 0.03;
+  double critical_free_fraction = 0.02;
   // Reclamation is thorough once the shard has had no commit for this long.
   Duration idle_delay = 5s;
   // For one job. A range with more than 4 times as many entries gets a proportional limit.

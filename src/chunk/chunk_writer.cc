@@ -137,6 +137,7 @@ class ChunkWriter::Upload {
     append_record(*request.mutable_fragment(), output_.chunk.get_fragment_id(shard, index));
     request.set_fragment_seed(compute_fragment_seed(shard, output_.chunk.id, index));
     request.set_space_class(space_class_);
+    request.set_cluster_used_fraction(static_cast<float>(1 - nodes_.get_free_space_fraction()));
     const rpc::Lane lane = is_foreground() ? rpc::Lane::kForeground : rpc::Lane::kBulk;
     const PutResult result = co_await writer_.cluster_.call_node(
         node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});

@@ -49,6 +49,10 @@ class FragmentStore {
   // Soon writes a checkpoint, which replaces everything that a recovery would read.
   void request_checkpoint() { cleaner_.request_checkpoint(); }
 
+  void record_cluster_free_space(double free_fraction) {
+    state_->pacer.record_cluster_free_space(free_fraction);
+  }
+
   const FragmentIndex& get_index() const { return state_->index; }
   proto::NodeSpace get_space() const;
 

@@ -31,11 +31,9 @@ class IoPacer {
   bool is_contended() const { return get_time() < last_foreground_time_ + kContentionPeriod; }
 
   // The pauses vanish as the share of free space falls, because reclamation is then urgent.
-  void record_free_space(double free_fraction) {
-    pause_weight_ = std::clamp(
-        (free_fraction - kUrgentFreeFraction) / (kAmpleFreeFraction - kUrgentFreeFraction), 0.0,
-        1.0);
-  }
+  // The cluster's share counts too: an empty disk among full ones is part of every new stripe.
+  void record_free_space(double free_fraction) { disk_free_fraction_ = free_fraction; }
+  void record_cluster_free_space(double free_fraction) { cluster_free_fraction_ = free_fraction; }
 
   // Runs `transfer`, which moves `size` bytes, once `priority` allows it.
   template <typename T>
@@ -80,19 +78,28 @@ class IoPacer {
   static constexpr Duration kUrgentDestageDelay = 100ms;
   static constexpr Duration kMaxPause = 20ms;
 
+  double get_pause_weight() const {
+    const double free_fraction = std::min(disk_free_fraction_, cluster_free_fraction_);
+    return std::clamp(
+        (free_fraction - kUrgentFreeFraction) / (kAmpleFreeFraction - kUrgentFreeFraction), 0.0,
+        1.0);
+  }
+
   // Transfers that share the window also share one pause.
   Duration compute_pause(double factor, uint64_t size, Duration transfer_time) const {
     const double window_share =
         std::min(static_cast<double>(size) / static_cast<double>(contended_window_bytes_), 1.0);
     return std::chrono::duration_cast<Duration>(
-        std::min<std::chrono::duration<double>>(transfer_time * factor * pause_weight_, kMaxPause) *
+        std::min<std::chrono::duration<double>>(transfer_time * factor * get_pause_weight(),
+                                                kMaxPause) *
         window_share);
   }
 
   uint64_t contended_window_bytes_;
   uint64_t contended_cost_factor_;
   std::array<Queue, 3> queues_;  // For the priorities after kForeground.
-  double pause_weight_ = 1;
+  double disk_free_fraction_ = 1;
+  double cluster_free_fraction_ = 1;
   Instant last_foreground_time_ = Instant::min();
 };
 

@@ -76,6 +76,7 @@ StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_put(
   CO_RETURN_IF_ERROR(check_node(request.body.node()));
   CO_ASSIGN_OR_RETURN(const FragmentId id, parse_fragment_id(request.body.fragment()));
   const Instant start_time = get_time();
+  store_.record_cluster_free_space(1 - request.body.cluster_used_fraction());
   CO_RETURN_IF_ERROR(co_await store_.put_chunk(
       id, request.body.fragment_seed(), request.body.space_class(), std::move(request.payload)));
   kPutStage.add(get_time() - start_time);

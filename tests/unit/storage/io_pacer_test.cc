@@ -61,5 +61,11 @@ TEST_F(IoPacerTest, DoesNotPauseOnAFullDisk) {
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), kTransferCount);
 }
 
+TEST_F(IoPacerTest, DoesNotPauseOnAnEmptyDiskOfAFullCluster) {
+  pacer.record_cluster_free_space(0.01);
+  pacer.record_free_space(1);
+  EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), kTransferCount);
+}
+
 }  // namespace
 }  // namespace caldera::storage

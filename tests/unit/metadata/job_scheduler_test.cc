@@ -208,8 +208,8 @@ TEST_F(JobSchedulerTest, SerializesTheRepairOfSingleFragmentsWhileWritesLackSpac
   EXPECT_FALSE(poll_job());
   add_run(1, 8000, 0b011);
   EXPECT_EQ(poll_job(options.repair_sweep_interval).value().repair().fragments(), 0b011);
-  EXPECT_FALSE(poll_job());
-  EXPECT_EQ(poll_job(options.idle_delay).value().repair().fragments(), 0b010);
+  EXPECT_FALSE(poll_job(options.idle_delay / 2));
+  EXPECT_EQ(poll_job(options.idle_delay / 2).value().repair().fragments(), 0b010);
 }
 
 TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {

@@ -21,9 +21,9 @@ Task<Status> write_fragment_records(StoreState& state,
       co_return Status();
     }
     auto write = state.log->get_space().write_blob_part(Buffer::copy_from(to_bytes(records)));
-    CO_ASSIGN_OR_RETURN(
-        blob.emplace_back(),
-        co_await state.pacer.run_transfer(IoPriority::kDestage, records.size(), std::move(write)));
+    CO_ASSIGN_OR_RETURN(blob.emplace_back(),
+                        co_await state.pacer.run_transfer(state.pacer.get_cleaning_priority(),
+                                                          records.size(), std::move(write)));
   }
 }
 

@@ -35,6 +35,13 @@ class IoPacer {
   void record_free_space(double free_fraction) { disk_free_fraction_ = free_fraction; }
   void record_cluster_free_space(double free_fraction) { cluster_free_fraction_ = free_fraction; }
 
+  // For checkpoints and log cleaning. Their transfers are sequential, so on a disk that is short of
+  // space each one must not wait for a backlog of destages.
+  IoPriority get_cleaning_priority() const {
+    return disk_free_fraction_ < 2 * kUrgentFreeFraction ? IoPriority::kLargeWrite
+                                                         : IoPriority::kDestage;
+  }
+
   // Runs `transfer`, which moves `size` bytes, once `priority` allows it.
   template <typename T>
   Task<T> run_transfer(IoPriority priority, uint64_t size, Task<T> transfer) {

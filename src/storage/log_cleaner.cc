@@ -185,14 +185,18 @@ Task<Status> LogCleaner::relocate_zones(HashSet<uint64_t> zones) {
     }
     CO_RETURN_IF_ERROR(co_await relocate_extents(remaining.first(count)));
     remaining = remaining.subspan(count);
+    // Paced copying takes seconds, during which destaging empties more zones than it does.
+    if (should_checkpoint(measure_usage())) {
+      break;
+    }
   }
   co_return Status();
 }
 
 // Copies the data with its original checksums, so any damage stays detectable.
 Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents) {
-  const Result<Buffer> data =
-      co_await FragmentReader(state_).read_log_extents(extents, IoPriority::kBackground);
+  const Result<Buffer> data = co_await FragmentReader(state_).read_log_extents(
+      extents, state_.pacer.get_cleaning_priority());
   if (!data) {
     HashSet<FragmentId> checked;
     for (const LocatedExtent& located : extents) {

@@ -67,5 +67,11 @@ TEST_F(IoPacerTest, DoesNotPauseOnAnEmptyDiskOfAFullCluster) {
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), kTransferCount);
 }
 
+TEST_F(IoPacerTest, CleaningOvertakesDestagesOnlyWhenSpaceIsShort) {
+  EXPECT_EQ(pacer.get_cleaning_priority(), IoPriority::kDestage);
+  pacer.record_free_space(0.05);
+  EXPECT_LT(pacer.get_cleaning_priority(), IoPriority::kDestage);
+}
+
 }  // namespace
 }  // namespace caldera::storage

@@ -27,9 +27,8 @@ bool NodeTable::Node::has_space(proto::SpaceClass space_class, Instant now) cons
   if (now < rejection_expiry && space_class <= rejected_class) {
     return false;
   }
-  const uint64_t available_bytes =
-      space_class == proto::SPACE_CLASS_USER ? space.user_available_bytes() : get_free_bytes();
-  return available_bytes > 0 || space.capacity_bytes() == 0;
+  // `user_available_bytes` may be 0 for a moment, and the next report may take seconds.
+  return get_free_bytes() > 0 || space.capacity_bytes() == 0;
 }
 
 void NodeTable::update(const ClusterClient& cluster) {

@@ -196,6 +196,21 @@ TEST(NodeSelectorTest, FreeSpaceCountsOnlyWhatStripesCanFill) {
               0.011, 0.0001);
 }
 
+TEST(NodeSelectorTest, RetriesAFullNodeBeforeItsNextReport) {
+  FakeCluster cluster({.node_count = kFragmentCount});
+  cluster.refresh_view();
+  const NodeId node = choose_placement(cluster).value().front();
+  rpc::Received<proto::WriteResponse> response;
+  response.body.mutable_space()->set_capacity_bytes(cluster.get_node(node).capacity_bytes);
+  cluster.client.execute([&] {
+    cluster.io.nodes.record_write(node, response);
+    cluster.io.nodes.record_write(node, make_error(ErrorCode::kNoSpace, "node is full"));
+  });
+  EXPECT_TRUE(has_error(choose_placement(cluster), ErrorCode::kNoSpace));
+  cluster.simulator.run_for(300ms);
+  EXPECT_TRUE(choose_placement(cluster));
+}
+
 // Returns how long `node` stays suspect after a failure.
 Duration measure_suspicion(FakeCluster& cluster, NodeId node) {
   const Instant start_time = cluster.simulator.get_time();

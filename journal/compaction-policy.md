@@ -44,7 +44,7 @@ threshold that depends only on the cluster's free space, so all volumes share it
   verified: with a threshold and not a global ranking, it empties young chunks when space dips.
 - Capacity matters more than policy. Each GiB that the journal does not hold saves 20% to 40%.
 - The narrowest band was the cheapest, but the real view of free space is a second or two old, and the
-  gateways throttle at 2%. The band is 15% to 3%.
+  gateways throttle at 2%. The band is 15% to 2%.
 
 ## Decision
 
@@ -52,7 +52,7 @@ threshold that depends only on the cluster's free space, so all volumes share it
 |---|---|---|
 | 15% free or more | gain x age / 30 s >= 4, with the age capped at 120 s | 0.5 blocks for each entry |
 | In between | a threshold that falls quadratically | falling linearly |
-| 3% free or less | gain >= 0.02 | 0.03 blocks for each entry |
+| 2% free or less | gain >= 0.02 | 0.03 blocks for each entry |
 | No commit in the shard for 5 s | gain >= 0.03 | 0.01 blocks for each entry |
 
 A released snapshot always causes a merge of all runs, because what it frees is unknown until then.
@@ -62,8 +62,8 @@ and an idle cluster stops. Eight or more chunks below 512 KiB are coalesced.
 Apart from that, a range with more than 8 runs merges the fewest newest runs that leave each run
 larger than all newer ones together. Such a merge may run beside a long compaction of the older runs.
 
-The relocation limits of a shard's running jobs sum to at most its share of half the free space,
-reserves included. If relocation fails, the job still merges. If the merged run cannot be written, the
+The relocation limits of a shard's running jobs sum to at most its share of an eighth of the free space,
+reserves included ([space-shortage.md](space-shortage.md)). If relocation fails, the job still merges. If the merged run cannot be written, the
 job still removes the chunks without live blocks.
 
 ## On a real cluster

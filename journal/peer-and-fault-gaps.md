@@ -17,16 +17,6 @@ One later run of the full comparison, at 028fc4e, had a longest request of 40 ms
 did not show the stall. Its longest request was 86, 104 and 57 ms before, and 67, 101 and 47 ms after,
 beside 58 to 73 ms without a fault.
 
-## Repair takes the space that writes need (not fixed)
-
-At 35,000 ops/s, nodes of 2,048 MiB held 1,730 to 1,775 MiB, against about 1,000 MiB once idle. Repair
-after three kills raised that to 1,819 MiB in about 6 s. In the next phase, which wiped a disk, requests
-waited for 6 s. Another run had a stall of 5.6 s with three nodes down; its space was not sampled.
-
-Repair and relocation share the highest space class, and compaction only reacts to the space that is
-free now. Not tried: counting the data of unavailable nodes as used when the thresholds are computed,
-or holding back the repair of chunks with 10 fragments while free space is critical.
-
 ## Mistakes in the benchmark
 
 - Deleting and recreating a disk file stalled all nodes for 1.2 s. The file's start is now zeroed.

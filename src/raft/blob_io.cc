@@ -1,5 +1,6 @@
 #include "raft/blob_io.h"
 
+#include "base/protobuf.h"
 #include "raft/raft.pb.h"
 #include "runtime/wait.h"
 
@@ -41,11 +42,7 @@ Task<Result<std::vector<std::string>>> read_blob(wal::DiskSpace& space, const wa
   std::vector<std::string> pieces;
   for (const wal::BlobPart& location : blob) {
     CO_ASSIGN_OR_RETURN(const Buffer data, co_await space.read_blob_part(location));
-    proto::BlobPart part;
-    if (!part.ParseFromArray(data.data(), static_cast<int>(data.size()))) {
-      co_return make_error(ErrorCode::kCorrupt, "a checkpoint part of {} bytes is malformed",
-                           data.size());
-    }
+    CO_ASSIGN_OR_RETURN(auto part, parse_message<proto::BlobPart>(data.get_bytes()));
     std::ranges::move(*part.mutable_pieces(), std::back_inserter(pieces));
   }
   co_return pieces;

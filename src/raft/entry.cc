@@ -1,6 +1,7 @@
 #include "raft/entry.h"
 
 #include "base/checksum.h"
+#include "base/protobuf.h"
 
 namespace caldera::raft {
 namespace {
@@ -40,8 +41,7 @@ Result<std::vector<Entry>> Entry::parse_all(ByteSpan bytes) {
 
 proto::Configuration Entry::get_configuration() const {
   proto::Configuration configuration;
-  const std::string_view data = get_data();
-  CALDERA_ASSERT(configuration.ParseFromArray(data.data(), static_cast<int>(data.size())));
+  CALDERA_ASSERT(parse_message(to_bytes(get_data()), configuration));
   return configuration;
 }
 

@@ -1,5 +1,7 @@
 #include "raft/write_record.h"
 
+#include "base/protobuf.h"
+
 namespace caldera::raft {
 
 std::string encode_write_header(GroupId group, const Write& write) {
@@ -19,7 +21,7 @@ Result<GroupWrite> parse_write_record(ByteSpan record) {
   const size_t entries_offset = sizeof(uint32_t) + header_size;
   proto::WriteRecord header;
   if (entries_offset > record.size() ||
-      !header.ParseFromArray(record.data() + sizeof(uint32_t), static_cast<int>(header_size))) {
+      !parse_message(record.subspan(sizeof(uint32_t), header_size), header)) {
     return make_error(ErrorCode::kCorrupt, "a Raft log record of {} bytes is malformed",
                       record.size());
   }

@@ -4,6 +4,7 @@
 
 #include "base/hash_map.h"
 #include "base/log.h"
+#include "base/protobuf.h"
 #include "rpc/client_connection.h"
 
 namespace caldera::rpc {
@@ -81,7 +82,7 @@ Task<Result<Buffer>> Client::call_untyped(const Address& address, uint16_t metho
         std::chrono::duration_cast<std::chrono::milliseconds>(options.timeout).count());
   }
   CO_ASSIGN_OR_RETURN(IncomingFrame reply, *std::move(call.get_result()));
-  CO_RETURN_IF_ERROR(parse_body(reply.body, response));
+  CO_RETURN_IF_ERROR(parse_message(reply.body.get_bytes(), response));
   co_return std::move(reply.payload);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/counters.h"
+#include "base/protobuf.h"
 #include "rpc/method.h"
 #include "rpc/rpc.pb.h"
 #include "runtime/disk_buffer_pool.h"
@@ -91,17 +92,9 @@ void write_frame(Stream& stream, OutgoingFrame frame) {
   }
 }
 
-Status parse_body(const Buffer& bytes, google::protobuf::MessageLite& body) {
-  if (!body.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::kCorrupt, "RPC body of {} bytes is not a valid {}", bytes.size(),
-                      body.GetTypeName());
-  }
-  return {};
-}
-
 Error parse_error_body(const Buffer& bytes) {
   proto::ErrorBody body;
-  if (const Status status = parse_body(bytes, body); !status) {
+  if (const Status status = parse_message(bytes.get_bytes(), body); !status) {
     return status.error();
   }
   return {static_cast<ErrorCode>(body.code()), body.message(), body.detail()};

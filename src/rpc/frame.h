@@ -59,8 +59,7 @@ OutgoingFrame encode_heartbeat_frame();
 
 void write_frame(Stream& stream, OutgoingFrame frame);
 
-// Fails with kCorrupt.
-Status parse_body(const Buffer& bytes, google::protobuf::MessageLite& body);
+// Returns kCorrupt if `bytes` is malformed.
 Error parse_error_body(const Buffer& bytes);
 
 // Reads frames without waiting. A result of false or nullopt means that the stream has no more

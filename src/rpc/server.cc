@@ -2,6 +2,7 @@
 
 #include "base/duration_histogram.h"
 #include "base/log.h"
+#include "base/protobuf.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/server_connection.h"
 
@@ -32,7 +33,7 @@ Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream) {
 }  // namespace
 
 bool IncomingCall::parse_request(google::protobuf::MessageLite& body, Buffer& payload) {
-  const Status status = parse_body(std::exchange(body_, {}), body);
+  const Status status = parse_message(std::exchange(body_, {}).get_bytes(), body);
   if (!status) {
     send_error({ErrorCode::kInvalidArgument, status.error().message});
   }

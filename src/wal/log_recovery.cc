@@ -1,3 +1,4 @@
+#include "base/protobuf.h"
 #include "wal/log.h"
 #include "wal/log_reader.h"
 #include "wal/manifest.h"

@@ -1,5 +1,6 @@
 #include "wal/manifest.h"
 
+#include "base/protobuf.h"
 #include "base/units.h"
 #include "wal/extent_io.h"
 

@@ -24,14 +24,4 @@ proto::Zone encode_zone(uint64_t index, const Allocation& allocation);
 Result<Blob> claim_blob(DiskSpace& space, const proto::Blob& message);
 Status claim_zone(DiskSpace& space, const proto::Zone& message, ZoneTable& zones);
 
-template <typename Message>
-Result<Message> parse_message(ByteSpan bytes) {
-  Message message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::kCorrupt, "{} bytes are not a valid {}", bytes.size(),
-                      message.GetTypeName());
-  }
-  return message;
-}
-
 }  // namespace caldera::wal

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/protobuf.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -93,7 +94,7 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
 
   Status add_piece(std::string_view bytes) override {
     Piece piece;
-    if (!piece.ParseFromArray(bytes.data(), bytes.size()) || piece.has_header() == has_header_) {
+    if (!parse_message(to_bytes(bytes), piece) || piece.has_header() == has_header_) {
       return make_error(ErrorCode::kCorrupt, "a cluster checkpoint piece of {} bytes is malformed",
                         bytes.size());
     }
@@ -147,7 +148,7 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
 std::string ClusterStateMachine::apply(uint64_t index, std::string_view command) {
   // A replica that skipped a committed command would diverge from the others.
   proto::ClusterCommand message;
-  CALDERA_ASSERT(message.ParseFromArray(command.data(), command.size()));
+  CALDERA_ASSERT(parse_message(to_bytes(command), message));
   CALDERA_ASSERT(message.format_version() == kClusterFormatVersion);
   if (state_.use_count() > 1) {
     state_ = std::make_shared<ClusterState>(*state_);

@@ -1,3 +1,4 @@
+#include "base/protobuf.h"
 #include "metadata/shard/checkpoint.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/shard_log.pb.h"
@@ -153,10 +154,7 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
 }
 
 Status restore_record(ShardState& state, std::string_view bytes) {
-  records::CheckpointRecord record;
-  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    record.Clear();
-  }
+  ASSIGN_OR_RETURN(auto record, parse_message<records::CheckpointRecord>(to_bytes(bytes)));
   switch (record.record_case()) {
     case records::CheckpointRecord::kGlobals:
       restore_globals(state, record.globals());

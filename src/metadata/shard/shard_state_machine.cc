@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/protobuf.h"
 #include "metadata/shard/checkpoint.h"
 
 namespace caldera {
@@ -59,9 +60,8 @@ template <typename Request, typename Response>
 void ShardStateMachine::add_handler(commands::Command<Request, Response> command) {
   // Parsing into the same message each time reuses its memory.
   handlers_[command.type] = [this, command, request = Request()](std::string_view body) mutable {
-    if (!request.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-      return encode_error(
-          {ErrorCode::kCorrupt, fmt::format("malformed command: type={}", command.type)});
+    if (const Status status = parse_message(to_bytes(body), request); !status) {
+      return encode_error(status.error());
     }
     const auto apply_command = [&] { return encode_result(command.apply(state_, request)); };
     if constexpr (requires { request.request_id(); }) {
@@ -103,7 +103,7 @@ Status decode_result(std::string_view result, google::protobuf::MessageLite& res
   if (result[0] != '\0') {
     return std::unexpected(Error{static_cast<ErrorCode>(result[0]), std::string(body)});
   }
-  CALDERA_ASSERT(response.ParseFromArray(body.data(), static_cast<int>(body.size())));
+  CALDERA_ASSERT(parse_message(to_bytes(body), response));
   return {};
 }
 

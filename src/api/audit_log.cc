@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "runtime/uring/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace caldera::api {
 

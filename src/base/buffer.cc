@@ -95,6 +95,20 @@ size_t get_total_size(const BufferChain& chain) {
   return size;
 }
 
+BufferChain slice_chain(const BufferChain& chain, uint64_t offset, uint64_t length) {
+  BufferChain slices;
+  for (const Buffer& buffer : chain) {
+    const uint64_t skipped = std::min(offset, buffer.size());
+    const uint64_t taken = std::min(length, buffer.size() - skipped);
+    offset -= skipped;
+    length -= taken;
+    if (taken > 0) {
+      slices.push_back(buffer.get_slice(skipped, taken));
+    }
+  }
+  return slices;
+}
+
 Buffer flatten_chain(const BufferChain& chain) {
   if (chain.size() == 1) {
     return chain.front();

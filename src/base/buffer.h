@@ -78,6 +78,9 @@ using BufferChain = boost::container::small_vector<Buffer, 2>;
 
 size_t get_total_size(const BufferChain& chain);
 
+// Returns `length` bytes at `offset` of `chain`, without a copy.
+BufferChain slice_chain(const BufferChain& chain, uint64_t offset, uint64_t length);
+
 // Returns the bytes of `chain` as one Buffer. Copies unless `chain` has a single element.
 Buffer flatten_chain(const BufferChain& chain);
 

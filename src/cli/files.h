@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 #include "base/units.h"
-#include "runtime/uring/file_descriptor.h"
 
 namespace caldera::cli {
 

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "base/file_descriptor.h"
 #include "management/images.h"
-#include "runtime/uring/file_descriptor.h"
 
 namespace caldera::cli {
 

@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
-#include "runtime/uring/file_descriptor.h"
 
 namespace caldera::cli {
 

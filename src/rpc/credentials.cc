@@ -9,9 +9,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/units.h"
 #include "rpc/openssl_support.h"
-#include "runtime/uring/file_descriptor.h"
 
 namespace caldera::rpc {
 namespace {

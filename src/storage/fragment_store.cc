@@ -3,9 +3,9 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "protocol/geometry.h"
+#include "runtime/run_to_completion.h"
 #include "storage/checkpoint.h"
 #include "wal/extent_io.h"
-#include "wal/run_to_completion.h"
 
 namespace caldera::storage {
 namespace {
@@ -137,7 +137,7 @@ Task<Status> FragmentStore::put_chunk(FragmentId id, uint32_t seed, proto::Space
   CO_RETURN_IF_ERROR(verify_rows(id, rows.get_bytes(), seed, 0));
   const uint32_t length = rows.size();
   if (state_->index.get_length(id) == 0) {
-    CO_RETURN_IF_ERROR(co_await wal::run_to_completion(
+    CO_RETURN_IF_ERROR(co_await run_to_completion(
         operations_, store_chunk(id, seed, space_class, std::move(rows))));
   }
   co_return co_await confirm_chunk(id, seed, length);
@@ -177,8 +177,8 @@ Task<Status> FragmentStore::write_rows(const wal::ExtentList& extents, Buffer ro
   }
   std::vector<Task<Status>> writes;
   for (uint64_t offset = 0; offset < size; offset += piece_size) {
-    writes.push_back(write_piece(extents, offset, wal::slice_chain(pages, offset, piece_size),
-                                 priority, Disk::Durability::kVolatile));
+    writes.push_back(write_piece(extents, offset, slice_chain(pages, offset, piece_size), priority,
+                                 Disk::Durability::kVolatile));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(writes)));
   co_return co_await state_->log->get_space().get_disk().sync();
@@ -212,7 +212,7 @@ Task<Result<BufferChain>> FragmentStore::read_fragment(FragmentId id,
   }
   Result<BufferChain> data = co_await reader_.read_fragment(id, ranges, priority);
   if (indicates_damage(data)) {
-    co_await wal::run_to_completion(operations_, drop_if_damaged(id));
+    co_await run_to_completion(operations_, drop_if_damaged(id));
   }
   co_return data;
 }
@@ -234,7 +234,7 @@ Task<bool> FragmentStore::drop_if_damaged(FragmentId id) {
 }
 
 Task<Status> FragmentStore::delete_fragments(std::vector<FragmentId> fragments) {
-  return wal::run_to_completion(operations_, erase_fragments(std::move(fragments)));
+  return run_to_completion(operations_, erase_fragments(std::move(fragments)));
 }
 
 Task<Status> FragmentStore::erase_fragments(std::vector<FragmentId> fragments) {
@@ -272,7 +272,7 @@ proto::NodeSpace FragmentStore::get_space() const {
 
 Task<Status> FragmentStore::store_identity(NodeIdentity identity) {
   state_->identity = std::move(identity);
-  return wal::run_to_completion(operations_, write_checkpoint(*state_));
+  return run_to_completion(operations_, write_checkpoint(*state_));
 }
 
 }  // namespace caldera::storage

@@ -2,8 +2,8 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
+#include "runtime/run_to_completion.h"
 #include "wal/extent_io.h"
-#include "wal/run_to_completion.h"
 #include "wal/superblock.h"
 
 namespace caldera::wal {

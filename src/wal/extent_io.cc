@@ -71,22 +71,6 @@ BufferChain pad_to_pages(Buffer data) {
   return pages;
 }
 
-BufferChain slice_chain(const BufferChain& chain, uint64_t offset, uint64_t length) {
-  BufferChain slices;
-  for (const Buffer& buffer : chain) {
-    const uint64_t skipped = std::min(offset, buffer.size());
-    const uint64_t taken = std::min(length, buffer.size() - skipped);
-    offset -= skipped;
-    length -= taken;
-    if (taken > 0) {
-      slices.push_back(buffer.get_slice(skipped, taken));
-    }
-  }
-  return slices;
-}
-
-std::string encode_extents(const ExtentList& extents) { return encode_records(extents); }
-
 Result<ExtentList> parse_extents(std::string_view bytes) {
   ASSIGN_OR_RETURN(const auto extents, parse_records<Extent>(bytes));
   return ExtentList(extents.begin(), extents.end());

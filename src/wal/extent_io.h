@@ -1,7 +1,7 @@
 // I/O on the logical byte range that a list of extents forms.
 #pragma once
 
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include "runtime/disk.h"
@@ -21,11 +21,7 @@ Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, Buff
 // page is copied.
 BufferChain pad_to_pages(Buffer data);
 
-// Returns `length` bytes at `offset` of `chain`, without a copy.
-BufferChain slice_chain(const BufferChain& chain, uint64_t offset, uint64_t length);
-
-// Converts between extents and concatenated Extent records.
-std::string encode_extents(const ExtentList& extents);
+// Parses concatenated Extent records.
 Result<ExtentList> parse_extents(std::string_view bytes);
 
 }  // namespace caldera::wal

@@ -21,7 +21,7 @@ Result<SharedAllocation> claim_extents(DiskSpace& space, std::string_view record
 
 proto::BlobPart encode_blob_part(const BlobPart& part) {
   proto::BlobPart message;
-  message.set_extents(encode_extents(part.allocation->get_extents()));
+  message.set_extents(encode_records(part.allocation->get_extents()));
   message.set_length(part.length);
   message.set_checksum(part.checksum);
   return message;
@@ -75,7 +75,7 @@ proto::Blob encode_blob(const Blob& blob) {
 proto::Zone encode_zone(uint64_t index, const Allocation& allocation) {
   proto::Zone message;
   message.set_index(index);
-  message.set_extents(encode_extents(allocation.get_extents()));
+  message.set_extents(encode_records(allocation.get_extents()));
   return message;
 }
 

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "base/counters.h"
-#include "runtime/uring/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "simulation/run.h"
 
 namespace caldera::simulation {

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "runtime/network.h"
-#include "runtime/uring/file_descriptor.h"
 
 namespace caldera::cli {
 

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 #include "runtime/clock.h"
-#include "runtime/uring/file_descriptor.h"
 
 namespace caldera::cli {
 

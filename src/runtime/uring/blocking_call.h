@@ -7,7 +7,7 @@
 #include <system_error>
 #include <thread>
 
-#include "runtime/uring/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "runtime/uring/ring.h"
 
 namespace caldera::uring {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "runtime/uring/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace caldera::uring {
 

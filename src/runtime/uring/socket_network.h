@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "base/file_descriptor.h"
 #include "runtime/network.h"
-#include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/socket_address.h"
 

@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "runtime/network.h"
-#include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
 
 namespace caldera::uring {

@@ -3,7 +3,7 @@
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 
-namespace caldera::wal {
+namespace caldera {
 
 template <typename T>
 Task<> publish_result(Task<T> task, Future<T> result) {
@@ -19,4 +19,4 @@ Task<T> run_to_completion(TaskScope& scope, Task<T> task) {
   co_return co_await result.wait();
 }
 
-}  // namespace caldera::wal
+}  // namespace caldera

@@ -1,4 +1,4 @@
-#include "runtime/uring/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 #include <fcntl.h>
 

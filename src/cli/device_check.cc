@@ -20,8 +20,8 @@ Task<Status> check_device_holds_no_other_data(Disk& disk, std::string path) {
   for (const uint64_t offset : {uint64_t{0}, disk.get_size() - kBlankSize}) {
     CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await disk.read(offset, kBlankSize));
     const ByteSpan bytes = buffer.get_bytes();
-    if (offset == 0 && (wal::resembles_superblock(bytes) ||
-                        wal::resembles_superblock(bytes.subspan(wal::kPageSize)))) {
+    if (offset == 0 && (wal::has_partial_superblock_magic(bytes) ||
+                        wal::has_partial_superblock_magic(bytes.subspan(wal::kPageSize)))) {
       break;
     }
     const auto data =

@@ -44,7 +44,11 @@ bool IncomingCall::parse_request(google::protobuf::MessageLite& body, Buffer& pa
 void IncomingCall::send_response(const google::protobuf::MessageLite& body, BufferChain payload) {
   Result<OutgoingFrame> frame = encode_frame(
       {.kind = FrameKind::kResponse, .request_id = request_id_}, body, std::move(payload));
-  frame ? connection_.send_reply(request_id_, *std::move(frame)) : send_error(frame.error());
+  if (frame) {
+    connection_.send_reply(request_id_, *std::move(frame));
+  } else {
+    send_error(frame.error());
+  }
 }
 
 void IncomingCall::send_error(const Error& error) { connection_.send_error(request_id_, error); }

@@ -105,7 +105,11 @@ class Server {
             : call.send_error(reply.error());
     } else {
       const Result<Response> response = co_await handler(std::move(request.body));
-      response ? call.send_response(*response, {}) : call.send_error(response.error());
+      if (response) {
+        call.send_response(*response, {});
+      } else {
+        call.send_error(response.error());
+      }
     }
   }
 

@@ -35,7 +35,11 @@ TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transp
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
-  side == Side::kClient ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+  if (side == Side::kClient) {
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
   advance_handshake();
 }
 
@@ -200,13 +204,13 @@ void TlsStream::encrypt_output() {
 void TlsStream::encrypt_record() {
   const size_t record_size = std::min(plaintext_bytes_, kRecordSize);
   std::array<std::byte, kRecordSize> gathered;
-  Buffer piece = take_plaintext(record_size);
-  ByteSpan record = piece.get_bytes();
+  Buffer slice = take_plaintext(record_size);
+  ByteSpan record = slice.get_bytes();
   if (record.size() < record_size) {
     copy_bytes(record, gathered);
-    for (size_t length = record.size(); length < record_size; length += piece.size()) {
-      piece = take_plaintext(record_size - length);
-      copy_bytes(piece.get_bytes(), std::span(gathered).subspan(length));
+    for (size_t length = record.size(); length < record_size; length += slice.size()) {
+      slice = take_plaintext(record_size - length);
+      copy_bytes(slice.get_bytes(), std::span(gathered).subspan(length));
     }
     record = std::span(gathered).first(record_size);
   }
@@ -218,15 +222,15 @@ void TlsStream::encrypt_record() {
 }
 
 Buffer TlsStream::take_plaintext(size_t max_length) {
-  Buffer piece = std::move(plaintext_.front());
-  if (piece.size() > max_length) {
-    plaintext_.front() = piece.get_slice(max_length, piece.size() - max_length);
-    piece = piece.get_slice(0, max_length);
+  Buffer slice = std::move(plaintext_.front());
+  if (slice.size() > max_length) {
+    plaintext_.front() = slice.get_slice(max_length, slice.size() - max_length);
+    slice = slice.get_slice(0, max_length);
   } else {
     plaintext_.pop_front();
   }
-  plaintext_bytes_ -= piece.size();
-  return piece;
+  plaintext_bytes_ -= slice.size();
+  return slice;
 }
 
 Task<> TlsStream::resume_output_when_writable() {

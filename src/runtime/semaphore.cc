@@ -20,7 +20,7 @@ Task<Semaphore::Permit> Semaphore::acquire(uint64_t unit_count) {
     wake_first_request();
   });
   while (&requests_.front() != &request || available_ < unit_count) {
-    co_await request.turn.wait();
+    co_await request.became_first.wait();
   }
   available_ -= unit_count;
   co_return Permit(this, Releaser{unit_count});
@@ -37,7 +37,7 @@ Semaphore::Permit Semaphore::try_acquire(uint64_t unit_count) {
 
 void Semaphore::wake_first_request() {
   if (!requests_.empty()) {
-    requests_.front().turn.notify_all();
+    requests_.front().became_first.notify_all();
   }
 }
 

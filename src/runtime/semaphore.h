@@ -29,7 +29,7 @@ class Semaphore {
 
  private:
   struct Request : ListHook {
-    WaitQueue turn;
+    WaitQueue became_first;
   };
 
   void wake_first_request();

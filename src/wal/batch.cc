@@ -10,9 +10,9 @@
 namespace caldera::wal {
 namespace {
 
-// A batch is assembled in blocks, so that growth never copies. Each block doubles the last.
-constexpr size_t kFirstBlockSize = 16 * kKiB;
-constexpr size_t kMaxBlockSize = 4 * kMiB;
+// A batch is assembled in buffers, so that growth never copies. Each buffer doubles the last.
+constexpr size_t kFirstBufferSize = 16 * kKiB;
+constexpr size_t kMaxBufferSize = 4 * kMiB;
 
 uint32_t finish_checksum(const BatchHeader& header, uint32_t records_checksum) {
   return compute_checksum(get_record_bytes(header).first(offsetof(BatchHeader, checksum)),
@@ -24,8 +24,8 @@ uint32_t finish_checksum(const BatchHeader& header, uint32_t records_checksum) {
 BatchBuilder::BatchBuilder(LogPosition position)
     : position_(position),
       length_(sizeof(BatchHeader)),
-      blocks_{allocate_disk_buffer(kFirstBlockSize)},
-      unused_(blocks_.back().get_bytes().subspan(length_)) {}
+      buffers_{allocate_disk_buffer(kFirstBufferSize)},
+      unused_(buffers_.back().get_bytes().subspan(length_)) {}
 
 LogPosition BatchBuilder::add_record(RecordType type, std::span<const ByteSpan> parts) {
   append_bytes(
@@ -41,8 +41,9 @@ void BatchBuilder::append_bytes(ByteSpan bytes) {
   length_ += bytes.size();
   while (!bytes.empty()) {
     if (unused_.empty()) {
-      blocks_.push_back(allocate_disk_buffer(std::min(2 * blocks_.back().size(), kMaxBlockSize)));
-      unused_ = blocks_.back().get_bytes();
+      buffers_.push_back(
+          allocate_disk_buffer(std::min(2 * buffers_.back().size(), kMaxBufferSize)));
+      unused_ = buffers_.back().get_bytes();
     }
     const size_t count = std::min(bytes.size(), unused_.size());
     copy_bytes(bytes.first(count), unused_);
@@ -53,16 +54,16 @@ void BatchBuilder::append_bytes(ByteSpan bytes) {
 
 SealedBatch BatchBuilder::seal(uint64_t nonce) && {
   uint32_t checksum = 0;
-  for (const Buffer& piece :
-       slice_chain(blocks_, sizeof(BatchHeader), length_ - sizeof(BatchHeader))) {
-    checksum = compute_checksum(piece.get_bytes(), checksum);
+  for (const Buffer& slice :
+       slice_chain(buffers_, sizeof(BatchHeader), length_ - sizeof(BatchHeader))) {
+    checksum = compute_checksum(slice.get_bytes(), checksum);
   }
   BatchHeader header{.nonce = nonce, .position = position_, .length = length_};
   header.checksum = finish_checksum(header, checksum);
-  copy_bytes(get_record_bytes(header), blocks_.front().get_bytes());
+  copy_bytes(get_record_bytes(header), buffers_.front().get_bytes());
   const uint64_t padded_length = round_up(length_, kPageSize);
   std::ranges::fill(unused_.first(padded_length - length_), std::byte{0});
-  return {position_, slice_chain(blocks_, 0, padded_length)};
+  return {position_, slice_chain(buffers_, 0, padded_length)};
 }
 
 uint64_t get_payload_size(std::span<const ByteSpan> parts) {

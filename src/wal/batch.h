@@ -46,8 +46,8 @@ class BatchBuilder {
 
   LogPosition position_;
   uint32_t length_ = 0;
-  BufferChain blocks_;
-  MutableByteSpan unused_;  // The rest of the last block.
+  BufferChain buffers_;
+  MutableByteSpan unused_;  // The rest of the last buffer.
 };
 
 struct ParsedRecord {

@@ -35,7 +35,7 @@ Result<SharedAllocation> DiskSpace::allocate(uint64_t size) {
   if (allocator_->get_free_bytes() < growth_reserve_ && background_growth_.empty()) {
     background_growth_.spawn(restore_reserve());
   }
-  return std::make_shared<Allocation>(allocator_, *std::move(extents));
+  return std::make_shared<ExtentAllocation>(allocator_, *std::move(extents));
 }
 
 void DiskSpace::extend_allocator(uint64_t end_offset) {
@@ -62,7 +62,7 @@ Result<SharedAllocation> DiskSpace::claim(ExtentList extents) {
                       "extents overlap or lie outside the disk: first_offset={} disk_size={}",
                       extents.front().offset, disk_.get_size());
   }
-  return std::make_shared<Allocation>(allocator_, std::move(extents));
+  return std::make_shared<ExtentAllocation>(allocator_, std::move(extents));
 }
 
 Task<Status> DiskSpace::grow_disk(uint64_t size) {

@@ -58,13 +58,13 @@ class ExtentAllocator {
 };
 
 // Owns allocated extents, and frees them on destruction.
-class Allocation {
+class ExtentAllocation {
  public:
-  Allocation(std::shared_ptr<ExtentAllocator> allocator, ExtentList extents)
+  ExtentAllocation(std::shared_ptr<ExtentAllocator> allocator, ExtentList extents)
       : allocator_(std::move(allocator)), extents_(std::move(extents)) {}
-  Allocation(const Allocation&) = delete;
-  Allocation& operator=(const Allocation&) = delete;
-  ~Allocation() { allocator_->free(extents_); }
+  ExtentAllocation(const ExtentAllocation&) = delete;
+  ExtentAllocation& operator=(const ExtentAllocation&) = delete;
+  ~ExtentAllocation() { allocator_->free(extents_); }
 
   const ExtentList& get_extents() const { return extents_; }
 
@@ -76,6 +76,6 @@ class Allocation {
   ExtentList extents_;
 };
 
-using SharedAllocation = std::shared_ptr<Allocation>;
+using SharedAllocation = std::shared_ptr<ExtentAllocation>;
 
 }  // namespace caldera::wal

@@ -31,14 +31,14 @@ ExtentList slice_extents(const ExtentList& extents, uint64_t offset, uint64_t le
 Task<Result<Buffer>> read_extents(Disk& disk, ExtentList extents, uint64_t offset,
                                   uint32_t length) {
   const uint32_t sector_size = disk.get_sector_size();
-  BufferChain pieces;
+  BufferChain slices;
   for (const Extent& range : slice_extents(extents, offset, length)) {
     const uint64_t start = round_down(range.offset, sector_size);
     CO_ASSIGN_OR_RETURN(const Buffer sectors,
                         co_await disk.read(start, round_up(range.get_end(), sector_size) - start));
-    pieces.push_back(sectors.get_slice(range.offset - start, range.length));
+    slices.push_back(sectors.get_slice(range.offset - start, range.length));
   }
-  co_return flatten_chain(pieces);
+  co_return flatten_chain(slices);
 }
 
 Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, BufferChain pages,

@@ -72,7 +72,7 @@ proto::Blob encode_blob(const Blob& blob) {
   return message;
 }
 
-proto::Zone encode_zone(uint64_t index, const Allocation& allocation) {
+proto::Zone encode_zone(uint64_t index, const ExtentAllocation& allocation) {
   proto::Zone message;
   message.set_index(index);
   message.set_extents(encode_records(allocation.get_extents()));

@@ -18,7 +18,7 @@ Task<Result<proto::Manifest>> load_manifest(DiskSpace& space, const Superblock& 
                                             Blob& manifest_parts);
 
 proto::Blob encode_blob(const Blob& blob);
-proto::Zone encode_zone(uint64_t index, const Allocation& allocation);
+proto::Zone encode_zone(uint64_t index, const ExtentAllocation& allocation);
 
 // Take ownership of the extents that a recovered message names. Fail with kCorrupt.
 Result<Blob> claim_blob(DiskSpace& space, const proto::Blob& message);

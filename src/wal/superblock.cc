@@ -70,7 +70,7 @@ Result<Superblock> parse_superblock(ByteSpan page, Owner owner) {
 
 }  // namespace
 
-bool resembles_superblock(ByteSpan page) {
+bool has_partial_superblock_magic(ByteSpan page) {
   constexpr int kMinEqualByteCount = 6;
   return std::inner_product(kMagic.begin(), kMagic.end(), to_string_view(page).begin(), 0,
                             std::plus(), std::equal_to()) >= kMinEqualByteCount;
@@ -114,7 +114,7 @@ Task<Result<std::optional<Superblock>>> load_superblock(Disk& disk, Owner owner)
   if (is_zero(first) && is_zero(prefix.get_bytes().subspan(kSuperblockAreaSize))) {
     co_return std::nullopt;
   }
-  if (resembles_superblock(first) || resembles_superblock(second)) {
+  if (has_partial_superblock_magic(first) || has_partial_superblock_magic(second)) {
     co_return make_error(ErrorCode::kCorrupt, "both copies of the superblock are damaged");
   }
   co_return make_error(ErrorCode::kInvalidArgument,

@@ -29,7 +29,7 @@ struct Superblock {
 };
 
 // Whether `page` was a superblock of any version, even if the damage includes its magic.
-bool resembles_superblock(ByteSpan page);
+bool has_partial_superblock_magic(ByteSpan page);
 
 // Returns one page.
 Buffer encode_superblock(const Superblock& superblock);

@@ -31,6 +31,12 @@ enum class ErrorCode : uint8_t {
   kOverloaded = 17,  // A queue was full. The request was not applied.
 };
 
+// Converts a code from a peer. An unknown `value` gives kUnavailable, whose outcome is unknown.
+constexpr ErrorCode decode_error_code(uint32_t value) {
+  constexpr auto kLastCode = static_cast<uint32_t>(ErrorCode::kOverloaded);
+  return value >= 1 && value <= kLastCode ? static_cast<ErrorCode>(value) : ErrorCode::kUnavailable;
+}
+
 struct Error {
   ErrorCode code;
   std::string message;  // For people. Names the parameters and their values.

@@ -20,7 +20,7 @@ inline Status from_item_status(const proto::ItemStatus& message) {
   if (message.error_code() == 0) {
     return {};
   }
-  return std::unexpected(Error{static_cast<ErrorCode>(message.error_code()), message.message()});
+  return std::unexpected(Error{decode_error_code(message.error_code()), message.message()});
 }
 
 namespace methods {

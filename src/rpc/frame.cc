@@ -97,7 +97,7 @@ Error parse_error_body(const Buffer& bytes) {
   if (const Status status = parse_message(bytes.get_bytes(), body); !status) {
     return status.error();
   }
-  return {static_cast<ErrorCode>(body.code()), body.message(), body.detail()};
+  return {decode_error_code(body.code()), body.message(), body.detail()};
 }
 
 Result<bool> FrameReader::read_header() {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "rpc/rpc.pb.h"
 #include "support/memory_stream.h"
 #include "unit/rpc/test_methods.h"
 
@@ -53,6 +54,20 @@ TEST(FrameTest, DetectsEveryBitFlipInHeaderAndBody) {
     EXPECT_TRUE(
         has_error(decode_frame(bytes), is_version ? ErrorCode::kUnsupported : ErrorCode::kCorrupt))
         << "bit " << bit;
+  }
+}
+
+TEST(FrameTest, MapsUnknownErrorCodeToUnavailable) {
+  const auto parse_code = [](uint32_t code) {
+    proto::ErrorBody body;
+    body.set_code(code);
+    body.set_message("failed");
+    return parse_error_body(Buffer::copy_from(to_bytes(body.SerializeAsString()))).code;
+  };
+  EXPECT_EQ(parse_code(1), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(parse_code(17), ErrorCode::kOverloaded);
+  for (const uint32_t code : {0, 200, 256 + 4}) {
+    EXPECT_EQ(parse_code(code), ErrorCode::kUnavailable) << code;
   }
 }
 

@@ -88,6 +88,7 @@ Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
         return make_error(ErrorCode::kUnavailable, "the peer closed the TLS session");
       }
       set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS read failed").error());
+      send_ciphertext();  // The alert that gives the peer the reason.
     }
   }
   if (failure_) {

@@ -99,8 +99,11 @@ class UnverifiedNetwork final : public Network {
 
   Task<Result<std::unique_ptr<Stream>>> connect(Address address) override {
     CO_ASSIGN_OR_RETURN(auto stream, co_await transport_.connect(address));
+    last_transport_stream = stream.get();
     co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kClient, std::move(stream));
   }
+
+  Stream* last_transport_stream = nullptr;
 
  private:
   Network& transport_;
@@ -117,6 +120,18 @@ TEST_F(TlsTest, ServerAcceptsOnlyCertificatesOfItsCluster) {
     EXPECT_EQ(loop->run(call_echo(client, 1)).has_value(), credentials == &own);
   }
   EXPECT_EQ(request_count, 1);
+}
+
+TEST_F(TlsTest, ServerSendsAlertForCorruptRecord) {
+  const Credentials credentials = issue_credentials(authority, "client").value();
+  UnverifiedNetwork client_network(loop->get_network(), &credentials);
+  Client client({client_network, loop->get_random()});
+  ASSERT_TRUE(loop->run(call_echo(client, 1)));
+  const std::string record = std::string("\x17\x03\x03\x00\x20", 5) + std::string(0x20, 'x');
+  client_network.last_transport_stream->write(Buffer::copy_from(to_bytes(record)));
+  const Response response = loop->run(call_echo(client, 1));
+  ASSERT_TRUE(has_error(response, ErrorCode::kUnavailable));
+  EXPECT_THAT(response.error().message, testing::HasSubstr("bad record mac"));
 }
 
 TEST(CredentialsTest, LoadsFormattedFile) {

@@ -92,6 +92,9 @@ Status claim_zone(DiskSpace& space, const proto::Zone& message, ZoneTable& zones
   if (message.index() >= zones.get_zone_index(kMaxLogPosition)) {
     return make_error(ErrorCode::kCorrupt, "zone index {} is out of range", message.index());
   }
+  if (zones.get_allocations().contains(message.index())) {
+    return make_error(ErrorCode::kCorrupt, "zone index {} is a duplicate", message.index());
+  }
   ASSIGN_OR_RETURN(auto allocation, claim_extents(space, message.extents(), zones.get_zone_size()));
   zones.insert_zone(message.index(), std::move(allocation));
   return {};

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "support/simulator.h"
+#include "wal/manifest.h"
 
 namespace caldera::wal {
 namespace {
@@ -306,6 +307,18 @@ TEST_F(LogTest, StoresAManifestThatExceedsTheSuperblock) {
   process.lose_power();
   ASSERT_EQ(reopen_log(), ReplayOutcome::kComplete);
   EXPECT_TRUE(log->get_checkpoint().header == header);
+}
+
+TEST(ManifestTest, RejectsDuplicateZoneIndex) {
+  const LogHarness harness;
+  DiskSpace space(harness.disk, 0);
+  ZoneTable zones(kMinZoneSize);
+  const auto claim_zone_zero = [&] {
+    const proto::Zone zone = encode_zone(0, *space.allocate(kMinZoneSize).value());
+    return claim_zone(space, zone, zones);
+  };
+  EXPECT_TRUE(claim_zone_zero());
+  EXPECT_TRUE(has_error(claim_zone_zero(), ErrorCode::kCorrupt));
 }
 
 }  // namespace

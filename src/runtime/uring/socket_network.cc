@@ -15,6 +15,7 @@ constexpr int kListenBacklog = 65535;  // The kernel caps it at net.core.somaxco
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
+constexpr Duration kConnectionAttemptDelay = 250ms;  // As in RFC 8305.
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   ::setsockopt(socket.get_value(), level, name, &value, sizeof(value));
@@ -122,14 +123,33 @@ Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect(Address address) {
   if (!targets) {
     co_return make_error(ErrorCode::kUnavailable, "{}", targets.error());
   }
-  Result<FileDescriptor> socket;
-  for (const SocketAddress& target : *targets) {
-    socket = co_await connect_socket(target);
-    if (socket) {
-      co_return std::make_unique<SocketStream>(ring_, *std::move(socket), format_address(address));
+  Result<FileDescriptor> socket = co_await connect_any_socket(*targets);
+  if (!socket) {
+    co_return make_error(ErrorCode::kUnavailable, "{} ({})", socket.error(), address);
+  }
+  co_return std::make_unique<SocketStream>(ring_, *std::move(socket), format_address(address));
+}
+
+Task<Result<FileDescriptor>> SocketNetwork::connect_any_socket(SocketAddressList targets) {
+  Result<FileDescriptor> socket = make_error(ErrorCode::kUnavailable, "targets is empty");
+  WaitQueue attempt_completed;
+  const auto run_attempt = [&](SocketAddress target) -> Task<> {
+    Result<FileDescriptor> result = co_await connect_socket(target);
+    if (!socket) {
+      socket = std::move(result);
+    }
+    attempt_completed.notify_all();
+  };
+  TaskScope attempts;
+  for (size_t index = 0; !socket && (index < targets.size() || !attempts.empty()); ++index) {
+    if (index < targets.size()) {
+      attempts.spawn(run_attempt(targets[index]));
+    }
+    if (!attempts.empty()) {
+      co_await attempt_completed.wait_for(kConnectionAttemptDelay);
     }
   }
-  co_return make_error(ErrorCode::kUnavailable, "{} ({})", socket.error(), address);
+  co_return socket;
 }
 
 Task<Result<FileDescriptor>> SocketNetwork::connect_socket(SocketAddress target) {

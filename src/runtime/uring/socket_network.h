@@ -20,6 +20,10 @@ class SocketNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
   Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
 
+  // Returns the first connection that succeeds. The attempts start in order, each after a failure
+  // or a short delay, so that a target that drops packets does not consume the caller's timeout.
+  Task<Result<FileDescriptor>> connect_any_socket(SocketAddressList targets);
+
   Ring& get_ring() const { return ring_; }
 
  private:

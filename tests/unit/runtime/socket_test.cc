@@ -6,6 +6,7 @@
 #include "base/counters.h"
 #include "base/units.h"
 #include "runtime/uring/event_loop.h"
+#include "runtime/uring/socket_network.h"
 
 namespace caldera {
 namespace {
@@ -52,6 +53,24 @@ TEST_F(SocketTest, UsesSourceHost) {
 
 TEST_F(SocketTest, ResolvesHostName) {
   EXPECT_TRUE(loop->run(network.connect({"localhost", listener->get_address().port})));
+}
+
+TEST_F(SocketTest, ConnectsToSecondAddressWhenFirstDropsPackets) {
+  // A listener whose accept queue is full drops SYN packets.
+  uring::SocketAddress first = uring::convert_numeric_address({"127.0.0.1", 0})->front();
+  const FileDescriptor full_listener(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(::bind(full_listener.get_value(), first.get_pointer(), first.length), 0);
+  ASSERT_EQ(::listen(full_listener.get_value(), 0), 0);
+  ASSERT_EQ(::getsockname(full_listener.get_value(), first.get_pointer(), &first.length), 0);
+  const auto queued_stream = loop->run(network.connect(uring::convert_to_address(first))).value();
+
+  const auto second = uring::convert_numeric_address(listener->get_address())->front();
+  auto& socket_network = dynamic_cast<uring::SocketNetwork&>(network);
+  const FileDescriptor socket =
+      loop->run(socket_network.connect_any_socket({first, second})).value();
+  uring::SocketAddress peer;
+  ASSERT_EQ(::getpeername(socket.get_value(), peer.get_pointer(), &peer.length), 0);
+  EXPECT_EQ(uring::convert_to_address(peer), listener->get_address());
 }
 
 TEST_F(SocketTest, ReleasesAddressOnListenerDestruction) {

@@ -80,7 +80,7 @@ Task<Result<PhaseStatistics>> LoadGenerator::run_phase(std::optional<double> rat
   }
   co_await operations_.join();
   measurement_start_ = Instant::max();
-  CO_RETURN_IF_ERROR(Status(status_));
+  CO_RETURN_IF_ERROR(status_);
   co_return std::move(statistics_);
 }
 

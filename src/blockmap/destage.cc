@@ -38,7 +38,7 @@ class Destage {
       while (ranges.size() >= kMaxConcurrentRanges) {
         co_await ranges.wait_for_next();
       }
-      CO_RETURN_IF_ERROR(Status(status_));
+      CO_RETURN_IF_ERROR(status_);
     }
     co_await ranges.join();
     CO_RETURN_IF_ERROR(status_);

@@ -101,8 +101,11 @@ class Server {
       handler(std::move(request));
     } else if constexpr (std::invocable<Handler&, Received<Request>>) {
       Result<Reply<Response>> reply = co_await handler(std::move(request));
-      reply ? call.send_response(reply->body, std::move(reply->payload))
-            : call.send_error(reply.error());
+      if (reply) {
+        call.send_response(reply->body, std::move(reply->payload));
+      } else {
+        call.send_error(reply.error());
+      }
     } else {
       const Result<Response> response = co_await handler(std::move(request.body));
       if (response) {

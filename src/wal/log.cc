@@ -27,7 +27,7 @@ Log::Log(Disk& disk, Random& random, const LogOptions& options, Superblock super
       }) {}
 
 Result<LogPosition> Log::append(std::span<const ByteSpan> parts) {
-  RETURN_IF_ERROR(Status(status_));
+  RETURN_IF_ERROR(status_);
   if (!is_writable_) {
     return make_error(ErrorCode::kConflict, "log needs a replay, or a checkpoint after damage");
   }
@@ -110,7 +110,7 @@ Task<Status> Log::write_batch(SealedBatch batch) {
 
 Task<Status> Log::wait_until_durable(LogPosition position) {
   while (durable_end_ < position) {
-    CO_RETURN_IF_ERROR(Status(status_));
+    CO_RETURN_IF_ERROR(status_);
     co_await durable_end_changed_.wait();
   }
   co_return Status();

@@ -11,7 +11,7 @@ LogPosition Log::start_checkpoint() {
 }
 
 Task<Status> Log::commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t> retained_zones) {
-  CO_RETURN_IF_ERROR(Status(status_));
+  CO_RETURN_IF_ERROR(status_);
   CALDERA_ASSERT(checkpoint.replay_position >= checkpoint_.replay_position);
   proto::Manifest manifest;
   manifest.set_header(checkpoint.header);

@@ -97,6 +97,15 @@ class SocketListener final : public Listener {
   Address address_;
 };
 
+// Stores the result of `attempt` in `socket`, unless another attempt has succeeded.
+Task<> run_connection_attempt(Task<Result<FileDescriptor>> attempt,
+                              Result<FileDescriptor>& socket) {
+  Result<FileDescriptor> result = co_await attempt;
+  if (!socket) {
+    socket = std::move(result);
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address) {
@@ -132,21 +141,13 @@ Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect(Address address) {
 
 Task<Result<FileDescriptor>> SocketNetwork::connect_any_socket(SocketAddressList targets) {
   Result<FileDescriptor> socket = make_error(ErrorCode::kUnavailable, "targets is empty");
-  WaitQueue attempt_completed;
-  const auto run_attempt = [&](SocketAddress target) -> Task<> {
-    Result<FileDescriptor> result = co_await connect_socket(target);
-    if (!socket) {
-      socket = std::move(result);
-    }
-    attempt_completed.notify_all();
-  };
   TaskScope attempts;
   for (size_t index = 0; !socket && (index < targets.size() || !attempts.empty()); ++index) {
     if (index < targets.size()) {
-      attempts.spawn(run_attempt(targets[index]));
+      attempts.spawn(run_connection_attempt(connect_socket(targets[index]), socket));
     }
     if (!attempts.empty()) {
-      co_await attempt_completed.wait_for(kConnectionAttemptDelay);
+      co_await attempts.wait_for_next(get_time() + kConnectionAttemptDelay);
     }
   }
   co_return socket;

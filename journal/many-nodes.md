@@ -51,9 +51,14 @@ write. That backlog is an overload, so the default is now the last row with 512 
 
 At 7eac111 the last row gave about 1,900 a second, and reached 1,060,228 in 554 s. The cores were
 overloaded by other work (load average about 100), which probably made more appends late. The longest
-writes of that run, 11 s and 6 s, were not investigated: they need a run on idle cores.
+writes of that run, 11 s and 6 s, did not recur with 250 nodes and 1,000 volumes on 16 idle cores. A lost
+rack gave 154 ms before the changes under "Failover" and 153 ms after them, and two flaps gave 124 and 685 ms.
+The last is the length of an election, and the paused rack has a metadata node, but I did not check that it led.
 
-## Separate machines
+An idle node has 19.5 MiB resident, of which 13 are code. Linking with `--gc-sections`, `--icf=safe` and
+packed relocations gave 18.6 MiB, still above the target of 16, and was not kept.
+
+## 30 to 480 machines
 
 A run on 100 machines and one on 1,000 were made on 2027-01-07. Their raw results and their write-up
 were lost before they were committed, so no figure of them is quoted anywhere. The remaining machine
@@ -65,8 +70,10 @@ budget did not allow 1,000 again. The runs below, later on the same day at 7eac1
 | 120 | 108,825, then 106,524 | 907, 888 | 52 ms | 3.7 ms | 6.8 ms |
 | 480 | 401,802 | 837 | The gateways did not answer `top` | 3.9 ms | 10.0 ms |
 
-[docs/scale.md](../docs/scale.md#many-machines) has the setup and the faults. The three runs took 179
-core-hours, of which starting the 480 machines took 44. No answer was wrong, and no server code was changed.
+Of every 30 machines, 14 ran storage nodes, 8 a gateway with 320 volumes at queue depth 1, 7 a metadata
+node and 1 a worker. On 480, a snapshot of 40,984 volumes took 1.10 s, its deletion 1 to 2 s, a partitioned
+rack stalled writes for 5.3 s, and a gateway's outage of 9 s delayed writes by 23 s. Recorded histories of
+364,559 requests and 1,312 checked snapshots were right. The three runs took 179 core-hours.
 
 ### Findings
 
@@ -100,3 +107,90 @@ core-hours, of which starting the 480 machines took 44. No answer was wrong, and
   rate over the seconds that all share. The two differed by at most 3.5%.
 - **The write p99 did not return to its first value.** It rose from 136 ms to about 200 ms around the
   snapshots, and stayed there through the faults. The ratios in the docs include this drift.
+
+## Failover
+
+The stalls of the 480 machines did not reproduce on 32 with the same server code: a partitioned leader cost
+0.88 s, and a gateway's outage of 9 s delayed writes by 12.4 s. So I added 20 to 40 ms to each round trip,
+which made an ordinary write take 145 ms. In all runs below, a temporary patch logged each stage over 0.5 s.
+
+| Problem | Change |
+|---|---|
+| A commit alternated between the silent leader and followers that still named it, and its timeout doubled after six attempts. Destages waited 1 s for each attempt. | c0d7ba0: the attempt stays in flight, and the other replicas are asked every 50 ms. A success moves all calls to that replica. |
+| A hedge avoided the late nodes, but covered every rack, including theirs. | 839933c: the rack of a suspect ranks last. |
+| The first change moved the timing of a unit test, which then showed that a leadership transfer waits up to 20 ms for a lazy follower. | aaf48c0: the target is eager. |
+
+| Six partitions of a rack, on 32 machines | Before | After all three |
+|---|---|---|
+| Longest write of the five that hit a shard's leader, s | 1.04, 1.45, 1.87, 1.11, 1.33 | 1.10, 1.24, 1.24, 1.27, 1.17 |
+| Longest commit, and longest destage (mostly the first change) | 1.21 s, 2.08 s | 1.14 s, 1.42 s |
+| Journal appends over 0.5 s (mostly the second) | 9 | 2 |
+
+The worst case fell, and the typical one did not: it is the election timeout of 0.6 to 0.9 s.
+
+**A restarted gateway was not improved.** Its generator offers 2,000 operations a second throughout, so an
+outage of 10 s leaves 20,000, at a peak rate of about 6,000. The first destages also read their blocks back from
+the journal, and took up to 7.2 s. Writes were under 1 s again 5 s after the restart on 32 machines, 8 and 15 s
+on 100, and 12 s on 1,000.
+
+## Snapshots of many shards
+
+`run_staggered` gave each shard 0.5 s divided by their number. With 64 shards no call finishes in 8 ms, so
+the command always took the whole 0.5 s, after three view loads, a handshake with each leader and a search.
+Now shards without a common node share a round (6872cbd), which its fastest shard paces (40d8c78). On 100
+machines, a snapshot took 0.26 to 0.33 s with 13 shards and the first change, and 0.18 to 0.26 s with 6 shards and
+both. The gain with 60 shards is unknown, because the overload below hid it.
+
+## 100 and 1,000 machines
+
+Both ran 40d8c78 on 2027-01-08. [docs/scale.md](../docs/scale.md#many-machines) has the setup and the faults.
+The 1,000 machines took 594 core-hours, of which their start took 184, and all smaller runs took 36.
+
+| Machines: storage, gateway, metadata | Load | ops/s | Write p50, p99, worst p99, maximum, ms | Busy us for each operation, whole machines |
+|---|---|---|---|---|
+| 32: 15, 6, 7, earlier code | Queue depth 2, 8, 32 | 39,537, 46,082, 59,353 | p50: 66, 220, 751 | 379, 318, 258 |
+| 100: 46, 26, 22, earlier code | Queue depth 2, 32 | 121,165, 168,731 | p50: 91, 1,099 | 483, 339 |
+| 100: 49, 30, 16 | 2,000 for each gateway | 59,920 | 29, 111, 273, 411 | 889 |
+| | Queue depth 2 | 128,762 | 86, 172, 218, 290 | 461 |
+| | Queue depth 32 | 186,214 | 1,023, 1,376, 2,013, 2,147 | 316 |
+| 1,000: 490, 300, 160 | 2,000 for each gateway | 599,895 | 84, 1,011, 4,563, 5,341 | 906 |
+| | Queue depth 2 | 882,797 | 123, 281, 1,007, 4,351 | 614 |
+| | Queue depth 32 | 1,491,703 | 1,309, 1,845, 4,027, 4,118 | 381 |
+| | 2,000, with faults | 599,918 | 133, 545, 14,898, 18,351 | 947 |
+| | 2,000 for 55 s, on 297 gateways, while commands failed | 594,079 | 161, 2,617, 23,622, 26,387 | |
+
+- The sums of the generators' own peak rates are 182,563 and 1,452,664, which is 79.6% instead of 80.1%.
+- **Idle network paths were a wrong guess**, at least for single connections. Under load on 1,000 machines,
+  608 first TCP connections took 35 ms at the median and 223 ms at most, and second ones 2.4 and 27 ms.
+- By the last phase, the rig reported missing links on nine machines, three of them the unfinished generators.
+  I do not know when those began, so the long writes of single gateways have no established cause. Shards also
+  elected about 70 leaders during and just before the fault phase, far more than the four partitions explain.
+- `metadata rebalance` left four shards with three replicas in each of two racks. That survives a rack, but
+  not a rack and one more node. 3f97cbe fixes it with a unit test. It was reverted only because no time was left
+  for the integration tests.
+
+### Overload of the cluster group
+
+| Time | Observation |
+|---|---|
+| Start | 14 terms in 45 s |
+| Creation and attachment of the volumes, from 300 processes | 7 terms in 15 s |
+| Idle | The leader's process used 10% of a core, and its machine 64%. |
+| Fault phase | A new leader every few seconds, up to term 187. That continued for 55 s after the load ended. A follower had 4,200 connections. |
+| After the limits below were put on the seven nodes, without load | Five terms in 160 s, at the times of restarts and of the return to the preferred leader |
+| The last of these returns | The new leader marked 694 storage nodes as down. |
+| Then 4 minutes, with up to 300 `snapshot attach` processes | None of nine commands got an answer, and no `check-snapshot` finished. The metadata logs of this time were not collected. |
+
+My reading is a congestion collapse. A new leader gets 1,950 TLS handshakes at once, and 480 requests for a
+view of 1,470 nodes, because deltas do not cross terms. It handles them before its heartbeats, and is replaced.
+Clients give up after 1 s, close the connection after 1.5 s, and retry within 50 ms, so the load does not fall.
+Each command also loads the whole view, whether it needs storage nodes or not.
+
+I tried two limits during the run: four accepted connections in each loop iteration (2d2f24c), and 24 view
+reloads in 250 ms (e0914c7). The elections stopped once a node with them led, but the group still became
+unavailable, and a slower accept queue may even hand the server connections that their clients have abandoned.
+Both are reverted.
+
+Not tried: exponential backoff with jitter for heartbeats and views, no storage nodes in the view of most
+commands, views that stay valid across terms, TLS session resumption, and a cluster group that does not return
+to its preferred leader.

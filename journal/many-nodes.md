@@ -164,7 +164,9 @@ The 1,000 machines took 594 core-hours, of which their start took 184, and all s
   608 first TCP connections took 35 ms at the median and 223 ms at most, and second ones 2.4 and 27 ms.
 - By the last phase, the rig reported missing links on nine machines, three of them the unfinished generators.
   I do not know when those began, so the long writes of single gateways have no established cause. Shards also
-  elected about 70 leaders during and just before the fault phase, far more than the four partitions explain.
+  changed their leader about 50 times around the fault phase, far more than the four partitions explain.
+- Partitions were planned for 12 s, but took tens of seconds to reach 1,000 machines, and their real times were
+  not recorded. One metadata node was also restarted during the third, to install the limits below.
 - `metadata rebalance` left four shards with three replicas in each of two racks. That survives a rack, but
   not a rack and one more node. 3f97cbe fixes it with a unit test. It was reverted only because no time was left
   for the integration tests.

@@ -191,7 +191,16 @@ Each command also loads the whole view, whether it needs storage nodes or not.
 I tried two limits during the run: four accepted connections in each loop iteration (2d2f24c), and 24 view
 reloads in 250 ms (e0914c7). The elections stopped once a node with them led, but the group still became
 unavailable, and a slower accept queue may even hand the server connections that their clients have abandoned.
-Both are reverted.
+Both are reverted, until they have passed the integration tests.
+
+The repeated elections reproduce on one machine. I started 490 storage nodes, pinned all seven metadata nodes
+to one core beside some busy loops, terminated the leader, and ran many `volume list --timeout 25` at once.
+Term 2 is the minimum.
+
+| Busy loops, commands | Without the limits | With both |
+|---|---|---|
+| 12, 150 (two runs) | Terms 5 and 7. All finished, in 7.9 and 10.3 s. | Terms 2 and 2. All finished, in 6.0 and 6.6 s. |
+| 30, 300 (one run) | Term 3. All failed. | Term 7. 287 failed. |
 
 Not tried: exponential backoff with jitter for heartbeats and views, no storage nodes in the view of most
 commands, views that stay valid across terms, TLS session resumption, and a cluster group that does not return

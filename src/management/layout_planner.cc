@@ -158,17 +158,24 @@ Status LayoutPlanner::grow_groups(uint32_t voter_count) {
 // The cluster group stays where it is, because configuration files list its nodes.
 bool LayoutPlanner::move_one_replica() {
   const std::map<std::string, size_t> counts = count_replicas();
-  size_t best_difference = 1;
+  size_t best_difference = 2;
+  size_t best_rack_count = SIZE_MAX;
   std::pair<std::string*, std::string> best_move;
   for (size_t group = 1; group < groups_.size(); ++group) {
     Voters& voters = groups_[group];
     const size_t rack_limit = get_rack_limit(voters, voters.size());
     for (std::string& source : voters) {
+      const Voters others = remove_voter(voters, source);
+      const size_t source_count = counts.at(source);
       for (const auto& [destination, count] : counts) {
-        if (counts.at(source) > count + best_difference &&
-            check_candidate(group, remove_voter(voters, source), destination, voters.size(),
-                            rack_limit)) {
-          best_difference = counts.at(source) - count;
+        if (source_count < count + best_difference) {
+          continue;
+        }
+        const size_t rack_count = count_in_rack(others, nodes_.at(destination).rack);
+        if ((source_count > count + best_difference || rack_count < best_rack_count) &&
+            check_candidate(group, others, destination, voters.size(), rack_limit)) {
+          best_difference = source_count - count;
+          best_rack_count = rack_count;
           best_move = {&source, destination};
         }
       }

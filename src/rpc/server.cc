@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
 
+// All nodes connect to a new leader at once. Their TLS handshakes, in one loop iteration, would
+// delay its heartbeats beyond the election timeout.
+constexpr uint64_t kAcceptsPerLoopIteration = 4;
+
 const Counter kConnectionsRejected("rpc_connections_rejected");
 
 Task<Result<proto::GetCountersResponse>> get_counters(proto::GetCountersRequest /*request*/) {
@@ -80,9 +84,11 @@ void Server::handle_untyped(uint16_t method_id, UntypedHandler handler) {
 }
 
 Task<> Server::accept_connections() {
-  // No request is dispatched inside listen(), so handlers may be registered after it.
-  co_await yield_to_loop();
-  while (true) {
+  for (uint64_t accept_count = 0;; ++accept_count) {
+    // No request is dispatched inside listen(), so handlers may be registered after it.
+    if (accept_count % kAcceptsPerLoopIteration == 0) {
+      co_await yield_to_loop();
+    }
     Result<std::unique_ptr<Stream>> stream = co_await state_->listener->accept();
     if (!stream) {
       log_warning("rpc_accept_failed: address={} error={}", get_address(), stream.error());

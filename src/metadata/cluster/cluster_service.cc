@@ -24,6 +24,10 @@ constexpr size_t kClusterUuidSize = 16;
 // A handler waits this long for an operation, and then lets the caller ask again.
 constexpr Duration kOperationWaitTimeout = 900ms;
 
+// In each liveness interval. Every writer reloads all storage nodes from a new leader, and hundreds
+// of such responses at once would delay its heartbeats beyond the election timeout.
+constexpr size_t kMaxViewReloadCount = 24;
+
 }  // namespace
 
 ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
@@ -100,6 +104,7 @@ Task<> ClusterService::lead_term() {
   while (true) {
     co_await sleep_for(context_.options.liveness_interval);
     monitor_->advance_time();
+    view_reload_count_ = 0;
   }
 }
 
@@ -139,6 +144,12 @@ Task<Result<proto::Empty>> ClusterService::propose_command(Command command) {
 Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
     proto::GetClusterViewRequest request) {
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  const uint64_t known_term = request.known_version().term();
+  if (request.include_storage_nodes() && known_term != 0 && known_term != monitor_term_ &&
+      ++view_reload_count_ > kMaxViewReloadCount) {
+    co_return make_error(ErrorCode::kBusy, "over {} clients are reloading the view in term {}",
+                         kMaxViewReloadCount, monitor_term_);
+  }
   proto::ClusterView view;
   // The layouts change only with the replicated state.
   if (!monitor->is_synchronized_in(request.known_version())) {

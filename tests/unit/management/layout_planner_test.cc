@@ -40,6 +40,21 @@ TEST(LayoutPlannerTest, SpreadsReplicasAndLeadersOverNewNodes) {
   EXPECT_THAT(leader_counts, Each(Pair(testing::_, testing::Le(2))));
 }
 
+TEST(LayoutPlannerTest, RebalanceKeepsReplicasInDistinctRacks) {
+  std::vector<MetadataNode> nodes = make_nodes(7, 7);
+  for (int index = 0; index < 21; ++index) {
+    const std::string name = fmt::format("r{}-{}", index / 3, index % 3);
+    nodes.push_back({name, name, name, name.substr(0, 2), true});
+  }
+  LayoutPlanner planner(nodes, std::vector(2, make_names("n", 7)));
+  planner.balance_replicas();
+  std::set<std::string> racks;
+  for (const std::string& voter : planner.get_groups().back()) {
+    racks.insert(std::ranges::find(nodes, voter, &MetadataNode::address)->rack);
+  }
+  EXPECT_THAT(racks, SizeIs(7));
+}
+
 TEST(LayoutPlannerTest, NamesTheRuleThatAReplacementBreaks) {
   const auto replace_first_node = [](int voter_count, const MetadataNode& replacement) {
     std::vector<MetadataNode> nodes = make_nodes(voter_count, 3);

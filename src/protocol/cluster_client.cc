@@ -101,6 +101,8 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   if (!view.shards().empty()) {  // A delta omits unchanged layouts.
     RETURN_IF_ERROR(apply_group_layouts(view));
   }
+  cluster_group_.set_retry_jitter(std::chrono::milliseconds(view.retry_jitter_ms()),
+                                  runtime_.random);
   if (!view.is_delta()) {
     storage_nodes_.clear();
   }

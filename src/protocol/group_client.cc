@@ -21,6 +21,7 @@ class GroupClient::Call {
   Call(GroupClient& group, RequestSender send_request, RetryOptions options)
       : group_(group), send_request_(std::move(send_request)), options_(options) {
     group.observers_.push_back(observer_);
+    options_.attempt_timeout += group.retry_jitter_;
   }
 
   Task<Status> run() {
@@ -100,6 +101,9 @@ class GroupClient::Call {
       options_.attempt_timeout *= 2;
     }
     retry_time_ = get_time() + std::min<Duration>(kBackoffStep * failure_count_++, kMaxBackoff);
+    if (group_.retry_jitter_ > Duration::zero()) {
+      retry_time_ += group_.random_->draw_duration(Duration::zero(), group_.retry_jitter_);
+    }
     last_error_ = std::move(error);
   }
 
@@ -135,6 +139,11 @@ void GroupClient::set_presumed_leader(const Address& address) {
   if (leader_index_ == replicas_.size()) {
     replicas_.push_back(address);
   }
+}
+
+void GroupClient::set_retry_jitter(Duration jitter, Random& random) {
+  retry_jitter_ = jitter;
+  random_ = &random;
 }
 
 Task<Status> GroupClient::run_call(RequestSender send_request, RetryOptions options) {

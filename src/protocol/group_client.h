@@ -40,6 +40,9 @@ class GroupClient {
   // Adds `address` to the replicas if it is new.
   void set_presumed_leader(const Address& address);
 
+  // Delays each retry by a random time of up to `jitter`, and extends each timeout by `jitter`.
+  void set_retry_jitter(Duration jitter, Random& random);
+
   // Repeats `request`, which must be idempotent, while it fails with kNotLeader, kOverloaded,
   // kUnavailable or kTimeout. Fails with kUnavailable at the deadline. The first attempt starts
   // inline.
@@ -78,6 +81,8 @@ class GroupClient {
   std::vector<Address> replicas_;
   size_t leader_index_ = 0;
   Address confirmed_leader_;  // The last replica that answered a request.
+  Duration retry_jitter_{};
+  Random* random_ = nullptr;
   IntrusiveList<LeaderObserver> observers_;
 };
 

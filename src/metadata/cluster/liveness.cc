@@ -21,13 +21,13 @@ void Liveness::record_heartbeat(const ClusterOptions& options) {
   silence_ = {};
 }
 
-void Liveness::advance_time(const ClusterOptions& options) {
+void Liveness::advance_time(const ClusterOptions& options, Duration timeout) {
   if (!is_up_) {
     return;
   }
   silence_ += options.liveness_interval;
   uptime_ += options.liveness_interval;
-  if (silence_ > options.node_timeout) {
+  if (silence_ > timeout) {
     is_up_ = false;
     is_confirmed_ = true;
     recent_outage_count_ = uptime_ < options.flap_window ? recent_outage_count_ + 1 : 1;

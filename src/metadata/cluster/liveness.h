@@ -14,7 +14,7 @@ class Liveness {
   void record_heartbeat(const ClusterOptions& options);
 
   // Lets one `liveness_interval` pass.
-  void advance_time(const ClusterOptions& options);
+  void advance_time(const ClusterOptions& options, Duration timeout);
 
   bool is_up() const { return is_up_; }
 

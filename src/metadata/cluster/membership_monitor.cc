@@ -81,12 +81,22 @@ bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRe
   return true;
 }
 
+// Every node searches for a new leader at the same time. The jitter bounds their total rate of
+// requests and TLS handshakes, which would otherwise depose that leader (journal/many-nodes.md).
+Duration MembershipMonitor::get_retry_jitter() const {
+  constexpr int64_t kMaxNodeCountWithoutJitter = 100;
+  const int64_t node_count = std::ssize(nodes_) + std::ssize(services_);
+  return std::clamp<Duration>((node_count - kMaxNodeCountWithoutJitter) * 2ms, 0s, 2s);
+}
+
 void MembershipMonitor::advance_time() {
+  // A node may need one timeout and two retries to find the leader.
+  const Duration timeout = options_.node_timeout + 3 * get_retry_jitter();
   for (auto& [key, service] : services_) {
-    service.liveness.advance_time(options_);
+    service.liveness.advance_time(options_, timeout);
   }
   for (auto& [id, node] : nodes_) {
-    node.liveness.advance_time(options_);
+    node.liveness.advance_time(options_, timeout);
   }
   is_damping_enabled_ = has_enough_stable_hosts();
   const std::chrono::duration<double> interval = options_.liveness_interval;
@@ -156,6 +166,7 @@ void MembershipMonitor::fill_view(const proto::GetClusterViewRequest& request,
                                   proto::ClusterView& view) const {
   view.mutable_version()->set_term(term_);
   view.mutable_version()->set_change_count(change_count_);
+  view.set_retry_jitter_ms(get_retry_jitter() / 1ms);
   view.set_is_delta(request.known_version().term() == term_);
   if (!request.include_storage_nodes()) {
     return;

@@ -58,6 +58,7 @@ class MembershipMonitor {
 
   // Whether writes remain possible while the flapping nodes are reported down.
   bool has_enough_stable_hosts() const;
+  Duration get_retry_jitter() const;
   void publish_node(MonitoredNode& node);
   bool try_take_space_update();
 

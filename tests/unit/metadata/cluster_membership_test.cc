@@ -79,6 +79,16 @@ TEST_F(ClusterMembershipTest, ReportsSilentNodeDownAfterTimeout) {
   EXPECT_TRUE(is_up(0));
 }
 
+TEST_F(ClusterMembershipTest, LargeClusterGetsRetryJitterAndALongerTimeout) {
+  EXPECT_EQ(get_view().retry_jitter_ms(), 0);
+  register_nodes(600);
+  EXPECT_EQ(get_view().retry_jitter_ms(), 1000);
+  advance_time(options.node_timeout + 3s, {0});
+  EXPECT_TRUE(is_up(0));
+  advance_time(options.liveness_interval, {0});
+  EXPECT_FALSE(is_up(0));
+}
+
 TEST_F(ClusterMembershipTest, NewLeaderStartsFromPreviousView) {
   advance_time(4s, {0});
   monitor.record_storage_heartbeat(get_node_id(1), make_space(500'000));

@@ -72,6 +72,13 @@ TEST_F(GroupClientTest, SkipsCrashedAndPausedReplicas) {
   EXPECT_TRUE(call_group());
 }
 
+TEST_F(GroupClientTest, JitterBoundsTheRateOfRetries) {
+  leader_result = make_error(ErrorCode::kOverloaded, "overloaded");
+  group->set_retry_jitter(1s, client.get_runtime().random);
+  EXPECT_TRUE(has_error(call_group(20s), ErrorCode::kUnavailable));
+  EXPECT_NEAR(called_replicas.size(), 40, 15);
+}
+
 TEST_F(GroupClientTest, ExtendsTheTimeoutForASlowLeader) {
   leader_delay = 3s;
   EXPECT_TRUE(call_group());

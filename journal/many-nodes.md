@@ -168,8 +168,7 @@ The 1,000 machines took 594 core-hours, of which their start took 184, and all s
 - Partitions were planned for 12 s, but took tens of seconds to reach 1,000 machines, and their real times were
   not recorded. One metadata node was also restarted during the third, to install the limits below.
 - `metadata rebalance` left four shards with three replicas in each of two racks. That survives a rack, but
-  not a rack and one more node. 3f97cbe fixes it with a unit test. It was reverted only because no time was left
-  for the integration tests.
+  not a rack and one more node. 3f97cbe fixes it with a unit test.
 
 ### Overload of the cluster group
 
@@ -191,7 +190,6 @@ Each command also loads the whole view, whether it needs storage nodes or not.
 I tried two limits during the run: four accepted connections in each loop iteration (2d2f24c), and 24 view
 reloads in 250 ms (e0914c7). The elections stopped once a node with them led, but the group still became
 unavailable, and a slower accept queue may even hand the server connections that their clients have abandoned.
-Both are reverted, until they have passed the integration tests.
 
 The repeated elections reproduce on one machine. I started 490 storage nodes, pinned all seven metadata nodes
 to one core beside some busy loops, terminated the leader, and ran many `volume list --timeout 25` at once.
@@ -202,6 +200,26 @@ Term 2 is the minimum.
 | 12, 150 (two runs) | Terms 5 and 7. All finished, in 7.9 and 10.3 s. | Terms 2 and 2. All finished, in 6.0 and 6.6 s. |
 | 30, 300 (one run) | Term 3. All failed. | Term 7. 287 failed. |
 
-Not tried: exponential backoff with jitter for heartbeats and views, no storage nodes in the view of most
-commands, views that stay valid across terms, TLS session resumption, and a cluster group that does not return
-to its preferred leader.
+### Retry jitter
+
+The limits protect the leader's heartbeats, but do not lower the load. By calculation, 1,950 nodes that retry
+every 50 ms send 39,000 requests a second, and each connects to all seven replicas. Since 0544b59 the view
+carries a jitter of 2 ms for each node above 100, and at most 2 s. A retry waits for a random part of it, and
+each timeout grows by it. The price is that a silent node is reported down after up to 9 s, not 3. Writers
+do not wait for that.
+
+The same experiment with 925 nodes and a killed leader. Each cell has two runs, side by side with the other column.
+
+| Busy loops, commands | Before: failed commands | With the jitter and both limits |
+|---|---|---|
+| 12, 20 (one run) | None, in 1.4 s | None, in 1.5 s |
+| 12, 150 | 150 and 142 | **None**, in 9.0 and 8.7 s |
+| 17, 100 | 100 and 96 | 2 and none |
+| 25, 100 (one run) | 100 | 89 |
+| 40, 20 (one run) | 20 | 20 |
+
+So the collapse needs more overload than it did, but it remains. With 4% of a core, the handshakes
+alone outlast their timeout of 4 s. The runs with 17 loops still had four or five elections.
+
+Not tried: no storage nodes in the view of most commands, views that stay valid across terms, TLS session
+resumption, and a cluster group that does not return to its preferred leader.

@@ -62,11 +62,17 @@ because it first waits for the write in flight.
 | Reno in place of the host's BBR, whose pacing was suspected | 10,841 and 11,766 in the same runs, and no lower latency. Not adopted. |
 | jemalloc slabs of 32 blocks, and socket buffers in its thread cache | The allocator had been a tenth of a saturated gateway thread. The gain was within the noise. |
 | Collecting all deferred io_uring completions, not 20 for each iteration | Not measured by itself |
-| Followers outside the quorum get late entries after 10 ms, not 3 | 22 to 19 us of metadata CPU time in one phase. Not adopted without a second measurement. |
+| [One batch for all threads of a gateway](gateway-threads.md) | About a third as many batches |
+| [Fewer messages to lazy followers, and staggered checkpoints](commit-latency.md) | A fifth of the metadata CPU time, and a periodic stall of 70 to 110 ms |
+| [Fewer system calls and allocations for each message](message-cost.md) | 2% to 5% of a storage node's CPU time |
+| [Disk buffers in huge pages](large-writes.md) | Nearly twice the bandwidth of large writes |
+| [Smaller claims of compaction](space-shortage.md) | A fifth of the disk bytes on a full cluster |
 
-## Not tried
+## What remains
 
-1. One journal batch for all threads of a gateway. Four threads now send four times the messages.
-2. Several log writes in flight on a node. It would remove up to 0.6 ms from each of the two rounds,
-   and needs a checksum chain ([log-layout.md](log-layout.md)).
-3. Encrypting straight into the socket's buffer, and decrypting into the log's: 3 copies of 9.
+The profile above precedes the last five attempts. With the shared batch, at 50,000 ops/s and two volume
+threads, those threads spend 53% of their time in the kernel: 32% sending, of which 12% wakes the receiver,
+and 12% receiving. Apart from `memmove`, no function in user space has more than 1.2%. The pipeline's thread
+spends 32% sending and 14% copying. A batch still costs at least 1.7 ms in the other roles
+([commit-latency.md](commit-latency.md)), and a p99 of 10 ms needs about 400 of them a second. At 50,000 ops/s,
+that and the gateway's kernel time together exceed the target of 28 us before any of Caldera's own code runs.

@@ -98,5 +98,3 @@ run 2, on a busy host. A run without 969aa87, at 35,000 ops/s, missed with 25 to
 | Pauses of 10 and 40 times a transfer, not 3 and 11, at 20,000 ops/s | Write p99 of 12.2, 10.7 and 11.1 ms against 16.8, 12.6 and 11.0, while space recovered. Relocation fell to 40%. |
 | A background window of 512 KiB when space is critical | 68,900 against 68,200 ops/s |
 | Five times the hedge delay of background reads | 68,200 against 67,100 ops/s |
-
-Not done: a finished destage still wakes every write that waits for buffer space.

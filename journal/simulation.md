@@ -110,6 +110,37 @@ When clients' large writes began to be stored as unsynced pieces and one sync, t
 seeded bug too. At af90752, 3 of 50 seeds detect its removal. Three other bugs were measured again
 there: 49 of 50 for 10 fragments, 28 for the unlocked read-modify-write, and 9 for the chunk's sync.
 
+## Seeded bugs after the shared pipeline
+
+At 4b95a38, the simulation detected 20 of the 21 bugs. Two results led to new checks in `ProtocolMonitor`.
+No scenario or seed changed.
+
+| Bug | 883ecb6 | 4b95a38 | With the new checks |
+|---|---|---|---|
+| Destage without sealing the segments | Not run | 0 of 2,000 | 30 of 50 |
+| No epoch check | 2 of 500 | 1 of 500 | 9 of 500 |
+
+Without the seal, the shard rejects a commit to a released segment and the gateway repeats the writes, so
+clients see only a delay. The monitor now reports that commit. My first version also failed 2 of 4,000
+seeds of the correct code, because it did not compare sessions: a worker may destage in the epoch of a
+revoked holder that still sends commits.
+
+The epoch check's detection had fallen from 2 of 50 before the pipeline was shared. The monitor now
+requires `FENCED` for every commit that is sent after a later epoch was opened, whether or not a client
+reads its blocks.
+
+| Other bugs at 4b95a38 | Failing seeds |
+|---|---|
+| Acknowledge on 10 fragments; no orphan sweep | 50 and 48 of 50 |
+| Destage, and compact, across a snapshot | 39 and 38 of 50 |
+| No fencing of older connections; no lock; delete above the watermark | 26, 26 and 23 of 50 |
+| No sync of the log, a checkpoint, a chunk, and a chunk's pieces | 19, 11, 8 and 4 of 50 |
+| Flatten the newest version; drop a clone's zeros; no row checksum; keep the parent | 10, 8, 3 and 2 of 50 |
+| Load a released version | 1 of 100 |
+| No lease check | 2 of 250 |
+| Assume that an unanswered commit was applied | 1 of 200 |
+| An old disk's vote | 1 of 500 |
+
 ## Cost
 
 2,500 seeds took 930 s of CPU in the release build, 0.37 s each. The profile is flat: the largest

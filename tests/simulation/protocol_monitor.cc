@@ -57,28 +57,72 @@ ProtocolMonitor::ResponseObserver ProtocolMonitor::observe_request(const Request
   if (name.empty()) {
     return {};
   }
-  const bool is_commit = request.method_id == methods::kCommit.id;
-  return
-      [this, name, is_commit, ends = check_request(request)](const Result<std::string_view>& body) {
-        report_.increment_counter(fmt::format("rpc.{}.{}", name, format_result(body)));
-        if (!body) {
-          return;
-        }
-        for (const auto& [fragment, length] : ends) {
-          uint64_t& durable_length = fragments_.at(fragment).durable_length;
-          durable_length = std::max(durable_length, length);
-        }
-        if (is_commit) {
-          const auto response = parse_message<proto::CommitResponse>(*body);
-          for (const int outcome : response.outcomes()) {
-            report_.increment_counter("commit." + proto::CommitResponse::Outcome_Name(outcome));
-          }
-          if (std::ranges::count(response.outcomes(), proto::CommitResponse::APPLIED) > 0 &&
-              std::ranges::count(response.outcomes(), proto::CommitResponse::OUT_OF_ORDER) > 0) {
-            report_.increment_counter("commit.partly_out_of_order");
-          }
-        }
-      };
+  return [this, name, ends = check_request(request),
+          check_response = create_response_check(request)](const Result<std::string_view>& body) {
+    report_.increment_counter(fmt::format("rpc.{}.{}", name, format_result(body)));
+    if (!body) {
+      return;
+    }
+    for (const auto& [fragment, length] : ends) {
+      uint64_t& durable_length = fragments_.at(fragment).durable_length;
+      durable_length = std::max(durable_length, length);
+    }
+    if (check_response) {
+      check_response(*body);
+    }
+  };
+}
+
+std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
+    const Request& request) {
+  if (request.method_id == methods::kCommit.id) {
+    const auto commit = parse_message<proto::CommitRequest>(request.body);
+    return [this, fenced_indexes = find_fenced_commits(commit)](std::string_view body) {
+      check_commit_response(parse_message<proto::CommitResponse>(body), fenced_indexes);
+    };
+  }
+  if (request.method_id == methods::kOpenAttachment.id) {
+    const uint32_t shard = parse_message<proto::OpenAttachmentRequest>(request.body).shard();
+    return [this, shard](std::string_view body) {
+      record_epoch(shard, parse_message<proto::OpenAttachmentResponse>(body));
+    };
+  }
+  return {};
+}
+
+void ProtocolMonitor::record_epoch(uint32_t shard, const proto::OpenAttachmentResponse& response) {
+  if (!response.has_snapshot_version()) {
+    uint64_t& epoch = opened_epochs_[{shard, response.map()}];
+    epoch = std::max(epoch, response.epoch());
+  }
+}
+
+std::vector<int> ProtocolMonitor::find_fenced_commits(const proto::CommitRequest& request) {
+  std::vector<int> indexes;
+  for (int index = 0; index < request.commits_size(); ++index) {
+    const proto::MapCommit& commit = request.commits(index);
+    if (commit.epoch() < opened_epochs_[{request.shard(), commit.map()}]) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+void ProtocolMonitor::check_commit_response(const proto::CommitResponse& response,
+                                            const std::vector<int>& fenced_indexes) {
+  for (const int index : fenced_indexes) {
+    if (response.outcomes(index) != proto::CommitResponse::FENCED) {
+      report_.record_violation("I4: a commit of a replaced epoch has outcome {}, expected FENCED",
+                               proto::CommitResponse::Outcome_Name(response.outcomes(index)));
+    }
+  }
+  for (const int outcome : response.outcomes()) {
+    report_.increment_counter("commit." + proto::CommitResponse::Outcome_Name(outcome));
+  }
+  if (std::ranges::count(response.outcomes(), proto::CommitResponse::APPLIED) > 0 &&
+      std::ranges::count(response.outcomes(), proto::CommitResponse::OUT_OF_ORDER) > 0) {
+    report_.increment_counter("commit.partly_out_of_order");
+  }
 }
 
 std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const Request& request) {
@@ -98,6 +142,9 @@ std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const R
     check_commit(parse_message<proto::CommitRequest>(request.body));
   } else if (request.method_id == methods::kDestage.id) {
     const auto destage = parse_message<proto::DestageRequest>(request.body);
+    uint64_t& version =
+        destaged_versions_[{destage.shard(), destage.session(), destage.map(), destage.epoch()}];
+    version = std::max(version, destage.last_version());
     for (const proto::Range& range : destage.additions()) {
       for (const proto::Chunk& chunk : range.chunks()) {
         check_chunk(ShardId(destage.shard()), chunk);
@@ -148,8 +195,27 @@ void ProtocolMonitor::check_commit(const proto::CommitRequest& request) {
       std::ranges::transform(request.placements(commit.placement_index()).nodes(),
                              stripe.placement.begin(), [](uint32_t node) { return NodeId(node); });
       check_stripe(shard, stripe, segment_block_count * kCellSize);
+      check_segment_retained(request, commit);
     }
   }
+}
+
+// Clients cannot detect a violation: the shard rejects the commit, and the holder repeats its
+// writes.
+void ProtocolMonitor::check_segment_retained(const proto::CommitRequest& request,
+                                             const proto::MapCommit& commit) {
+  const uint64_t destaged_version =
+      destaged_versions_[{request.shard(), request.session(), commit.map(), commit.epoch()}];
+  uint64_t& last_version =
+      segment_last_versions_[{request.shard(), request.session(), commit.segment_sequence()}];
+  if (last_version != 0 && last_version <= destaged_version &&
+      destaged_version <= commit.base_version()) {
+    report_.record_violation(
+        "map {} commits to segment {}.{}, which the destage of version {} releases", commit.map(),
+        request.session(), commit.segment_sequence(), destaged_version);
+  }
+  last_version =
+      std::max(last_version, commit.base_version() + commit.entries().size() / sizeof(CommitEntry));
 }
 
 void ProtocolMonitor::check_chunk(ShardId shard, const proto::Chunk& message) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
+#include <tuple>
 
 #include "base/hash_map.h"
 #include "protocol/map_types.h"
@@ -15,6 +17,8 @@ namespace caldera::simulation {
 // - I1 and P5: a request to reference a stripe is sent only after 11 distinct hosts have reported
 //   its 11 fragments as durable.
 // - I3: a fragment name is sent to one node only.
+// - I4 and P3: a commit that is sent after a later epoch of its map was opened does not apply.
+// - A holder commits nothing to a segment that its destage releases.
 // It also counts the calls of the storage and shard methods, by result.
 class ProtocolMonitor {
  public:
@@ -44,15 +48,29 @@ class ProtocolMonitor {
     uint64_t length;
   };
 
+  // Returns the function to call with a successful response, or an empty one.
+  std::function<void(std::string_view body)> create_response_check(const Request& request);
+
   // Returns the lengths that the fragments have if the request succeeds.
   std::vector<FragmentEnd> check_request(const Request& request);
   void record_target(const FragmentId& id, NodeId node, std::string_view host);
   void check_commit(const proto::CommitRequest& request);
+  void check_segment_retained(const proto::CommitRequest& request, const proto::MapCommit& commit);
+  void check_commit_response(const proto::CommitResponse& response,
+                             const std::vector<int>& fenced_indexes);
+  std::vector<int> find_fenced_commits(const proto::CommitRequest& request);
+  void record_epoch(uint32_t shard, const proto::OpenAttachmentResponse& response);
   void check_chunk(ShardId shard, const proto::Chunk& message);
   void check_stripe(ShardId shard, const Chunk& stripe, uint64_t length);
 
   Report& report_;
   HashMap<FragmentId, Fragment> fragments_;
+  // By shard and map.
+  std::map<std::tuple<uint32_t, uint64_t>, uint64_t> opened_epochs_;
+  // By shard, session, map and epoch. A worker may destage in the epoch of a revoked holder.
+  std::map<std::tuple<uint32_t, uint64_t, uint64_t, uint64_t>, uint64_t> destaged_versions_;
+  // By shard, session and sequence.
+  std::map<std::tuple<uint32_t, uint64_t, uint64_t>, uint64_t> segment_last_versions_;
 };
 
 }  // namespace caldera::simulation

@@ -93,7 +93,7 @@ None of these found a defect. The guard has one lasting effect: after a real los
 disks stay referenced, and every further blank disk needs `accept_data_loss` until the lost blocks
 are overwritten or deleted.
 
-## Final check
+## The check at a583de5
 
 The simulation found one defect at 6cb5bd1 ([simulation.md](simulation.md#later-runs)), so the checks
 were repeated with its fix, at a583de5. No run on real processes found a violation.
@@ -178,6 +178,65 @@ polls, between which the leader runs at least one step. A test that pauses the l
 
 Several of the first rounds had a disk fault that chose only gateways and workers, which have no
 disk. Such a choice is now drawn again.
+
+SIGTERM joined the soak's transient faults at the same time. That lowered the share of each other one
+from 1/5 to 1/6, so a soak of equal length has fewer kills, pauses and partitions than before.
+
+## Final check
+
+It followed the shared commit pipeline, hedged metadata calls, earlier journal hedges and the new space
+throttling, and was run by someone who wrote none of them. 0544b59 adds only the protection of the
+cluster group against overload, and a rack rule for metadata rebalancing, to 4b95a38. No run found a violation.
+
+| Commit | Check | Faults | Successful requests | Snapshots | Forced attaches |
+|---|---|---|---|---|---|
+| 4b95a38 | 25 machines | 12 fixed | 1,251,560 | 537 | 151 |
+| 4b95a38 | 25 machines | 31 random | 829,478 | 486 | 127 |
+| 0544b59 | 25 machines | 13 fixed | 1,560,695 | 585 | 159 |
+| 4b95a38 | Soak with all features, seed 108: 30 minutes, 24 rounds, 12 fills | 220 | 1,226,836 | 831 | 431 |
+
+The soak's gateways had 2 threads, and its disks were on a tmpfs of an overloaded machine. The simulation
+passed seeds 320001 to 340000 at 0544b59, and reached CI's required counters and
+`commit.partly_out_of_order`. A run from seed 300001 at 4b95a38 was stopped for it after about 14,000
+seeds without a failure. [simulation.md](simulation.md#seeded-bugs-after-the-shared-pipeline) has the seeded bugs.
+The 102 tests of `promises`, which include the fixed scenarios, passed at 0544b59.
+
+The machines were those of [separate-machines.md](separate-machines.md#method). Three `check_cluster`
+processes loaded 4 volumes each without a rate limit, so that a gateway's threads shared their batches.
+The stalls are single observations, at 0544b59 but for the last row.
+
+| Fault | Duration | Longest stall |
+|---|---|---|
+| A gateway and 3 storage machines lose power | 8 s | 8.8 s |
+| The same, and the 3 return with empty disks | 6 s | 7.0 s |
+| 3 metadata machines lose power | 10 s | 0.9 s, and 1.6 s at 4b95a38 |
+| 3 others do, and return with empty disks | 6 s | 1.0 s |
+| All 24 servers lose power, twice | 6 s | 10.0 s |
+| 4 storage machines are partitioned, which leaves 10 | 12 s | 12.1 to 12.6 s on all 12 volumes, as P5 requires |
+| A gateway and 3 metadata machines are partitioned from the other servers | 12 s | 12.9 s |
+| A rack of 3 storage machines and 1 metadata machine is partitioned | 12 s | 1.4 s |
+| 3 metadata machines receive but cannot send | 12 s | 0.9 s |
+| A gateway and 3 storage machines are paused | 13 s | 13.3 s |
+| One storage disk is limited to 10 IOPS and 1 MiB/s | 20 s | 0.8 s, and 1.5 s at 4b95a38 |
+| The gateways receive nothing from the metadata machines | 5 s | 6.1 s |
+| Random: 26 power losses, 3 of them of all servers, and 5 one-way partitions | 2 s and 5 s | 8.5 s |
+
+The slow disk's stall was below 0.5 s at a583de5, with a quarter of the volumes. Stalls of about 1 s now
+also occurred between faults, and a metadata machine used up to 85% of its core. Their cause was not determined.
+
+Which record covers which promise of the README and `docs/`:
+
+| Promise | Recorded history of real processes | Otherwise |
+|---|---|---|
+| P1 to P4, and no error but for fencing or space | Soak, 25 machines, fixed scenarios | |
+| P5 | Fixed scenarios, and the stalls on 25 machines | |
+| Erased, old and corrupt disks; full redundancy and no orphan afterwards | Soak. On 25 machines, only erased disks. | |
+| Loss of a rack, and a restart of the whole cluster | 25 machines, fixed scenarios | |
+| A full cluster; clones, flattening, images, differences, schedules, resizing, limits, shared attachments, gateway groups, TLS, drains, rebalancing, maintenance, metadata changes | Soak | |
+| Atomic snapshots, rollback, renaming, block status | None | The simulation, and integration tests |
+| Unsynced and torn writes, clock rates and jumps | None | The simulation only |
+| `EIO` and no other data after the loss of 4 disks | None | `test_node_failures.py` |
+| A guest only pauses during failover, migration or a rolling restart | None | `test_virtual_machine.py`, `test_operations.py` |
 
 ## Not covered
 

@@ -9,19 +9,27 @@ cmake --preset release && cmake --build build/release --target caldera
 bench/main-job --rate 50000 --warmup 45 --duration 60
 ```
 
-Three runs on an otherwise idle VM with 32 AMD EPYC vCPUs, alternating with commit 028fc4e, whose figures
+Three runs on an otherwise idle VM with 32 AMD EPYC vCPUs, alternating with commit 17a4c59, whose figures
 are in [docs/performance.md](../docs/performance.md#the-main-job):
 
 | At 50,000 ops/s offered | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
-| Operations a second | 47,506 | 49,969 | 45,626 |
-| Write p50, p99 and maximum, ms | 49, 8,858, 10,038 | 52, 6,107, 7,572 | 128, 11,945, 12,381 |
-| Read p50 and p99, ms | 2.3, 8,724 | 2.1, 6,174 | 10, 11,945 |
-| Operations for each server core second | 7,222 | 7,590 | 7,571 |
-| CPU for each operation: storage, gateway, metadata, worker, us | 60, 51, 14, 13 | 57, 49, 13, 13 | 57, 47, 12, 16 |
-| Disk and network bytes for each written byte | 3.63, 5.59 | 3.60, 5.57 | 4.00, 6.00 |
-| Messages and durable disk writes for each operation | 0.90, 0.13 | 0.84, 0.12 | 0.71, 0.10 |
+| Operations a second | 46,317 | 46,721 | 46,748 |
+| Write p50, p99 and maximum, ms | 115, 10,335, 10,766 | 65, 11,274, 12,223 | 62, 7,785, 8,705 |
+| Read p50 and p99, ms | 7.8, 10,335 | 2.7, 11,274 | 2.8, 7,718 |
+| Operations for each server core second | 7,559 | 7,578 | 6,956 |
+| CPU for each operation: storage, gateway, metadata, worker, us | 58, 48, 13, 14 | 57, 48, 14, 14 | 62, 52, 15, 15 |
+| Disk and network bytes for each written byte | 3.70, 5.64 | 3.82, 5.62 | 3.88, 5.97 |
+| Messages and durable disk writes for each operation | 0.74, 0.09 | 0.79, 0.12 | 0.94, 0.14 |
 
-Since then the write p99 has fallen from seconds to tens of milliseconds, mostly through
-[pauses in background I/O](background-io.md), and the disk bytes by a seventh. **The CPU cost has not
-fallen**: it is about 5% higher. The baseline's stalls make its batches large, and so cheap.
+| Median of three runs | Baseline | 028fc4e | 17a4c59 |
+|---|---|---|---|
+| Write p99, ms | 10,335 | 23 | 15.3 |
+| Operations for each server core second | 7,559 | 7,138 | 8,552 |
+| Disk bytes for each written byte | 3.82 | 3.11 | 2.84 |
+
+028fc4e ran on another VM of the same type, where the baseline's median was 7,571 operations for each core second.
+
+The write p99 has fallen from seconds to milliseconds, mostly through
+[pauses in background I/O](background-io.md), and the disk bytes by a quarter. **A core serves only 13% more
+operations.** The baseline's stalls make its batches large, and so cheap.

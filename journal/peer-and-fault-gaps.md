@@ -1,6 +1,6 @@
 # Gaps that the peer and fault benchmarks found
 
-The figures of the three runs are in [docs/performance.md](../docs/performance.md).
+The figures of the three runs are in `git show b9837c6:docs/performance.md`.
 
 ## A killed node stalled writes for 250 to 300 ms
 

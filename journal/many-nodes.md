@@ -223,3 +223,39 @@ alone outlast their timeout of 4 s. The runs with 17 loops still had four or fiv
 
 Not tried: no storage nodes in the view of most commands, views that stay valid across terms, TLS session
 resumption, and a cluster group that does not return to its preferred leader.
+
+## 1,950 nodes on 111 machines
+
+This tested 0544b59 on 2027-01-08, in 28 core-hours. **The elections no longer repeat, but the overload
+remains.** [docs/scale.md](../docs/scale.md#the-cluster-group-is-the-limit) has the results and their limits.
+
+Of the one-core machines, 57 ran 30 storage nodes of 240 MiB, 20 ran three gateways, 7 ran one member of the
+cluster group, 17 ran nine other metadata nodes, 2 ran ten workers, and 8 ran only clients.
+
+**The first attempt, with 60 shards, failed before any volume existed.** `metadata rebalance --wait` timed out
+after 60 s, and `status` got no answer from dozens of shards. 57 of 60 generators then did not finish creating
+and filling their volumes in 170 s. The 17 shared metadata machines had no idle time, and shards closed 623 silent
+sessions of workers. The cluster group stayed in term 1. On one sampled machine, 30 empty storage nodes used 47% of
+the core. I suspect background work that grows with shards times storage nodes, but took no profile.
+
+The second attempt kept the initial 3 shards, on the machines of the cluster group, so the other 153 metadata nodes
+had no replicas. All nodes were up in 13 s, and the volumes were created and filled in 25 s. A burst was 102 each
+of `volume info`, `volume create` and `snapshot create`, from 51 machines. Twelve history checkers also ran
+commands throughout. Times marked "about" are the planned ones.
+
+| Seconds of load | Event |
+|---|---|
+| 61 | The leader loses power, the first burst starts, and term 2 begins. 37 of 306 commands succeed. |
+| About 70 | The old leader restarts. |
+| 70 to 80 | 1,223 storage nodes are marked down. The first return after second 90. |
+| 102 | The second burst: 4 of 306 succeed. It was meant to meet the return to the preferred leader. |
+| 100 to 170 | Running storage nodes are marked down and up repeatedly. |
+| About 118 to 129 | A gateway machine and three storage machines are without power. |
+| About 141 to 170 | Two partitions of a rack, of 12 s each |
+| 177 | The first `status` since second 61 that does not report "unavailable" |
+| 193 | Term 3, at the preferred leader. It marks 166 storage nodes down, and up again. |
+
+All 571 failed commands reported "no metadata leader answered", although that leader kept its term. In 15 s of the
+first burst, its process got 25% of a core. So a stable leader is not enough, and the node timeout of 9 s is too
+short here even for a leadership transfer without a burst. A failed leader without a burst was not tested. The time
+on the machines ended before `check-snapshot`, the read of every block, and `caldera check`.

@@ -82,3 +82,9 @@ Requests below 256 KiB are written twice, to the journal and to a chunk. Sending
 straight to chunks was slower, 333 against 397 MiB/s. It took three times the disk writes, and the
 workers began to merge the small chunks. Not tried: choosing the path by the total size of a volume's
 waiting writes.
+
+## The gain did not reproduce at full size
+
+`bench/compare` at 17a4c59, with full-size volumes and jobs of 8 s on another VM, gave 840 MiB/s: 61% of the
+raw disk's share, and no better than before the pool. That run was not profiled. One suspect is the disk's
+[slowdown under sustained writes](space-shortage.md#the-limit-the-disk-slows-down-for-seconds), which jobs of 2 s avoid.

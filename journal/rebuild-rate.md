@@ -58,3 +58,8 @@ once a second.
 `bench/faults` divided the lost disk's used bytes by the time. After a load they include garbage that is
 never rebuilt: 620 MiB where 478 were rebuilt. It now reads the workers' `repaired_bytes` counter. The
 figures under "Problem" have that error, and the others do not.
+
+## The gain did not reproduce at full size
+
+`bench/faults` at b9837c6 rebuilt 84 MiB/s, which is 37% of the limit. That rebuild directly follows the
+load, so it probably shares the workers with compaction. The run was not profiled.

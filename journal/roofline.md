@@ -65,7 +65,7 @@ because it first waits for the write in flight.
 | [One batch for all threads of a gateway](gateway-threads.md) | About a third as many batches |
 | [Fewer messages to lazy followers, and staggered checkpoints](commit-latency.md) | A fifth of the metadata CPU time, and a periodic stall of 70 to 110 ms |
 | [Fewer system calls and allocations for each message](message-cost.md) | 2% to 5% of a storage node's CPU time |
-| [Disk buffers in huge pages](large-writes.md) | Nearly twice the bandwidth of large writes |
+| [Disk buffers in huge pages](large-writes.md) | Nearly twice the bandwidth of large writes in jobs of 2 s, but none in the full comparison |
 | [Smaller claims of compaction](space-shortage.md) | A fifth of the disk bytes on a full cluster |
 
 ## What remains

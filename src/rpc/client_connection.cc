@@ -24,6 +24,7 @@ constexpr Duration kIdleCheckInterval = 30s;
 constexpr size_t kMaxStreamQueueBytes = 4 * kMiB;
 constexpr size_t kMaxQueuedNotificationBytes = 16 * kMiB;
 
+const Counter kConnectionsOpened("rpc_connections_opened");
 const Counter kNotificationsDropped("rpc_notifications_dropped");
 
 }  // namespace
@@ -94,6 +95,7 @@ Task<> ClientConnection::connect_and_read(Network& network) {
     close_connection(stream.error().message);
     co_return;
   }
+  kConnectionsOpened.add();
   stream_ = *std::move(stream);
   response_timer_.cancel();
   TaskScope writer;

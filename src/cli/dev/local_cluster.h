@@ -24,7 +24,7 @@ using management::NodeRole;
 inline constexpr uint16_t kLocalRpcPort = 7400;
 inline constexpr uint16_t kLocalApiPort = 7480;
 inline constexpr uint32_t kMaxLocalStorageNodeCount = 5 * kHostsPerRow;
-inline constexpr uint32_t kMaxLocalMetadataNodeCount = 15;
+inline constexpr uint32_t kMaxLocalMetadataNodeCount = kHostsPerRow;
 
 struct LocalClusterOptions {
   uint32_t storage_node_count = 14;

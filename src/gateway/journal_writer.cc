@@ -20,6 +20,8 @@ const StageHistogram kAppendStage("journal_append");
 // few volumes get an interval below the duration of an append, so they never wait for it.
 constexpr Duration kBatchIntervalPerVolume = 150us;
 constexpr Duration kMaxBatchInterval = 2500us;
+// A smaller batch waits for the one in flight, because its fixed cost would dominate.
+constexpr uint64_t kMinOverlapBlockCount = 32;
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Duration kRetryStep = 20ms;
@@ -66,16 +68,18 @@ JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, const Executor&
       queue_([this, &executor] { executor([this] { start_callback_.schedule_last(); }); }),
       hedge_budget_(kHedgesPerBatch, kHedgeBurstSize) {}
 
-// A small batch waits for the one in flight, and for `next_batch_time_`. See
-// journal/batch-pacing.md.
+// See journal/batch-pacing.md.
 void JournalWriter::start_batches() {
   while (batches_.size() < options_.max_batches_in_flight) {
-    const bool is_due = batches_.empty() && get_time() >= next_batch_time_;
+    const bool is_due = get_time() >= next_batch_time_;
+    uint64_t min_block_count = divide_round_up(options_.max_batch_block_count, 4);
+    if (is_due) {
+      min_block_count = batches_.empty() ? 1 : std::min(min_block_count, kMinOverlapBlockCount);
+    }
     std::vector<PendingWrite*> writes =
-        queue_.take_writes(is_due ? 1 : divide_round_up(options_.max_batch_block_count, 4),
-                           options_.max_batch_block_count);
+        queue_.take_writes(min_block_count, options_.max_batch_block_count);
     if (writes.empty()) {
-      if (batches_.empty() && !is_due) {
+      if (!is_due) {
         start_callback_.schedule_at(next_batch_time_);
       }
       return;

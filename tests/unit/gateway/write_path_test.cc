@@ -31,9 +31,9 @@ class WritePathTest : public GatewayFixture {
     return reply;
   }
 
-  static uint64_t get_batch_count() {
+  static uint64_t get_stage_count(const std::string& stage) {
     CounterValues values = read_counters();
-    return StageHistogram::extract_stages(values)["journal_append"].get_count();
+    return StageHistogram::extract_stages(values)[stage].get_count();
   }
 
   // Returns the number of hedges during 100 consecutive writes.
@@ -171,9 +171,9 @@ TEST_F(WritePathTest, JournalsAnUnalignedWriteInOneBatch) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);
   ASSERT_TRUE(write_block(client, 0, 'a'));
-  const uint64_t initial_count = get_batch_count();
+  const uint64_t initial_count = get_stage_count("journal_append");
   ASSERT_TRUE(wait_for_reply(start_request(client, Command::kWrite, 512, 2 * kBlockSize, 'b')));
-  EXPECT_EQ(get_batch_count() - initial_count, 1);
+  EXPECT_EQ(get_stage_count("journal_append") - initial_count, 1);
   EXPECT_EQ(read_block(client, 0), std::string(512, 'a') + std::string(kBlockSize - 512, 'b'));
 }
 
@@ -181,7 +181,7 @@ TEST_F(WritePathTest, SmallWritesWaitForTheBatchInFlight) {
   start_cluster({.storage_node_count = kFragmentCount});
   nbd::Client& client = connect(volume_uri);
   ASSERT_TRUE(write_block(client, 0, 'a'));
-  const uint64_t initial_count = get_batch_count();
+  const uint64_t initial_count = get_stage_count("journal_append");
   get_process(NodeRole::kStorage).pause();
   std::vector<const Reply*> replies;
   for (uint64_t block = 0; block < 4; ++block) {
@@ -192,7 +192,25 @@ TEST_F(WritePathTest, SmallWritesWaitForTheBatchInFlight) {
   for (const Reply* reply : replies) {
     EXPECT_TRUE(wait_for_reply(*reply));
   }
-  EXPECT_EQ(get_batch_count() - initial_count, 2);
+  EXPECT_EQ(get_stage_count("journal_append") - initial_count, 2);
+}
+
+TEST_F(WritePathTest, ALargerBatchOverlapsTheBatchInFlight) {
+  start_cluster({.storage_node_count = kFragmentCount});
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  get_process(NodeRole::kStorage).pause();
+  const Reply& first = start_request(client, Command::kWrite, 0, kBlockSize, 'b');
+  run_for(10ms);
+  const uint64_t initial_count = get_stage_count("storage_append");
+  const Reply& second = start_request(client, Command::kWrite, kBlockSize, 32 * kBlockSize, 'c');
+  run_for(100ms);
+  EXPECT_EQ(get_stage_count("storage_append") - initial_count, kFragmentCount - 1);
+  EXPECT_FALSE(first || second);
+  get_process(NodeRole::kStorage).resume();
+  EXPECT_TRUE(wait_for_reply(first) && wait_for_reply(second));
+  EXPECT_EQ(read_block(client, 0), make_block('b'));
+  EXPECT_EQ(read_block(client, 32), make_block('c'));
 }
 
 TEST_F(WritePathTest, AcknowledgesNothingWithTenNodes) {

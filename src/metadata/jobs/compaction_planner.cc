@@ -116,8 +116,12 @@ std::optional<proto::CompactionJob> CompactionPlanner::examine_range(RangeKey ke
 std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, const MapState& map,
                                                                 const RangeState& range,
                                                                 const TrackedRange& tracked) const {
+  // Thorough reclamation would take half of the disks' bandwidth from the repairs.
+  const double free_fraction = cluster_.get_free_fraction();
+  const bool yields_to_repairs =
+      repairs_.has_jobs() && free_fraction >= options_.critical_free_fraction;
   const ReclaimThresholds thresholds =
-      compute_reclaim_thresholds(cluster_.get_free_fraction(), is_idle(), options_);
+      compute_reclaim_thresholds(free_fraction, is_idle() && !yields_to_repairs, options_);
   proto::CompactionJob job;
   job.set_map(key.map.value);
   job.set_range_index(key.index);

@@ -6,6 +6,7 @@
 
 #include "metadata/jobs/cluster_conditions.h"
 #include "metadata/jobs/compaction_policy.h"
+#include "metadata/jobs/repair_planner.h"
 #include "metadata/jobs/write_activity.h"
 #include "metadata/shard/shard_state.h"
 
@@ -15,8 +16,8 @@ namespace caldera {
 class CompactionPlanner {
  public:
   CompactionPlanner(const ShardState& state, const ClusterConditions& cluster,
-                    const JobOptions& options)
-      : state_(state), cluster_(cluster), options_(options) {}
+                    const RepairPlanner& repairs, const JobOptions& options)
+      : state_(state), cluster_(cluster), repairs_(repairs), options_(options) {}
 
   // The map was created, modified or dropped.
   void record_map_change(MapId id);
@@ -52,6 +53,7 @@ class CompactionPlanner {
 
   const ShardState& state_;
   const ClusterConditions& cluster_;
+  const RepairPlanner& repairs_;
   const JobOptions& options_;
   WriteActivity activity_;
   HashMap<MapId, uint64_t> change_counts_;  // Of edits and releases, as last seen.

@@ -56,10 +56,10 @@ class JobScheduler {
   uint64_t term_;
   const JobOptions& options_;
   ClusterConditions cluster_;
-  CompactionPlanner compactions_{state_, cluster_, options_};
+  RepairPlanner repairs_{state_, cluster_, options_};
+  CompactionPlanner compactions_{state_, cluster_, repairs_, options_};
   MapJobPlanner destages_;
   MapJobPlanner flattenings_;
-  RepairPlanner repairs_{state_, cluster_, options_};
   RebalancePlanner moves_{state_, options_};
   std::map<SessionId, Worker> workers_;
   uint64_t job_count_ = 0;

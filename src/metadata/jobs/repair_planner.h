@@ -20,7 +20,8 @@ class RepairPlanner {
       : state_(state), cluster_(cluster), options_(options) {}
 
   void advance_sweep();
-  bool is_idle() const { return !sweep_ && queue_.empty() && claimed_chunks_.empty(); }
+  bool has_jobs() const { return !queue_.empty() || !claimed_chunks_.empty(); }
+  bool is_idle() const { return !sweep_ && !has_jobs(); }
 
   // The job's chunk stays claimed until release_job(). If `has_writes` and space is critical,
   // chunks that lack at most one fragment are repaired one at a time.

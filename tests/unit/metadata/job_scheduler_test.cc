@@ -212,6 +212,23 @@ TEST_F(JobSchedulerTest, SerializesTheRepairOfSingleFragmentsWhileWritesLackSpac
   EXPECT_EQ(poll_job(options.idle_delay / 2).value().repair().fragments(), 0b010);
 }
 
+TEST_F(JobSchedulerTest, IdleReclamationWaitsForRepairs) {
+  add_run(7000, 7000, 0b001);
+  EXPECT_TRUE(poll_job().value().has_repair());
+  EXPECT_FALSE(poll_job(options.idle_delay / 2));
+  EXPECT_FALSE(poll_job(options.idle_delay / 2));
+  requests[1].mutable_failed_jobs()->Swap(requests[1].mutable_running_jobs());
+  EXPECT_TRUE(poll_job().value().has_compaction());
+}
+
+TEST_F(JobSchedulerTest, IdleReclamationRunsBesideRepairsThatLackSpace) {
+  set_free_percent(1);
+  add_run(7800, 7800, 0b001);
+  EXPECT_TRUE(poll_job().value().has_repair());
+  EXPECT_FALSE(poll_job(options.idle_delay / 2));
+  EXPECT_TRUE(poll_job(options.idle_delay / 2).value().has_compaction());
+}
+
 TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {
   add_run(1);
   get_info(1).set_is_up(false);

@@ -33,7 +33,9 @@ struct Context {
   Duration query_timeout = kDefaultQueryTimeout;
 
   bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
-  RetryOptions get_retry_options() const { return {.deadline = deadline}; }
+  RetryOptions get_retry_options() const {
+    return {.deadline = deadline, .lane = rpc::Lane::kControl};
+  }
 };
 
 // For an operation whose duration grows with the size of a volume: each of its steps gets the

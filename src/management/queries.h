@@ -19,7 +19,8 @@ Task<Result<Response>> query_node(rpc::Client& rpc, Address address,
   constexpr Duration kRetryDelay = 100ms;
   while (true) {
     auto response =
-        co_await rpc.call(address, method, request, {}, {.timeout = deadline - get_time()});
+        co_await rpc.call(address, method, request, {},
+                          {.timeout = deadline - get_time(), .lane = rpc::Lane::kControl});
     if (response) {
       co_return std::move(response->body);
     }
@@ -39,7 +40,7 @@ Task<Result<Response>> query_group(Context context, std::vector<Address> replica
   constexpr Duration kHedgeDelay = 500ms;
   const Instant deadline = std::min(context.deadline, get_time() + context.query_timeout);
   rpc::Client& rpc = context.cluster.get_rpc();
-  GroupClient group(rpc, replicas);
+  GroupClient group(rpc, replicas, rpc::Lane::kControl);
   const auto call_leader = [&] { return group.call(method, request, {.deadline = deadline}); };
   std::optional<Result<Response>> result;
   TaskScope calls;

@@ -19,7 +19,7 @@ ClusterClient::ClusterClient(Runtime runtime, ClusterClientOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       rpc_(runtime),
-      cluster_group_(rpc_, options_.metadata_addresses) {
+      cluster_group_(rpc_, options_.metadata_addresses, rpc::Lane::kControl) {
   tasks_.spawn(run_refresh_loop());
 }
 

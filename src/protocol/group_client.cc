@@ -13,14 +13,25 @@ constexpr Duration kBackoffStep = 2ms;
 constexpr Duration kMaxBackoff = 50ms;
 constexpr Duration kHedgeInterval = 50ms;
 
+// A control request stays queued at an overloaded leader, while hedges check for a successor.
+constexpr Duration kControlAttemptTimeout = 4s;
+constexpr Duration kControlHedgeInterval = 1s;
+
 }  // namespace
 
 // The attempts of one request. At most one is in flight to each replica.
 class GroupClient::Call {
  public:
   Call(GroupClient& group, RequestSender send_request, RetryOptions options)
-      : group_(group), send_request_(std::move(send_request)), options_(options) {
+      : group_(group),
+        send_request_(std::move(send_request)),
+        options_(options),
+        lane_(options.lane.value_or(group.default_lane_)) {
     group.observers_.push_back(observer_);
+    if (lane_ == rpc::Lane::kControl) {
+      options_.attempt_timeout = kControlAttemptTimeout;
+      options_.hedge_delay = hedge_interval_ = kControlHedgeInterval + group.retry_jitter_;
+    }
     options_.attempt_timeout += group.retry_jitter_;
   }
 
@@ -54,7 +65,7 @@ class GroupClient::Call {
       hedge_time_ = options_.hedge_delay ? now + *options_.hedge_delay : Instant::max();
       attempts_.spawn(run_attempt(group_.get_presumed_leader()));
     } else if (now >= hedge_time_) {
-      hedge_time_ = now + kHedgeInterval;
+      hedge_time_ = now + hedge_interval_;
       start_hedge();
     }
     return hedge_time_;
@@ -74,7 +85,7 @@ class GroupClient::Call {
     pending_replicas_.push_back(replica);
     Status status = co_await send_request_(
         replica, {.timeout = std::min(options_.attempt_timeout, options_.deadline - get_time()),
-                  .lane = options_.lane});
+                  .lane = lane_});
     std::erase(pending_replicas_, replica);
     const bool is_unknown =
         has_error(status, ErrorCode::kUnavailable) || has_error(status, ErrorCode::kTimeout);
@@ -88,6 +99,10 @@ class GroupClient::Call {
     }
     if (!is_final) {
       group_.record_failure(replica, status.error());
+      if (lane_ == rpc::Lane::kControl && !status.error().detail.empty()) {
+        // This replica knows a leader, and a hedge to any other would cost a TLS handshake.
+        hedge_index_ = std::ranges::find(group_.replicas_, replica) - group_.replicas_.begin();
+      }
       schedule_retry(std::move(status.error()));
     } else if (!result_) {
       result_ = std::move(status);
@@ -110,6 +125,8 @@ class GroupClient::Call {
   GroupClient& group_;
   RequestSender send_request_;
   RetryOptions options_;
+  rpc::Lane lane_;
+  Duration hedge_interval_ = kHedgeInterval;
   LeaderObserver observer_;  // Also notified when an attempt ends.
   std::vector<Address> pending_replicas_;
   size_t failure_count_ = 0;
@@ -122,8 +139,8 @@ class GroupClient::Call {
   TaskScope attempts_;
 };
 
-GroupClient::GroupClient(rpc::Client& rpc, std::vector<Address> replicas)
-    : rpc_(rpc), replicas_(std::move(replicas)) {
+GroupClient::GroupClient(rpc::Client& rpc, std::vector<Address> replicas, rpc::Lane default_lane)
+    : rpc_(rpc), replicas_(std::move(replicas)), default_lane_(default_lane) {
   CALDERA_ASSERT(!replicas_.empty());
 }
 

@@ -18,7 +18,8 @@ struct RetryOptions {
   // If the presumed leader has not answered after this time, the other replicas get the request in
   // turn, until one of them or that leader answers.
   std::optional<Duration> hedge_delay;
-  rpc::Lane lane = rpc::Lane::kForeground;
+  // The default is that of the GroupClient. rpc::Lane::kControl also sets the two values above.
+  std::optional<rpc::Lane> lane;
   // If not null, set to true when an attempt ends with an unknown outcome.
   bool* has_unknown_attempt = nullptr;
 };
@@ -30,7 +31,8 @@ inline constexpr Duration kDataPathHedgeDelay = 150ms;
 // the known replicas, so one current address is enough to find the group.
 class GroupClient {
  public:
-  GroupClient(rpc::Client& rpc, std::vector<Address> replicas);
+  GroupClient(rpc::Client& rpc, std::vector<Address> replicas,
+              rpc::Lane default_lane = rpc::Lane::kForeground);
 
   const std::vector<Address>& get_replicas() const { return replicas_; }
   void set_replicas(std::vector<Address> replicas);
@@ -79,6 +81,7 @@ class GroupClient {
 
   rpc::Client& rpc_;
   std::vector<Address> replicas_;
+  rpc::Lane default_lane_;
   size_t leader_index_ = 0;
   Address confirmed_leader_;  // The last replica that answered a request.
   Duration retry_jitter_{};

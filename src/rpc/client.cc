@@ -29,7 +29,7 @@ class Client::Pool {
         (!position->second->get_failure() || position->second->is_refused())) {
       return *position->second;
     }
-    auto owner = std::make_unique<ClientConnection>(address);
+    auto owner = std::make_unique<ClientConnection>(address, lane);
     ClientConnection& connection = *owner;
     connections[address] = &connection;
     scope_.spawn(run_connection(connections, address, std::move(owner)));
@@ -51,7 +51,7 @@ class Client::Pool {
 
   Network& network_;
   uint64_t last_request_id_ = kNotificationId;
-  std::array<ConnectionMap, 2> connections_;  // Indexed by Lane.
+  std::array<ConnectionMap, 3> connections_;  // Indexed by Lane.
   TaskScope scope_;
 };
 

@@ -11,7 +11,9 @@
 namespace caldera::rpc {
 
 // Each lane to a server has its own connection, so bulk transfers do not delay foreground requests.
-enum class Lane { kForeground, kBulk };
+// kControl is for heartbeats, views and commands, which thousands of clients send to one server.
+// Its connections stay open while that server is overloaded, so no TLS handshake is repeated.
+enum class Lane { kForeground, kBulk, kControl };
 
 struct CallOptions {
   Duration timeout = 5s;

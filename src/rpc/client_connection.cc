@@ -16,6 +16,12 @@ constexpr Duration kResponseTimeout = 1500ms;
 // and a restarted server has one to perform for each of its clients.
 constexpr Duration kHandshakeTimeout = 4s;
 
+// A control connection outlasts both timeouts while the server's host acknowledges its output. One
+// check may precede the acknowledgement of a new request, so it takes two to close the connection.
+constexpr Duration kOverloadedServerTimeout = 30s;
+constexpr Duration kAcknowledgementCheckInterval = 400ms;
+constexpr int kMaxUnacknowledgedCheckCount = 2;
+
 constexpr Duration kReconnectBackoff = 20ms;
 
 // Twice this is below the server's idle timeout, so a request never races with the server's close.
@@ -51,9 +57,10 @@ void ClientConnection::Call::set_result(Result<IncomingFrame> result) {
   finished_.notify_all();
 }
 
-ClientConnection::ClientConnection(Address address)
+ClientConnection::ClientConnection(Address address, Lane lane)
     : address_(std::move(address)),
-      response_timer_([this] { close_connection(stream_ ? "no response" : "connect timeout"); }),
+      lane_(lane),
+      response_timer_([this] { handle_response_timeout(); }),
       idle_timer_([this] { check_idle(); }) {}
 
 ClientConnection::~ClientConnection() { close_connection("the client was destroyed"); }
@@ -185,9 +192,24 @@ void ClientConnection::enqueue_request(QueuedRequest& request) {
 void ClientConnection::expect_response() {
   was_used_since_idle_check_ = true;
   if (!response_timer_.is_pending()) {
-    response_timer_.schedule_at(get_time() +
+    silence_start_time_ = get_time();
+    unacknowledged_check_count_ = 0;
+    response_timer_.schedule_at(silence_start_time_ +
                                 (has_received_frame_ ? kResponseTimeout : kHandshakeTimeout));
   }
+}
+
+void ClientConnection::handle_response_timeout() {
+  if (stream_ && lane_ == Lane::kControl &&
+      get_time() - silence_start_time_ < kOverloadedServerTimeout) {
+    unacknowledged_check_count_ =
+        stream_->is_output_acknowledged() ? 0 : unacknowledged_check_count_ + 1;
+    if (unacknowledged_check_count_ < kMaxUnacknowledgedCheckCount) {
+      response_timer_.schedule_at(get_time() + kAcknowledgementCheckInterval);
+      return;
+    }
+  }
+  close_connection(stream_ ? "no response" : "connect timeout");
 }
 
 void ClientConnection::check_idle() {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/hash_map.h"
+#include "rpc/client.h"
 #include "rpc/frame.h"
 #include "runtime/task_scope.h"
 
@@ -44,7 +45,7 @@ class ClientConnection {
     WaitQueue finished_;
   };
 
-  explicit ClientConnection(Address address);
+  ClientConnection(Address address, Lane lane);
   ~ClientConnection();
 
   // Connects and exchanges frames. Finishes when a new connection may replace this one.
@@ -73,10 +74,12 @@ class ClientConnection {
 
   // Starts the response timer, unless it is running.
   void expect_response();
+  void handle_response_timeout();
   void check_idle();
   void close_connection(std::string_view reason);
 
   Address address_;
+  Lane lane_;
   std::unique_ptr<Stream> stream_;
   HashMap<uint64_t, Call*> calls_;
   IntrusiveList<QueuedRequest> queue_;
@@ -86,6 +89,8 @@ class ClientConnection {
   bool is_refused_ = false;
   bool has_received_frame_ = false;
   bool was_used_since_idle_check_ = false;
+  Instant silence_start_time_;
+  int unacknowledged_check_count_ = 0;  // Consecutive ones, since `silence_start_time_`.
   WaitQueue queue_changed_;
   WaitQueue closed_;
   Callback response_timer_;

@@ -51,6 +51,9 @@ class Stream {
 
   virtual size_t get_queued_bytes() const = 0;
 
+  // Whether the peer's host has acknowledged all sent bytes. Its process need not have read them.
+  virtual bool is_output_acknowledged() const = 0;
+
   // Resumes when at most `queued_bytes_limit` bytes are queued, or the stream has failed.
   virtual Task<> wait_writable(size_t queued_bytes_limit) = 0;
 

@@ -59,6 +59,7 @@ class MonitoredStream final : public Stream {
   }
 
   Task<> wait_readable() override { return stream_->wait_readable(); }
+  bool is_output_acknowledged() const override { return stream_->is_output_acknowledged(); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   Task<> wait_writable(size_t limit) override { return stream_->wait_writable(limit); }
   Task<> end_output() override { return stream_->end_output(); }

@@ -28,6 +28,7 @@ class MemoryStream final : public Stream {
 
   Task<> wait_readable() override { co_return; }
   void write(Buffer /*buffer*/) override {}
+  bool is_output_acknowledged() const override { return true; }
   size_t get_queued_bytes() const override { return 0; }
   Task<> wait_writable(size_t /*queued_bytes_limit*/) override { co_return; }
   Task<> end_output() override { co_return; }

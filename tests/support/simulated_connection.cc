@@ -27,6 +27,11 @@ class SimulatedConnection::EndpointStream final : public Stream {
 
   void write(Buffer buffer) override { connection_->write(side_, std::move(buffer)); }
 
+  bool is_output_acknowledged() const override {
+    return endpoint_.delivered_offset == endpoint_.written_offset &&
+           !connection_->links_.is_blocked(get_peer_name(), endpoint_.host);
+  }
+
   size_t get_queued_bytes() const override {
     return endpoint_.written_offset - endpoint_.sent_offset;
   }

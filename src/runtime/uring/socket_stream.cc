@@ -1,6 +1,8 @@
 #include "runtime/uring/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -237,6 +239,11 @@ Task<> SocketStream::wait_readable() { return input_->wait_readable(); }
 void SocketStream::write(Buffer buffer) { output_->write(std::move(buffer)); }
 
 size_t SocketStream::get_queued_bytes() const { return output_->get_queued_bytes(); }
+
+bool SocketStream::is_output_acknowledged() const {
+  int byte_count = 0;
+  return ::ioctl(socket_->get_value(), SIOCOUTQ, &byte_count) == 0 && byte_count == 0;
+}
 
 Task<> SocketStream::wait_writable(size_t queued_bytes_limit) {
   return output_->wait_writable(queued_bytes_limit);

@@ -17,7 +17,8 @@ auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function m
   ASSIGN_OR_RETURN(const std::string config_path, options.get_config_path());
   ASSIGN_OR_RETURN(const ClusterAccess access, load_toml_file(config_path, read_cluster_access));
   ASSIGN_OR_RETURN(const SecureLoop secure, SecureLoop::create(access.credentials_path));
-  ClusterClient cluster(secure.get_runtime(), {.metadata_addresses = access.metadata_addresses});
+  ClusterClient cluster(secure.get_runtime(), {.metadata_addresses = access.metadata_addresses,
+                                               .tracks_storage_nodes = false});
   const management::Context context{
       .cluster = cluster,
       .deadline = get_time() + timeout,

@@ -26,8 +26,15 @@ struct ExistingAttachment {
   bool is_shared = false;
 };
 
+Task<Result<proto::Membership>> load_gateway_membership(Context context) {
+  proto::GetMembershipRequest request;
+  request.set_is_limited_to_gateways(true);
+  return load_membership(context, request);
+}
+
 Task<Result<Gateways>> load_gateways(Context context) {
-  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership,
+                      co_await load_gateway_membership(context));
   Gateways gateways{.shard_count = membership.groups().size() - size_t{1}};
   for (const NodeInfo& node : make_node_list(membership, {})) {
     if (node.role == NodeRole::kGateway && node.is_up) {
@@ -204,7 +211,8 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
 
 Task<Status> move_volumes(Context context, std::vector<std::string> names, std::string gateway) {
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
-  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership,
+                      co_await load_gateway_membership(context));
   CO_ASSIGN_OR_RETURN(const auto request, make_move_request(membership, gateway));
   CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
   for (const proto::VolumeInfo& volume : volumes) {

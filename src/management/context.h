@@ -26,7 +26,7 @@ struct Attempt {
 inline constexpr Duration kDefaultQueryTimeout = 5s;
 
 struct Context {
-  ClusterClient& cluster;  // Must track storage nodes for check_cluster().
+  ClusterClient& cluster;
   Instant deadline;
   Attempt* attempt = nullptr;
   // How long monitoring waits for one response, before it reports the node or group as unavailable.

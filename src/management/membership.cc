@@ -62,21 +62,23 @@ bool has_any_replica(const proto::Membership& membership, const std::string& add
 
 }  // namespace
 
-Task<proto::Membership> confirm_membership(Context context, proto::Membership membership) {
+Task<proto::Membership> confirm_membership(Context context, proto::Membership membership,
+                                           proto::GetMembershipRequest request) {
   context.deadline = std::min(context.deadline, get_time() + kConfirmationTimeout);
   while (!membership.is_confirmed() && get_time() + kConfirmationInterval < context.deadline) {
     co_await sleep_for(kConfirmationInterval);
-    if (auto newer = co_await call_cluster_group(context, methods::kGetMembership, {})) {
+    if (auto newer = co_await call_cluster_group(context, methods::kGetMembership, request)) {
       membership = *std::move(newer);
     }
   }
   co_return membership;
 }
 
-Task<Result<proto::Membership>> load_membership(Context context) {
+Task<Result<proto::Membership>> load_membership(Context context,
+                                                proto::GetMembershipRequest request) {
   CO_ASSIGN_OR_RETURN(proto::Membership membership,
-                      co_await call_cluster_group(context, methods::kGetMembership, {}));
-  co_return co_await confirm_membership(context, std::move(membership));
+                      co_await call_cluster_group(context, methods::kGetMembership, request));
+  co_return co_await confirm_membership(context, std::move(membership), request);
 }
 
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard) {

@@ -10,10 +10,12 @@ namespace caldera::management {
 
 // If `membership` is from a new leader, waits a few seconds for that leader to hear from every node
 // or to time it out. Returns the newest membership.
-Task<proto::Membership> confirm_membership(Context context, proto::Membership membership);
+Task<proto::Membership> confirm_membership(Context context, proto::Membership membership,
+                                           proto::GetMembershipRequest request = {});
 
 // Includes confirm_membership().
-Task<Result<proto::Membership>> load_membership(Context context);
+Task<Result<proto::Membership>> load_membership(Context context,
+                                                proto::GetMembershipRequest request = {});
 
 // Shard 0 stands for the cluster group.
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard);

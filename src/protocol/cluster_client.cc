@@ -73,6 +73,7 @@ Task<Result<GroupClient*>> ClusterClient::find_shard(ShardId shard, Instant dead
 }
 
 Task<Status> ClusterClient::discover_node(NodeId node, Instant deadline) {
+  track_storage_nodes();
   CO_RETURN_IF_ERROR(co_await refresh_view(deadline));
   if (!storage_nodes_.contains(node)) {
     co_return make_error(ErrorCode::kUnavailable, "storage node {} is not in the cluster", node);
@@ -115,8 +116,11 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
 
 Task<> ClusterClient::run_refresh_loop() {
   proto::GetClusterViewRequest request;
-  request.set_include_storage_nodes(options_.tracks_storage_nodes);
   while (true) {
+    if (options_.tracks_storage_nodes && !request.include_storage_nodes()) {
+      request.set_include_storage_nodes(true);
+      request.clear_known_version();
+    }
     ++started_refresh_count_;
     const auto view = co_await cluster_group_.call(methods::kGetClusterView, request);
     if (const Status status = view ? apply_view(*view) : std::unexpected(view.error()); !status) {

@@ -36,6 +36,9 @@ class ClusterClient {
   rpc::Client& get_rpc() { return rpc_; }
   GroupClient& get_cluster_group() { return cluster_group_; }
 
+  // Includes the storage nodes in all later views. call_node() implies it.
+  void track_storage_nodes() { options_.tracks_storage_nodes = true; }
+
   // Loads a view that is at least as new as this call.
   Task<Status> refresh_view(Instant deadline = Instant::max());
 

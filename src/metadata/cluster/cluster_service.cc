@@ -124,8 +124,8 @@ Result<MembershipMonitor*> ClusterService::get_monitor() {
   if (!context_.group.is_leader() || !monitor_ || monitor_term_ != context_.group.get_term()) {
     return std::unexpected(context_.group.make_not_leader_error());
   }
-  const uint64_t applied_index = context_.group.get_applied_index();
-  if (std::exchange(synchronized_index_, applied_index) != applied_index) {
+  const uint64_t change_count = context_.machine.get_membership_change_count();
+  if (std::exchange(synchronized_change_count_, change_count) != change_count) {
     monitor_->synchronize_registry(context_.get_state().nodes);
   }
   return &*monitor_;
@@ -219,9 +219,9 @@ Task<Result<proto::Empty>> ClusterService::record_service_heartbeat(Service requ
 }
 
 Task<Result<proto::Membership>> ClusterService::get_membership(
-    proto::GetMembershipRequest /*request*/) {
+    proto::GetMembershipRequest request) {
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
-  proto::Membership membership = monitor->make_membership();
+  proto::Membership membership = monitor->make_membership(request);
   membership.set_volume_count(context_.get_state().directory.get_volumes().size());
   const ClusterState& state = context_.get_state();
   *membership.add_groups() = state.cluster_group;

@@ -48,9 +48,9 @@ class ClusterService {
   uint32_t initial_shard_count_;
   std::optional<MembershipMonitor> monitor_;  // Present while lead_term() serves.
   uint64_t monitor_term_ = 0;
-  uint64_t synchronized_index_ = 0;  // The applied index that `monitor_` reflects.
-  size_t view_reload_count_ = 0;     // In the current liveness interval.
-  Semaphore replacement_lock_{1};    // Held from the check of a disk replacement to its commit.
+  uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
+  size_t view_reload_count_ = 0;            // In the current liveness interval.
+  Semaphore replacement_lock_{1};  // Held from the check of a disk replacement to its commit.
   TaskScope tasks_;
 };
 

@@ -119,6 +119,7 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
       return make_error(ErrorCode::kCorrupt, "the cluster checkpoint has no header");
     }
     machine_.state_ = std::move(state_);
+    ++machine_.membership_change_count_;
     machine_.state_changed_.notify_all();
     return {};
   }
@@ -154,6 +155,10 @@ std::string ClusterStateMachine::apply(uint64_t index, std::string_view command)
     state_ = std::make_shared<ClusterState>(*state_);
   }
   const Status status = state_->apply_command(index, message);
+  if (!message.has_begin_operation() && !message.has_finish_operation() &&
+      !message.has_record_attempt()) {
+    ++membership_change_count_;
+  }
   state_changed_.notify_all();
   return to_item_status(status).SerializeAsString();
 }

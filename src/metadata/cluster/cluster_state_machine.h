@@ -15,6 +15,9 @@ class ClusterStateMachine final : public raft::StateMachine {
   // Valid until the next suspension.
   const ClusterState& get_state() const { return *state_; }
 
+  // Increases with every command or restore that may have changed the nodes or the group layouts.
+  uint64_t get_membership_change_count() const { return membership_change_count_; }
+
   // Resumes after the next command or restore, or at `deadline`.
   WaitQueue::Awaiter wait_for_change(Instant deadline = Instant::max()) {
     return state_changed_.wait_until(deadline);
@@ -29,6 +32,7 @@ class ClusterStateMachine final : public raft::StateMachine {
 
   // Shared with unfinished checkpoints, and copied before a change while one exists.
   std::shared_ptr<ClusterState> state_ = std::make_shared<ClusterState>();
+  uint64_t membership_change_count_ = 0;
   WaitQueue state_changed_;
 };
 

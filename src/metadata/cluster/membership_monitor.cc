@@ -183,10 +183,14 @@ bool MembershipMonitor::is_synchronized_in(const proto::ViewVersion& known_versi
          known_version.change_count() >= synchronized_change_count_;
 }
 
-proto::Membership MembershipMonitor::make_membership() const {
+proto::Membership MembershipMonitor::make_membership(
+    const proto::GetMembershipRequest& request) const {
   proto::Membership membership;
   bool is_confirmed = true;
   for (const auto& [id, node] : nodes_) {
+    if (request.is_limited_to_gateways()) {
+      break;
+    }
     proto::Membership::StorageNode& entry = *membership.add_storage_nodes();
     *entry.mutable_info() = node.published;
     *entry.mutable_info()->mutable_space() = node.space;
@@ -196,6 +200,10 @@ proto::Membership MembershipMonitor::make_membership() const {
     is_confirmed &= node.liveness.is_confirmed();
   }
   for (const auto& [key, service] : services_) {
+    if (request.is_limited_to_gateways() &&
+        key.first != proto::ServiceHeartbeatRequest::ROLE_GATEWAY) {
+      continue;
+    }
     proto::Membership::Service& entry = *membership.add_services();
     *entry.mutable_registration() = service.registration;
     entry.set_is_up(service.liveness.is_up());

@@ -40,7 +40,7 @@ class MembershipMonitor {
   // Whether a view of `known_version` was made after the last synchronize_registry().
   bool is_synchronized_in(const proto::ViewVersion& known_version) const;
 
-  proto::Membership make_membership() const;
+  proto::Membership make_membership(const proto::GetMembershipRequest& request = {}) const;
 
  private:
   struct MonitoredNode {

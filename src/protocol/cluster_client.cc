@@ -43,7 +43,7 @@ Task<> ClusterClient::send_service_heartbeats(proto::ServiceHeartbeatRequest req
         !response) {
       log_warning("heartbeat rejected: name={}: {}", request.name(), response.error());
     }
-    co_await sleep_for(interval);
+    co_await sleep_for(scale_heartbeat_interval(interval));
   }
 }
 
@@ -122,6 +122,7 @@ Task<> ClusterClient::run_refresh_loop() {
       request.clear_known_version();
     }
     ++started_refresh_count_;
+    request.set_allows_stale_view(required_refresh_count_ <= view_count_);
     const auto view = co_await cluster_group_.call(methods::kGetClusterView, request);
     if (const Status status = view ? apply_view(*view) : std::unexpected(view.error()); !status) {
       log_warning("cluster view not loaded: {}", status.error());

@@ -45,6 +45,11 @@ class ClusterClient {
   // Resumes when the next view has been loaded, or at `deadline`.
   WaitQueue::Awaiter wait_for_view(Instant deadline) { return view_changed_.wait_until(deadline); }
 
+  // Extends `interval` in a large cluster, whose leader extends its node timeout likewise.
+  Duration scale_heartbeat_interval(Duration interval) const {
+    return interval + cluster_group_.get_retry_jitter();
+  }
+
   // Registers a gateway, a worker or a metadata node, and reports it as running until cancelled.
   Task<> send_service_heartbeats(proto::ServiceHeartbeatRequest request, Duration interval);
 

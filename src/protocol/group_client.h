@@ -44,6 +44,7 @@ class GroupClient {
 
   // Delays each retry by a random time of up to `jitter`, and extends each timeout by `jitter`.
   void set_retry_jitter(Duration jitter, Random& random);
+  Duration get_retry_jitter() const { return retry_jitter_; }
 
   // Repeats `request`, which must be idempotent, while it fails with kNotLeader, kOverloaded,
   // kUnavailable or kTimeout. Fails with kUnavailable at the deadline. The first attempt starts

@@ -83,7 +83,7 @@ class ClusterMembership {
     request.set_node(store_.get_identity().node.value);
     for (;;) {
       maintenance.track_shards();
-      co_await sleep_for(options_.heartbeat_interval);
+      co_await sleep_for(cluster_.scale_heartbeat_interval(options_.heartbeat_interval));
       *request.mutable_space() = store_.get_space();
       const auto response = co_await cluster_.get_cluster_group().call(
           methods::kStorageHeartbeat, request, {.deadline = get_time() + kHeartbeatTimeout});

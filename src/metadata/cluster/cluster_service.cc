@@ -143,8 +143,11 @@ Task<Result<proto::Empty>> ClusterService::propose_command(Command command) {
 
 Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
     proto::GetClusterViewRequest request) {
-  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
   const uint64_t known_term = request.known_version().term();
+  if (!request.allows_stale_view() || known_term != context_.group.get_term()) {
+    CO_RETURN_IF_ERROR(co_await context_.group.read_barrier());
+  }
+  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, get_monitor());
   if (request.include_storage_nodes() && known_term != 0 && known_term != monitor_term_ &&
       ++view_reload_count_ > kMaxViewReloadCount) {
     co_return make_error(ErrorCode::kBusy, "over {} clients are reloading the view in term {}",

@@ -65,7 +65,7 @@ bool MembershipMonitor::record_storage_heartbeat(NodeId node, const proto::NodeS
   if (position == nodes_.end() || position->second.record.is_replaced()) {
     return false;
   }
-  position->second.liveness.record_heartbeat(options_);
+  record_heartbeat(position->second.liveness);
   position->second.space = space;
   publish_node(position->second);
   return true;
@@ -77,8 +77,15 @@ bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRe
       position->second.registration.SerializeAsString() != request.SerializeAsString()) {
     return false;
   }
-  position->second.liveness.record_heartbeat(options_);
+  record_heartbeat(position->second.liveness);
   return true;
+}
+
+void MembershipMonitor::record_heartbeat(Liveness& liveness) {
+  if (!liveness.is_confirmed()) {
+    time_since_first_heartbeat_ = {};
+  }
+  liveness.record_heartbeat(options_);
 }
 
 // Every node searches for a new leader at the same time. The jitter bounds their total rate of
@@ -90,13 +97,20 @@ Duration MembershipMonitor::get_retry_jitter() const {
 }
 
 void MembershipMonitor::advance_time() {
-  // A node may need one timeout and two retries to find the leader.
+  // The jitter extends each of the three heartbeat intervals of `node_timeout`.
   const Duration timeout = options_.node_timeout + 3 * get_retry_jitter();
+  // While nodes are still finding this leader, the remaining ones may be in its accept queue.
+  time_since_first_heartbeat_ += options_.liveness_interval;
+  const bool are_nodes_connecting = time_since_first_heartbeat_ <= timeout / 3;
+  const auto advance_liveness = [&](Liveness& liveness) {
+    const bool is_exempt = are_nodes_connecting && !liveness.is_confirmed();
+    liveness.advance_time(options_, is_exempt ? Duration::max() : timeout);
+  };
   for (auto& [key, service] : services_) {
-    service.liveness.advance_time(options_, timeout);
+    advance_liveness(service.liveness);
   }
   for (auto& [id, node] : nodes_) {
-    node.liveness.advance_time(options_, timeout);
+    advance_liveness(node.liveness);
   }
   is_damping_enabled_ = has_enough_stable_hosts();
   const std::chrono::duration<double> interval = options_.liveness_interval;

@@ -59,6 +59,7 @@ class MembershipMonitor {
   // Whether writes remain possible while the flapping nodes are reported down.
   bool has_enough_stable_hosts() const;
   Duration get_retry_jitter() const;
+  void record_heartbeat(Liveness& liveness);
   void publish_node(MonitoredNode& node);
   bool try_take_space_update();
 
@@ -68,6 +69,7 @@ class MembershipMonitor {
   uint64_t synchronized_change_count_ = 0;
   double space_update_credit_ = kSpaceUpdatesPerSecond;
   bool is_damping_enabled_ = false;
+  Duration time_since_first_heartbeat_{};  // The latest one of a node that was presumed up.
   std::map<NodeId, MonitoredNode> nodes_;
   std::map<uint64_t, NodeId> nodes_by_change_count_;
   std::map<ServiceKey, MonitoredService> services_;

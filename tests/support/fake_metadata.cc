@@ -23,7 +23,8 @@ std::unique_ptr<rpc::Server> FakeMetadata::create_server(Runtime runtime) {
 }
 
 Task<Result<proto::ClusterView>> FakeMetadata::handle_get_view(
-    proto::GetClusterViewRequest /*request*/) {
+    proto::GetClusterViewRequest request) {
+  last_view_request = std::move(request);
   if (before_view_request) {
     before_view_request();
   }

@@ -24,7 +24,8 @@ class FakeMetadata {
 
   Process& process;
   proto::ClusterView view;
-  std::function<void()> before_view_request;    // May update `view`.
+  std::function<void()> before_view_request;  // May update `view`.
+  proto::GetClusterViewRequest last_view_request;
   std::map<SessionId, uint64_t> open_sessions;  // With their last reported watermarks.
 
  private:

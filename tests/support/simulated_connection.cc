@@ -28,8 +28,11 @@ class SimulatedConnection::EndpointStream final : public Stream {
   void write(Buffer buffer) override { connection_->write(side_, std::move(buffer)); }
 
   bool is_output_acknowledged() const override {
+    SimulatedLinks& links = connection_->links_;
     return endpoint_.delivered_offset == endpoint_.written_offset &&
-           !connection_->links_.is_blocked(get_peer_name(), endpoint_.host);
+           !links.is_blocked(get_peer_name(), endpoint_.host) &&
+           endpoint_.last_delivery_time + links.draw_latency(get_peer_name(), endpoint_.host) <=
+               links.events_.get_time();
   }
 
   size_t get_queued_bytes() const override {
@@ -187,6 +190,7 @@ void SimulatedConnection::deliver_packets(size_t side) {
   while (!sender.packets.empty() &&
          sender.packets.front().arrival_time <= links_.events_.get_time()) {
     sender.delivered_offset = sender.packets.front().end_offset;
+    sender.last_delivery_time = links_.events_.get_time();
     receiver.has_input_ended |= sender.packets.front().is_final;
     sender.packets.pop_front();
   }

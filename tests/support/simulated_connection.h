@@ -48,6 +48,7 @@ class SimulatedConnection : public ListHook,
     uint64_t read_offset = 0;
     std::deque<Packet> packets;  // In flight.
     Instant last_send_time = Instant::min();
+    Instant last_delivery_time = Instant::min();
     bool is_closed = false;
     bool has_sent_final = false;
     bool has_input_ended = false;

@@ -89,6 +89,37 @@ TEST_F(ClusterMembershipTest, LargeClusterGetsRetryJitterAndALongerTimeout) {
   EXPECT_FALSE(is_up(0));
 }
 
+TEST_F(ClusterMembershipTest, NewLeaderMarksNoNodeDownWhileOthersConnect) {
+  std::set<uint32_t> silent_nodes{0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+  for (uint32_t index = 9; index > 0; --index) {
+    silent_nodes.erase(index);
+    advance_time(1s, silent_nodes);
+    EXPECT_TRUE(is_up(0));
+  }
+  advance_time(options.liveness_interval, silent_nodes);
+  EXPECT_FALSE(is_up(0));
+}
+
+TEST_F(ClusterMembershipTest, ConnectingNodesDoNotDelayTheTimeoutOfAConnectedNode) {
+  std::set<uint32_t> silent_nodes{1, 2, 3, 4};
+  advance_time(options.liveness_interval, silent_nodes);
+  silent_nodes.insert(0);
+  for (uint32_t index = 1; index <= 3; ++index) {
+    silent_nodes.erase(index);
+    advance_time(1s, silent_nodes);
+  }
+  EXPECT_FALSE(is_up(0));
+  EXPECT_TRUE(is_up(4));
+}
+
+TEST_F(ClusterMembershipTest, GatewayMembershipIgnoresUnconfirmedStorageNodes) {
+  proto::GetMembershipRequest request;
+  request.set_is_limited_to_gateways(true);
+  EXPECT_FALSE(monitor.make_membership().is_confirmed());
+  EXPECT_TRUE(monitor.make_membership(request).is_confirmed());
+  EXPECT_EQ(monitor.make_membership(request).storage_nodes_size(), 0);
+}
+
 TEST_F(ClusterMembershipTest, NewLeaderStartsFromPreviousView) {
   advance_time(4s, {0});
   monitor.record_storage_heartbeat(get_node_id(1), make_space(500'000));

@@ -121,6 +121,14 @@ class ClusterStateTest : public testing::Test {
   uint64_t last_index = 0;
 };
 
+TEST_F(ClusterStateTest, VolumeOperationIsNoMembershipChange) {
+  const uint64_t change_count = machine->get_membership_change_count();
+  ASSERT_TRUE(run_operation(make_create("request", {"volume"})));
+  EXPECT_EQ(machine->get_membership_change_count(), change_count);
+  ASSERT_TRUE(register_node("node", "host", "disk"));
+  EXPECT_GT(machine->get_membership_change_count(), change_count);
+}
+
 TEST_F(ClusterStateTest, IgnoresSecondBootstrap) {
   ASSERT_TRUE(apply_command(make_bootstrap("other", 5)));
   EXPECT_EQ(get_state().cluster_uuid, "id");

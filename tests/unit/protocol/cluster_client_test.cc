@@ -28,6 +28,29 @@ TEST_F(ClusterClientTest, KeepsItsViewWhileMetadataIsDown) {
   EXPECT_TRUE(call_node(nodes[0].id));
 }
 
+TEST_F(ClusterClientTest, OnlyPeriodicPollsAllowAStaleView) {
+  simulator.run_for(2s);
+  EXPECT_TRUE(metadata.last_view_request.allows_stale_view());
+  refresh_view();
+  EXPECT_FALSE(metadata.last_view_request.allows_stale_view());
+}
+
+TEST_F(ClusterClientTest, FirstCallToAStorageNodeLoadsAllOfThem) {
+  metadata.view.mutable_version()->set_term(1);
+  metadata.before_view_request = {};
+  const auto storage_nodes = std::exchange(*metadata.view.mutable_storage_nodes(), {});
+  auto& command_client = client.create<ClusterClient>(
+      client.get_runtime(),
+      ClusterClientOptions{.metadata_addresses = {metadata.process.get_address()},
+                           .tracks_storage_nodes = false});
+  ASSERT_TRUE(run(command_client.refresh_view()));
+  EXPECT_FALSE(metadata.last_view_request.include_storage_nodes());
+  *metadata.view.mutable_storage_nodes() = storage_nodes;
+  EXPECT_TRUE(run(command_client.call_node(nodes[0].id, methods::kVerify, {})));
+  EXPECT_TRUE(metadata.last_view_request.include_storage_nodes());
+  EXPECT_FALSE(metadata.last_view_request.has_known_version());
+}
+
 TEST_F(ClusterClientTest, RejectsAnUnknownShard) {
   EXPECT_TRUE(has_error(run(cluster_client.call_shard(ShardId(9), methods::kOpenSession, {})),
                         ErrorCode::kInvalidArgument));

@@ -106,6 +106,22 @@ TEST_F(GroupClientTest, HedgeFindsTheSuccessorOfASilentLeaderForAllCalls) {
   EXPECT_TRUE(has_unknown_attempt);
 }
 
+TEST_F(GroupClientTest, ControlCallWaitsForASlowLeaderAndAsksOneFollower) {
+  leader_delay = 3500ms;
+  EXPECT_TRUE(
+      client.run(group->call(methods::kOpenSession, request, {.lane = rpc::Lane::kControl})));
+  EXPECT_EQ(called_replicas, (std::vector<size_t>{0, 2, 0, 0, 0}));
+}
+
+TEST_F(GroupClientTest, ControlCallFindsTheSuccessorOfAPausedLeader) {
+  EXPECT_TRUE(call_group());
+  replicas[std::exchange(leader_index, 1)]->pause();
+  const Instant start_time = simulator.get_time();
+  EXPECT_TRUE(
+      client.run(group->call(methods::kOpenSession, request, {.lane = rpc::Lane::kControl})));
+  EXPECT_LT(simulator.get_time() - start_time, 1100ms);
+}
+
 TEST_F(GroupClientTest, DoesNotRetryADefiniteError) {
   leader_index = 0;
   leader_result = make_error(ErrorCode::kFenced, "fenced");

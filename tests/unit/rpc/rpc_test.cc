@@ -47,6 +47,11 @@ class RpcTest : public testing::Test {
 
   Response call_echo() { return user.run(start_call(kEcho, 1)); }
 
+  Task<Response> start_control_call() {
+    co_return co_await client.call(node.get_address(), kEcho, Message(), {},
+                                   {.timeout = 1min, .lane = Lane::kControl});
+  }
+
   void spawn_call(Task<Response> call) {
     user.spawn(store_result(std::move(call), responses.emplace_back()));
   }
@@ -188,6 +193,29 @@ TEST_F(RpcTest, DetectsPartitionInsideAResponse) {
   simulator.run_for(5s);
   ASSERT_TRUE(responses[0]);
   EXPECT_TRUE(has_error(*responses[0], ErrorCode::kUnavailable));
+}
+
+TEST_F(RpcTest, OnlyControlConnectionOutlastsAServerPause) {
+  start_server();
+  node.pause();
+  spawn_call(start_control_call());
+  spawn_call(start_call(kEcho, 1, 0, 1min));
+  simulator.run_for(20s);
+  node.resume();
+  simulator.run_for(1s);
+  EXPECT_TRUE(responses[0].value());
+  EXPECT_TRUE(has_error(responses[1].value(), ErrorCode::kUnavailable));
+
+  node.pause();
+  EXPECT_TRUE(has_error(user.run(start_control_call()), ErrorCode::kUnavailable));
+}
+
+TEST_F(RpcTest, ControlConnectionDetectsPartition) {
+  start_server();
+  ASSERT_TRUE(user.run(start_control_call()));
+  simulator.get_links().isolate_host("node");
+  EXPECT_TRUE(has_error(user.run(start_control_call()), ErrorCode::kUnavailable));
+  EXPECT_LT(simulator.get_time(), Instant(2s));
 }
 
 TEST_F(RpcTest, RejectsRequestsAboveCountLimit) {

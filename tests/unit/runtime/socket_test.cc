@@ -73,6 +73,18 @@ TEST_F(SocketTest, ConnectsToSecondAddressWhenFirstDropsPackets) {
   EXPECT_EQ(uring::convert_to_address(peer), listener->get_address());
 }
 
+TEST_F(SocketTest, HostAcknowledgesOutputBeforeAcceptUntilItsBufferIsFull) {
+  const auto client = loop->run(network.connect(listener->get_address())).value();
+  write_text(*client, "request");
+  loop->run(client->wait_writable(0));
+  while (!client->is_output_acknowledged()) {
+    std::this_thread::yield();
+  }
+  write_text(*client, std::string(48 * kMiB, 'x'));
+  loop->run(client->wait_writable(48 * kMiB - 1));
+  EXPECT_FALSE(client->is_output_acknowledged());
+}
+
 TEST_F(SocketTest, ReleasesAddressOnListenerDestruction) {
   const Address address = listener->get_address();
   EXPECT_FALSE(network.listen(address));

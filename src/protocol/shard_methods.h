@@ -3,6 +3,7 @@
 #include "protocol/map.pb.h"
 #include "protocol/shard.pb.h"
 #include "rpc/method.h"
+#include "runtime/clock.h"
 
 namespace caldera::methods {
 
@@ -25,6 +26,8 @@ inline constexpr rpc::Method<proto::FindGarbageRequest, proto::FindGarbageRespon
     212};
 inline constexpr rpc::Method<proto::ListReferencesRequest, proto::ListReferencesResponse>
     kListReferences{213};
+// The leader scans for one listing at a time, so a repeated request would only lengthen its queue.
+inline constexpr Duration kListReferencesTimeout = 10s;
 inline constexpr rpc::Method<proto::ReportMissingRequest, proto::Empty> kReportMissing{214};
 inline constexpr rpc::Method<proto::FlattenRequest, proto::Empty> kFlatten{230};
 

@@ -57,6 +57,7 @@ class FragmentStore {
   proto::NodeSpace get_space() const;
 
   const wal::Uuid& get_disk_uuid() const { return state_->log->get_uuid(); }
+  bool is_new() const { return state_->log->is_new(); }  // Whether open() formatted the disk.
   const NodeIdentity& get_identity() const { return state_->identity; }
   Task<Status> store_identity(NodeIdentity identity);
 

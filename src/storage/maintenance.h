@@ -10,7 +10,9 @@ namespace caldera::storage {
 // The background work of a registered node: sweeping, reconciliation and scrubbing.
 class Maintenance {
  public:
-  Maintenance(FragmentStore& store, ClusterClient& cluster, const StorageOptions& options);
+  // `may_lack_fragments` must be true unless the node has never acknowledged a write.
+  Maintenance(FragmentStore& store, ClusterClient& cluster, const StorageOptions& options,
+              bool may_lack_fragments);
   ~Maintenance();
 
   // Starts to reconcile with the shards that are new in the cluster's view.
@@ -24,6 +26,10 @@ class Maintenance {
   ReconcileOptions reconcile_options_;
   ScrubOptions scrub_options_;
   Sweeper sweeper_;
+  // Whether a shard without a Reconciler may reference a fragment that the node has lost.
+  bool may_lack_fragments_;
+  bool has_untracked_damage_ = false;
+  Semaphore pass_slot_{1};
   std::map<ShardId, Reconciler> reconcilers_;
   TaskScope tasks_;
 };

@@ -15,11 +15,20 @@ constexpr size_t kMaxDamagedFragmentCount = 4096;
 // The load on the shards then grows with the nodes, and not with nodes times chunks.
 constexpr Duration kIdleTimePerPage = 1min;
 
+// A slow or unavailable shard delays the pass of the next shard by at most this time.
+constexpr Duration kPassSlotTimeout = 1s;
+
 }  // namespace
 
 Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
-                       ReconcileOptions options)
-    : store_(store), cluster_(cluster), shard_(shard), options_(options) {
+                       ReconcileOptions options, Semaphore& pass_slot, bool may_lack_fragments)
+    : store_(store),
+      cluster_(cluster),
+      shard_(shard),
+      options_(options),
+      pass_slot_(pass_slot),
+      interval_(may_lack_fragments ? options.second_pass_delay : options.pass_interval),
+      next_pass_time_(get_time() + (may_lack_fragments ? 0s : draw_interval())) {
   tasks_.spawn(run_passes());
   tasks_.spawn(run_reports());
 }
@@ -39,20 +48,40 @@ void Reconciler::request_pass(Instant time) {
   pass_requested_.notify_all();
 }
 
+// Most passes need a new TLS connection. With equal intervals, nodes that started together would
+// all connect to a shard's leader at once.
+Duration Reconciler::draw_interval() {
+  return cluster_.get_runtime().random.draw_duration(interval_ / 2, interval_);
+}
+
 Task<> Reconciler::run_passes() {
   for (bool is_first_pass = true;; is_first_pass = false) {
-    next_pass_time_ = Instant::max();
-    Result<size_t> page_count;
-    while (!(page_count = co_await compare_references())) {
-      log_debug("reconciliation failed: shard={} error={}", shard_, page_count.error());
-      co_await sleep_for(options_.retry_interval);
-    }
-    request_pass(get_time() + interval_ + kIdleTimePerPage * (is_first_pass ? 0 : *page_count - 1));
-    interval_ = std::min(2 * interval_, options_.pass_interval);
     while (get_time() < next_pass_time_) {
       co_await pass_requested_.wait_until(next_pass_time_);
     }
+    next_pass_time_ = Instant::max();
+    Result<size_t> page_count;
+    while (!(page_count = co_await run_pass())) {
+      log_debug("reconciliation failed: shard={} error={}", shard_, page_count.error());
+      co_await sleep_for(options_.retry_interval);
+    }
+    request_pass(get_time() + draw_interval() +
+                 kIdleTimePerPage * (is_first_pass ? 0 : *page_count - 1));
+    interval_ = std::min(2 * interval_, options_.pass_interval);
   }
+}
+
+Task<Result<size_t>> Reconciler::run_pass() {
+  Semaphore::Permit slot = co_await pass_slot_.acquire();
+  std::optional<Result<size_t>> page_count;
+  TaskScope pass;
+  pass.spawn(store_result(compare_references(), page_count));
+  if (!page_count) {
+    co_await pass.wait_for_next(get_time() + kPassSlotTimeout);
+  }
+  slot.reset();
+  co_await pass.join();
+  co_return std::move(page_count).value();
 }
 
 Task<> Reconciler::run_reports() {
@@ -73,8 +102,9 @@ Task<Result<size_t>> Reconciler::compare_references() {
   proto::ListReferencesRequest request;
   request.set_node(store_.get_identity().node.value);
   do {
-    CO_ASSIGN_OR_RETURN(const auto page,
-                        co_await cluster_.call_shard(shard_, methods::kListReferences, request));
+    CO_ASSIGN_OR_RETURN(const auto page, co_await cluster_.call_shard(
+                                             shard_, methods::kListReferences, request,
+                                             {.attempt_timeout = methods::kListReferencesTimeout}));
     CO_ASSIGN_OR_RETURN(const auto references, parse_records<FragmentLength>(page.fragments()));
     std::vector<FragmentId> missing;
     for (const auto& [id, length] : references) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/cluster_client.h"
+#include "runtime/semaphore.h"
 #include "storage/fragment_store.h"
 
 namespace caldera::storage {
@@ -10,9 +11,11 @@ namespace caldera::storage {
 // Tells one shard which of its referenced fragments the node lacks, so that they are repaired.
 class Reconciler {
  public:
-  // Compares the shard's references with the inventory at once, and then as `options` says.
+  // Compares the shard's references with the inventory: at once and then at growing intervals if
+  // `may_lack_fragments`, and otherwise once in `options.pass_interval`. All Reconcilers of a node
+  // share `pass_slot`.
   Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
-             ReconcileOptions options);
+             ReconcileOptions options, Semaphore& pass_slot, bool may_lack_fragments);
 
   // Reports a fragment that the node has dropped.
   void report_damage(const FragmentId& id);
@@ -20,17 +23,21 @@ class Reconciler {
  private:
   Task<> run_passes();
   Task<> run_reports();
-  Task<Result<size_t>> compare_references();  // Returns the number of pages.
+  // Both return the number of pages.
+  Task<Result<size_t>> run_pass();
+  Task<Result<size_t>> compare_references();
   Task<Status> report_missing(const std::vector<FragmentId>& fragments);
   void request_pass(Instant time);
+  Duration draw_interval();
 
   const FragmentStore& store_;
   ClusterClient& cluster_;
   ShardId shard_;
   ReconcileOptions options_;
+  Semaphore& pass_slot_;
   // Doubles after each pass. A commit that was in flight when a fragment was lost can arrive after
   // any delay, and is then found within about twice that delay.
-  Duration interval_ = options_.second_pass_delay;
+  Duration interval_;
   Instant next_pass_time_;
   WaitQueue pass_requested_;
   std::vector<FragmentId> damaged_fragments_;

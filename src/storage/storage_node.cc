@@ -78,7 +78,7 @@ class ClusterMembership {
 
   // Returns the error with which the cluster group has rejected a heartbeat.
   Task<Error> send_heartbeats() {
-    Maintenance maintenance(store_, cluster_, options_);
+    Maintenance maintenance(store_, cluster_, options_, std::exchange(may_lack_fragments_, true));
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);
     for (;;) {
@@ -100,6 +100,7 @@ class ClusterMembership {
   FragmentStore& store_;
   StorageOptions options_;
   ClusterClient cluster_;
+  bool may_lack_fragments_ = !store_.is_new();
 };
 
 }  // namespace

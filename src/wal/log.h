@@ -103,6 +103,8 @@ class Log {
 
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
   const Uuid& get_uuid() const { return superblock_.uuid; }
+  // Whether this object formatted the disk, so that no earlier state has its UUID.
+  bool is_new() const { return is_new_; }
   const ZoneTable& get_zones() const { return zones_; }
 
   // For blobs, and for the owner's own extents.
@@ -130,6 +132,7 @@ class Log {
   LogPosition end_ = 0;
   LogPosition durable_end_ = 0;
   LogPosition batch_limit_ = 0;  // The end of the zones that preceded the open batch.
+  bool is_new_ = false;
   bool is_writable_ = false;
   Status status_;
   std::optional<BatchBuilder> open_batch_;

@@ -46,6 +46,7 @@ Task<Result<std::unique_ptr<Log>>> Log::format(Disk& disk, Random& random, LogOp
   Superblock superblock{.owner = options.owner, .zone_size = options.zone_size};
   random.generate_secret(superblock.uuid);
   std::unique_ptr<Log> log(new Log(disk, random, options, std::move(superblock)));
+  log->is_new_ = true;
   log->renew_nonce();
   CO_ASSIGN_OR_RETURN(SharedAllocation zone, log->space_.allocate(options.zone_size));
   log->zones_.insert_zone(0, std::move(zone));

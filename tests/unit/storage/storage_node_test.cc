@@ -19,7 +19,7 @@ using testing::IsEmpty;
 
 constexpr uint32_t kNode = 42;
 
-// Shard 1 is served by a FakeMetadata, and shard 2 is unreachable.
+// Shard 2 is unreachable, and the others are served by a FakeMetadata.
 struct MetadataState {
   uint32_t node = kNode;
   std::string cluster_uuid = "first";
@@ -27,6 +27,8 @@ struct MetadataState {
   std::vector<FragmentLength> references;
   std::set<FragmentId> missing;
   proto::NodeSpace reported_space;
+  uint32_t shard_count = 2;
+  std::set<uint32_t> listed_shards;
 };
 
 template <typename T>
@@ -57,10 +59,10 @@ class FakeMetadata {
 
   proto::ClusterView get_view(const proto::GetClusterViewRequest& /*request*/) {
     proto::ClusterView view;
-    for (const char* address : {"metadata:7000", "unreachable:7000"}) {
+    for (uint32_t id = 1; id <= state_.shard_count; ++id) {
       proto::GroupLayout& shard = *view.add_shards();
-      shard.set_id(view.shards_size());
-      shard.add_replica_addresses(address);
+      shard.set_id(id);
+      shard.add_replica_addresses(id == 2 ? "unreachable:7000" : "metadata:7000");
     }
     return view;
   }
@@ -90,6 +92,7 @@ class FakeMetadata {
 
   // Returns one reference in each page.
   proto::ListReferencesResponse list_references(const proto::ListReferencesRequest& request) {
+    state_.listed_shards.insert(request.shard());
     proto::ListReferencesResponse response;
     if (const size_t index = request.cursor().size(); index < state_.references.size()) {
       append_record(*response.mutable_fragments(), state_.references[index]);
@@ -277,10 +280,43 @@ TEST_F(StorageNodeTest, ReportsAbsentAndShortFragmentsAfterARestart) {
 }
 
 TEST_F(StorageNodeTest, ReportsALostFragmentWhoseCommitArrivesAfterTheSecondPass) {
+  restart_node();
   simulator.run_for(options.reconcile.second_pass_delay + 5s);
   state.references = {{make_fragment_id(1), kCellSize}};
   simulator.run_for(2 * options.reconcile.second_pass_delay);
   EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(1)));
+}
+
+TEST_F(StorageNodeTest, NewDiskHasOnlyRoutinePasses) {
+  simulator.run_for(options.reconcile.pass_interval / 3);
+  EXPECT_THAT(state.listed_shards, IsEmpty());
+  simulator.run_for(options.reconcile.pass_interval);
+  EXPECT_THAT(state.listed_shards, ElementsAre(1));
+}
+
+TEST_F(StorageNodeTest, NewShardIsListedAfterARestartDespiteAnUnavailableShard) {
+  restart_node();
+  simulator.run_for(5s);
+  state.shard_count = 20;
+  simulator.run_for(1min);
+  EXPECT_THAT(state.listed_shards, ElementsAre(1));
+  restart_node();
+  simulator.run_for(3s);
+  EXPECT_EQ(state.listed_shards.size(), 19);
+}
+
+TEST_F(StorageNodeTest, ReportsDamageToAShardThatWasNotYetInItsView) {
+  simulator.run_for(2s);
+  const FragmentId id = make_fragment_id(1, 3);
+  ASSERT_TRUE(append_cell(id));
+  disk.set_reads_failing(true);
+  proto::VerifyRequest request;
+  append_record(*request.mutable_fragments(), id);
+  ASSERT_TRUE(call_node(methods::kVerify, request));
+  state.references = {{id, kCellSize}};
+  state.shard_count = 3;
+  simulator.run_for(15s);
+  EXPECT_THAT(state.missing, ElementsAre(id));
 }
 
 TEST_F(StorageNodeTest, ScrubKeepsADamagedLogRecordFromCostingLaterOnes) {

@@ -1,6 +1,7 @@
 #include "management/check.h"
 
 #include <algorithm>
+#include <map>
 
 #include "management/inventory_check.h"
 #include "management/parity_check.h"
@@ -18,13 +19,28 @@ Task<Status> run_with_permit(Semaphore& semaphore, Task<Status> task) {
   co_return co_await task;
 }
 
+using ShardsByNode = std::map<NodeId, std::vector<ShardId>>;
+
+Task<Status> add_referenced_nodes(Context context, ShardId shard, ShardsByNode& shards) {
+  proto::GetShardStatisticsRequest request;
+  request.set_skips_maps(true);
+  CO_ASSIGN_OR_RETURN(const auto statistics,
+                      co_await call_shard(context, shard, methods::kGetShardStatistics, request));
+  for (const auto& references : statistics.nodes()) {
+    shards[NodeId(references.node())].push_back(shard);
+  }
+  co_return Status();
+}
+
 Task<Status> check_inventories(Context context, CheckOptions options, CheckReport& report) {
+  ShardsByNode shards;
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+      context, [&](ShardId shard) { return add_referenced_nodes(context, shard, shards); }));
   Semaphore semaphore(kConcurrentNodeCount);
   std::vector<Task<Status>> tasks;
   for (const auto& [id, node] : context.cluster.get_storage_nodes()) {
-    tasks.push_back(run_with_permit(
-        semaphore,
-        check_node_inventory(context, id, context.cluster.get_shards(), options, report)));
+    tasks.push_back(
+        run_with_permit(semaphore, check_node_inventory(context, id, shards[id], options, report)));
   }
   co_return co_await run_all(std::move(tasks));
 }

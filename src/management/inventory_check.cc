@@ -67,19 +67,28 @@ class InventoryCheck {
   }
 
  private:
+  Task<Status> list_shard_references(ShardId shard, FragmentLengths& references) {
+    RetryOptions options = context_.get_retry_options();
+    options.attempt_timeout = methods::kListReferencesTimeout;
+    proto::ListReferencesRequest request;
+    request.set_node(node_.id());
+    do {
+      CO_ASSIGN_OR_RETURN(const auto page, co_await context_.cluster.call_shard(
+                                               shard, methods::kListReferences, request, options));
+      CO_RETURN_IF_ERROR(append_records(references, page.fragments()));
+      request.set_cursor(page.next_cursor());
+    } while (!request.cursor().empty());
+    co_return Status();
+  }
+
   Task<Result<FragmentLengths>> list_references() {
     FragmentLengths references;
+    std::vector<Task<Status>> listings;
+    listings.reserve(shards_.size());
     for (const ShardId shard : shards_) {
-      proto::ListReferencesRequest request;
-      request.set_node(node_.id());
-      do {
-        CO_ASSIGN_OR_RETURN(
-            const auto page,
-            co_await call_shard(context_, shard, methods::kListReferences, request));
-        CO_RETURN_IF_ERROR(append_records(references, page.fragments()));
-        request.set_cursor(page.next_cursor());
-      } while (!request.cursor().empty());
+      listings.push_back(list_shard_references(shard, references));
     }
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(listings)));
     // A chunk that moves from the tail to a range between two pages is listed twice.
     std::ranges::sort(references, {}, &FragmentLength::fragment);
     const auto duplicates = std::ranges::unique(references, {}, &FragmentLength::fragment);
@@ -160,7 +169,7 @@ class InventoryCheck {
       }
     }
     Fragments garbage;
-    for (const ShardId shard : shards_) {
+    for (const ShardId shard : context_.cluster.get_shards()) {
       for (const auto batch : split_into_batches<FragmentId>(unreferenced[shard])) {
         proto::FindGarbageRequest request;
         request.set_fragments(encode_records(batch));

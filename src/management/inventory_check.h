@@ -5,7 +5,7 @@
 namespace caldera::management {
 
 // Compares one node's inventory with the references of `shards`, and adds the findings to `report`.
-// Fails only if a shard does not answer.
+// Orphans are searched in all shards. Fails only if a shard does not answer.
 //
 // A fragment is durable before it is referenced, and is never referenced again once it is garbage.
 // So one that is referenced both before and after it was found absent is really missing.

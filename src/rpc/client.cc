@@ -36,6 +36,10 @@ class Client::Pool {
     return connection;
   }
 
+  bool has_connection(const Address& address, Lane lane) const {
+    return connections_[std::to_underlying(lane)].contains(address);
+  }
+
  private:
   using ConnectionMap = HashMap<Address, ClientConnection*>;
 
@@ -58,6 +62,10 @@ class Client::Pool {
 Client::Client(Runtime runtime) : pool_(std::make_unique<Pool>(runtime.network)) {}
 
 Client::~Client() = default;
+
+bool Client::has_connection(const Address& address, Lane lane) const {
+  return pool_->has_connection(address, lane);
+}
 
 Task<Result<Buffer>> Client::call_untyped(const Address& address, uint16_t method_id,
                                           const google::protobuf::MessageLite& request,

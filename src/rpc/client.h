@@ -48,6 +48,9 @@ class Client {
     notify_untyped(address, method.id, request, std::move(payload), lane);
   }
 
+  // Whether a call would use an existing connection, and so start no TLS handshake.
+  bool has_connection(const Address& address, Lane lane) const;
+
  private:
   class Pool;
 

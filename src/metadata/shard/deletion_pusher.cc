@@ -14,6 +14,10 @@ constexpr size_t kStepObjectCount = 256;
 constexpr size_t kStepNodeCount = 16;
 constexpr Duration kNodeStepInterval = 2ms;
 
+// A new leader has no connections. Hundreds of TLS handshakes at once would delay its heartbeats
+// beyond the election timeout, and its successor would repeat them.
+constexpr Duration kNewConnectionInterval = 10ms;
+
 }  // namespace
 
 DeletionPusher::DeletionPusher(const ShardState& state, ClusterClient& cluster,
@@ -79,7 +83,17 @@ std::optional<ObjectId> DeletionPusher::queue_settled_objects(ObjectId start,
   return std::nullopt;
 }
 
+Task<> DeletionPusher::pace_new_connection(NodeId node) {
+  const StorageNode* const storage_node = cluster_.find_storage_node(node);
+  if (storage_node != nullptr &&
+      !cluster_.get_rpc().has_connection(storage_node->address, rpc::Lane::kBulk)) {
+    const Semaphore::Permit slot = co_await connection_slot_.acquire();
+    co_await sleep_for(kNewConnectionInterval);
+  }
+}
+
 Task<> DeletionPusher::send_deletions(NodeId node) {
+  co_await pace_new_connection(node);
   std::deque<FragmentId>& queue = queues_.at(node);
   while (!queue.empty()) {
     proto::DeleteRequest request;

@@ -8,6 +8,7 @@
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/cluster_client.h"
+#include "runtime/semaphore.h"
 
 namespace caldera {
 
@@ -31,6 +32,7 @@ class DeletionPusher {
   // queue it created to `idle_nodes`.
   std::optional<ObjectId> queue_settled_objects(ObjectId start, std::vector<NodeId>& idle_nodes);
   Task<> send_deletions(NodeId node);
+  Task<> pace_new_connection(NodeId node);
 
   const ShardState& state_;
   ClusterClient& cluster_;
@@ -41,6 +43,7 @@ class DeletionPusher {
   std::map<NodeId, std::deque<FragmentId>> queues_;
   size_t fragment_count_ = 0;  // In `candidates_` and `queues_`.
   WaitQueue candidate_added_;
+  Semaphore connection_slot_{1};
   TaskScope tasks_;
 };
 

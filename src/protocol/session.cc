@@ -12,6 +12,11 @@ constexpr int kUsableLeasePercent = 90;
 // Keeps a session from polling in a tight loop while the shard has something to report.
 constexpr Duration kMinRenewalInterval = 20ms;
 
+// For a session without a lease. Every worker has one with every shard.
+constexpr Duration kWatermarkCheckInterval = 500ms;
+constexpr Duration kIdleRenewalInterval = 2s;
+constexpr Duration kIdleHedgeDelay = 750ms;
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Session>>> Session::open(ClusterClient& cluster, ShardId shard,
@@ -43,8 +48,10 @@ Task<> Session::run_renewal_loop() {
     proto::RenewSessionRequest request;
     request.set_watermark(get_watermark());
     request.set_is_urgent(send_time + lease_duration / 2 >= lease_expiry_);
+    request.set_omits_lease(!observer_);
     // The leader may hold a renewal for a small part of the lease.
-    const Duration hedge_delay = lease_duration / 5 + kDataPathHedgeDelay;
+    const Duration hedge_delay =
+        observer_ ? lease_duration / 5 + kDataPathHedgeDelay : kIdleHedgeDelay;
     const auto response =
         co_await call(methods::kRenewSession, request, {.hedge_delay = hedge_delay});
     is_closed_ = has_error(response, ErrorCode::kSessionClosed);
@@ -58,8 +65,18 @@ Task<> Session::run_renewal_loop() {
       lease_duration = std::chrono::milliseconds(response->lease_duration_ms());
       lease_expiry_ = send_time + lease_duration * kUsableLeasePercent / 100;
     }
-    co_await sleep_until(send_time + kMinRenewalInterval);
+    if (observer_ || !response) {
+      co_await sleep_until(send_time + kMinRenewalInterval);
+    } else {
+      co_await wait_for_watermark_change(request.watermark(), send_time + kIdleRenewalInterval);
+    }
   }
+}
+
+Task<> Session::wait_for_watermark_change(uint64_t watermark, Instant deadline) const {
+  do {
+    co_await sleep_for(kWatermarkCheckInterval);
+  } while (get_watermark() == watermark && get_time() < deadline);
 }
 
 }  // namespace caldera

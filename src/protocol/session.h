@@ -18,7 +18,8 @@ class Session {
   // destroy the Session.
   using Observer = std::function<void(const Result<proto::RenewSessionResponse>&)>;
 
-  // Waits for the shard without a deadline. `owner` names this process.
+  // Waits for the shard without a deadline. `owner` names this process. Without an `observer`,
+  // which would see the revocations, the session has no read lease and renews less often.
   static Task<Result<std::unique_ptr<Session>>> open(ClusterClient& cluster, ShardId shard,
                                                      std::string owner, Observer observer = {});
 
@@ -46,6 +47,7 @@ class Session {
 
  private:
   Task<> run_renewal_loop();
+  Task<> wait_for_watermark_change(uint64_t watermark, Instant deadline) const;
 
   ClusterClient& cluster_;
   ShardId shard_;

@@ -39,6 +39,9 @@ Task<> JobPoller::run() {
     if ((*response)->has_job() && running_jobs_.insert((*response)->job().id()).second) {
       jobs_.spawn(run_job((*response)->job()));
     }
+    if (const uint32_t delay_ms = (*response)->next_poll_delay_ms(); delay_ms != 0) {
+      co_await sleep_for(delay_ms * 1ms);
+    }
   }
 }
 

@@ -4,7 +4,10 @@ namespace caldera {
 namespace {
 
 Session& open_session(Process& client, ClusterClient& cluster) {
-  auto session = client.run(Session::open(cluster, FakeCluster::kShard, client.get_name())).value();
+  const auto ignore_renewal = [](const auto& /*renewal*/) {};
+  auto session =
+      client.run(Session::open(cluster, FakeCluster::kShard, client.get_name(), ignore_renewal))
+          .value();
   return *client.create<std::unique_ptr<Session>>(std::move(session));
 }
 

@@ -12,6 +12,9 @@ namespace caldera {
 // explain the values.
 struct JobOptions {
   Duration poll_delay = 1s;  // Of a poll that finds no job.
+  // This many workers poll an idle shard without pause, and the others pause for `standby_delay`.
+  size_t idle_poller_count = 2;
+  Duration standby_delay = 3s;
   // How often cluster conditions are sampled, and unchanged ranges are examined again.
   Duration refresh_interval = 100ms;
   Duration claim_timeout = 5s;               // Since the last poll of the claim's session.

@@ -77,6 +77,13 @@ bool JobScheduler::is_superseded(const proto::PollJobRequest& request) const {
   return worker == workers_.end() || worker->second.poll_sequence != request.sequence();
 }
 
+bool JobScheduler::is_standby(SessionId session) const {
+  const auto has_claims = [](const auto& entry) { return !entry.second.claims.empty(); };
+  return is_idle() && std::ranges::none_of(workers_, has_claims) &&
+         std::cmp_greater_equal(std::distance(workers_.begin(), workers_.lower_bound(session)),
+                                options_.idle_poller_count);
+}
+
 std::optional<proto::Job> JobScheduler::claim_job(const proto::PollJobRequest& request) {
   std::optional<proto::Job> job = find_job(request);
   if (job) {

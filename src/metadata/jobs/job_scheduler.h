@@ -39,6 +39,10 @@ class JobScheduler {
     return compactions_.is_idle() && repairs_.is_idle() && !moves_.is_active();
   }
 
+  // Whether the shard is idle, has no claimed job, and is polled by enough sessions before
+  // `session`.
+  bool is_standby(SessionId session) const;
+
  private:
   struct Worker {
     uint64_t poll_sequence = 0;

@@ -18,6 +18,8 @@ Task<Result<proto::PollJobResponse>> JobService::poll_job(proto::PollJobRequest 
     const Instant next_check_time = get_time() + options_.refresh_interval;
     co_await sleep_until(scheduler_->is_idle() ? deadline : std::min(next_check_time, deadline));
     if (get_time() >= deadline) {
+      response.set_next_poll_delay_ms(scheduler_->is_standby(session) ? options_.standby_delay / 1ms
+                                                                      : 0);
       break;
     }
     CO_RETURN_IF_ERROR(refresh_scheduler(session));

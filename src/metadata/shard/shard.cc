@@ -51,6 +51,9 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
   const Instant response_time = arrival_time + (request.is_urgent() ? 0s : options_.renewal_delay);
   const SessionId id(request.session());
   CO_RETURN_IF_ERROR(co_await confirm_renewal(request));
+  if (request.omits_lease()) {
+    co_return proto::RenewSessionResponse();
+  }
   while (get_time() < response_time && get_leader_term() != 0) {
     const SessionState* const session = get_state().sessions.find(id);
     if (session == nullptr || has_draining_hold(*session)) {
@@ -66,7 +69,7 @@ Task<Status> Shard::confirm_renewal(const proto::RenewSessionRequest& request) {
   const SessionState* const session = get_state().sessions.find(id);
   if (session != nullptr && request.watermark() > session->watermark) {
     CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kAdvanceWatermark, request));
-  } else {
+  } else if (session == nullptr || !request.omits_lease()) {
     CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
   }
   CO_RETURN_IF_ERROR(get_state().get_session(id));

@@ -95,6 +95,19 @@ TEST_F(JobSchedulerTest, MergesOnlyTheSmallRunsAboveTheLimit) {
   EXPECT_FALSE(poll_job(200ms, 2));
 }
 
+TEST_F(JobSchedulerTest, FurtherWorkersPauseOnlyWhileNoJobIsClaimed) {
+  options.idle_poller_count = 1;
+  add_run(100);
+  EXPECT_FALSE(poll_job());
+  EXPECT_FALSE(poll_job(options.idle_delay));
+  EXPECT_FALSE(poll_job(0s, 2));
+  EXPECT_FALSE(scheduler.is_standby(SessionId(1)));
+  EXPECT_TRUE(scheduler.is_standby(SessionId(2)));
+  ++get_map().release_count;
+  EXPECT_TRUE(poll_job());
+  EXPECT_FALSE(scheduler.is_standby(SessionId(2)));
+}
+
 TEST_F(JobSchedulerTest, MergesNewRunsBesideALongCompaction) {
   add_run(1'000'000);
   ++get_map().release_count;

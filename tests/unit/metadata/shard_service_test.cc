@@ -191,6 +191,19 @@ TEST_P(ShardServiceTest, RenewalsKeepTheLeaseAcrossALeaderCrash) {
   commit_blocks(1000, 1);
 }
 
+TEST_P(ShardServiceTest, SessionWithoutAnObserverSurvivesALeaderPartitionAndHasNoLease) {
+  Session& session = *user.create<std::unique_ptr<Session>>(
+      user.run(Session::open(*client, kShard, "worker")).value());
+  const auto has_lease = [&] { return user.execute([&] { return session.has_lease(); }); };
+  EXPECT_FALSE(simulator.run_until(has_lease, 15s));
+  simulator.get_links().isolate_host(find_leader().get_name());
+  simulator.run_for(30s);
+  session.reserve_object();
+  simulator.run_for(1s);
+  const ShardState& state = find_leader().get_role<ShardProcess>().find_shard(kShard)->get_state();
+  EXPECT_EQ(state.get_session(session.get_id()).value()->watermark, session.get_watermark());
+}
+
 TEST_P(ShardServiceTest, DetachReturnsAsSoonAsTheHolderReleases) {
   std::optional<Result<proto::BatchResponse>> response;
   user.spawn(store_result(client->call_shard(kShard, methods::kDetach, make_targets_request(1)),
@@ -257,6 +270,14 @@ TEST_P(ShardServiceTest, DeletionsWaitForTheWatermark) {
   ASSERT_TRUE(simulator.run_until(
       [&] { return fake_cluster->deleted_fragments.size() == kFragmentCount; }));
   EXPECT_EQ(fake_cluster->deleted_fragments.at({segment, kShard, 4}), get_node(5));
+}
+
+TEST_P(ShardServiceTest, DeletionsConnectToOneNodeAtATime) {
+  commit_blocks(holder.session->reserve_object().get_id().sequence, 1);
+  call_shard(methods::kDestage, make_destage_request(holder.writer, 0, {}));
+  ASSERT_TRUE(simulator.run_until([&] { return !fake_cluster->deleted_fragments.empty(); }));
+  simulator.run_for(5ms);
+  EXPECT_EQ(fake_cluster->deleted_fragments.size(), 1);
 }
 
 TEST_P(ShardServiceTest, AdvisesDestagingAfterANodeStaysDown) {

@@ -133,8 +133,9 @@ Result<proto::DeleteSnapshotSetResponse> delete_snapshot_set(
   response.set_next_start_after(
       queries::visit_page(state.volumes, VolumeId(request.start_after()), request.page_size(),
                           [&](VolumeId id, const VolumeState& volume) {
+                            const size_t previous_count = targets.size();
                             select_snapshots(id, volume, request, targets);
-                            return 1;
+                            return std::max<size_t>(targets.size() - previous_count, 1);
                           }));
   for (const proto::Target& target : targets) {
     response.set_deleted_count(response.deleted_count() + (delete_snapshot(state, target) ? 1 : 0));

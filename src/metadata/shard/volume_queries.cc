@@ -123,6 +123,8 @@ Result<proto::ListSnapshotsResponse> list_snapshots(const ShardState& state,
 
 Result<proto::FindSnapshotSetResponse> find_snapshot_set(
     const ShardState& state, const proto::FindSnapshotSetRequest& request, size_t page_size) {
+  // Comparing a name costs far less than listing an item.
+  constexpr size_t kComparisonsPerItem = 8;
   proto::FindSnapshotSetResponse response;
   const auto examine_volume = [&](VolumeId /*id*/, const VolumeState& volume) {
     if (const SnapshotState* const snapshot = volume.find_snapshot(request.name())) {
@@ -135,8 +137,8 @@ Result<proto::FindSnapshotSetResponse> find_snapshot_set(
     }
     return 1 + volume.snapshots.size();
   };
-  response.set_next_start_after(
-      visit_page(state.volumes, VolumeId(request.start_after()), page_size, examine_volume));
+  response.set_next_start_after(visit_page(state.volumes, VolumeId(request.start_after()),
+                                           kComparisonsPerItem * page_size, examine_volume));
   return response;
 }
 

@@ -174,6 +174,24 @@ TEST_F(ShardVolumeTest, LateRequestsOfAScheduleRunHaveNoEffectAfterACheckpoint) 
                                    testing::Field(&SnapshotState::name, "run-12")));
 }
 
+TEST_F(ShardVolumeTest, DeletionPageCountsEachExpiredSnapshot) {
+  create_volume(1);
+  create_volume(2);
+  proto::CreateSnapshotSetRequest creation;
+  creation.mutable_run()->set_schedule(1);
+  for (const uint64_t run : {1, 2}) {
+    creation.set_name(std::to_string(run));
+    creation.mutable_run()->set_run(run);
+    ASSERT_TRUE(apply_command(commands::kCreateSnapshotSet, creation));
+  }
+  proto::DeleteSnapshotSetRequest deletion;
+  *deletion.mutable_expired()->mutable_run() = creation.run();
+  deletion.set_page_size(2);
+  const auto response = apply_command(commands::kDeleteSnapshotSet, deletion);
+  EXPECT_EQ(response->deleted_count(), 2);
+  EXPECT_EQ(response->next_start_after(), 1);
+}
+
 TEST_F(ShardVolumeTest, RollbackStartsAnEmptyMapAndKeepsSnapshots) {
   Writer writer = open_volume(1);
   write_run(writer, 1);

@@ -47,7 +47,6 @@ Task<Status> check_inventories(Context context, CheckOptions options, CheckRepor
 
 Task<Result<CheckReport>> run_checks(Context context, CheckOptions options) {
   context.cluster.track_storage_nodes();
-  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
   CheckReport report;
   CO_RETURN_IF_ERROR(co_await check_inventories(context, options, report));
   if (options.is_deep) {

@@ -70,6 +70,7 @@ def derive_figures(phase: Figures, usage: Usage) -> Figures:
     network_bytes = usage.sum_counter("network_bytes_sent") + phase["written_bytes"]
     return phase | {
         "server_cores": cpu_seconds / phase["seconds"],
+        "steal_cores": usage.steal_seconds / phase["seconds"],
         "operations_per_core_second": operation_count / cpu_seconds,
         "cpu_us_per_operation": {
             role: seconds * 1e6 / operation_count for role, seconds in usage.cpu_seconds.items()

@@ -14,12 +14,14 @@ class Usage:
     cpu_seconds: Counter[str]  # By role, in user and kernel mode.
     peak_memory_bytes: Counter[str]  # By role, summed over its processes.
     counters: Counter[str]  # By "ROLE.NAME".
+    steal_seconds: float  # Of the whole machine.
 
     def subtract(self, earlier: "Usage") -> "Usage":
         return Usage(
             self.cpu_seconds - earlier.cpu_seconds,
             self.peak_memory_bytes,
             self.counters - earlier.counters,
+            self.steal_seconds - earlier.steal_seconds,
         )
 
     def sum_counter(self, name: str) -> int:
@@ -31,6 +33,11 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def read_steal_seconds() -> float:
+    """Returns how long the runnable vCPUs of this machine have waited for their host."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def read_memory_bytes(pid: int, field: str) -> int:
     """`field` is a key of /proc/PID/status, such as VmRSS."""
     status = Path(f"/proc/{pid}/status").read_text()
@@ -39,7 +46,7 @@ def read_memory_bytes(pid: int, field: str) -> int:
 
 def measure_usage(cluster: Cluster) -> Usage:
     """Omits the nodes that are not running."""
-    usage = Usage(Counter(), Counter(), Counter())
+    usage = Usage(Counter(), Counter(), Counter(), read_steal_seconds())
     for node in json.loads(cluster.run_dev("counters", "--json"))["nodes"]:
         if node["pid"] is not None:
             role = node["role"]

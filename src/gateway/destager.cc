@@ -84,7 +84,7 @@ void Destager::check_budgets(const Hold& hold) {
 
 void Destager::request_all() {
   for (const Entry& entry : entries_) {
-    entry.hold->is_destage_requested = true;
+    entry.hold->request_destage();
   }
   start_callback_.schedule_last();
 }
@@ -104,7 +104,8 @@ bool Destager::is_due(const Hold& hold, Instant now) const {
   const TailUsage& usage = tail.get_usage();
   const Duration age = now - tail.get_items().front().append_time;
   const Duration idle_time = now - tail.get_items().back().append_time;
-  return hold.is_destage_requested || age >= options_.max_entry_age ||
+  return tail.get_base_version() < hold.requested_destage_version ||
+         age >= options_.max_entry_age ||
          usage.entry_count >= options_.max_tail_entry_count * 3 / 4 ||
          (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
          (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
@@ -115,12 +116,8 @@ bool Destager::is_due(const Hold& hold, Instant now) const {
 // logs empty in order. Smaller ones wait longer in proportion, because a destage has a fixed cost.
 double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instant now) const {
   const Tail& tail = get_tail(*entry.hold);
-  if (tail.get_items().empty()) {
-    entry.hold->is_destage_requested = false;
-    return 0;
-  }
-  if (entry.is_running || entry.hold->is_ended || now < entry.retry_time ||
-      !(is_under_pressure || is_due(*entry.hold, now))) {
+  if (tail.get_items().empty() || entry.is_running || entry.hold->is_ended ||
+      now < entry.retry_time || !(is_under_pressure || is_due(*entry.hold, now))) {
     return 0;
   }
   const Duration age = now - tail.get_items().front().append_time + 1ns;

@@ -25,6 +25,13 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
     capacity_changed.notify_all();
   }
 
+  // Covers only the present entries, because the tail of a busy volume is never empty.
+  void request_destage() {
+    if (view) {
+      requested_destage_version = view->get_tail().get_last_version();
+    }
+  }
+
   std::shared_ptr<ShardSession> session;
   AttachmentId attachment;
   Epoch epoch;
@@ -36,7 +43,7 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   // The map's version when this hold ended. The next hold of the same volume determines it.
   std::optional<Version> final_version;
 
-  bool is_destage_requested = false;  // The shard asks for the whole tail.
+  Version requested_destage_version;  // The entries up to it are destaged at once.
   WaitQueue capacity_changed;         // See Destager::wait_for_capacity().
 
   struct {

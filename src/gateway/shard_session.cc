@@ -74,7 +74,9 @@ void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& ren
     if (revoked_holds_.contains(id)) {
       hold.end();
     }
-    hold.is_destage_requested |= holds_to_destage.contains(id);
+    if (holds_to_destage.contains(id)) {
+      hold.request_destage();
+    }
     unserved_holds.erase(id);
   }
   unserved_holds.insert(revoked_holds_.begin(), revoked_holds_.end());

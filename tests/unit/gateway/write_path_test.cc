@@ -213,6 +213,25 @@ TEST_F(WritePathTest, ALargerBatchOverlapsTheBatchInFlight) {
   EXPECT_EQ(read_block(client, 32), make_block('c'));
 }
 
+TEST_F(WritePathTest, ABusyVolumeStopsDestagingOnceNoSegmentIsDegraded) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  const auto count_destages_of_writes = [&](int write_count) {
+    const uint64_t initial_count = get_stage_count("destage");
+    for (int index = 0; index < write_count; ++index) {
+      start_request(client, Command::kWrite, 0, kBlockSize, 'a');
+      run_for(2ms);
+    }
+    return get_stage_count("destage") - initial_count;
+  };
+  EXPECT_EQ(count_destages_of_writes(10), 0);
+  for (size_t index = 0; index < kParityFragmentCount; ++index) {
+    get_process(NodeRole::kStorage, index).lose_power();
+  }
+  EXPECT_GT(count_destages_of_writes(6000), 0);
+  EXPECT_EQ(count_destages_of_writes(500), 0);
+}
+
 TEST_F(WritePathTest, AcknowledgesNothingWithTenNodes) {
   start_cluster({.storage_node_count = kFragmentCount});
   nbd::Client& client = connect(volume_uri);

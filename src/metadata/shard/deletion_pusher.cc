@@ -12,7 +12,12 @@ constexpr size_t kMaxBatchSize = 4096;
 // from delaying commits, and its batches grow while a node is queued.
 constexpr size_t kStepObjectCount = 256;
 constexpr size_t kStepNodeCount = 16;
-constexpr Duration kNodeStepInterval = 2ms;
+
+// Each request costs its node a durable write. The first interval bounds the requests of a shard,
+// however many nodes it uses. The second applies while the queues hold a large backlog.
+constexpr Duration kNodeStepInterval = 50ms;
+constexpr Duration kBacklogStepInterval = 2ms;
+constexpr size_t kBacklogFragmentCount = 250'000;
 
 // A new leader has no connections. Hundreds of TLS handshakes at once would delay its heartbeats
 // beyond the election timeout, and its successor would repeat them.
@@ -46,10 +51,11 @@ Task<> DeletionPusher::run_dispatch_loop() {
       co_await yield_to_loop();
     }
     for (size_t index = 0; index < idle_nodes.size(); ++index) {
-      tasks_.spawn(send_deletions(idle_nodes[index]));
-      if ((index + 1) % kStepNodeCount == 0) {
-        co_await sleep_for(kNodeStepInterval);
+      if (index != 0 && index % kStepNodeCount == 0) {
+        co_await sleep_for(fragment_count_ < kBacklogFragmentCount ? kNodeStepInterval
+                                                                   : kBacklogStepInterval);
       }
+      tasks_.spawn(send_deletions(idle_nodes[index]));
     }
   }
 }

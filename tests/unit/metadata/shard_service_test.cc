@@ -280,6 +280,36 @@ TEST_P(ShardServiceTest, DeletionsConnectToOneNodeAtATime) {
   EXPECT_EQ(fake_cluster->deleted_fragments.size(), 1);
 }
 
+TEST_P(ShardServiceTest, DeletionRequestsHaveABoundedRate) {
+  constexpr uint32_t kSegmentCount = 8;
+  for (uint32_t host = kFragmentCount + 1; host <= kSegmentCount * kFragmentCount; ++host) {
+    proto::StorageNodeInfo& info = *fake_cluster->view.add_storage_nodes();
+    info = fake_cluster->view.storage_nodes(0);
+    info.set_id(get_node(host).value);
+  }
+  // This deletion opens the connection that all nodes share.
+  commit_blocks(holder.session->reserve_object().get_id().sequence, 1);
+  call_shard(methods::kDestage, make_destage_request(holder.writer, 0, {}));
+  for (uint32_t segment = 0; segment < kSegmentCount; ++segment) {
+    auto request =
+        make_commit_request(holder.writer, holder.session->reserve_object().get_id().sequence,
+                            {make_journal_entry(0, 0)});
+    for (int index = 0; std::cmp_less(index, kFragmentCount); ++index) {
+      request.mutable_placements(0)->set_nodes(
+          index, get_node(segment * kFragmentCount + index + 1).value);
+    }
+    ASSERT_EQ(call_shard(methods::kCommit, request).outcomes(0), kApplied);
+    holder.writer.version = holder.writer.version + 1;
+  }
+  simulator.run_for(3s);
+  fake_cluster->deleted_fragments.clear();
+  call_shard(methods::kDestage, make_destage_request(holder.writer, 1, {}));
+  simulator.run_for(125ms);
+  EXPECT_LE(fake_cluster->deleted_fragments.size(), 32);
+  simulator.run_for(1s);
+  EXPECT_EQ(fake_cluster->deleted_fragments.size(), kSegmentCount * kFragmentCount);
+}
+
 TEST_P(ShardServiceTest, AdvisesDestagingAfterANodeStaysDown) {
   commit_blocks(1000, 1);
   fake_cluster->view.mutable_storage_nodes(3)->set_is_up(false);

@@ -1,5 +1,8 @@
 #include "storage/storage_server.h"
 
+#include <algorithm>
+
+#include "base/counters.h"
 #include "base/duration_histogram.h"
 
 namespace caldera::storage {
@@ -8,6 +11,8 @@ namespace {
 const StageHistogram kAppendStage("storage_append");
 const StageHistogram kPutStage("storage_put");
 const StageHistogram kReadStage("storage_read");
+// Mostly fragments that a sweep found first, and therefore counted as orphans.
+const Counter kRedundantDeletions("redundant_fragment_deletions");
 
 constexpr size_t kListPageSize = 16384;
 
@@ -105,6 +110,8 @@ StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
 Task<Result<proto::Empty>> StorageServer::handle_delete(proto::DeleteRequest request) {
   CO_RETURN_IF_ERROR(check_node(request.node()));
   CO_ASSIGN_OR_RETURN(auto fragments, parse_request_records<FragmentId>(request.fragments()));
+  kRedundantDeletions.add(std::ranges::count_if(
+      fragments, [&](const FragmentId& id) { return store_.get_index().get_length(id) == 0; }));
   CO_RETURN_IF_ERROR(co_await store_.delete_fragments(std::move(fragments)));
   co_return proto::Empty();
 }

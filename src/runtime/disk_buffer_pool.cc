@@ -1,9 +1,13 @@
 #include "runtime/disk_buffer_pool.h"
 
+#include <future>
+
 #include "runtime/wait.h"
 
 namespace caldera {
 namespace {
+
+constexpr Duration kGrowthPollInterval = 1ms;
 
 thread_local DiskBufferPool* current_pool = nullptr;
 
@@ -17,16 +21,17 @@ DiskBufferPool::DiskBufferPool() {
 DiskBufferPool::~DiskBufferPool() { current_pool = nullptr; }
 
 Buffer DiskBufferPool::allocate_slice(size_t size) {
-  Slab* const slab = find_or_add_slab(size);
+  Slab* const slab = find_slab(size);
   if (slab == nullptr) {
+    const size_t slab_size = round_up(size, kHugePageSize);
+    if (growth_.empty() && get_total_size() + slab_size <= kMaxTotalSize) {
+      growth_.spawn(add_slab(slab_size));
+    }
     return {};
   }
   Buffer slice = slab->memory.get_slice(slab->used_size, size);
   slab->used_size += round_up(size, kIoAlignment);
   slab->last_use_time = get_time();
-  if (releaser_.empty()) {
-    releaser_.spawn(release_idle_slabs());
-  }
   return slice;
 }
 
@@ -39,7 +44,7 @@ size_t DiskBufferPool::get_total_size() const {
 }
 
 // First fit, so that the last slabs become idle when the load falls.
-DiskBufferPool::Slab* DiskBufferPool::find_or_add_slab(size_t size) {
+DiskBufferPool::Slab* DiskBufferPool::find_slab(size_t size) {
   for (Slab& slab : slabs_) {
     if (!slab.memory.is_shared()) {
       slab.used_size = 0;
@@ -48,11 +53,24 @@ DiskBufferPool::Slab* DiskBufferPool::find_or_add_slab(size_t size) {
       return &slab;
     }
   }
-  const size_t slab_size = round_up(size, kHugePageSize);
-  if (get_total_size() + slab_size > kMaxTotalSize) {
-    return nullptr;
+  return nullptr;
+}
+
+// The first access to a huge page can take 10 ms in a VM, so another thread makes it.
+Task<> DiskBufferPool::add_slab(size_t size) {
+  Buffer memory = Buffer::map_huge_pages(size);
+  std::future<void> page_faults = std::async([bytes = memory.get_bytes()] {
+    for (size_t offset = 0; offset < bytes.size(); offset += kHugePageSize) {
+      bytes[offset] = std::byte{0};
+    }
+  });
+  while (page_faults.wait_for(0s) == std::future_status::timeout) {
+    co_await sleep_for(kGrowthPollInterval);
   }
-  return &slabs_.emplace_back(Buffer::map_huge_pages(slab_size));
+  slabs_.push_back({.memory = std::move(memory), .last_use_time = get_time()});
+  if (releaser_.empty()) {
+    releaser_.spawn(release_idle_slabs());
+  }
 }
 
 Task<> DiskBufferPool::release_idle_slabs() {

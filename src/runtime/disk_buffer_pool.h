@@ -25,7 +25,7 @@ class DiskBufferPool {
   DiskBufferPool(const DiskBufferPool&) = delete;
   ~DiskBufferPool();
 
-  // Returns an empty Buffer if a slab for `size` bytes would exceed kMaxTotalSize.
+  // Returns an empty Buffer if no slab has room. The pool then grows in the background.
   Buffer allocate_slice(size_t size);
 
   size_t get_total_size() const;
@@ -37,11 +37,13 @@ class DiskBufferPool {
     Instant last_use_time;
   };
 
-  Slab* find_or_add_slab(size_t size);
+  Slab* find_slab(size_t size);
+  Task<> add_slab(size_t size);
   Task<> release_idle_slabs();
 
   std::vector<Slab> slabs_;
   TaskScope releaser_;
+  TaskScope growth_;
 };
 
 // As Buffer::allocate(), for bytes that a Disk may transfer. Uses the thread's pool, if it has one.

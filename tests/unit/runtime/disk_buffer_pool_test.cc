@@ -17,6 +17,14 @@ class DiskBufferPoolTest : public testing::Test, public Clock {
     scheduler.run_ready();
   }
 
+  Buffer wait_for_slice(size_t size) {
+    Buffer slice;
+    while ((slice = pool->allocate_slice(size)).empty()) {
+      advance_time(1ms);
+    }
+    return slice;
+  }
+
   Instant now;
   Scheduler scheduler{*this};
   Scheduler::Activation activation{scheduler};
@@ -27,7 +35,9 @@ TEST_F(DiskBufferPoolTest, BuffersAreAlignedAndDisjointBeyondTheLimitAndOutliveT
   std::vector<Buffer> buffers;
   for (size_t index = 0; index < 48; ++index) {
     const size_t size = DiskBufferPool::kMinBufferSize + index * 100'001;
-    const Buffer& buffer = buffers.emplace_back(allocate_disk_buffer(size));
+    const bool can_grow = pool->get_total_size() + size <= DiskBufferPool::kMaxTotalSize;
+    const Buffer& buffer =
+        buffers.emplace_back(can_grow ? wait_for_slice(size) : allocate_disk_buffer(size));
     ASSERT_EQ(buffer.size(), size);
     ASSERT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % kIoAlignment, 0);
     std::ranges::fill(buffer.get_bytes(), static_cast<std::byte>(index));
@@ -41,7 +51,7 @@ TEST_F(DiskBufferPoolTest, BuffersAreAlignedAndDisjointBeyondTheLimitAndOutliveT
 }
 
 TEST_F(DiskBufferPoolTest, ReusesASlabOnlyAfterItsLastSliceIsReleased) {
-  Buffer slice = allocate_disk_buffer(kHugePageSize).get_slice(0, 1);
+  Buffer slice = wait_for_slice(kHugePageSize).get_slice(0, 1);
   const std::byte* const address = slice.data();
   EXPECT_EQ(reinterpret_cast<uintptr_t>(address) % kHugePageSize, 0);
   EXPECT_NE(allocate_disk_buffer(kMiB).data(), address);
@@ -51,7 +61,7 @@ TEST_F(DiskBufferPoolTest, ReusesASlabOnlyAfterItsLastSliceIsReleased) {
 
 TEST_F(DiskBufferPoolTest, ReleasesIdleSlabs) {
   for (int iteration = 0; iteration < 2; ++iteration) {
-    allocate_disk_buffer(kMiB);
+    wait_for_slice(kMiB);
     EXPECT_EQ(pool->get_total_size(), kHugePageSize);
     advance_time(DiskBufferPool::kIdleSlabTimeout);
     EXPECT_EQ(pool->get_total_size(), 0);

@@ -6,12 +6,17 @@
 #include "protocol/cluster_methods.h"
 #include "protocol/geometry.h"
 #include "protocol/group_layout.h"
+#include "rpc/builtin_methods.h"
 
 namespace caldera {
 namespace {
 
 // Writes wait for the next view while it has too few storage nodes, as in a new cluster.
 constexpr int kIncompleteViewRefreshDivisor = 10;
+
+// Each of seven replicas gets two messages before leadership returns to it after a restart. The
+// first may only detect that the old connection has failed.
+constexpr Duration kKeepAliveInterval = 2s;
 
 }  // namespace
 
@@ -21,6 +26,7 @@ ClusterClient::ClusterClient(Runtime runtime, ClusterClientOptions options)
       rpc_(runtime),
       cluster_group_(rpc_, options_.metadata_addresses, rpc::Lane::kControl) {
   tasks_.spawn(run_refresh_loop());
+  tasks_.spawn(keep_replicas_connected());
 }
 
 Task<Status> ClusterClient::refresh_view(Instant deadline) {
@@ -138,6 +144,19 @@ Task<> ClusterClient::run_refresh_loop() {
       co_await refresh_requested_.wait_for(options_.refresh_interval /
                                            (is_incomplete ? kIncompleteViewRefreshDivisor : 1));
     }
+  }
+}
+
+// In a large cluster, a new leader would otherwise perform a TLS handshake with every node before
+// it accepts the connection of a command.
+Task<> ClusterClient::keep_replicas_connected() {
+  while (cluster_group_.get_retry_jitter() == Duration::zero()) {
+    co_await view_changed_.wait();
+  }
+  for (uint64_t index = runtime_.random();; ++index) {
+    co_await sleep_for(kKeepAliveInterval);
+    const std::vector<Address>& replicas = cluster_group_.get_replicas();
+    rpc_.notify(replicas[index % replicas.size()], rpc::kKeepAlive, {}, {}, rpc::Lane::kControl);
   }
 }
 

@@ -96,6 +96,7 @@ class ClusterClient {
   Status apply_group_layouts(const proto::ClusterView& view);
   Status apply_view(const proto::ClusterView& view);
   Task<> run_refresh_loop();
+  Task<> keep_replicas_connected();
 
   Runtime runtime_;
   ClusterClientOptions options_;

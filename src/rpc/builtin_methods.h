@@ -9,4 +9,7 @@ namespace caldera::rpc {
 // Returns read_counters() of the server's process.
 inline constexpr Method<proto::GetCountersRequest, proto::GetCountersResponse> kGetCounters{1};
 
+// Only opens a connection, or prevents its idle timeout.
+inline constexpr Method<proto::KeepAliveRequest, void> kKeepAlive{2};
+
 }  // namespace caldera::rpc

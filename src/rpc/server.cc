@@ -62,6 +62,7 @@ Server::Server(Runtime runtime, ServerOptions options)
                              .options = options,
                              .request_bytes = Semaphore(options.max_request_bytes)}) {
   handle(kGetCounters, get_counters);
+  handle(kKeepAlive, [](const Received<proto::KeepAliveRequest>& /*request*/) {});
 }
 
 Server::~Server() = default;

@@ -14,7 +14,7 @@
 namespace caldera::rpc {
 
 struct ServerOptions {
-  size_t max_connection_count = 16384;
+  size_t max_connection_count = 32768;
 
   // A request beyond this many running handlers of its connection fails with kOverloaded.
   size_t max_requests_per_connection = 16384;

@@ -51,6 +51,25 @@ TEST_F(ClusterClientTest, FirstCallToAStorageNodeLoadsAllOfThem) {
   EXPECT_FALSE(metadata.last_view_request.has_known_version());
 }
 
+TEST_F(ClusterClientTest, ConnectsToFollowersOnlyInALargeCluster) {
+  Process& follower = simulator.add_process("follower");
+  auto& listener = follower.create<std::unique_ptr<Listener>>(
+      follower
+          .execute([&] { return follower.get_runtime().network.listen(follower.get_address()); })
+          .value());
+  const auto accept_connection = [&] {
+    return follower
+        .run(run_until_deadline(listener->accept(), follower.get_clock().get_time() + 10s))
+        .has_value();
+  };
+  for (const Address& address : {metadata.process.get_address(), follower.get_address()}) {
+    metadata.view.mutable_cluster_group()->add_replica_addresses(format_address(address));
+  }
+  EXPECT_FALSE(accept_connection());
+  metadata.view.set_retry_jitter_ms(100);
+  EXPECT_TRUE(accept_connection());
+}
+
 TEST_F(ClusterClientTest, RejectsAnUnknownShard) {
   EXPECT_TRUE(has_error(run(cluster_client.call_shard(ShardId(9), methods::kOpenSession, {})),
                         ErrorCode::kInvalidArgument));

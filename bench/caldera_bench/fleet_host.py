@@ -20,7 +20,7 @@ from .usage import read_cpu_seconds, read_memory_bytes
 USAGE_FILE_NAME = "usage.jsonl"
 SAMPLE_INTERVAL_SECONDS = 5
 COMMAND_TIMEOUT = "--timeout=300"
-READER_THREAD_COUNT = 4
+READER_THREAD_COUNT = 16
 INTERVALS_PER_SECOND = 4  # In the timeline of `caldera bench`.
 
 

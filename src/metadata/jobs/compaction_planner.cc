@@ -37,7 +37,10 @@ void CompactionPlanner::record_map_change(MapId id) {
   for (const auto& [index, range] : map->ranges) {
     if (may_need_compaction(*map, *range)) {
       ranges_.try_emplace({id, index});
-      changed_ranges_.insert({id, index});
+      // A released version alone is left to the sweep, which is paced.
+      if (!map->has_released_versions(*range) || range->runs.size() > options_.max_run_count) {
+        changed_ranges_.insert({id, index});
+      }
     }
   }
 }
@@ -73,7 +76,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::examine_changed_ranges() 
 }
 
 std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
-  if (get_time() < next_sweep_time_) {
+  if (get_time() < std::max(next_sweep_time_, sweep_resume_time_)) {
     return std::nullopt;
   }
   size_t work_count = 0;
@@ -81,11 +84,19 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
        --count) {
     last_swept_key_ = find_next(ranges_, last_swept_key_)->first;
     if (auto job = examine_range(last_swept_key_, work_count)) {
+      pace_sweep();
       return job;
     }
   }
   next_sweep_time_ = get_time() + options_.refresh_interval;
   return std::nullopt;
+}
+
+void CompactionPlanner::pace_sweep() {
+  if (!is_idle() && cluster_.get_free_fraction() >= options_.ample_free_fraction &&
+      ++deferrable_job_count_ % options_.max_deferrable_job_count == 0) {
+    sweep_resume_time_ = get_time() + options_.refresh_interval;
+  }
 }
 
 std::optional<proto::CompactionJob> CompactionPlanner::examine_range(RangeKey key,

@@ -43,6 +43,7 @@ class CompactionPlanner {
 
   std::optional<proto::CompactionJob> examine_changed_ranges();
   std::optional<proto::CompactionJob> sweep_ranges();
+  void pace_sweep();
 
   // Claims a job for a tracked range if it needs one. Stops tracking a range that cannot need one.
   std::optional<proto::CompactionJob> examine_range(RangeKey key, size_t& work_count);
@@ -62,6 +63,8 @@ class CompactionPlanner {
   RangeKey last_changed_key_;          // Both sets are examined in rotation.
   RangeKey last_swept_key_;
   Instant next_sweep_time_ = Instant::min();
+  size_t deferrable_job_count_ = 0;
+  Instant sweep_resume_time_ = Instant::min();
   uint64_t claimed_block_count_ = 0;  // The relocation limits of the running jobs.
 };
 

@@ -28,6 +28,9 @@ struct JobOptions {
   double critical_free_fraction = 0.02;
   // Reclamation is thorough once the shard has had no commit for this long.
   Duration idle_delay = 5s;
+  // Before that, and with ample space, this many jobs in `refresh_interval` start for ranges that
+  // are not urgent. Deleting a snapshot of all volumes makes every range due at once.
+  size_t max_deferrable_job_count = 16;
   // For one job. A range with more than 4 times as many entries gets a proportional limit.
   uint64_t max_relocated_block_count = 256 * kMiB / kBlockSize;
   uint32_t small_chunk_block_count = 512 * kKiB / kBlockSize;

@@ -108,6 +108,20 @@ TEST_F(JobSchedulerTest, FurtherWorkersPauseOnlyWhileNoJobIsClaimed) {
   EXPECT_FALSE(scheduler.is_standby(SessionId(2)));
 }
 
+TEST_F(JobSchedulerTest, PacesScansForReleasedVersionsOnlyWhileSpaceIsAmple) {
+  options.max_deferrable_job_count = 1;
+  add_run(100);
+  for (const uint64_t index : {1, 2}) {
+    get_map().ranges.insert(index, get_map().ranges.get(0));
+  }
+  ++get_map().release_count;
+  EXPECT_TRUE(poll_job());
+  EXPECT_FALSE(poll_job(0s));
+  set_free_percent(10);
+  EXPECT_TRUE(poll_job());
+  EXPECT_TRUE(poll_job(0s));
+}
+
 TEST_F(JobSchedulerTest, MergesNewRunsBesideALongCompaction) {
   add_run(1'000'000);
   ++get_map().release_count;

@@ -29,8 +29,8 @@ struct ShardOptions {
   // The approximate number of items in a page of a listing.
   size_t page_size = 8192;
   // The volumes whose snapshots one log entry deletes. Commits wait while it is applied, for
-  // under 1 us a volume. Each further entry waits for the compactions that the first one starts.
-  uint32_t snapshot_deletion_page_size = 16'384;
+  // under 1 us a volume. Each entry costs the command one more commit.
+  uint32_t snapshot_deletion_page_size = 4096;
   // Deletions are collected for this long, and then sent in one batch for each node.
   Duration deletion_interval = 50ms;
   // Further unreferenced fragments are left to the sweeps of their nodes.

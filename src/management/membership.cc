@@ -64,7 +64,10 @@ bool has_any_replica(const proto::Membership& membership, const std::string& add
 
 Task<proto::Membership> confirm_membership(Context context, proto::Membership membership,
                                            proto::GetMembershipRequest request) {
-  context.deadline = std::min(context.deadline, get_time() + kConfirmationTimeout);
+  // A presumed gateway would get attachments, and a large cluster takes longer to time it out.
+  if (!request.is_limited_to_gateways()) {
+    context.deadline = std::min(context.deadline, get_time() + kConfirmationTimeout);
+  }
   while (!membership.is_confirmed() && get_time() + kConfirmationInterval < context.deadline) {
     co_await sleep_for(kConfirmationInterval);
     if (auto newer = co_await call_cluster_group(context, methods::kGetMembership, request)) {

@@ -72,6 +72,7 @@ class ClusterFixture : public testing::Test {
   proto::ShardStatistics get_statistics(ShardId shard);
 
   Simulator simulator{1};
+  Duration node_timeout = 3s;  // Applies from start_cluster().
 
  private:
   Process& add_process(const std::string& name);

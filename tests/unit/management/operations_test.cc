@@ -97,6 +97,16 @@ TEST_F(OperationsTest, SpreadsAttachmentsOverRunningGateways) {
               testing::Each(Field(&Attachment::gateway, "gateway-1")));
 }
 
+TEST_F(ClusterFixture, AttachAvoidsAGatewayThatANewLeaderOnlyPresumesUp) {
+  node_timeout = 9s;  // As in a cluster of 1,100 nodes.
+  start_cluster();
+  ASSERT_THAT(run(create_volumes, {"a", "b"}, kGiB), is_success());
+  get_process("gateway-0").crash();
+  find_leader(ShardId()).crash();
+  EXPECT_THAT(run(attach_volumes, {"a", "b"}, {}).value(),
+              testing::Each(Field(&Attachment::gateway, "gateway-1")));
+}
+
 TEST_F(OperationsTest, RollsBackOnlyDetachedVolume) {
   ASSERT_THAT(run(create_snapshots, {{"a", "z"}}), is_success());
   ASSERT_THAT(run(resize_volume, "a", 2 * kGiB), is_success());

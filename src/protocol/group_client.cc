@@ -29,7 +29,7 @@ class GroupClient::Call {
         lane_(options.lane.value_or(group.default_lane_)) {
     group.observers_.push_back(observer_);
     if (lane_ == rpc::Lane::kControl) {
-      options_.attempt_timeout = kControlAttemptTimeout;
+      options_.attempt_timeout = std::max(options_.attempt_timeout, kControlAttemptTimeout);
       options_.hedge_delay = hedge_interval_ = kControlHedgeInterval + group.retry_jitter_;
     }
     options_.attempt_timeout += group.retry_jitter_;

@@ -8,7 +8,7 @@ namespace caldera {
 // that was paused does not count the pause against its nodes.
 class Liveness {
  public:
-  // A node that is presumed up counts as up until it has been silent for `node_timeout`.
+  // A node that is presumed up counts as up until advance_time() times it out.
   explicit Liveness(bool is_presumed_up) : is_up_(is_presumed_up), is_confirmed_(!is_presumed_up) {}
 
   void record_heartbeat(const ClusterOptions& options);

@@ -19,7 +19,9 @@ class DiskBufferPoolTest : public testing::Test, public Clock {
 
   Buffer wait_for_slice(size_t size) {
     Buffer slice;
+    const auto deadline = std::chrono::steady_clock::now() + 1min;
     while ((slice = pool->allocate_slice(size)).empty()) {
+      CALDERA_ASSERT(std::chrono::steady_clock::now() < deadline);
       advance_time(1ms);
     }
     return slice;

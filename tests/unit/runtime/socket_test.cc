@@ -77,7 +77,9 @@ TEST_F(SocketTest, HostAcknowledgesOutputBeforeAcceptUntilItsBufferIsFull) {
   const auto client = loop->run(network.connect(listener->get_address())).value();
   write_text(*client, "request");
   loop->run(client->wait_writable(0));
+  const auto deadline = std::chrono::steady_clock::now() + 1min;
   while (!client->is_output_acknowledged()) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
     std::this_thread::yield();
   }
   write_text(*client, std::string(48 * kMiB, 'x'));

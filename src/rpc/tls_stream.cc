@@ -219,6 +219,9 @@ void TlsStream::encrypt_record() {
   if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) != 1 ||
       (++record_count_ % kRecordsPerKey == 0 && !update_key(ssl_.get()))) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS write failed").error());
+    // The peer then closes the connection, which resumes wait_readable().
+    send_ciphertext();
+    output_resumer_.spawn(transport_->end_output());
   }
 }
 

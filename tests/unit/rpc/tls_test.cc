@@ -91,6 +91,13 @@ class UnverifiedNetwork final : public Network {
       SSL_CTX_use_certificate(context_.get(), parsed.certificate.get());
       SSL_CTX_use_PrivateKey(context_.get(), parsed.private_key.get());
     }
+    SSL_CTX_set_cert_cb(
+        context_.get(),
+        [](SSL* ssl, void* network) {
+          static_cast<UnverifiedNetwork*>(network)->last_ssl = ssl;
+          return 1;
+        },
+        this);
   }
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
@@ -104,6 +111,7 @@ class UnverifiedNetwork final : public Network {
   }
 
   Stream* last_transport_stream = nullptr;
+  SSL* last_ssl = nullptr;
 
  private:
   Network& transport_;
@@ -132,6 +140,17 @@ TEST_F(TlsTest, ServerSendsAlertForCorruptRecord) {
   const Response response = loop->run(call_echo(client, 1));
   ASSERT_TRUE(has_error(response, ErrorCode::kUnavailable));
   EXPECT_THAT(response.error().message, testing::HasSubstr("bad record mac"));
+}
+
+TEST_F(TlsTest, ReaderReceivesTheErrorOfAFailedWrite) {
+  const Credentials credentials = issue_credentials(authority, "client").value();
+  UnverifiedNetwork client_network(loop->get_network(), &credentials);
+  Client client({client_network, loop->get_random()});
+  ASSERT_TRUE(loop->run(call_echo(client, 1)));
+  SSL_set_shutdown(client_network.last_ssl, SSL_SENT_SHUTDOWN);  // Makes SSL_write_ex() fail.
+  const Response response = loop->run(call_echo(client, 1));
+  ASSERT_TRUE(has_error(response, ErrorCode::kUnavailable));
+  EXPECT_THAT(response.error().message, testing::HasSubstr("TLS write failed"));
 }
 
 TEST(CredentialsTest, LoadsFormattedFile) {

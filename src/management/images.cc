@@ -79,10 +79,8 @@ Task<Status> upload_data(nbd::Client& client, uint64_t offset, Buffer data, uint
   co_return Status();
 }
 
-Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarter start_tls,
-                                    Image& image, std::string name) {
-  CO_ASSIGN_OR_RETURN(const auto attachments, co_await attach_volumes(context, {name}, {}));
-  CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+Task<Result<uint64_t>> upload_to_export(Network& network, TlsStarter start_tls, Image& image,
+                                        nbd::Uri uri) {
   CO_ASSIGN_OR_RETURN(const auto client,
                       co_await nbd::Client::connect(network, uri, std::move(start_tls)));
   uint64_t byte_count = 0;
@@ -101,6 +99,19 @@ Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarte
     offset = image.find_data(offset + data.size());
   }
   CO_RETURN_IF_ERROR(co_await window.finish_transfers());
+  co_return byte_count;
+}
+
+Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarter start_tls,
+                                    Image& image, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto attachments, co_await attach_volumes(context, {name}, {}));
+  CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+  const auto byte_count = co_await upload_to_export(network, std::move(start_tls), image, uri);
+  if (has_error(byte_count, ErrorCode::kUnavailable)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the NBD connection to gateway '{}' failed: {}; run the import again",
+                         attachments.front().gateway, byte_count.error());
+  }
   co_return byte_count;
 }
 

@@ -6,6 +6,7 @@ import lzma
 import os
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -87,6 +88,23 @@ def test_killed_transfer_leaves_nothing_under_its_name(cluster: Cluster,
     kill_transfer(lambda: len(cluster.run_json("volume", "list")) == 2, "import", source, "other")
     cluster.run("volume", "info", "other", expected_status=1)
     cluster.resume_nodes(*cluster.get_node_names("storage"))
+
+
+def test_import_reports_a_lost_gateway(cluster: Cluster, scratch_directory: Path) -> None:
+    source = scratch_directory / "source.raw"
+    source.write_bytes(os.urandom(MIB))
+    cluster.pause_nodes(*cluster.get_node_names("storage"))
+    with ThreadPoolExecutor() as executor:
+        transfer = executor.submit(cluster.run, "volume", "import", source, "vm", expected_status=1)
+        wait_until(lambda: any(volume["holder"] for volume in cluster.run_json("volume", "list")),
+                   "a gateway has opened the volume")
+        gateway = cluster.run_json("volume", "list")[0]["gateway"]
+        cluster.kill_nodes(gateway)
+    cluster.resume_nodes(*cluster.get_node_names("storage"))
+    assert f"the NBD connection to gateway '{gateway}' failed" in transfer.result().stderr
+    assert cluster.run_json("volume", "list") == []
+    cluster.start_nodes(gateway)
+    cluster.run("volume", "import", source, "vm")
 
 
 def test_incremental_backup_restores_the_snapshot(cluster: Cluster,

@@ -19,7 +19,11 @@ constexpr Duration kDrainPollInterval = 500ms;
 // The leader measures a node's timeout in timer steps, which are late if it is paused or lacks CPU
 // time. It runs a step between any two of these polls, so their count covers that timeout.
 constexpr Duration kStopPollInterval = 250ms;
-constexpr int kStopPollCount = 20;
+
+// Covers five heartbeat intervals. The node timeout is three.
+int64_t get_stop_poll_count(const ClusterClient& cluster) {
+  return 5 * cluster.scale_heartbeat_interval(1s) / kStopPollInterval;
+}
 
 // The cluster group checks the hosts and racks of the active nodes. This adds what is volatile.
 Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names) {
@@ -153,7 +157,8 @@ Task<Result<Names>> remove_nodes(Context context, NodeSelection selection) {
   for (int poll_count = 1;; ++poll_count) {
     CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
     CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kRoles));
-    if (poll_count == kStopPollCount || get_time() + 2 * kDrainPollInterval >= context.deadline ||
+    if (poll_count >= get_stop_poll_count(context.cluster) ||
+        get_time() + 2 * kDrainPollInterval >= context.deadline ||
         std::ranges::none_of(nodes, may_be_stopping)) {
       co_return co_await change_nodes(context, methods::kRemoveNodes, list_node_names(nodes));
     }

@@ -3,6 +3,7 @@
 #include "management/drain.h"
 #include "management/rebalance.h"
 #include "management/status.h"
+#include "protocol/cluster_methods.h"
 #include "unit/management/cluster_fixture.h"
 
 namespace caldera::management {
@@ -109,6 +110,20 @@ TEST_F(MaintenanceTest, RemovedGatewayNoLongerDegrades) {
   crash_and_wait("gateway-0");
   EXPECT_THAT(run(remove_nodes, gateway), is_success());
   EXPECT_EQ(run(get_status).health, Health::kOk);
+}
+
+TEST_F(MaintenanceTest, RemovalWaitsForTheNodeTimeoutOfALargeCluster) {
+  proto::ServiceHeartbeatRequest request;
+  request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
+  for (const std::string& name : make_names("worker-", 1100)) {
+    request.set_name(name);
+    request.set_rpc_address(name + ":7400");
+    ASSERT_THAT(get_client_process().run(
+                    get_client().get_cluster_group().call(methods::kServiceHeartbeat, request)),
+                is_success());
+  }
+  get_process("gateway-0").crash();
+  EXPECT_THAT(run(remove_nodes, select_names({"gateway-0"})), is_success());
 }
 
 TEST_F(MaintenanceTest, RebalanceOfABalancedClusterEndsByItself) {

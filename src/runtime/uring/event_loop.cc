@@ -90,7 +90,8 @@ int install_termination_handler() {
   return event;
 }
 
-// The usual soft limit of 1,024 is far below a gateway's connection count.
+}  // namespace
+
 void raise_descriptor_limit() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -98,8 +99,6 @@ void raise_descriptor_limit() {
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
 }
-
-}  // namespace
 
 struct EventLoop::State {
   State(std::unique_ptr<uring::Ring> new_ring, std::optional<uring::SocketAddress> source)

@@ -71,4 +71,7 @@ class EventLoop {
   std::unique_ptr<State> state_;
 };
 
+// Sets the soft RLIMIT_NOFILE, usually 1,024, to the hard limit. EventLoop::create() calls it.
+void raise_descriptor_limit();
+
 }  // namespace caldera

@@ -16,6 +16,7 @@ OpenSSL. No mismatch returned wrong data or lost an acknowledged write in a test
 | The Multi-Buffer library needs AES-NI. | Every process aborted on QEMU's default CPU model. OpenSSL's cipher is now the fallback. | By hand: `qemu-x86_64 -cpu qemu64 rpc_test` |
 | A URI is percent-encoded. | libnbd refused the URI of a Unix socket whose path has a space. | `UriTest` |
 | An empty leaf name selects no metadata context. | `qemu:dirty-bitmap:` was selected. | `OnlyTheAllocationContextExists` |
+| `SSL_write_ex()` can fail while the socket is intact, for example without memory. | The stream's reader kept waiting. The stream now ends its output, and the peer's close resumes the reader. Waking it directly would add a second wait to every read. | `ReaderReceivesTheErrorOfAFailedWrite` |
 
 Four deliberate differences from the NBD specification are listed in `docs/nbd.md`.
 
@@ -36,3 +37,5 @@ loop iteration is cut early under load. The effect on the main job was not measu
 | Direct I/O | Short transfers, `EINTR` and `EAGAIN`, alignment for 512-byte and 4 KiB sectors, the scope of `RWF_DSYNC`, errors that are reported only once, syncs after creation, growth and a crash. A cluster on loop devices with 4 KiB sectors, both raw and under ext4, passed fio's verification, a restart and `check --deep`. A storage node and a gateway each restarted at once after 14 kills, without a conflict over a lock or a port. |
 | ISA-L | A Cauchy matrix, so all 165 source sets invert; table sizes; `int` lengths. The coding and checksum tests pass on five emulated CPU models from `qemu64` to `Haswell`. Lengths from 0 to 2,100 bytes, unaligned and next to guard pages, match the library's scalar code. |
 | TLS | The error queue, retries in the custom BIO, key updates before the AES-GCM record limit, one message for each IV, constant-time tag checks, peer verification, certificate expiry. The cipher matches OpenSSL's with SSE, AVX and AVX2. |
+| `SIOCOUTQ` | `linux/sockios.h` defines it as unsent plus unacknowledged bytes, so 0 means that the peer's host has them all. A failed call counts as unacknowledged. |
+| `std::async` in `DiskBufferPool` | The future joins its thread before the slab is unmapped, also on cancellation. If no thread can start, the future is deferred, and the wait ends at once. |

@@ -70,3 +70,42 @@ anything, and the disk no longer limits the batch rate. At 40,000 ops/s, in two 
 A pause helps only if more writers arrive during it. A few volumes with fixed queue depths send nothing
 until they are answered, so it would only slow them down. The next batch therefore starts no earlier than
 150 us for each volume of the last one, and at most 2.5 ms, after that one started. A lone volume never waits.
+
+## A second batch of 32 blocks
+
+With compaction, an append took 2.9 ms at 50,000 ops/s, which is longer than the interval. The pipeline's
+thread used 1.7 ms of CPU time for each batch, and could not start the next one while it waited for the disks.
+
+The main job at full size and 45,000 ops/s, on 22 of 32 vCPUs. Eight variants took turns in phases of 2 s, and
+each figure is the median of seven. The p99 of one variant's phases varied by up to a factor of 3 with compaction,
+so only the p50 separates them.
+
+| Variant | Batches a second | Operations for each core second | Write p50, ms | p99, ms |
+|---|---|---|---|---|
+| A small batch waits for the one in flight | 368 | 8,200 | 5.96 | 13.1 |
+| It starts after the interval of 2.5 ms | 388 | 8,267 | 5.64 | 11.9 |
+| The same with 1.8 ms | 529 | 8,331 | 5.44 | 11.0 |
+| The same with 1.2 ms, and three in flight | 772 | 6,914 | 4.98 | 16.5 |
+| It waits, with 1.5 ms | 466 | 7,829 | 5.44 | 11.5 |
+| A destage yields every 2 rows, not 8 | 381 | 9,004 | 5.44 | 11.5 |
+| Every thread pinned to a core | 370 | 8,273 | 5.77 | 11.3 |
+| Workers in `SCHED_IDLE` | 372 | 8,482 | 5.77 | 11.7 |
+
+A linear fit that allows for compaction leaves the second row 0.3 ms faster at no cost. The shorter intervals
+cost 4% to 15% more CPU time, and the last three rows gain nothing.
+
+Closed loops show which size is worth a second batch. Thousands of operations a second in three alternating
+fio jobs of 1 s, and the median server CPU time for each operation:
+
+| A second batch needs | One volume, QD16 | One volume, QD128 | 70/30 Zipf, 8 x QD32 |
+|---|---|---|---|
+| 256 blocks, as before | 5.7, 5.0, 5.7; 467 us | 27, 29, 26; 110 us | 64, 63, 58; 86 us |
+| 64 | 5.2, 4.8, 5.4; 468 us | 26, 31, 24; 127 us | 67, 60, 67; 88 us |
+| **32** (aafebe6) | 5.5, 5.0, 5.6; 470 us | **33, 35, 35**; 114 us | 67, 61, 65; 94 us |
+| 1 | 5.9, 5.1, 5.2; 631 us | 31, 30, 23; 131 us | 69, 57, 64; 95 us |
+| 1, with four batches and commits in flight | 5.3, 5.8, 5.8; 434 us | 28, 30, 26; 148 us | 72, 61, 61; 98 us |
+| 16, with six of at most 32 blocks | 5.3, 5.6, 5.2; 469 us | 33, 31, 28; 130 us | 69, 62, 63; 101 us |
+
+The first three rows are the same code at QD16, which shows the noise. Deeper pipelines gain nothing, because a
+node has one log write in flight and all nodes share the disk's queue. The minimum of 32 also keeps a small
+gateway on a slow network from doubling its messages.

@@ -67,8 +67,7 @@ At 8b94d42, three runs gave 1,327, 1,455 and 1,459 MiB/s beside fio's 1,835, or 
 With the pool, the parallel record gave 1,564 MiB/s, no flush of the rows 1,750, and one chunk in flight
 1,598, in one run each.
 
-A disk without this descriptor limit will gain much less; none was available. The first fault in a slab
-may wait for memory compaction, which was not measured on a fragmented machine.
+A disk without this descriptor limit will gain much less; none was available.
 
 ## Smaller and lone requests (not fixed)
 
@@ -83,8 +82,27 @@ straight to chunks was slower, 333 against 397 MiB/s. It took three times the di
 workers began to merge the small chunks. Not tried: choosing the path by the total size of a volume's
 waiting writes.
 
-## The gain did not reproduce at full size
+## At full size
 
-`bench/compare` at 17a4c59, with full-size volumes and jobs of 8 s on another VM, gave 840 MiB/s: 61% of the
-raw disk's share, and no better than before the pool. That run was not profiled. One suspect is the disk's
-[slowdown under sustained writes](space-shortage.md#the-limit-the-disk-slows-down-for-seconds), which jobs of 2 s avoid.
+`bench/compare` at 17a4c59, with jobs of 8 s on a VM whose vCPUs waited for 13% of their time, gave only 840 MiB/s.
+The guess was the disk's [slowdown under sustained writes](space-shortage.md#the-limit-the-disk-slows-down-for-seconds).
+The same command and write path on a VM with almost no steal time gave **1,686 MiB/s**, beside fio's 1,557. The disk
+wrote 2,150 to 2,540 MiB/s in every second. So neither the size nor the duration explains the first figure.
+
+## Page faults of the pool stalled every node
+
+When compaction started a burst, appends took a third longer and were hedged about 10 times a second, although
+the nodes' own append times did not change. Two guesses were wrong. Foreground reads did not reconstruct around
+false suspects: there was 1.0 node read for each chunk read. And the log cleaner was in no long iteration.
+
+Samples between two `io_uring_enter` calls showed the cause: the kernel was zeroing a new huge page. The pool had
+unmapped its idle slabs, and this VM returns free pages to its host. Since 51c138c, another thread touches a new
+slab first, and buffers come from the heap until then.
+
+| 40 s of the main job at 55,000 ops/s, 12 storage nodes | Before | After |
+|---|---|---|
+| Loop iterations of 3 ms or more | 43 | 7 |
+| Those that were mostly a page fault | 18 | 0 |
+| The longest, ms | 15.5 | 4 |
+
+The first trace had about four times the steal time of the second, so only the second row is clean evidence.

@@ -73,3 +73,7 @@ Reads after a gateway restart stayed at 17,500 a second. A journaled block takes
 disk's 130,000 allow about 16,000 such blocks. Only destaging passes that limit. On the small rig, reads ran at
 19,000 to 30,000 a second until the idle tails were destaged after 5 s, and then at 43,000 to 59,000 beside
 compaction. Destaging at once was not tried: it would compete with the opening of a failed gateway's volumes.
+
+After writes at depth 128, such reads are limited by bandwidth instead: 95 MiB/s for the clients took 1,650 to
+2,090 MiB/s from the disk. A node reads a whole append to verify its checksum, and those had about 30 KiB. Reading
+only the cell would reach the limit above, but would leave the detection of a damaged log to the gateways. It was not built.

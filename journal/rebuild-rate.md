@@ -59,7 +59,12 @@ once a second.
 never rebuilt: 620 MiB where 478 were rebuilt. It now reads the workers' `repaired_bytes` counter. The
 figures under "Problem" have that error, and the others do not.
 
-## The gain did not reproduce at full size
+## Idle reclamation took half of the disk
 
-`bench/faults` at b9837c6 rebuilt 84 MiB/s, which is 37% of the limit. That rebuild directly follows the
-load, so it probably shares the workers with compaction. The run was not profiled.
+At full size, `bench/faults` rebuilt only 84 MiB/s, in two runs. Its counters showed about 13 compactions running
+throughout, and 600 MiB/s of writes where the repair made 100. Five seconds after the last write, a shard
+[reclaims thoroughly](compaction-policy.md#decision), which copies chunks that are up to 97% live.
+
+Since 503770d that waits while the shard has repair jobs, unless less than 2% of the space is free. Reclamation that
+the free space calls for continues. The next three runs rebuilt **226, 263 and 248 MiB/s**, with the disk reading
+about 2,000 MiB/s or more. The cost is that the last garbage of an idle cluster returns only after the rebuild.

@@ -11,9 +11,9 @@ namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-// Hundreds of TLS handshakes in one loop iteration would delay a leader's heartbeats beyond the
-// election timeout. A lower limit starves the accept queue of a server whose iterations are long.
-constexpr uint64_t kAcceptsPerLoopIteration = 16;
+// All nodes connect to a new leader at once. Their TLS handshakes, in one loop iteration, would
+// delay its heartbeats beyond the election timeout.
+constexpr uint64_t kAcceptsPerLoopIteration = 4;
 
 const Counter kConnectionsRejected("rpc_connections_rejected");
 

@@ -221,13 +221,13 @@ The same experiment with 925 nodes and a killed leader. Each cell has two runs, 
 So the collapse needs more overload than it did, but it remains. With 4% of a core, the handshakes
 alone outlast their timeout of 4 s. The runs with 17 loops still had four or five elections.
 
-Not tried: no storage nodes in the view of most commands, views that stay valid across terms, TLS session
+Not tried at that time: no storage nodes in the view of most commands, views that stay valid across terms, TLS session
 resumption, and a cluster group that does not return to its preferred leader.
 
 ## 1,950 nodes on 111 machines
 
-This tested 0544b59 on 2027-01-08, in 28 core-hours. **The elections no longer repeat, but the overload
-remains.** [docs/scale.md](../docs/scale.md#the-cluster-group-is-the-limit) has the results and their limits.
+This tested 0544b59 on 2027-01-08, in 28 core-hours. **The elections no longer repeated, but the overload
+remained.** [cluster-failover.md](cluster-failover.md) has its fix, and compares this run with four later ones.
 
 Of the one-core machines, 57 ran 30 storage nodes of 240 MiB, 20 ran three gateways, 7 ran one member of the
 cluster group, 17 ran nine other metadata nodes, 2 ran ten workers, and 8 ran only clients.

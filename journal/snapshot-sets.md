@@ -38,7 +38,8 @@ All figures are from `bench/midnight`.
   pauses as before. Recording a set in constant time, and applying it to each volume at its next
   commit, would remove that, but touches every command that reads snapshot versions.
 - **Deletion** needs no atomicity, so it takes 512 volumes in an entry. It raised the p99 1.1, 1.5 and
-  2.1 times. The last run misses the target of 2, and had the lowest usual p99. The cause was not found.
+  2.1 times. The last run misses the target of 2, and had the lowest usual p99. [many-shards.md](many-shards.md#deleting-a-snapshot-of-all-volumes)
+  has the cause, and the present size of an entry.
 - **Creating and attaching** 10,000 volumes under load took 0.26 s in entries of 2,048 and 0.52 to
   0.59 s in entries of 512. The p99 rose 1.3 times, and 1.4 to 1.6 times: no gain was measurable at a
   usual p99 of 16 to 29 ms. The smaller entries stay, as a bound on the pause of a quieter cluster.

@@ -12,6 +12,23 @@ namespace {
 constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRetryDelay = 500ms;
 
+// Returns the name of the kind of `job`, and the map that it edits.
+std::pair<std::string_view, uint64_t> get_kind_and_map(const proto::Job& job) {
+  switch (job.kind_case()) {
+    case proto::Job::kCompaction:
+      return {"compaction", job.compaction().map()};
+    case proto::Job::kDestage:
+      return {"destage", job.destage().map()};
+    case proto::Job::kFlatten:
+      return {"flatten", job.flatten().map()};
+    case proto::Job::kRepair:
+      return {"repair", job.repair().map()};
+    case proto::Job::KIND_NOT_SET:
+      break;
+  }
+  return {"unknown", 0};
+}
+
 }  // namespace
 
 Task<> JobPoller::run() {
@@ -75,8 +92,9 @@ Task<> JobPoller::run_job(proto::Job job) {
                                has_error(status, ErrorCode::kNotFound) ||
                                has_error(status, ErrorCode::kFenced);
     if (!is_superseded) {
-      log_warning("job failed: shard={} job={}: {}", session_.get_shard(), job.id(),
-                  status.error());
+      const auto [kind, map] = get_kind_and_map(job);
+      log_warning("job failed: shard={} job={} kind={} map={}: {}", session_.get_shard(), job.id(),
+                  kind, map, status.error());
     }
     failed_jobs_.push_back(job.id());
   }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/log.h"
+#include "base/scope_exit.h"
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
 #include "support/fake_cluster.h"
@@ -79,6 +81,16 @@ TEST_F(WorkerTest, ReportsAFailedJobOnce) {
   EXPECT_THAT(last_poll.failed_jobs(), testing::ElementsAre(7));
   EXPECT_TRUE(last_poll.running_jobs().empty());
   EXPECT_TRUE(cluster.simulator.run_until([&] { return last_poll.failed_jobs().empty(); }));
+}
+
+TEST_F(WorkerTest, LogsTheKindAndMapOfAFailedJob) {
+  std::vector<std::string> messages;
+  set_log_sink([&](LogLevel, std::string_view message) { messages.emplace_back(message); });
+  const ScopeExit restore_sink([] { set_log_sink({}); });
+  next_job.emplace().set_id(7);
+  next_job->mutable_repair()->set_map(5);
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return !last_poll.failed_jobs().empty(); }));
+  EXPECT_THAT(messages, testing::Contains(testing::HasSubstr("job=7 kind=repair map=5: ")));
 }
 
 TEST_F(WorkerTest, RejectsInvalidOptions) {

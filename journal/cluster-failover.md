@@ -107,12 +107,71 @@ same node. Writes matter more than 2.5 s of a burst, and E alone keeps the queue
 | Views that cross terms, or one serialized view | After B, views and the registry were 58 ms of the same 3 s, instead of 229. |
 | No return to the preferred leader | The return now marks no node down, and a burst during it took at most 2.6 s. |
 
-## Unexplained
+## Three anomalies of the run with 60 shards
 
-All of these are from the run with 60 shards.
+The evidence is that run's logs, latency timelines and CPU samples. Three gateways lost power at about 05:18:19, and
+the first partition began at about 05:18:42.
 
-- The first partition delayed writes by up to 5.2 s, while repairs of the previous fault were running.
-- Shards closed 204 silent sessions of workers within 20 s of `add-shards`, and 6 during the faults.
-- 145 jobs failed during and after the faults, mostly on unreachable fragments. Ten workers shared each core, and
-  those machines had almost no idle time. Ten of the jobs also reported lost fragments. I suspect objects that were
-  deleted while the job ran, but did not trace them. `caldera check` found none missing, and every block was right.
+### Ten jobs reported lost fragments
+
+**Established from the code.** A job does not pin its input. If its claim times out after 5 s without a poll, or a
+gateway reopens the map, or the map is dropped, the job continues while its input becomes garbage and is deleted.
+That satisfies I6. `StripeReader` lists every `NOT_FOUND` as lost, and the worker logs the error without checking
+whether the object is still referenced. The false report ends in that log. NBD reads and exports reload the map, and
+fail only if no edit came between two attempts (`MapView::prepare_retry`). `check` lists the references again before it
+counts a missing fragment, and a failed job marks no fragment as missing.
+
+**Established by reproduction.** A local cluster had one shard, one gateway and two workers. I wrote to 300 volumes,
+killed the gateway, and paused one worker with SIGSTOP for 8 s when it began to destage. In three rounds, 5, 6 and 8
+destage jobs failed with lines such as `lost_fragments=[8,9,10] unreachable_fragments=[0,1,2,3,4,5,6,7]`, and with up
+to 6 lost fragments. All 900 volumes then read correctly, and `check --deep` was clean.
+
+**Established from the logs.**
+
+| Jobs | Writer of the object | Lost fragments | Context |
+|---|---|---|---|
+| 7 | A gateway that lost power | Only 9 or 10 in four jobs, then 3, 6 and 6 fragments | 16 to 32 s after the shards closed those gateways' sessions, which made the tails of their 2,100 volumes due for destage jobs |
+| 2 | A running gateway, in shards 4 and 5 | Only fragment 10 | The first job of each shard, after it closed a session of a gateway that lost power |
+| 1 | A session that opened long after the start | 8, and none unreachable | 4 s after the shard logged `dropping unused maps` |
+
+The first nine ran on workers 1, 3 and 5. Exactly these three also lost sessions in that minute, so they were
+silent towards some shards for 10 s, twice the claim timeout.
+
+**Inferred.** The nine were destages that another worker or a gateway had completed first. Fragments 9 and 10 are read
+last, so they were requested after the deletion. The tenth read a deleted volume of a history checker. It failed 3 s
+after `check` had ended, so `check` says nothing about it. Nothing indicates a violation of I6, but the logs cannot prove
+that for each object: they recorded neither deletions nor the kind and map of a job. `job failed` now has the last two.
+
+The other 135 failed jobs had only unreachable fragments, and 51 of all 145 failed after the faults had ended. I infer
+timeouts from overload, with ten workers on each core.
+
+### The first partition delayed writes by 5.2 s
+
+**Established.** The rack held the leaders of three shards. Apart from the restarted gateways, only those of two of
+these shards waited for more than 2.2 s.
+
+| Shard | New leader after the partition began | Longest write of its gateway |
+|---|---|---|
+| 45 | About 1.1 s | 1.4 s |
+| 30 | About 1.5 s, and another at 5.8 s | 2.1 s, then 3.9 s |
+| 28 | About 3.3 s, in the next term | 5.2 s, ending about 2 s after the election |
+
+The first successor in shard 30 also lost the leadership of shard 12, which had no replica on the partitioned leaders'
+machine. Shards 28 and 30 had their six remaining replicas on the same six machines. The four of those that I examined
+stayed at about 70% busy throughout the load, with or without faults. That figure excludes steal time. Several other gateways had
+writes of 1 to 2.2 s in the 10 s before the partition. My earlier guess of running repairs has no support: `status`
+showed no chunk to repair 7 s before the partition, or 3 s after it began.
+
+**Inferred.** The 70% was all the CPU that those machines got, so votes, heartbeats and reconnections queued behind
+other work. The logs do not record election rounds, and do not show how shard 28 spent the 3.3 s or the 2 s.
+
+### 204 sessions of workers were closed after `add-shards`
+
+**Established.** No worker used these sessions. All were closed 11.0 to 11.7 s after their shard's election, with a
+timeout of 10.5 s. No worker logged a closed session then, as they did for all 6 real timeouts during the faults.
+A session's identifier is its log index, and in the new shards whose objects appear in the logs, the load's gateway
+had 47 plus twice the number of closed sessions. So each cost two log entries, to open and close it, and no renewal raised its watermark.
+`OpenSession` is not idempotent, and `GroupClient` repeats it after a timeout of 1 s or a connection error.
+
+**Inferred.** These were first attempts whose responses came too late, while ten workers on each core connected to
+57 new shards at once. An unused session owns no object and no claim, so I changed nothing.

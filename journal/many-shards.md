@@ -102,6 +102,7 @@ did not recur. Overload is their likely cause, to which the needless destages th
 **The count of orphans was wrong.** With slower pushes it rose from 0.39 to 1.4 million, which showed that it includes any
 garbage that a sweep finds before the push arrives. A new counter found that 1.23 of 1.44 million were pushed later, and
 the script now subtracts those (b97812d). The 1,060,228 orphans in [many-nodes.md](many-nodes.md#making-a-million-orphans) are an upper bound.
+With the new count, 275 nodes reached 1,012,594 in 22 flaps. The full run on 1,000 nodes was not repeated.
 
 ## Memory
 

@@ -10,7 +10,7 @@ std::vector<StripeRequest> split_chunk(ShardId shard, const Chunk& chunk) {
   const uint32_t row_count = get_row_count(chunk.block_count);
   std::vector<StripeRequest> requests;
   for (uint32_t row = 0; row < row_count; row += kMaxRowsPerRead) {
-    requests.push_back({.shard = shard, .chunk = &chunk, .priority = ReadPriority::kBackground});
+    requests.push_back({.shard = shard, .chunk = &chunk, .priority = ReadPriority::kRepair});
     requests.back().add_range(row * kRowSize,
                               std::min(kMaxRowsPerRead, row_count - row) * kRowSize);
   }

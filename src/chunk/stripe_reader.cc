@@ -33,7 +33,8 @@ proto::ReadRequest make_read_message(const StripeRequest& request, uint32_t inde
   proto::ReadRequest message;
   append_record(*message.mutable_fragment(), request.get_fragment_id(index));
   message.set_ranges(request.ranges.data(), request.ranges.size() * sizeof(ByteRange));
-  message.set_is_background(request.priority == ReadPriority::kBackground);
+  message.set_is_background(request.priority != ReadPriority::kForeground);
+  message.set_is_repair(request.priority == ReadPriority::kRepair);
   return message;
 }
 
@@ -128,6 +129,9 @@ Task<StripeData> StripeReader::read_all(const StripeRequest& request) {
 }
 
 StripeReader::HedgePolicy& StripeReader::get_policy(const StripeRequest& request) {
+  if (request.priority == ReadPriority::kRepair) {
+    return repair_;
+  }
   return request.priority == ReadPriority::kForeground ? foreground_ : background_;
 }
 

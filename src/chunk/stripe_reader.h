@@ -9,7 +9,7 @@
 
 namespace caldera {
 
-enum class ReadPriority { kForeground, kBackground };
+enum class ReadPriority { kForeground, kBackground, kRepair };
 
 // The same byte ranges of every fragment of a chunk or a segment.
 struct StripeRequest {
@@ -73,6 +73,7 @@ class StripeReader {
   NodeSelector& nodes_;
   HedgePolicy foreground_{LatencyEstimator(10ms), HedgeBudget(0.02, 256)};
   HedgePolicy background_{LatencyEstimator(200ms), HedgeBudget(0.02, 64)};
+  HedgePolicy repair_ = background_;        // Its reads have their own queue in each node.
   HashSet<FragmentId> reported_fragments_;  // Those whose report is in flight.
   TaskScope reports_;
 };

@@ -13,6 +13,7 @@ enum class IoPriority {
   kLargeWrite,  // A client waits for it, but it must not delay small requests. It never pauses.
   kDestage,     // Clients wait for it once a write buffer is full.
   kBackground,
+  kRepair,  // Frees no space, so it keeps its pauses when space is short.
 };
 
 // Keeps the disk's queue short while there is foreground I/O. Each lower priority then has a small
@@ -25,6 +26,7 @@ class IoPacer {
         contended_cost_factor_(window_bytes / contended_window_bytes),
         queues_{{{Semaphore(window_bytes), 0},
                  {Semaphore(window_bytes), kDestagePauseFactor},
+                 {Semaphore(window_bytes), kBackgroundPauseFactor},
                  {Semaphore(window_bytes), kBackgroundPauseFactor}}} {}
 
   void record_foreground_io() { last_foreground_time_ = get_time(); }
@@ -65,7 +67,8 @@ class IoPacer {
               : 0;
       queue.pause_end_time =
           std::max(queue.pause_end_time, get_time()) +
-          compute_pause((1 - backlog) * queue.pause_factor, size, get_time() - start_time);
+          compute_pause((1 - backlog) * queue.pause_factor * get_pause_weight(priority), size,
+                        get_time() - start_time);
     }
     co_return result;
   }
@@ -85,7 +88,10 @@ class IoPacer {
   static constexpr Duration kUrgentDestageDelay = 100ms;
   static constexpr Duration kMaxPause = 20ms;
 
-  double get_pause_weight() const {
+  double get_pause_weight(IoPriority priority) const {
+    if (priority == IoPriority::kRepair) {
+      return 1;
+    }
     const double free_fraction = std::min(disk_free_fraction_, cluster_free_fraction_);
     return std::clamp(
         (free_fraction - kUrgentFreeFraction) / (kAmpleFreeFraction - kUrgentFreeFraction), 0.0,
@@ -97,14 +103,12 @@ class IoPacer {
     const double window_share =
         std::min(static_cast<double>(size) / static_cast<double>(contended_window_bytes_), 1.0);
     return std::chrono::duration_cast<Duration>(
-        std::min<std::chrono::duration<double>>(transfer_time * factor * get_pause_weight(),
-                                                kMaxPause) *
-        window_share);
+        std::min<std::chrono::duration<double>>(transfer_time * factor, kMaxPause) * window_share);
   }
 
   uint64_t contended_window_bytes_;
   uint64_t contended_cost_factor_;
-  std::array<Queue, 3> queues_;  // For the priorities after kForeground.
+  std::array<Queue, 4> queues_;  // For the priorities after kForeground.
   double disk_free_fraction_ = 1;
   double cluster_free_fraction_ = 1;
   Instant last_foreground_time_ = Instant::min();

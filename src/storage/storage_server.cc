@@ -37,6 +37,13 @@ Result<std::vector<T>> parse_request_records(std::string_view bytes) {
   return records;
 }
 
+IoPriority get_read_priority(const proto::ReadRequest& request) {
+  if (request.is_repair()) {
+    return IoPriority::kRepair;
+  }
+  return request.is_background() ? IoPriority::kBackground : IoPriority::kForeground;
+}
+
 Result<Semaphore::Permit> admit_read(Semaphore& read_bytes, std::span<const ByteRange> ranges) {
   uint64_t total_length = 0;
   for (const ByteRange& range : ranges) {
@@ -93,8 +100,7 @@ StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
   CO_RETURN_IF_ERROR(check_node(request.body.node()));
   CO_ASSIGN_OR_RETURN(const FragmentId id, parse_fragment_id(request.body.fragment()));
   CO_ASSIGN_OR_RETURN(const auto ranges, parse_request_records<ByteRange>(request.body.ranges()));
-  const IoPriority priority =
-      request.body.is_background() ? IoPriority::kBackground : IoPriority::kForeground;
+  const IoPriority priority = get_read_priority(request.body);
   Semaphore& read_bytes =
       priority == IoPriority::kForeground ? foreground_read_bytes_ : background_read_bytes_;
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, admit_read(read_bytes, ranges));

@@ -61,6 +61,12 @@ TEST_F(IoPacerTest, DoesNotPauseOnAFullDisk) {
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), kTransferCount);
 }
 
+TEST_F(IoPacerTest, PausesRepairsOnAFullDiskOnlyBesideForegroundIo) {
+  pacer.record_free_space(0.01);
+  EXPECT_EQ(count_transfer_times(IoPriority::kRepair, false), 1);
+  EXPECT_EQ(count_transfer_times(IoPriority::kRepair, true), 1 + 12 * (kTransferCount - 1));
+}
+
 TEST_F(IoPacerTest, DoesNotPauseOnAnEmptyDiskOfAFullCluster) {
   pacer.record_cluster_free_space(0.01);
   pacer.record_free_space(1);

@@ -150,3 +150,19 @@ fall from 64 and 17 us comes from the gateway's larger batches.
 - A checkpoint serializes each map's whole tail in one loop iteration.
 - A read error during recovery stops the node, even if it lies past the end of the log or beside the
   superblocks. Taking it for the end of the log could drop durable records.
+
+## What the floor means for closed loops
+
+A job with N writes in flight completes N for each latency. On a quiet host, one volume had a p50 of 1.78, 2.21 and
+3.36 ms at depths 1, 16 and 128, and 8 volumes at depth 32 had 4.29 ms.
+
+| Target | Mean write latency that it needs | Writes in flight |
+|---|---|---|
+| One volume, 10,000 a second | 1.6 ms | 16 |
+| One volume, 60,000 a second | 2.1 ms | 128 |
+| 30 times Ceph's 3,100 uniform writes | 2.8 ms | 256 |
+| 40 times Ceph's 3,500 operations, 70% of them writes | Under 2.6 ms | Under 256 |
+
+The floor for one write of 512 bytes is 1.2 to 1.7 ms on such hosts. That leaves about 1 ms to receive, code, encrypt,
+send and store up to 1 MiB, where the disk alone needs 0.7 ms. [Deeper pipelines](batch-pacing.md#a-second-batch-of-32-blocks)
+and [polling](#attempts-at-the-latency-all-rejected) did not get there.

@@ -75,6 +75,9 @@ about 50,000 ops/s. No write waited for buffer space. So the "stall after the pr
 open loop above that rate. It follows 38 GiB of writes, and recurs under a sustained 800 MB/s. The host's
 write-back is the suspect, which cannot be verified from inside the VM.
 
+One stall of 250 ms had a cause inside the VM. In that second the disk wrote 1,021 MiB and Caldera 590 MB, and the
+probe waited for 55 ms. Any other writer on the shared disk stalls all nodes.
+
 ## Under faults
 
 15 nodes, filled at 95,000 ops/s, then 40,000 in phases of 10 s. That is about half of the peak, not the
@@ -98,3 +101,20 @@ run 2, on a busy host. A run without 969aa87, at 35,000 ops/s, missed with 25 to
 | Pauses of 10 and 40 times a transfer, not 3 and 11, at 20,000 ops/s | Write p99 of 12.2, 10.7 and 11.1 ms against 16.8, 12.6 and 11.0, while space recovered. Relocation fell to 40%. |
 | A background window of 512 KiB when space is critical | 68,900 against 68,200 ops/s |
 | Five times the hedge delay of background reads | 68,200 against 67,100 ops/s |
+
+## Repairs lost their pauses too
+
+At 70,000 ops/s with three of 15 nodes down, latency was level for 7 s, and then rose in two of three runs. By then the
+12 remaining disks were short of space, so the pauses of background I/O had shrunk. That is meant for compaction, but
+repairs shared its queue. They ran at up to 234 MB/s, and the disk read up to 963 MiB/s.
+
+Fewer concurrent repairs were rejected on paper, because a third of these chunks have only 8 fragments left. Since
+d457545, repair reads have their own queue, whose pauses do not depend on the free space.
+
+| | Three runs before | One run after |
+|---|---|---|
+| No fault: read p99, ms | 5.7, 5.6, 11.9 | 9.6 |
+| Three nodes down: read p99, ms | 9.7, **45**, **252** | 11.0 |
+| Longest write of that phase, ms | 68, 157, 403 | 60 |
+
+The price is that such a cluster repairs at about 60 MB/s while it is under this load.

@@ -41,6 +41,8 @@ Task<Status> merge_runs(management::Context context, std::string volume) {
   CO_ASSIGN_OR_RETURN(const auto root,
                       co_await call_shard(context, shard, methods::kLoadMap, request));
   CO_ASSIGN_OR_RETURN(const auto session, co_await Session::open(context.cluster, shard, "driver"));
+  context.cluster.track_storage_nodes();
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
   ObjectIo io(context.cluster);
   for (const uint64_t range_index : root.range_indexes()) {
     proto::CompactionJob job;

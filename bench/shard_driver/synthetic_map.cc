@@ -219,6 +219,8 @@ Task<Status> fill_volumes(management::Context context, std::vector<std::string> 
                       co_await management::attach_volumes(context, volumes, {}));
   CO_ASSIGN_OR_RETURN(const auto session,
                       co_await Session::open(context.cluster, targets.front().shard, "driver"));
+  context.cluster.track_storage_nodes();
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
   ObjectIo io(context.cluster);
   Semaphore slots(kConcurrentVolumeCount);
   std::vector<Task<Status>> tasks;

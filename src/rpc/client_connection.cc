@@ -104,6 +104,8 @@ Task<> ClientConnection::connect_and_read(Network& network) {
   }
   kConnectionsOpened.add();
   stream_ = *std::move(stream);
+  // A heartbeat that is retransmitted after a partition would make an exited node count as up.
+  stream_->enable_abortive_close();
   response_timer_.cancel();
   TaskScope writer;
   writer.spawn(write_queued_requests());

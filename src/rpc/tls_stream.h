@@ -24,6 +24,7 @@ class TlsStream final : public Stream {
   void write(Buffer buffer) override;
   size_t get_queued_bytes() const override;
   bool is_output_acknowledged() const override { return transport_->is_output_acknowledged(); }
+  void enable_abortive_close() override { transport_->enable_abortive_close(); }
   Task<> wait_writable(size_t queued_bytes_limit) override;
   Task<> end_output() override;
   Task<Result<DetachedStream>> detach() override;

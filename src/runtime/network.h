@@ -54,6 +54,9 @@ class Stream {
   // Whether the peer's host has acknowledged all sent bytes. Its process need not have read them.
   virtual bool is_output_acknowledged() const = 0;
 
+  // Asks the host not to retransmit output once the stream is destroyed or its process has exited.
+  virtual void enable_abortive_close() {}
+
   // Resumes when at most `queued_bytes_limit` bytes are queued, or the stream has failed.
   virtual Task<> wait_writable(size_t queued_bytes_limit) = 0;
 

@@ -245,6 +245,11 @@ bool SocketStream::is_output_acknowledged() const {
   return ::ioctl(socket_->get_value(), SIOCOUTQ, &byte_count) == 0 && byte_count == 0;
 }
 
+void SocketStream::enable_abortive_close() {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(socket_->get_value(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
+
 Task<> SocketStream::wait_writable(size_t queued_bytes_limit) {
   return output_->wait_writable(queued_bytes_limit);
 }

@@ -87,6 +87,14 @@ TEST_F(SocketTest, HostAcknowledgesOutputBeforeAcceptUntilItsBufferIsFull) {
   EXPECT_FALSE(client->is_output_acknowledged());
 }
 
+TEST_F(SocketTest, AbortiveCloseResetsTheConnection) {
+  auto [client, server] = connect_pair();
+  client->enable_abortive_close();
+  client.reset();
+  EXPECT_EQ(loop->run(read_text(*server, 1)).error().message,
+            std::generic_category().message(ECONNRESET));
+}
+
 TEST_F(SocketTest, ReleasesAddressOnListenerDestruction) {
   const Address address = listener->get_address();
   EXPECT_FALSE(network.listen(address));

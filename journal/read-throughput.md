@@ -13,7 +13,7 @@ bench/compare --systems caldera raw-disk --jobs read-4k-qd1 read-4k read-1m --du
 | Their p99, ms | 583, 442, 566 | 52, 59, 49 | 505 |
 | 4 KiB reads, 8 x QD32, thousands a second | 98, 84, 86 | 75, 79, 100 | 117, 107, 130 |
 
-## 1 MiB reads: met
+## 1 MiB reads
 
 They had reached 934 and 1,486 MiB/s in two runs. The suspects were hedged reads and an uneven spread of
 volumes over threads. But counters showed 17 to 19 disk reads for each MiB, where 6.6 suffice. The previous

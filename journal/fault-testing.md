@@ -182,7 +182,7 @@ disk. Such a choice is now drawn again.
 SIGTERM joined the soak's transient faults at the same time. That lowered the share of each other one
 from 1/5 to 1/6, so a soak of equal length has fewer kills, pauses and partitions than before.
 
-## Final check
+## The check at 0544b59
 
 It followed the shared commit pipeline, hedged metadata calls, earlier journal hedges and the new space
 throttling, and was run by someone who wrote none of them. 0544b59 adds only the protection of the
@@ -238,6 +238,72 @@ Which record covers which promise of the README and `docs/`:
 | Unsynced and torn writes, clock rates and jumps | None | The simulation only |
 | `EIO` and no other data after the loss of 4 disks | None | `test_node_failures.py` |
 | A guest only pauses during failover, migration or a rolling restart | None | `test_virtual_machine.py`, `test_operations.py` |
+
+## The check at d457545: a heartbeat after the exit
+
+**The soak with seed 51021 failed** after 21 minutes, in round 17: `node remove` answered "is running"
+4.8 s after the node had exited. The 16 earlier rounds passed, with 774,874 successful requests and 561
+snapshots. The history of round 17 was not checked.
+
+A connection that is closed during a partition stays in FIN-WAIT-1, and the kernel retransmits its
+heartbeat about 13 s later, even after the process has exited. For the soak, this cause is inferred from
+the timing. It was then reproduced, also at 0544b59. Once it also registered 4 removed workers again.
+b9cd8cf closes RPC client connections with a reset (`SO_LINGER` 0). Side by side, `node remove` refused 6
+of 8 partitioned nodes before that commit, and 0 of 8 with it.
+
+The other checks at d457545 passed:
+
+| Check | Extent |
+|---|---|
+| Simulation | Seeds 340001 to 360000 |
+| 25 machines | 1,241,029 requests and 700 snapshots. A second run has no verdict, because its machines were released too early. |
+| A local cluster of 150 storage nodes | 233,523 successful requests. Unlike the soak and the simulation, it is large enough to enable keep-alives and scaled heartbeats. |
+
+A review by a model judged the changed test `ReportsALostFragmentWhoseCommitArrivesAfterTheSecondPass`
+as strict as before.
+
+## The check at b9cd8cf
+
+A reset discards unacknowledged output, so the RPC callers were reviewed, by a model that did not write the
+commit. None relies on a graceful close. Calls wait for their replies, including the closing of sessions
+at an exit. The only notifications are keep-alives and Raft messages, and both may be lost. A metadata node
+that gets SIGTERM waits, up to a timeout, until it is no longer the leader, so its `timeout_now` has
+arrived before it exits. NBD connections do not use the option. The simulated network ignores it, so only
+real processes test it.
+
+| Check | Faults | Successful requests | Snapshots | Forced attaches | Violations |
+|---|---|---|---|---|---|
+| 25 machines | 10 fixed | 1,048,345 | 582 | 165 | 0 |
+| 25 machines | 9 restarts with SIGTERM, 5 of them under 2% packet loss | 411,012 | 268 | 79 | 0 |
+| A local cluster of 150 storage nodes | 6 crashes and 6 pauses of the cluster leader and 6 other nodes | 236,121 | 163 | 43 | 0 |
+
+The simulation passed seeds 360001 to 380000, and reached CI's required counters and
+`commit.partly_out_of_order`.
+
+The machines and the load were as at 0544b59. The machines of one power loss failed in turn, within 1.5 s.
+The stalls are single observations, and the checker reports none below 0.5 s.
+
+| Fault | Duration | Longest stall |
+|---|---|---|
+| A gateway and 3 storage machines lose power, twice | 9 s and 7 s | 9.6 s and 8.1 s |
+| 3 metadata machines lose power, which lead the cluster group and 2 shards | 11 s | 0.8 s |
+| All 24 servers lose power | 7 s | 12.0 s |
+| 4 storage machines are partitioned, which leaves 10 | 12 s | 12.3 to 12.6 s on all 12 volumes, as P5 requires |
+| A gateway and 3 metadata machines are partitioned from the other servers | 12 s | 13.4 s |
+| A rack of 3 storage and 2 metadata machines is partitioned | 12 s | 1.1 s |
+| 3 metadata machines, which lead 4 of the 5 groups, receive but cannot send | 12 s | 1.0 s |
+| A gateway and 3 storage machines are paused | 12 s | 12.9 s |
+| One storage disk is limited to 10 IOPS and 1 MiB/s | 20 to 33 s | 1.5 s |
+| A metadata leader gets SIGTERM, 3 times | 3 s | None |
+| The same under 2% packet loss, twice | 3 s | 1.1 s |
+| A gateway gets SIGTERM, without and with packet loss | 3 s | 3.5 s and 4.8 s |
+
+Stalls of up to 1.2 s also began between faults, and one of 2.2 s under packet loss alone. Their cause was
+not determined.
+
+Two repair jobs logged 4 `lost_fragments`, 1.5 s after the partition of 4 storage machines had ended. Their
+chunks had probably just been replaced and deleted, but deletions are not logged, so this is inferred. The
+history check, the read-back and `check --deep` passed afterwards.
 
 ## Not covered
 

@@ -273,6 +273,7 @@ real processes test it.
 
 | Check | Faults | Successful requests | Snapshots | Forced attaches | Violations |
 |---|---|---|---|---|---|
+| The soak of 30 minutes, with the seed that had failed | 24 rounds | 1,146,586 | 860 | 438 | 0 |
 | 25 machines | 10 fixed | 1,048,345 | 582 | 165 | 0 |
 | 25 machines | 9 restarts with SIGTERM, 5 of them under 2% packet loss | 411,012 | 268 | 79 | 0 |
 | A local cluster of 150 storage nodes | 6 crashes and 6 pauses of the cluster leader and 6 other nodes | 236,121 | 163 | 43 | 0 |

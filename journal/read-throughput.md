@@ -33,7 +33,10 @@ the three runs reach 84 to 105%.
 A large read also reconstructed each avoided fragment from 8 further reads, although it was reading most
 of the same rows anyway. Since 41596e7, a whole chunk with two missing fragments takes 8 reads, not 22.
 
-## 4 KiB reads: missed, at 64 to 77% of the raw disk
+The last full comparison, on a busy host, missed the target: 1,815 MiB/s against fio's 2,439. That run was not
+profiled. Three later runs on another VM gave 2,051, 2,041 and 1,995 against 1,104, 1,280 and 1,176.
+
+## 4 KiB reads: missed, at 55 to 77% of the raw disk
 
 There are two limits at nearly the same rate.
 

@@ -19,7 +19,9 @@ Task<Result<Buffer>> SimulatedDisk::read(uint64_t offset, uint32_t length) {
   ++counters_.read_count;
   counters_.read_bytes += length;
   CO_RETURN_IF_ERROR(co_await run_operation([] { return Status(); }));
-  if (are_reads_failing_ || offset > image_.size || length > image_.size - offset) {
+  if (are_reads_failing_ || offset > image_.size || length > image_.size - offset ||
+      image_.unreadable_sectors.lower_bound(offset) !=
+          image_.unreadable_sectors.lower_bound(offset + length)) {
     co_return make_error(ErrorCode::kIo, "read failed: offset={} length={} disk_size={}", offset,
                          length, image_.size);
   }
@@ -113,6 +115,10 @@ void SimulatedDisk::corrupt_random_byte() {
   }
 }
 
+void SimulatedDisk::make_sector_unreadable(uint64_t offset) {
+  image_.unreadable_sectors.insert(round_down(offset, options_.sector_size));
+}
+
 Buffer SimulatedDisk::read_directly(uint64_t offset, size_t length) const {
   Buffer result = Buffer::allocate(length);
   for (MutableByteSpan output = result.get_bytes(); !output.empty();) {
@@ -169,6 +175,8 @@ void SimulatedDisk::apply_write(const PendingWrite& write, Durability durability
       set_page(page_index, buffer.get_bytes().subspan(offset, kPageSize));
     }
   }
+  std::set<uint64_t>& sectors = image_.unreadable_sectors;
+  sectors.erase(sectors.lower_bound(write.offset), sectors.lower_bound(page_index * kPageSize));
 }
 
 Buffer SimulatedDisk::get_page(uint64_t page_index) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/hash_map.h"
@@ -25,7 +26,8 @@ class SimulatedDisk final : public Disk {
   // The content of a disk. Copies share their pages, which are immutable.
   struct Image {
     uint64_t size = 0;
-    HashMap<uint64_t, Buffer> pages;  // By page index. An absent page holds zeros.
+    HashMap<uint64_t, Buffer> pages;        // By page index. An absent page holds zeros.
+    std::set<uint64_t> unreadable_sectors;  // Their offsets.
   };
 
   struct Counters {
@@ -65,6 +67,10 @@ class SimulatedDisk final : public Disk {
 
   // Corrupts a byte in a random nonzero page. Does nothing if there is none.
   void corrupt_random_byte();
+
+  // Makes every read of the sector that contains `offset` fail with kIo, until a write replaces it,
+  // as a drive remaps a sector. The state is part of the Image.
+  void make_sector_unreadable(uint64_t offset);
 
   // Accesses the content at once, with any alignment. The write is durable.
   Buffer read_directly(uint64_t offset, size_t length) const;

@@ -1,1 +1,1 @@
-add_caldera_module(management caldera_blockmap caldera_nbd)
+add_caldera_module(management caldera_blockmap caldera_nbd caldera_raft)

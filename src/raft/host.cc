@@ -34,11 +34,12 @@ class SharedLogHost final : public Host {
       return transport_.handle_checkpoint_piece(std::move(piece));
     });
     server.handle(kWatchPeer, [](proto::Empty) { return Transport::handle_watch(); });
+    server.handle(kGetHostReport, [this](proto::Empty) { return make_report(); });
   }
 
   Result<std::unique_ptr<Group>> open_group(GroupId id, StateMachine& state_machine,
                                             std::vector<Address> initial_members) override {
-    if (transport_.has_client(id)) {
+    if (transport_.get_clients().contains(id)) {
       return make_error(ErrorCode::kAlreadyExists, "Raft group {} is already open", id);
     }
     ASSIGN_OR_RETURN(const std::vector<std::string> members, format_members(initial_members));
@@ -61,6 +62,15 @@ class SharedLogHost final : public Host {
   Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
 
  private:
+  Task<Result<proto::HostReport>> make_report() const {
+    proto::HostReport report;
+    report.set_address(context_.address);
+    for (const auto& [id, client] : transport_.get_clients()) {
+      *report.add_replicas() = client->make_report();
+    }
+    co_return report;
+  }
+
   std::unique_ptr<Store> store_;
   Transport transport_;
   HostContext context_;

@@ -58,6 +58,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void receive_message(const Envelope& envelope) override;
   Task<Status> receive_checkpoint_piece(proto::CheckpointPiece piece) override;
   void report_unreachable(const std::string& address) override;
+  proto::ReplicaReport make_report() const override;
 
   void process_output();
   void apply_entries();

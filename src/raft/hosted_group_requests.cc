@@ -118,4 +118,18 @@ GroupStatus HostedGroup::get_status() const {
   return status;
 }
 
+proto::ReplicaReport HostedGroup::make_report() const {
+  const ReplicaState& state = replica_.get_state();
+  proto::ReplicaReport report;
+  report.set_group(id_);
+  *report.mutable_hard_state() = state.hard_state;
+  report.set_last_index(state.log.get_last_index());
+  report.set_last_term(state.log.get_last_term());
+  report.set_commit_index(state.commit_index);
+  report.set_is_recovering(state.is_recovering);
+  report.set_leader_address(replica_.get_leader_address());
+  *report.mutable_configuration() = state.log.get_configuration();
+  return report;
+}
+
 }  // namespace caldera::raft

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "raft/raft.pb.h"
+#include "raft/replica_report.pb.h"
 #include "rpc/method.h"
 
 namespace caldera::raft {
@@ -13,5 +14,8 @@ inline constexpr rpc::Method<proto::CheckpointPiece, proto::Empty> kSendCheckpoi
 
 // A long poll whose only purpose is to fail when the peer's process ends.
 inline constexpr rpc::Method<proto::Empty, proto::Empty> kWatchPeer{402};
+
+// For operators. It needs no quorum.
+inline constexpr rpc::Method<proto::Empty, proto::HostReport> kGetHostReport{403};
 
 }  // namespace caldera::raft

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "raft/group.h"
+#include "raft/replica_report.pb.h"
 #include "raft/replica_state.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
@@ -17,6 +18,7 @@ class TransportClient {
   virtual void receive_message(const Envelope& envelope) = 0;
   virtual Task<Status> receive_checkpoint_piece(proto::CheckpointPiece piece) = 0;
   virtual void report_unreachable(const std::string& address) = 0;
+  virtual proto::ReplicaReport make_report() const = 0;
 };
 
 // Carries the messages of all groups of a Host: one batch for each peer and loop iteration.
@@ -24,7 +26,7 @@ class Transport {
  public:
   Transport(Runtime runtime, std::string address);
 
-  bool has_client(GroupId id) const { return clients_.contains(id); }
+  const std::map<GroupId, TransportClient*>& get_clients() const { return clients_; }
   void attach_client(GroupId id, TransportClient& client) { clients_[id] = &client; }
   void detach_client(GroupId id) { clients_.erase(id); }
 

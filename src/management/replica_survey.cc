@@ -1,0 +1,106 @@
+#include "management/replica_survey.h"
+
+#include <set>
+
+#include "raft/methods.h"
+#include "runtime/task_scope.h"
+
+namespace caldera::management {
+namespace {
+
+using raft::proto::ReplicaReport;
+
+class Surveyor {
+ public:
+  explicit Surveyor(Context context) : context_(context) {}
+
+  Task<ReplicaSurvey> collect_reports() {
+    for (const Address& address : context_.cluster.get_cluster_group().get_replicas()) {
+      start_query(format_address(address));
+    }
+    for (const proto::GroupLayout& layout : context_.cluster.get_group_layouts()) {
+      for (const std::string& address : layout.replica_addresses()) {
+        start_query(address);
+      }
+    }
+    co_await queries_.join();
+    co_return std::move(survey_);
+  }
+
+ private:
+  void start_query(const std::string& address) {
+    if (queried_addresses_.insert(address).second) {
+      queries_.spawn(record_report(address));
+    }
+  }
+
+  Task<> record_report(std::string address) {
+    Result<raft::proto::HostReport> report = co_await load_report(address);
+    if (!report) {
+      survey_.hosts.emplace(address, std::move(report));
+      co_return;
+    }
+    // The client's configuration may spell the address differently.
+    survey_.hosts.insert_or_assign(report->address(), report);
+    for (const ReplicaReport& replica : report->replicas()) {
+      for (const auto* members :
+           {&replica.configuration().members(), &replica.recovery_members()}) {
+        for (const raft::proto::Member& member : *members) {
+          start_query(member.address());
+        }
+      }
+    }
+  }
+
+  Task<Result<raft::proto::HostReport>> load_report(std::string address) const {
+    CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+    const Duration timeout = std::min(context_.query_timeout, context_.deadline - get_time());
+    CO_ASSIGN_OR_RETURN(auto response, co_await context_.cluster.get_rpc().call(
+                                           parsed, raft::kGetHostReport, {}, {},
+                                           {.timeout = timeout, .lane = rpc::Lane::kControl}));
+    co_return std::move(response.body);
+  }
+
+  Context context_;
+  std::set<std::string> queried_addresses_;
+  ReplicaSurvey survey_;
+  TaskScope queries_;
+};
+
+}  // namespace
+
+const ReplicaReport* ReplicaSurvey::find_replica(const std::string& address, uint32_t group) const {
+  const auto host = hosts.find(address);
+  if (host == hosts.end() || !host->second) {
+    return nullptr;
+  }
+  const auto& replicas = host->second->replicas();
+  const auto replica = std::ranges::find(replicas, group, &ReplicaReport::group);
+  return replica == replicas.end() ? nullptr : &*replica;
+}
+
+std::map<uint32_t, const ReplicaReport*> ReplicaSurvey::find_newest_replicas() const {
+  const auto get_position = [](const ReplicaReport* replica) {
+    return std::pair(replica->last_term(), replica->last_index());
+  };
+  std::map<uint32_t, const ReplicaReport*> replicas;
+  for (const auto& [address, host] : hosts) {
+    if (!host) {
+      continue;
+    }
+    for (const ReplicaReport& replica : host->replicas()) {
+      if (replica.last_index() != 0) {
+        const ReplicaReport*& newest = replicas.emplace(replica.group(), &replica).first->second;
+        newest = std::ranges::max(newest, &replica, {}, get_position);
+      }
+    }
+  }
+  return replicas;
+}
+
+Task<ReplicaSurvey> survey_replicas(Context context) {
+  Surveyor surveyor(context);
+  co_return co_await surveyor.collect_reports();
+}
+
+}  // namespace caldera::management

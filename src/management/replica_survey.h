@@ -1,0 +1,27 @@
+// Asks each metadata node about its own replicas, which needs no quorum.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "management/context.h"
+#include "raft/replica_report.pb.h"
+
+namespace caldera::management {
+
+struct ReplicaSurvey {
+  // By address. An error says why the node did not answer.
+  std::map<std::string, Result<raft::proto::HostReport>> hosts;
+
+  // Returns nullptr unless the node at `address` has answered, and has opened `group`.
+  const raft::proto::ReplicaReport* find_replica(const std::string& address, uint32_t group) const;
+
+  // Returns the replica with the newest log of each group that has a non-empty one.
+  std::map<uint32_t, const raft::proto::ReplicaReport*> find_newest_replicas() const;
+};
+
+// Asks the nodes that `context.cluster` knows, and every member that an answer names. Waits for
+// each of them for `context.query_timeout`, or until the deadline.
+Task<ReplicaSurvey> survey_replicas(Context context);
+
+}  // namespace caldera::management

@@ -14,6 +14,8 @@ constexpr size_t kMaxConcurrentTransfers = 16;
 // A segment read is repeated if the log cleaner has moved its data meanwhile.
 constexpr int kMaxSegmentReadAttempts = 4;
 
+constexpr uint32_t kMinSectorSize = 512;
+
 Status validate_ranges(const FragmentId& id, uint32_t fragment_length,
                        std::span<const ByteRange> ranges) {
   if (fragment_length == 0) {
@@ -94,6 +96,31 @@ Task<Result<BufferChain>> FragmentReader::read_fragment(FragmentId id,
   return read_segment(id, ranges, std::min(priority, IoPriority::kDestage));
 }
 
+Task<Result<BufferChain>> FragmentReader::salvage_fragment(FragmentId id,
+                                                           std::span<const ByteRange> ranges,
+                                                           IoPriority priority) {
+  const uint32_t fragment_length = state_.index.get_length(id);
+  CO_RETURN_IF_ERROR(validate_ranges(id, fragment_length == 0 ? 0 : UINT32_MAX, ranges));
+  std::vector<ByteRange> stored_ranges;
+  uint32_t padding_length = 0;
+  for (const auto [offset, length] : ranges) {
+    const bool is_stored = padding_length == 0 && offset < fragment_length;
+    const uint32_t stored_length = is_stored ? std::min(length, fragment_length - offset) : 0;
+    if (is_stored) {
+      stored_ranges.push_back({offset, stored_length});
+    }
+    padding_length += length - stored_length;
+  }
+  FragmentReader reader(state_);
+  reader.is_salvaging_ = true;
+  CO_ASSIGN_OR_RETURN(BufferChain output,
+                      co_await reader.read_fragment(id, stored_ranges, priority));
+  if (padding_length > 0) {
+    output.push_back(Buffer::allocate_zeroed(padding_length));
+  }
+  co_return output;
+}
+
 Task<Result<BufferChain>> FragmentReader::read_chunk(FragmentId id, ChunkFragment chunk,
                                                      std::span<const ByteRange> ranges,
                                                      IoPriority priority) {
@@ -134,7 +161,9 @@ Task<Result<BufferChain>> FragmentReader::read_segment(FragmentId id,
       continue;
     }
     CO_ASSIGN_OR_RETURN(const Buffer bytes, std::move(data));
-    CO_RETURN_IF_ERROR(verify_extents(selection.extents, bytes.get_bytes()));
+    if (!is_salvaging_) {
+      CO_RETURN_IF_ERROR(verify_extents(selection.extents, bytes.get_bytes()));
+    }
     BufferChain output;
     for (const auto [offset, length] : selection.ranges) {
       output.push_back(bytes.get_slice(offset, length));
@@ -236,7 +265,27 @@ FragmentReader::Transfer FragmentReader::plan_transfer(std::span<const Range> ra
 
 Task<Result<Buffer>> FragmentReader::run_transfer(Range range, IoPriority priority,
                                                   const ReadFunction& read) {
-  return state_.pacer.run_transfer(priority, range.length, read(range));
+  return state_.pacer.run_transfer(
+      priority, range.length, is_salvaging_ ? read_readable_sectors(range, read) : read(range));
+}
+
+// Bisects `range` at sector boundaries until it has isolated the unreadable sectors.
+Task<Result<Buffer>> FragmentReader::read_readable_sectors(Range range, const ReadFunction& read) {
+  if (Result<Buffer> data = co_await read(range); !has_error(data, ErrorCode::kIo)) {
+    co_return data;
+  }
+  const uint64_t first_sector = range.offset / kMinSectorSize;
+  const uint64_t end_sector = divide_round_up(range.offset + range.length, kMinSectorSize);
+  if (end_sector - first_sector == 1) {
+    co_return Buffer::allocate_zeroed(range.length);
+  }
+  const uint32_t left_length = (first_sector + end_sector) / 2 * kMinSectorSize - range.offset;
+  BufferChain halves;
+  for (const Range half : {Range{range.offset, left_length},
+                           Range{range.offset + left_length, range.length - left_length}}) {
+    CO_ASSIGN_OR_RETURN(halves.emplace_back(), co_await read_readable_sectors(half, read));
+  }
+  co_return flatten_chain(halves);
 }
 
 }  // namespace caldera::storage

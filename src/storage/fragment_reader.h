@@ -20,6 +20,11 @@ class FragmentReader {
   Task<Result<BufferChain>> read_fragment(FragmentId id, std::span<const ByteRange> ranges,
                                           IoPriority priority);
 
+  // As read_fragment(), for a fragment that may be damaged. Verifies nothing, and returns zeros for
+  // unreadable sectors and for everything from the first byte past the fragment's end.
+  Task<Result<BufferChain>> salvage_fragment(FragmentId id, std::span<const ByteRange> ranges,
+                                             IoPriority priority);
+
   // Checks every checksum of a fragment. Fails with kNotFound, kCorrupt or kIo.
   Task<Status> verify_fragment(FragmentId id);
 
@@ -55,8 +60,10 @@ class FragmentReader {
                            ConsumeFunction consume);
   Transfer plan_transfer(std::span<const Range> ranges) const;
   Task<Result<Buffer>> run_transfer(Range range, IoPriority priority, const ReadFunction& read);
+  static Task<Result<Buffer>> read_readable_sectors(Range range, const ReadFunction& read);
 
   StoreState& state_;
+  bool is_salvaging_ = false;
 };
 
 }  // namespace caldera::storage

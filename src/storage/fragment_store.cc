@@ -52,7 +52,7 @@ Task<Result<std::unique_ptr<FragmentStore>>> FragmentStore::open(Disk& disk, Ran
 FragmentStore::FragmentStore(std::unique_ptr<StoreState> state)
     : state_(std::move(state)),
       reader_(*state_),
-      cleaner_(*state_, std::bind_front(&FragmentStore::drop_if_damaged, this)) {}
+      cleaner_(*state_, std::bind_front(&FragmentStore::check_for_damage, this)) {}
 
 Task<Status> FragmentStore::append_extents(std::span<const AppendExtent> extents, Buffer data) {
   CO_RETURN_IF_ERROR(accept_extents(extents, data.get_bytes()));
@@ -211,25 +211,26 @@ Task<Result<BufferChain>> FragmentStore::read_fragment(FragmentId id,
     state_->pacer.record_foreground_io();
   }
   Result<BufferChain> data = co_await reader_.read_fragment(id, ranges, priority);
-  if (indicates_damage(data)) {
-    co_await run_to_completion(operations_, drop_if_damaged(id));
+  if (indicates_damage(data) && !is_damaged(id)) {
+    co_await run_to_completion(operations_, check_for_damage(id));
   }
   co_return data;
 }
 
-Task<bool> FragmentStore::drop_if_damaged(FragmentId id) {
-  // The second attempt keeps a transient read error from costing redundancy.
+Task<bool> FragmentStore::check_for_damage(FragmentId id) {
+  // The second attempt keeps a transient read error from causing a repair.
   Status status = co_await reader_.verify_fragment(id);
   if (indicates_damage(status)) {
     status = co_await reader_.verify_fragment(id);
   }
-  if (!indicates_damage(status)) {
+  if (!indicates_damage(status) || get_index().get_length(id) == 0) {
+    damaged_fragments_.erase(id);
     co_return false;
   }
-  log_warning("dropping damaged fragment: fragment={} error={}", id, status.error());
-  observers_.on_damaged(id);
-  // If the deletion fails, the fragment stays and a later check finds it again.
-  (void)co_await delete_fragments({id});
+  if (damaged_fragments_.insert(id).second) {
+    log_warning("damaged fragment found: fragment={} error={}", id, status.error());
+    observers_.on_damaged(id);
+  }
   co_return true;
 }
 
@@ -250,6 +251,7 @@ Task<Status> FragmentStore::erase_fragments(std::vector<FragmentId> fragments) {
     }
     std::vector<wal::Extent> extents;
     for (const FragmentId& id : batch) {
+      damaged_fragments_.erase(id);
       const wal::ExtentList owned = state_->index.erase_fragment(id);
       extents.insert(extents.end(), owned.begin(), owned.end());
     }

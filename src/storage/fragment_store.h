@@ -36,15 +36,25 @@ class FragmentStore {
   // kCorrupt, kConflict or kNoSpace.
   Task<Status> put_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class, Buffer rows);
 
-  // As FragmentReader::read_fragment(). Drops the fragment if it turns out to be damaged.
+  // As FragmentReader::read_fragment(). Reports the fragment if it turns out to be damaged.
   Task<Result<BufferChain>> read_fragment(FragmentId id, std::span<const ByteRange> ranges,
                                           IoPriority priority);
+
+  // As FragmentReader::salvage_fragment().
+  Task<Result<BufferChain>> salvage_fragment(FragmentId id, std::span<const ByteRange> ranges,
+                                             IoPriority priority) {
+    return reader_.salvage_fragment(id, ranges, priority);
+  }
 
   // Durably deletes those of `fragments` that exist.
   Task<Status> delete_fragments(std::vector<FragmentId> fragments);
 
-  // Verifies a fragment. Returns true if it was damaged, and has been dropped.
-  Task<bool> drop_if_damaged(FragmentId id);
+  // Verifies a fragment. If it is damaged, reports it to `on_damaged` and returns true. The
+  // fragment stays stored, because its repair may need the intact rows.
+  Task<bool> check_for_damage(FragmentId id);
+
+  // Whether the last check of the fragment since open() found damage.
+  bool is_damaged(const FragmentId& id) const { return damaged_fragments_.contains(id); }
 
   // Soon writes a checkpoint, which replaces everything that a recovery would read.
   void request_checkpoint() { cleaner_.request_checkpoint(); }
@@ -79,6 +89,7 @@ class FragmentStore {
   std::unique_ptr<StoreState> state_;
   FragmentReader reader_;
   Observers observers_;
+  HashSet<FragmentId> damaged_fragments_;
   HashMap<FragmentId, uint32_t> request_lengths_;  // Reused by validate_extents().
   TaskScope operations_;                           // Those that outlive a cancelled caller.
   LogCleaner cleaner_;

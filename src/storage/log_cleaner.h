@@ -12,7 +12,7 @@ namespace caldera::storage {
 // copies less, the more space is free.
 class LogCleaner {
  public:
-  // `check_fragment` drops a fragment if it is damaged, so that it cannot pin its zones.
+  // `check_fragment` reports a fragment if it is damaged. It pins its zones until it is destaged.
   using CheckFunction = std::function<Task<bool>(FragmentId)>;
 
   LogCleaner(StoreState& state, CheckFunction check_fragment);

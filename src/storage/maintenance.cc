@@ -62,7 +62,7 @@ Task<> Maintenance::run_scrub() {
     }
     for (const auto& [id, length] : next) {
       cursor = id;
-      co_await store_.drop_if_damaged(id);
+      co_await store_.check_for_damage(id);
       co_await sleep_for(Duration(1s) * std::max(length, kMinScrubCost) /
                          scrub_options_.bytes_per_second);
     }

@@ -108,7 +108,7 @@ Task<Result<size_t>> Reconciler::compare_references() {
     CO_ASSIGN_OR_RETURN(const auto references, parse_records<FragmentLength>(page.fragments()));
     std::vector<FragmentId> missing;
     for (const auto& [id, length] : references) {
-      if (store_.get_index().get_length(id) < length) {
+      if (store_.get_index().get_length(id) < length || store_.is_damaged(id)) {
         missing.push_back(id);
       }
     }

@@ -8,7 +8,8 @@
 
 namespace caldera::storage {
 
-// Tells one shard which of its referenced fragments the node lacks, so that they are repaired.
+// Tells one shard which of its referenced fragments are absent, short or damaged, so that they are
+// repaired.
 class Reconciler {
  public:
   // Compares the shard's references with the inventory: at once and then at growing intervals if
@@ -17,7 +18,7 @@ class Reconciler {
   Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
              ReconcileOptions options, Semaphore& pass_slot, bool may_lack_fragments);
 
-  // Reports a fragment that the node has dropped.
+  // Reports a fragment that the node has found damaged.
   void report_damage(const FragmentId& id);
 
  private:

@@ -106,7 +106,9 @@ StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, admit_read(read_bytes, ranges));
   rpc::Reply<proto::Empty> reply;
   const Instant start_time = get_time();
-  CO_ASSIGN_OR_RETURN(reply.payload, co_await store_.read_fragment(id, ranges, priority));
+  CO_ASSIGN_OR_RETURN(reply.payload, co_await (request.body.is_salvage()
+                                                   ? store_.salvage_fragment(id, ranges, priority)
+                                                   : store_.read_fragment(id, ranges, priority)));
   if (priority == IoPriority::kForeground) {
     kReadStage.add(get_time() - start_time);
   }
@@ -127,7 +129,7 @@ Task<Result<proto::VerifyResponse>> StorageServer::handle_verify(proto::VerifyRe
   CO_ASSIGN_OR_RETURN(const auto fragments, parse_request_records<FragmentId>(request.fragments()));
   proto::VerifyResponse response;
   for (const FragmentId& id : fragments) {
-    if (store_.get_index().get_length(id) != 0 && co_await store_.drop_if_damaged(id)) {
+    if (store_.get_index().get_length(id) != 0 && co_await store_.check_for_damage(id)) {
       append_record(*response.mutable_corrupt_fragments(), id);
     }
   }

@@ -84,20 +84,24 @@ TEST_F(FragmentStoreTest, RejectsInvalidRanges) {
   EXPECT_TRUE(has_error(read_ranges(first_id, {{9, 1}, {0, 1}}), ErrorCode::kInvalidArgument));
 }
 
-TEST_F(FragmentStoreTest, DropsAndReportsDamagedFragments) {
+TEST_F(FragmentStoreTest, KeepsAndReportsDamagedFragments) {
   const Buffer cell = random.draw_buffer(kCellSize);
   const Buffer rows = draw_rows(random, 30);
   ASSERT_TRUE(append_data(first_id, 0, cell));
   ASSERT_TRUE(put_rows(second_id, rows));
   std::vector<FragmentId> damaged;
   store->set_observers({.on_damaged = [&](const FragmentId& id) { damaged.push_back(id); }});
-  EXPECT_FALSE(process.run(store->drop_if_damaged(second_id)));
+  EXPECT_FALSE(process.run(store->check_for_damage(second_id)));
   corrupt_data(cell.get_bytes().first(16));
   corrupt_data(rows.get_bytes().last(16));
   EXPECT_TRUE(has_error(read_whole_fragment(first_id), ErrorCode::kCorrupt));
-  EXPECT_TRUE(process.run(store->drop_if_damaged(second_id)));
+  EXPECT_TRUE(process.run(store->check_for_damage(second_id)));
   EXPECT_EQ(damaged, (std::vector{first_id, second_id}));
-  EXPECT_EQ(store->get_space().used_bytes(), 0);
+  EXPECT_EQ(store->get_index().get_length(first_id), cell.size());
+  EXPECT_EQ(store->get_index().get_length(second_id), rows.size());
+  EXPECT_TRUE(store->is_damaged(first_id));
+  ASSERT_TRUE(process.run(store->delete_fragments({first_id})));
+  EXPECT_FALSE(store->is_damaged(first_id));
 }
 
 TEST_F(FragmentStoreTest, KeepsWhatPrecedesDamageToTheLog) {

@@ -344,7 +344,7 @@ TEST_F(StorageNodeTest, VerifyAndScrubReportUnreadableFragments) {
   EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(1)));
   simulator.run_for(options.scrub.pass_interval + 1min);
   EXPECT_THAT(state.missing, ElementsAre(make_fragment_id(1), make_fragment_id(2)));
-  EXPECT_THAT(list_sequences(), IsEmpty());
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 2));
 }
 
 }  // namespace

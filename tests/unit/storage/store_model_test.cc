@@ -62,8 +62,10 @@ class StoreModel {
     harness_.reopen_store();
     for (auto& [sequence, fragment] : fragments_) {
       const FragmentId id = make_fragment_id(sequence);
-      if (harness_.process.run(harness_.store->drop_if_damaged(id))) {
+      if (harness_.process.run(harness_.store->check_for_damage(id))) {
         ASSERT_TRUE(has_bit_rot_) << "sequence " << sequence;
+        // The shard does this once the fragment has been replaced.
+        ASSERT_TRUE(harness_.process.run(harness_.store->delete_fragments({id})));
       }
       const uint32_t length = harness_.store->get_index().get_length(id);
       ASSERT_GE(length, fragment.is_deleting || has_bit_rot_ ? 0 : fragment.durable_length);

@@ -1,6 +1,5 @@
 add_caldera_module(cli caldera_api caldera_bench caldera_gateway caldera_metadata caldera_storage
                    caldera_worker)
-target_compile_definitions(caldera_cli PRIVATE CALDERA_VERSION="${PROJECT_VERSION}")
 
 # Only the C library and libisal.so.2 are linked dynamically. A copy of the latter next to the
 # executable takes precedence over the system's.

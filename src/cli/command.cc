@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 
+#include "base/format_version.h"
 #include "cli/size.h"
 #include "cli/terminal.h"
 
@@ -161,7 +162,7 @@ Command& Command::add_count(const std::string& name, uint32_t& value,
 int Command::run_program(const std::function<void(Command&)>& add_commands,
                          const std::vector<std::string>& arguments) {
   CLI::App program("Caldera: erasure-coded virtual disks, served over NBD.", "caldera");
-  program.set_version_flag("--version", "caldera " CALDERA_VERSION);
+  program.set_version_flag("--version", fmt::format("caldera {}", get_release_version()));
   program.require_subcommand(1);
   program.get_formatter()->label("SUBCOMMAND", "COMMAND");
   Invocation invocation;

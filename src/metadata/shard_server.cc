@@ -4,6 +4,7 @@
 
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
+#include "protocol/cluster_management_methods.h"
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
@@ -125,6 +126,7 @@ Task<Result<proto::FindGarbageResponse>> ShardServer::find_garbage(
 }
 
 void ShardServer::register_management_methods() {
+  route_method(methods::kActivateShardFormat, &Shard::activate_format);
   route_method(methods::kCreateVolumes, &Shard::create_volumes);
   route_command(methods::kDeleteVolumes, commands::kDeleteVolumes);
   route_query(methods::kGetVolumes, queries::get_volumes);

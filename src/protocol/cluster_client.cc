@@ -20,6 +20,13 @@ constexpr Duration kKeepAliveInterval = 2s;
 
 }  // namespace
 
+proto::NodeVersion get_node_version() {
+  proto::NodeVersion version;
+  version.set_release(std::string(get_release_version()));
+  version.set_newest_format_version(kNewestFormatVersion);
+  return version;
+}
+
 ClusterClient::ClusterClient(Runtime runtime, ClusterClientOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
@@ -38,12 +45,16 @@ Task<Status> ClusterClient::refresh_view(Instant deadline) {
                            fmt::join(options_.metadata_addresses, ", "));
     }
     co_await view_changed_.wait_until(deadline);
+    if (has_error(view_status_, ErrorCode::kUnsupported)) {
+      co_return view_status_;
+    }
   }
   co_return Status();
 }
 
 Task<> ClusterClient::send_service_heartbeats(proto::ServiceHeartbeatRequest request,
                                               Duration interval) {
+  *request.mutable_version() = get_node_version();
   while (true) {
     if (const auto response = co_await cluster_group_.call(methods::kServiceHeartbeat, request);
         !response) {
@@ -105,6 +116,10 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
 }
 
 Status ClusterClient::apply_view(const proto::ClusterView& view) {
+  if (view.format_version() > format_version_) {
+    RETURN_IF_ERROR(check_format_supported(view.format_version(), "the cluster"));
+    format_version_ = view.format_version();
+  }
   if (!view.shards().empty()) {  // A delta omits unchanged layouts.
     RETURN_IF_ERROR(apply_group_layouts(view));
   }
@@ -130,8 +145,10 @@ Task<> ClusterClient::run_refresh_loop() {
     ++started_refresh_count_;
     request.set_allows_stale_view(required_refresh_count_ <= view_count_);
     const auto view = co_await cluster_group_.call(methods::kGetClusterView, request);
-    if (const Status status = view ? apply_view(*view) : std::unexpected(view.error()); !status) {
-      log_warning("cluster view not loaded: {}", status.error());
+    view_status_ = view ? apply_view(*view) : std::unexpected(view.error());
+    if (!view_status_) {
+      log_warning("cluster view not loaded: {}", view_status_.error());
+      view_changed_.notify_all();
       co_await sleep_for(options_.refresh_interval);
       continue;
     }

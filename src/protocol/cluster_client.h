@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "base/hash_map.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/group_client.h"
@@ -14,6 +15,9 @@ namespace caldera {
 
 // The view changes the space of at most this many storage nodes in a second, oldest first.
 inline constexpr uint32_t kSpaceUpdatesPerSecond = 64;
+
+// Describes this executable.
+proto::NodeVersion get_node_version();
 
 struct StorageNode {
   Address address;
@@ -39,10 +43,11 @@ class ClusterClient {
   // Includes the storage nodes in all later views. call_node() implies it.
   void track_storage_nodes() { options_.tracks_storage_nodes = true; }
 
-  // Loads a view that is at least as new as this call.
+  // Loads a view that is at least as new as this call. Fails with kUnsupported if the cluster has a
+  // newer format than this release.
   Task<Status> refresh_view(Instant deadline = Instant::max());
 
-  // Resumes when the next view has been loaded, or at `deadline`.
+  // Resumes when the next view has been loaded or refused, or at `deadline`.
   WaitQueue::Awaiter wait_for_view(Instant deadline) { return view_changed_.wait_until(deadline); }
 
   // Extends `interval` in a large cluster, whose leader extends its node timeout likewise.
@@ -58,6 +63,9 @@ class ClusterClient {
   // Both are empty before the first view. The cluster group's layout precedes those of the shards.
   const std::vector<proto::GroupLayout>& get_group_layouts() const { return group_layouts_; }
   const std::string& get_cluster_uuid() const { return cluster_uuid_; }
+
+  // The highest active format version in any view, or version 1 before the first view.
+  FormatVersion get_format_version() const { return format_version_; }
 
   // References are valid until the next suspension.
   const HashMap<NodeId, StorageNode>& get_storage_nodes() const { return storage_nodes_; }
@@ -105,6 +113,8 @@ class ClusterClient {
   std::map<ShardId, GroupClient> shards_;
   std::vector<proto::GroupLayout> group_layouts_;
   std::string cluster_uuid_;
+  FormatVersion format_version_ = kFormatVersion1;
+  Status view_status_;  // Of the last attempt to load a view.
   HashMap<NodeId, StorageNode> storage_nodes_;
   uint64_t view_count_ = 0;
   uint64_t started_refresh_count_ = 0;

@@ -23,6 +23,14 @@ Result<Placement> parse_placement(const NodeList& nodes) {
   return placement;
 }
 
+Result<ObjectLayout> parse_layout(proto::ObjectLayout layout) {
+  if (!proto::ObjectLayout_IsValid(layout)) {
+    return make_error(ErrorCode::kUnsupported, "object layout {} is from a newer release",
+                      static_cast<int>(layout));
+  }
+  return static_cast<ObjectLayout>(layout);
+}
+
 }  // namespace
 
 bool has_distinct_hosts(const Placement& placement) {
@@ -68,6 +76,7 @@ proto::Segment to_proto(const Segment& segment) {
   write_placement(segment.placement, *message.mutable_nodes());
   message.set_block_count(segment.block_count);
   message.set_missing_fragments(segment.missing_fragments);
+  message.set_layout(static_cast<proto::ObjectLayout>(segment.layout));
   return message;
 }
 
@@ -85,6 +94,7 @@ proto::Chunk to_proto(const Chunk& chunk) {
   message.set_live_block_count(chunk.live_block_count);
   message.set_relocation_count(chunk.relocation_count);
   message.set_missing_fragments(chunk.missing_fragments);
+  message.set_layout(static_cast<proto::ObjectLayout>(chunk.layout));
   return message;
 }
 
@@ -114,10 +124,12 @@ ObjectId from_proto(const proto::ObjectId& message) {
 
 Result<Segment> from_proto(const proto::Segment& message) {
   ASSIGN_OR_RETURN(const Placement placement, parse_placement(message.nodes()));
+  ASSIGN_OR_RETURN(const ObjectLayout layout, parse_layout(message.layout()));
   return Segment{.id = from_proto(message.id()),
                  .placement = placement,
                  .block_count = message.block_count(),
-                 .missing_fragments = static_cast<FragmentMask>(message.missing_fragments())};
+                 .missing_fragments = static_cast<FragmentMask>(message.missing_fragments()),
+                 .layout = layout};
 }
 
 Result<Chunk> from_proto(const proto::Chunk& message) {
@@ -126,13 +138,15 @@ Result<Chunk> from_proto(const proto::Chunk& message) {
                       message.block_count(), kMaxChunkBlockCount);
   }
   ASSIGN_OR_RETURN(const Placement placement, parse_placement(message.nodes()));
+  ASSIGN_OR_RETURN(const ObjectLayout layout, parse_layout(message.layout()));
   Chunk chunk{.id = from_proto(message.id()),
               .placement = placement,
               .block_count = message.block_count(),
               .version = Version(message.version()),
               .live_block_count = message.live_block_count(),
               .relocation_count = static_cast<uint8_t>(message.relocation_count()),
-              .missing_fragments = static_cast<FragmentMask>(message.missing_fragments())};
+              .missing_fragments = static_cast<FragmentMask>(message.missing_fragments()),
+              .layout = layout};
   for (const proto::Chunk::Replacement& replacement : message.replacements()) {
     if (replacement.index() >= kFragmentCount) {
       return make_error(ErrorCode::kCorrupt, "fragment index={} is not below {}",

@@ -47,12 +47,16 @@ struct MapEntry {
 };
 static_assert(sizeof(MapEntry) == 48);
 
+// How an object's blocks are arranged in its fragments: a value of proto::ObjectLayout.
+enum class ObjectLayout : uint8_t { kVersion1 = proto::OBJECT_LAYOUT_1 };
+
 // An append-only journal object. It is referenced while the tail has an entry in it.
 struct Segment {
   ObjectId id;
   Placement placement;
   uint32_t block_count = 0;  // The committed length. A shorter fragment counts as missing.
   FragmentMask missing_fragments = 0;
+  ObjectLayout layout = ObjectLayout::kVersion1;
 
   friend bool operator==(const Segment&, const Segment&) = default;
 };
@@ -78,6 +82,7 @@ struct Chunk {
   uint32_t live_block_count = 0;  // An upper bound, from the last scan.
   uint8_t relocation_count = 0;   // The lifetime class that a compaction assigned, or 0.
   FragmentMask missing_fragments = 0;
+  ObjectLayout layout = ObjectLayout::kVersion1;
 
   FragmentId get_fragment_id(ShardId shard, uint32_t index) const;
   void replace_fragment(uint32_t index, NodeId node, ObjectId object);
@@ -124,7 +129,8 @@ struct CommitEntry {
 };
 static_assert(sizeof(CommitEntry) == 24);
 
-// Conversions to and from messages. Parsing fails with kCorrupt if a size or an index is invalid.
+// Conversions to and from messages. Parsing fails with kCorrupt if a size or an index is invalid,
+// and with kUnsupported if a layout is unknown.
 proto::ObjectId to_proto(ObjectId id);
 proto::Segment to_proto(const Segment& segment);
 proto::Chunk to_proto(const Chunk& chunk);

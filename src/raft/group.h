@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "base/result.h"
 #include "runtime/network.h"
 #include "runtime/task.h"
@@ -56,6 +57,9 @@ class Group {
   virtual bool is_leader() const = 0;
 
   virtual uint64_t get_term() const = 0;
+
+  // The format version of the applied state.
+  virtual FormatVersion get_format_version() const = 0;
 
   // Resumes after is_leader() has changed. It may have changed back by then, in a later term.
   virtual Task<> wait_for_leadership_change() = 0;

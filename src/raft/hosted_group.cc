@@ -34,8 +34,18 @@ HostedGroup::~HostedGroup() {
   context_.store.stop();
 }
 
+bool HostedGroup::prepare_to_store(std::string_view command) {
+  const FormatVersion version = state_machine_.get_command_version(command);
+  context_.store.raise_format_version(version);
+  return version <= context_.store.get_format_version();
+}
+
+// The leader sends a dropped message's entries again.
 void HostedGroup::receive_message(const Envelope& envelope) {
-  if (!is_suspended_) {
+  const bool is_storable = std::ranges::all_of(envelope.entries, [this](const Entry& entry) {
+    return entry.get_type() != EntryType::kCommand || prepare_to_store(entry.get_data());
+  });
+  if (!is_suspended_ && is_storable) {
     replica_.receive_message(envelope, get_time());
     update_leadership();
     process_output_.schedule_last();
@@ -65,6 +75,7 @@ void HostedGroup::process_output() {
     context_.store.append_write(id_, *output.write);
   }
   apply_entries();
+  context_.store.raise_format_version(state_machine_.get_format_version());
   update_leadership();
   replica_.discard_entries(applied_index_, !transfer_targets_.empty(), now);
   start_checkpoint_transfers(now);
@@ -175,6 +186,7 @@ void HostedGroup::install_checkpoint(ReceivedCheckpoint checkpoint) {
   if (Status status = checkpoint.restorer->finish(); !status) {
     context_.store.fail(std::move(status).error());
   }
+  context_.store.raise_format_version(state_machine_.get_format_version());
 }
 
 bool HostedGroup::may_discard(uint64_t target_version) const {
@@ -217,8 +229,8 @@ void HostedGroup::complete_checkpoint() {
   if (std::exchange(is_suspended_, false)) {
     log_info("raft_checkpoint_installed: group={} index={}", id_, applied_index_);
     installation_.set_value({});
-    process_output_.schedule_last();
   }
+  process_output_.schedule_last();
 }
 
 }  // namespace caldera::raft

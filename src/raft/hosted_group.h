@@ -33,6 +33,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
 
   Task<Result<std::string>> propose(std::string command) override;
   Task<Status> read_barrier() override;
+  FormatVersion get_format_version() const override { return state_machine_.get_format_version(); }
   bool is_leader() const override;
   uint64_t get_term() const override { return replica_.get_state().hard_state.term(); }
   Task<> wait_for_leadership_change() override;
@@ -60,6 +61,8 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void report_unreachable(const std::string& address) override;
   proto::ReplicaReport make_report() const override;
 
+  // Returns whether the disk has the format version of `command`, and otherwise starts to raise it.
+  bool prepare_to_store(std::string_view command);
   void process_output();
   void apply_entries();
   void finish_proposal(Result<std::string> result);

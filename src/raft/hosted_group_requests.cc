@@ -36,6 +36,9 @@ Error HostedGroup::make_unknown_outcome_error() const {
 Task<> HostedGroup::wait_for_leadership_change() { co_await leadership_changed_.wait(); }
 
 Task<Result<std::string>> HostedGroup::propose(std::string command) {
+  while (is_leader() && !prepare_to_store(command)) {
+    co_await output_processed_.wait();
+  }
   if (!is_leader()) {
     co_return std::unexpected(make_not_leader_error());
   }

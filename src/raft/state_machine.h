@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/format_version.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -53,6 +54,13 @@ class StateMachine {
   virtual std::unique_ptr<Checkpoint> capture_checkpoint() = 0;
 
   virtual std::unique_ptr<CheckpointRestorer> begin_restore() = 0;
+
+  // The format versions of the state, and of `command`. A replica raises its disk to that version
+  // before it stores either, and stops if this release does not support it.
+  virtual FormatVersion get_format_version() const { return kFormatVersion1; }
+  virtual FormatVersion get_command_version(std::string_view /*command*/) const {
+    return kFormatVersion1;
+  }
 };
 
 inline std::vector<std::string> read_all_pieces(Checkpoint& checkpoint) {

@@ -181,6 +181,18 @@ void Store::request_checkpoint() {
   checkpoint_requested_.notify_all();
 }
 
+void Store::raise_format_version(FormatVersion version) {
+  if (version <= requested_format_version_) {
+    return;
+  }
+  if (Status status = check_format_supported(version, "a replicated command"); !status) {
+    fail(std::move(status).error());
+    return;
+  }
+  requested_format_version_ = version;
+  request_checkpoint();
+}
+
 Task<> Store::run_checkpoints() {
   while (true) {
     while (!std::exchange(is_checkpoint_requested_, false)) {
@@ -225,6 +237,7 @@ Task<Status> Store::write_checkpoint() {
     checkpoint.blobs.push_back(std::move(entry_blob));
   }
   checkpoint.header = header.SerializeAsString();
+  checkpoint.format_version = requested_format_version_;
   CO_RETURN_IF_ERROR(co_await log_->commit_checkpoint(std::move(checkpoint)));
 
   schedule_checkpoint();

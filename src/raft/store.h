@@ -64,6 +64,12 @@ class Store {
   // Starts a checkpoint as soon as none is running.
   void request_checkpoint();
 
+  FormatVersion get_format_version() const { return log_->get_format_version(); }
+
+  // Starts a checkpoint that raises the disk to `version`, unless one has. Fails the store if this
+  // release does not support `version`.
+  void raise_format_version(FormatVersion version);
+
   // Ends all activity, so that clients can be destroyed.
   void stop() { tasks_.cancel_all(); }
 
@@ -102,6 +108,7 @@ class Store {
   std::deque<PendingWrite> pending_writes_;
   wal::LogPosition next_checkpoint_position_ = 0;
   bool is_checkpoint_requested_ = false;
+  FormatVersion requested_format_version_ = get_format_version();
   WaitQueue write_appended_;
   WaitQueue checkpoint_requested_;
   TaskScope tasks_;

@@ -22,9 +22,9 @@ constexpr const char* kTls12CipherSuites = "ECDHE-ECDSA-CHACHA20-POLY1305";
 constexpr const char* kKeyExchangeGroups = "X25519:P-256:P-384:P-521";
 
 // The versions of the RPC protocol in ALPN's wire format, preferred first. A release lists the
-// previous version too, so that nodes can be upgraded one at a time.
+// previous version too, so that nodes can be upgraded one at a time. Version 1 is the exception.
 constexpr std::array<unsigned char, 10> kProtocolVersions{9,   'c', 'a', 'l', 'd',
-                                                          'e', 'r', 'a', '/', '1'};
+                                                          'e', 'r', 'a', '/', '2'};
 
 int select_protocol_version(SSL* /*connection*/, const unsigned char** selected,
                             unsigned char* selected_size, const unsigned char* offered,

@@ -63,7 +63,8 @@ size_t claim_fragments(StoreState& state) {
 Task<Status> write_checkpoint(StoreState& state) {
   const Semaphore::Permit lock = co_await state.checkpoint_lock.acquire();
   wal::Checkpoint checkpoint{.header = encode_identity(state.identity),
-                             .replay_position = state.log->start_checkpoint()};
+                             .replay_position = state.log->start_checkpoint(),
+                             .format_version = state.cluster_format_version};
   wal::Blob& blob = checkpoint.blobs.emplace_back();
   CO_RETURN_IF_ERROR(co_await write_fragment_records(state, state.index.get_chunks(), blob));
   CO_RETURN_IF_ERROR(co_await write_fragment_records(state, state.index.get_segments(), blob));

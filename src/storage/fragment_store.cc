@@ -277,4 +277,12 @@ Task<Status> FragmentStore::store_identity(NodeIdentity identity) {
   return run_to_completion(operations_, write_checkpoint(*state_));
 }
 
+Task<Status> FragmentStore::raise_format_version(FormatVersion version) {
+  if (version <= state_->log->get_format_version()) {
+    co_return Status();
+  }
+  state_->cluster_format_version = version;
+  co_return co_await run_to_completion(operations_, write_checkpoint(*state_));
+}
+
 }  // namespace caldera::storage

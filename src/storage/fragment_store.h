@@ -71,6 +71,9 @@ class FragmentStore {
   const NodeIdentity& get_identity() const { return state_->identity; }
   Task<Status> store_identity(NodeIdentity identity);
 
+  // Durably raises the disk to the cluster's active `version`, unless it has that version already.
+  Task<Status> raise_format_version(FormatVersion version);
+
   void set_observers(Observers observers) { observers_ = std::move(observers); }
   Task<Error> wait_for_failure() { return state_->log->wait_for_failure(); }
 

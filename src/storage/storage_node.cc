@@ -53,6 +53,7 @@ class ClusterMembership {
     request.set_accepts_data_loss(options_.accepts_data_loss);
     request.set_address(format_address(options_.advertised_address));
     *request.mutable_space() = store_.get_space();
+    *request.mutable_version() = get_node_version();
     return request;
   }
 
@@ -71,9 +72,25 @@ class ClusterMembership {
           stored.node, fmt::join(to_bytes(stored.cluster_uuid), ""), assigned.node,
           fmt::join(to_bytes(assigned.cluster_uuid), ""));
     }
+    co_await raise_format_version(response.format_version());
     log_info("storage node registered: name={} node={} address={}", options_.name, assigned.node,
              options_.advertised_address);
     co_return Status();
+  }
+
+  // After a failure the disk keeps its format, and the next view repeats the attempt.
+  Task<> raise_format_version(FormatVersion version) {
+    if (const Status status = co_await store_.raise_format_version(version); !status) {
+      log_warning("disk format not raised: format_version={} error={}", version, status.error());
+    }
+  }
+
+  // A checkpoint may take longer than the node timeout, so this runs beside the heartbeats.
+  Task<> follow_format_version() {
+    for (;;) {
+      co_await cluster_.wait_for_view(Instant::max());
+      co_await raise_format_version(cluster_.get_format_version());
+    }
   }
 
   // Returns the error with which the cluster group has rejected a heartbeat.
@@ -81,6 +98,9 @@ class ClusterMembership {
     Maintenance maintenance(store_, cluster_, options_, std::exchange(may_lack_fragments_, true));
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);
+    *request.mutable_version() = get_node_version();
+    TaskScope tasks;
+    tasks.spawn(follow_format_version());
     for (;;) {
       maintenance.track_shards();
       co_await sleep_for(cluster_.scale_heartbeat_interval(options_.heartbeat_interval));

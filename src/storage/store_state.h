@@ -26,6 +26,7 @@ struct StoreState {
   std::unique_ptr<wal::Log> log;
   FragmentIndex index;
   NodeIdentity identity;
+  FormatVersion cluster_format_version = kFormatVersion1;  // The next checkpoint adopts it.
   IoPacer pacer;
   Semaphore checkpoint_lock{1};
 };

@@ -37,6 +37,8 @@ struct Checkpoint {
   std::string header;
   std::vector<Blob> blobs;
   LogPosition replay_position = 0;  // A result of Log::start_checkpoint().
+  // Committing the checkpoint raises both superblocks to this version, and never lowers them.
+  FormatVersion format_version = kFormatVersion1;
 };
 
 enum class ReplayOutcome {
@@ -102,6 +104,8 @@ class Log {
   Task<Status> commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t> retained_zones = {});
 
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
+  // The version in both superblocks. Only a release that supports it can open the disk.
+  FormatVersion get_format_version() const { return superblock_.format_version; }
   const Uuid& get_uuid() const { return superblock_.uuid; }
   // Whether this object formatted the disk, so that no earlier state has its UUID.
   bool is_new() const { return is_new_; }

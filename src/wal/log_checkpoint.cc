@@ -31,6 +31,8 @@ Task<Status> Log::commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t>
   }
 
   Superblock superblock = superblock_;
+  checkpoint.format_version = std::max(checkpoint.format_version, superblock.format_version);
+  superblock.format_version = checkpoint.format_version;
   Result<Blob> stored_manifest = co_await store_manifest(space_, manifest, superblock);
   if (has_error(stored_manifest, ErrorCode::kIo)) {
     fail_log(stored_manifest.error());

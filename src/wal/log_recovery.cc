@@ -71,6 +71,7 @@ Task<Status> Log::load_checkpoint() {
   }
   checkpoint_.header = manifest.header();
   checkpoint_.replay_position = start;
+  checkpoint_.format_version = superblock_.format_version;
   durable_end_ = manifest.durable_end();
   co_return Status();
 }

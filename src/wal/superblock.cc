@@ -19,7 +19,7 @@ constexpr uint64_t kBlankPrefixSize = 128 * kKiB;
 struct SuperblockHeader {
   std::array<char, 8> magic = kMagic;
   uint32_t checksum = 0;  // Of the rest of the page.
-  uint32_t version = kFormatVersion;
+  FormatVersion version = 0;
   Uuid uuid{};
   uint64_t nonce = 0;
   Owner owner{};
@@ -46,10 +46,7 @@ bool is_zero(ByteSpan bytes) {
 
 Result<Superblock> parse_superblock(ByteSpan page, Owner owner) {
   const auto header = load_record<SuperblockHeader>(page);
-  if (header.version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "disk has format version {}, expected {}",
-                      header.version, kFormatVersion);
-  }
+  RETURN_IF_ERROR(check_format_supported(header.version, "disk"));
   if (header.owner != owner) {
     return make_error(ErrorCode::kInvalidArgument,
                       "disk belongs to another role: owner={} expected_owner={}",
@@ -60,6 +57,7 @@ Result<Superblock> parse_superblock(ByteSpan page, Owner owner) {
                       header.root_size, header.zone_size);
   }
   return Superblock{
+      .format_version = header.version,
       .owner = header.owner,
       .uuid = header.uuid,
       .nonce = header.nonce,
@@ -78,7 +76,8 @@ bool has_partial_superblock_magic(ByteSpan page) {
 
 Buffer encode_superblock(const Superblock& superblock) {
   CALDERA_ASSERT(superblock.root.size() <= kMaxSuperblockRootSize);
-  SuperblockHeader header{.uuid = superblock.uuid,
+  SuperblockHeader header{.version = superblock.format_version,
+                          .uuid = superblock.uuid,
                           .nonce = superblock.nonce,
                           .owner = superblock.owner,
                           .zone_size = superblock.zone_size,

@@ -5,12 +5,12 @@
 #include <optional>
 #include <string>
 
+#include "base/format_version.h"
 #include "runtime/disk.h"
 #include "wal/extent_allocator.h"
 
 namespace caldera::wal {
 
-inline constexpr uint32_t kFormatVersion = 1;
 inline constexpr uint64_t kSuperblockAreaSize = 2 * kPageSize;
 inline constexpr size_t kMaxSuperblockRootSize = 3072;
 
@@ -20,6 +20,7 @@ enum class Owner : uint32_t { kStorageNode = 1, kMetadataServer = 2 };
 using Uuid = std::array<std::byte, 16>;
 
 struct Superblock {
+  FormatVersion format_version = kFormatVersion1;
   Owner owner = Owner::kStorageNode;
   Uuid uuid{};
   uint64_t nonce = 0;  // Marks the batches of the log.

@@ -230,9 +230,9 @@ def test_protocol_version_is_negotiated(cluster: Cluster) -> None:
               context.wrap_socket(connection, server_hostname=host) as secure_connection):
             return secure_connection.selected_alpn_protocol()
 
-    assert negotiate_version("caldera/2", "caldera/1") == "caldera/1"
+    assert negotiate_version("caldera/3", "caldera/2") == "caldera/2"
     with pytest.raises(ssl.SSLError, match="no application protocol"):
-        negotiate_version("caldera/2")
+        negotiate_version("caldera/1")
 
 
 def test_stopped_node_is_removed_after_a_pause_of_the_metadata_leader(start_cluster):

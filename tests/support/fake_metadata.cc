@@ -1,5 +1,6 @@
 #include "support/fake_metadata.h"
 
+#include "base/format_version.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/shard_methods.h"
 
@@ -14,6 +15,7 @@ FakeMetadata::FakeMetadata(Process& host_process) : process(host_process) {
 
 std::unique_ptr<rpc::Server> FakeMetadata::create_server(Runtime runtime) {
   auto server = std::make_unique<rpc::Server>(runtime);
+  view.set_format_version(kNewestFormatVersion);
   server->handle(methods::kGetClusterView, std::bind_front(&FakeMetadata::handle_get_view, this));
   server->handle(methods::kOpenSession, std::bind_front(&FakeMetadata::handle_open, this));
   server->handle(methods::kRenewSession, std::bind_front(&FakeMetadata::handle_renew, this));

@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "base/format_version.h"
 #include "cli/api_thread.h"
 #include "cli/commands/commands.h"
 #include "cli/config/node_config.h"
@@ -100,7 +101,7 @@ Status run_node(const GlobalOptions& options) {
   }
   set_log_level(node.log_level);
   set_log_format(node.log_format);
-  log_info("node starting: name={} version={} pid={}", node.name, CALDERA_VERSION, getpid());
+  log_info("node starting: name={} version={} pid={}", node.name, get_release_version(), getpid());
   RETURN_IF_ERROR(serve(config));
   log_info("node stopped: name={}", node.name);
   return {};

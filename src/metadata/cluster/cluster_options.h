@@ -2,12 +2,16 @@
 
 #include <cstdint>
 
+#include "base/format_version.h"
 #include "runtime/clock.h"
 
 namespace caldera {
 
 // The options of the cluster group's leader. None affects how a log entry is applied.
 struct ClusterOptions {
+  // The version with which a new cluster starts. Tests of upgrades lower it.
+  FormatVersion initial_format_version = kNewestFormatVersion;
+
   // How often a metadata node sends its heartbeat and loads the cluster view.
   Duration heartbeat_interval = 1s;
 

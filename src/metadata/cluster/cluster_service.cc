@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "metadata/cluster/format_support.h"
 #include "metadata/cluster/leader_announcer.h"
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
@@ -28,6 +29,21 @@ constexpr Duration kOperationWaitTimeout = 900ms;
 // of such responses at once would delay its heartbeats beyond the election timeout.
 constexpr size_t kMaxViewReloadCount = 24;
 
+// Removes the version from `request`, which may then be replicated. Fails with kPermissionDenied if
+// the node does not support the active format.
+template <typename Request>
+Result<proto::NodeVersion> take_version(Request& request, const ClusterState& state) {
+  proto::NodeVersion version = request.version();
+  request.clear_version();
+  if (version.newest_format_version() < state.format_version) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "node '{}' runs release {:?}, which does not support the active format "
+                      "version {}: install a newer release",
+                      request.name(), version.release(), state.format_version);
+  }
+  return version;
+}
+
 }  // namespace
 
 ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
@@ -50,6 +66,7 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
   add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
+  add_handler(methods::kActivateClusterFormat, &ClusterService::activate_format);
 
   // These requests are proposed unchanged, as the field of a command that `get_field` returns.
   const auto add_command = [&]<typename Method>(Method method, auto get_field) {
@@ -114,6 +131,7 @@ Task<Status> ClusterService::bootstrap_cluster() {
   Command command;
   command.mutable_bootstrap()->set_cluster_uuid(std::string(to_string_view(uuid)));
   command.mutable_bootstrap()->set_shard_count(initial_shard_count_);
+  command.mutable_bootstrap()->set_format_version(context_.options.initial_format_version);
   for (const raft::MemberStatus& member : context_.group.get_status().members) {
     command.mutable_bootstrap()->add_replica_addresses(format_address(member.address));
   }
@@ -161,12 +179,15 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
     *view.mutable_cluster_group() = context_.get_state().cluster_group;
     view.set_cluster_uuid(context_.get_state().cluster_uuid);
   }
+  view.set_format_version(context_.get_state().format_version);
   monitor->fill_view(request, view);
   co_return view;
 }
 
 Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storage_node(
     proto::RegisterStorageNodeRequest request) {
+  CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
+                      take_version(request, context_.get_state()));
   // A new leader may not have applied the previous disk's registration yet.
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
   Semaphore::Permit replacement_permit;
@@ -190,17 +211,19 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
     co_return make_error(ErrorCode::kConflict, "two disks are registering as storage node '{}'",
                          request.name());
   }
-  monitor->record_storage_heartbeat(NodeId(record.id()), request.space());
+  monitor->record_storage_heartbeat(NodeId(record.id()), request.space(), version);
   proto::RegisterStorageNodeResponse response;
   response.set_node(record.id());
   response.set_cluster_uuid(state.cluster_uuid);
+  response.set_format_version(state.format_version);
   co_return response;
 }
 
 Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
     proto::StorageHeartbeatRequest request) {
   CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
-  if (monitor->record_storage_heartbeat(NodeId(request.node()), request.space())) {
+  if (monitor->record_storage_heartbeat(NodeId(request.node()), request.space(),
+                                        request.version())) {
     co_return proto::Empty();
   }
   // A deposed leader may not know a node that has registered with its successor.
@@ -210,13 +233,15 @@ Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
 }
 
 Task<Result<proto::Empty>> ClusterService::record_service_heartbeat(Service request) {
+  CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
+                      take_version(request, context_.get_state()));
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
-  if (!monitor->record_service_heartbeat(request)) {
+  if (!monitor->record_service_heartbeat(request, version)) {
     Command command;
     *command.mutable_register_service() = request;
     CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
     CO_ASSIGN_OR_RETURN(monitor, get_monitor());
-    monitor->record_service_heartbeat(request);
+    monitor->record_service_heartbeat(request, version);
   }
   co_return proto::Empty();
 }
@@ -228,8 +253,21 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
   membership.set_volume_count(context_.get_state().directory.get_volumes().size());
   const ClusterState& state = context_.get_state();
   *membership.add_groups() = state.cluster_group;
+  membership.set_format_version(state.format_version);
   membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
   co_return membership;
+}
+
+Task<Result<proto::Empty>> ClusterService::activate_format(proto::ActivateFormatRequest request) {
+  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  if (request.format_version() <= context_.get_state().format_version) {
+    co_return proto::Empty();
+  }
+  CO_RETURN_IF_ERROR(
+      check_nodes_support_format(monitor->make_membership(), request.format_version()));
+  Command command;
+  *command.mutable_activate_format() = std::move(request);
+  co_return co_await propose_command(std::move(command));
 }
 
 Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenanceRequest request) {

@@ -36,6 +36,7 @@ class ClusterService {
   Task<Result<proto::Empty>> record_storage_heartbeat(proto::StorageHeartbeatRequest request);
   Task<Result<proto::Empty>> record_service_heartbeat(proto::ServiceHeartbeatRequest request);
   Task<Result<proto::Membership>> get_membership(proto::GetMembershipRequest request);
+  Task<Result<proto::Empty>> activate_format(proto::ActivateFormatRequest request);
   Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);
   Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);

@@ -12,6 +12,7 @@ Status bootstrap_cluster(ClusterState& state, const Command::Bootstrap& command)
     RETURN_IF_ERROR(validate_shard_count(command.shard_count()));
     create_initial_layouts(state, command);
     state.cluster_uuid = command.cluster_uuid();
+    state.format_version = std::max(command.format_version(), kFormatVersion1);
   }
   return {};
 }
@@ -33,6 +34,9 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
   switch (command.command_case()) {
     case Command::kBootstrap:
       return bootstrap_cluster(*this, command.bootstrap());
+    case Command::kActivateFormat:
+      format_version = std::max(format_version, command.activate_format().format_version());
+      return {};
     case Command::kSetGroupLayouts:
       return set_group_layouts(*this, command.set_group_layouts());
     case Command::kSettleGroup:

@@ -3,14 +3,13 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "metadata/cluster/idempotency_table.h"
 #include "metadata/cluster/node_registry.h"
 #include "metadata/cluster/schedule_table.h"
 #include "metadata/cluster/volume_directory.h"
 
 namespace caldera {
-
-inline constexpr uint32_t kClusterFormatVersion = 1;
 
 Status validate_shard_count(uint32_t shard_count);
 
@@ -19,6 +18,7 @@ struct ClusterState {
   std::string cluster_uuid;                // Empty before the bootstrap.
   std::vector<proto::GroupLayout> shards;  // Element I is shard I + 1.
   proto::GroupLayout cluster_group;
+  FormatVersion format_version = kFormatVersion1;
   NodeRegistry nodes;
   ScheduleTable schedules;
   VolumeDirectory directory;

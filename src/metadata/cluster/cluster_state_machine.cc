@@ -43,7 +43,7 @@ class ClusterCheckpoint final : public raft::Checkpoint {
 
  private:
   void fill_header(Piece::Header& header) const {
-    header.set_format_version(kClusterFormatVersion);
+    header.set_format_version(state_->format_version);
     header.set_cluster_uuid(state_->cluster_uuid);
     header.mutable_shards()->Add(state_->shards.begin(), state_->shards.end());
     *header.mutable_cluster_group() = state_->cluster_group;
@@ -126,11 +126,8 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
 
  private:
   Status restore_header(const Piece::Header& header) {
-    if (header.format_version() != kClusterFormatVersion) {
-      return make_error(ErrorCode::kUnsupported,
-                        "the cluster checkpoint has format version {}, expected {}",
-                        header.format_version(), kClusterFormatVersion);
-    }
+    RETURN_IF_ERROR(check_format_supported(header.format_version(), "the cluster checkpoint"));
+    state_->format_version = header.format_version();
     state_->cluster_uuid = header.cluster_uuid();
     state_->shards.assign(header.shards().begin(), header.shards().end());
     state_->cluster_group = header.cluster_group();
@@ -150,7 +147,7 @@ std::string ClusterStateMachine::apply(uint64_t index, std::string_view command)
   // A replica that skipped a committed command would diverge from the others.
   proto::ClusterCommand message;
   CALDERA_ASSERT(parse_message(to_bytes(command), message));
-  CALDERA_ASSERT(message.format_version() == kClusterFormatVersion);
+  CALDERA_ASSERT(message.format_version() <= state_->format_version);
   if (state_.use_count() > 1) {
     state_ = std::make_shared<ClusterState>(*state_);
   }
@@ -171,14 +168,21 @@ std::unique_ptr<raft::CheckpointRestorer> ClusterStateMachine::begin_restore() {
   return std::make_unique<Restorer>(*this);
 }
 
-std::string encode_cluster_command(proto::ClusterCommand command) {
-  command.set_format_version(kClusterFormatVersion);
+FormatVersion ClusterStateMachine::get_command_version(std::string_view command) const {
+  proto::ClusterCommand message;
+  CALDERA_ASSERT(parse_message(to_bytes(command), message));
+  return message.format_version();
+}
+
+std::string encode_cluster_command(proto::ClusterCommand command, FormatVersion version) {
+  command.set_format_version(version);
   return command.SerializeAsString();
 }
 
 Task<Status> propose_cluster_command(raft::Group& group, proto::ClusterCommand command) {
   CO_ASSIGN_OR_RETURN(const std::string result,
-                      co_await group.propose(encode_cluster_command(std::move(command))));
+                      co_await group.propose(
+                          encode_cluster_command(std::move(command), group.get_format_version())));
   proto::ItemStatus status;
   CALDERA_ASSERT(status.ParseFromString(result));
   co_return from_item_status(status);

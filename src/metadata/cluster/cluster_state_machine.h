@@ -26,6 +26,8 @@ class ClusterStateMachine final : public raft::StateMachine {
   std::string apply(uint64_t index, std::string_view command) override;
   std::unique_ptr<raft::Checkpoint> capture_checkpoint() override;
   std::unique_ptr<raft::CheckpointRestorer> begin_restore() override;
+  FormatVersion get_format_version() const override { return state_->format_version; }
+  FormatVersion get_command_version(std::string_view command) const override;
 
  private:
   class Restorer;
@@ -36,7 +38,8 @@ class ClusterStateMachine final : public raft::StateMachine {
   WaitQueue state_changed_;
 };
 
-std::string encode_cluster_command(proto::ClusterCommand command);
+std::string encode_cluster_command(proto::ClusterCommand command,
+                                   FormatVersion version = kFormatVersion1);
 
 // Replicates `command` in the cluster group, and returns the result of applying it.
 Task<Status> propose_cluster_command(raft::Group& group, proto::ClusterCommand command);

@@ -60,24 +60,28 @@ void MembershipMonitor::synchronize_registry(const NodeRegistry& registry) {
                 [&](const auto& entry) { return !registry.get_services().contains(entry.first); });
 }
 
-bool MembershipMonitor::record_storage_heartbeat(NodeId node, const proto::NodeSpace& space) {
+bool MembershipMonitor::record_storage_heartbeat(NodeId node, const proto::NodeSpace& space,
+                                                 const proto::NodeVersion& version) {
   const auto position = nodes_.find(node);
   if (position == nodes_.end() || position->second.record.is_replaced()) {
     return false;
   }
   record_heartbeat(position->second.liveness);
   position->second.space = space;
+  position->second.version = version;
   publish_node(position->second);
   return true;
 }
 
-bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRequest& request) {
+bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
+                                                 const proto::NodeVersion& version) {
   const auto position = services_.find(get_service_key(request));
   if (position == services_.end() ||
       position->second.registration.SerializeAsString() != request.SerializeAsString()) {
     return false;
   }
   record_heartbeat(position->second.liveness);
+  position->second.version = version;
   return true;
 }
 
@@ -210,6 +214,7 @@ proto::Membership MembershipMonitor::make_membership(
     *entry.mutable_info()->mutable_space() = node.space;
     entry.set_host(node.record.registration().host());
     entry.set_is_replaced(node.record.is_replaced());
+    *entry.mutable_version() = node.version;
     entry.set_is_flapping(node.liveness.is_up() && !node.published.is_up());
     is_confirmed &= node.liveness.is_confirmed();
   }
@@ -221,6 +226,7 @@ proto::Membership MembershipMonitor::make_membership(
     proto::Membership::Service& entry = *membership.add_services();
     *entry.mutable_registration() = service.registration;
     entry.set_is_up(service.liveness.is_up());
+    *entry.mutable_version() = service.version;
     // GroupHealth reports a failed metadata node sooner.
     is_confirmed &= service.liveness.is_confirmed() ||
                     key.first == proto::ServiceHeartbeatRequest::ROLE_METADATA;

@@ -25,8 +25,10 @@ class MembershipMonitor {
   void synchronize_registry(const NodeRegistry& registry);
 
   // Both return false, with no effect, for a node that is unknown or replaced.
-  bool record_storage_heartbeat(NodeId node, const proto::NodeSpace& space);
-  bool record_service_heartbeat(const proto::ServiceHeartbeatRequest& request);
+  bool record_storage_heartbeat(NodeId node, const proto::NodeSpace& space,
+                                const proto::NodeVersion& version = {});
+  bool record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
+                                const proto::NodeVersion& version = {});
 
   // Lets one `liveness_interval` pass.
   void advance_time();
@@ -47,6 +49,7 @@ class MembershipMonitor {
     Liveness liveness{true};
     proto::StorageNodeRecord record;
     proto::NodeSpace space;
+    proto::NodeVersion version;
     proto::StorageNodeInfo published;
     uint64_t change_count = 0;  // Of the monitor, when `published` last changed.
   };
@@ -54,6 +57,7 @@ class MembershipMonitor {
   struct MonitoredService {
     Liveness liveness{true};
     proto::ServiceHeartbeatRequest registration;
+    proto::NodeVersion version;
   };
 
   // Whether writes remain possible while the flapping nodes are reported down.

@@ -9,8 +9,6 @@
 
 namespace caldera {
 
-inline constexpr uint32_t kShardCheckpointVersion = 1;
-
 std::unique_ptr<raft::Checkpoint> make_checkpoint_writer(ShardTables tables);
 
 // `destination` must outlive the result. Its observer is kept.

@@ -225,11 +225,9 @@ class Restorer final : public raft::CheckpointRestorer {
 
  private:
   Status accept_version(uint32_t version) {
-    if (version != kShardCheckpointVersion) {
-      return make_error(ErrorCode::kUnsupported,
-                        "the checkpoint of shard {} has format version {}, expected {}",
-                        state_.shard, version, kShardCheckpointVersion);
-    }
+    RETURN_IF_ERROR(
+        check_format_supported(version, fmt::format("the checkpoint of shard {}", state_.shard)));
+    state_.format_version = version;
     has_version_ = true;
     return {};
   }

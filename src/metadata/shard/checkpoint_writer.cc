@@ -151,7 +151,7 @@ CheckpointRecord make_response_record(const CachedResponse& cached) {
 class CheckpointWriter final : public raft::Checkpoint {
  public:
   explicit CheckpointWriter(ShardTables tables) : tables_(std::move(tables)) {
-    append_record(output_, kShardCheckpointVersion);
+    append_record(output_, tables_.format_version);
     write_record(make_globals_record(tables_));
     add_table(tables_.sessions);
     add_table(tables_.maps);

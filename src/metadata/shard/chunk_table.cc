@@ -97,7 +97,8 @@ ChunkTable::Row ChunkTable::encode_row(const Chunk& chunk) {
           .block_count = static_cast<uint16_t>(chunk.block_count),
           .live_block_count = static_cast<uint16_t>(chunk.live_block_count),
           .missing_fragments = chunk.missing_fragments,
-          .relocation_count = chunk.relocation_count};
+          .relocation_count = chunk.relocation_count,
+          .layout = chunk.layout};
   const auto add_override = [&](uint32_t index, ObjectId object) {
     insert_densely(overrides_,
                    std::ranges::upper_bound(overrides_, chunk.id, {}, &FragmentOverride::chunk),
@@ -122,7 +123,8 @@ Chunk ChunkTable::decode_row(const Row& row) const {
               .version = row.version,
               .live_block_count = row.live_block_count,
               .relocation_count = row.relocation_count,
-              .missing_fragments = row.missing_fragments};
+              .missing_fragments = row.missing_fragments,
+              .layout = row.layout};
   std::ranges::transform(row.node_codes, chunk.placement.begin(),
                          [&](uint16_t code) { return nodes_->get_node(code); });
   if (!row.has_overrides) {

@@ -67,6 +67,7 @@ class ChunkTable {
     uint16_t live_block_count = 0;
     FragmentMask missing_fragments = 0;
     uint8_t relocation_count = 0;
+    ObjectLayout layout = {};
     bool has_overrides = false;
   };
   static_assert(sizeof(Row) == 56 && kMaxChunkBlockCount <= UINT16_MAX);

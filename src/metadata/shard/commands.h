@@ -7,10 +7,15 @@
 
 #include "metadata/shard/shard_log.pb.h"
 #include "metadata/shard/shard_state.h"
+#include "protocol/cluster_management.pb.h"
 #include "protocol/shard.pb.h"
 #include "protocol/volume.pb.h"
 
 namespace caldera::commands {
+
+// format_command.cc
+Result<proto::Empty> activate_format(ShardState& state,
+                                     const proto::ActivateFormatRequest& request);
 
 // session_commands.cc
 Result<proto::OpenSessionResponse> open_session(ShardState& state,
@@ -94,8 +99,10 @@ template <typename Request, typename Response>
 struct Command {
   uint8_t type;  // Part of the log format.
   Result<Response> (*apply)(ShardState&, const Request&);
+  FormatVersion required_version = kFormatVersion1;  // Below it, the command is not proposed.
 };
 
+inline constexpr Command kActivateFormat{100, activate_format};
 inline constexpr Command kOpenSession{1, open_session};
 inline constexpr Command kAdvanceWatermark{2, advance_watermark};
 inline constexpr Command kCloseSession{3, close_session};
@@ -128,13 +135,41 @@ inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
 inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 
+// clang-format off
 inline constexpr std::tuple kAllCommands{
-    kOpenSession,      kAdvanceWatermark, kCloseSession,    kAttach,           kDetach,
-    kOpenAttachment,   kReleaseHold,      kExpireHolds,     kCommit,           kDestage,
-    kCompact,          kRepair,           kMarkMissing,     kRetireNodes,      kCreateVolumes,
-    kDeleteVolumes,    kResizeVolumes,    kRenameVolumes,   kRollbackVolumes,  kCreateSnapshots,
-    kDeleteSnapshots,  kPinSnapshots,     kUnpinSnapshots,  kConfirmUnpins,    kSetVolumeLimits,
-    kFlattenVolumes,   kFlatten,          kMoveAttachments, kDropUnusedRanges, kCreateSnapshotSet,
-    kDeleteSnapshotSet};
+    kActivateFormat,
+    kAdvanceWatermark,
+    kAttach,
+    kCloseSession,
+    kCommit,
+    kCompact,
+    kConfirmUnpins,
+    kCreateSnapshotSet,
+    kCreateSnapshots,
+    kCreateVolumes,
+    kDeleteSnapshotSet,
+    kDeleteSnapshots,
+    kDeleteVolumes,
+    kDestage,
+    kDetach,
+    kDropUnusedRanges,
+    kExpireHolds,
+    kFlatten,
+    kFlattenVolumes,
+    kMarkMissing,
+    kMoveAttachments,
+    kOpenAttachment,
+    kOpenSession,
+    kPinSnapshots,
+    kReleaseHold,
+    kRenameVolumes,
+    kRepair,
+    kResizeVolumes,
+    kRetireNodes,
+    kRollbackVolumes,
+    kSetVolumeLimits,
+    kUnpinSnapshots,
+};
+// clang-format on
 
 }  // namespace caldera::commands

@@ -161,8 +161,19 @@ Task<Result<proto::ListReferencesResponse>> Shard::list_references(
 }
 
 Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesRequest request) {
+  // A new shard must have the cluster's format before its first volume is used.
+  CO_RETURN_IF_ERROR(co_await replica_.activate_format(cluster_.get_format_version()));
   request.set_range_block_count(options_.range_block_count);
-  return replica_.propose(commands::kCreateVolumes, request);
+  co_return co_await replica_.propose(commands::kCreateVolumes, request);
+}
+
+Task<Result<proto::Empty>> Shard::activate_format(proto::ActivateFormatRequest request) {
+  if (cluster_.get_format_version() < request.format_version()) {
+    co_return make_error(ErrorCode::kBusy,
+                         "shard {} has not seen the cluster activate format version {}",
+                         get_state().shard, request.format_version());
+  }
+  co_return co_await replica_.activate_format(request.format_version());
 }
 
 Task<Result<proto::AttachResponse>> Shard::attach_targets(proto::AttachRequest request) {

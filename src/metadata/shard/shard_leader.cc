@@ -23,6 +23,7 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
       deletions_(replica.get_state(), cluster, options),
       destage_advisor_(replica.get_state(), cluster, options) {
   replica_.set_observer(this);
+  tasks_.spawn(follow_format_version());
   tasks_.spawn(run_advisor_loop());
   tasks_.spawn(run_drop_loop());
   tasks_.spawn(run_unpin_loop());
@@ -49,6 +50,13 @@ void ShardLeader::record_revocation(SessionId session, HoldId hold) {
 }
 
 void ShardLeader::record_hold_end() { holds_changed_.notify_all(); }
+
+Task<> ShardLeader::follow_format_version() {
+  while (true) {
+    (void)co_await replica_.activate_format(cluster_.get_format_version());
+    co_await cluster_.wait_for_view(Instant::max());
+  }
+}
 
 Task<> ShardLeader::run_advisor_loop() {
   while (true) {

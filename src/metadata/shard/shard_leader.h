@@ -27,6 +27,7 @@ class ShardLeader final : private ShardObserver {
   void record_revocation(SessionId session, HoldId hold) override;
   void record_hold_end() override;
 
+  Task<> follow_format_version();
   Task<> run_advisor_loop();
   Task<> run_drop_loop();
   Task<> run_unpin_loop();

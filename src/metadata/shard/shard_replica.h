@@ -30,12 +30,29 @@ class ShardReplica {
   template <typename Request, typename Response>
   Task<Result<Response>> propose(commands::Command<Request, Response> command,
                                  const Request& request) {
-    return propose_encoded<Response>(encode_command(command.type, request));
+    return propose_encoded<Response>(
+        encode_command(command.type, request, get_state().format_version),
+        command.required_version);
+  }
+
+  // Raises the shard to `version`, which the cluster group must have activated.
+  Task<Result<proto::Empty>> activate_format(FormatVersion version) {
+    if (version <= get_state().format_version) {
+      co_return proto::Empty();
+    }
+    proto::ActivateFormatRequest request;
+    request.set_format_version(version);
+    co_return co_await propose_encoded<proto::Empty>(
+        encode_command(commands::kActivateFormat.type, request, version), kFormatVersion1);
   }
 
  private:
   template <typename Response>
-  Task<Result<Response>> propose_encoded(std::string command) {
+  Task<Result<Response>> propose_encoded(std::string command, FormatVersion required_version) {
+    if (group_->is_leader()) {
+      CO_RETURN_IF_ERROR(
+          require_format_version(get_state().format_version, required_version, "this operation"));
+    }
     CO_ASSIGN_OR_RETURN(const std::string result, co_await group_->propose(std::move(command)));
     Response response;
     CO_RETURN_IF_ERROR(decode_result(result, response));

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
 #include "protocol/shard.pb.h"
@@ -91,6 +92,7 @@ struct CachedResponse {
 
 // What a checkpoint stores. A copy is cheap, and later commands do not affect it.
 struct ShardTables {
+  FormatVersion format_version = kFormatVersion1;
   uint64_t applied_index = 0;
   uint64_t last_identifier = 0;  // Of maps and attachments.
   CopyOnWriteTable<SessionId, SessionState> sessions;

@@ -8,7 +8,6 @@
 namespace caldera {
 namespace {
 
-constexpr char kCommandFormatVersion = 1;
 constexpr size_t kCommandHeaderSize = 2;
 
 // These bound the replicated response cache, so they are part of the log format.
@@ -58,6 +57,7 @@ ShardStateMachine::ShardStateMachine(ShardId shard) : state_(shard) {
 
 template <typename Request, typename Response>
 void ShardStateMachine::add_handler(commands::Command<Request, Response> command) {
+  CALDERA_ASSERT(handlers_[command.type] == nullptr);
   // Parsing into the same message each time reuses its memory.
   handlers_[command.type] = [this, command, request = Request()](std::string_view body) mutable {
     if (const Status status = parse_message(to_bytes(body), request); !status) {
@@ -75,8 +75,8 @@ void ShardStateMachine::add_handler(commands::Command<Request, Response> command
 }
 
 std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
-  // A replica that skipped a command of a newer release would diverge from the others.
-  CALDERA_ASSERT(command.size() >= kCommandHeaderSize && command[0] == kCommandFormatVersion);
+  // A replica stops before it stores a command of a newer release.
+  CALDERA_ASSERT(get_command_version(command) <= kNewestFormatVersion);
   Handler& handler = handlers_[static_cast<uint8_t>(command[1])];
   CALDERA_ASSERT(handler != nullptr);
   state_.applied_index = index;
@@ -91,8 +91,14 @@ std::unique_ptr<raft::CheckpointRestorer> ShardStateMachine::begin_restore() {
   return make_checkpoint_restorer(state_);
 }
 
-std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request) {
-  std::string command{kCommandFormatVersion, static_cast<char>(type)};
+FormatVersion ShardStateMachine::get_command_version(std::string_view command) const {
+  CALDERA_ASSERT(command.size() >= kCommandHeaderSize);
+  return static_cast<uint8_t>(command[0]);
+}
+
+std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request,
+                           FormatVersion version) {
+  std::string command{static_cast<char>(version), static_cast<char>(type)};
   request.AppendToString(&command);
   return command;
 }

@@ -22,6 +22,8 @@ class ShardStateMachine final : public raft::StateMachine {
   std::string apply(uint64_t index, std::string_view command) override;
   std::unique_ptr<raft::Checkpoint> capture_checkpoint() override;
   std::unique_ptr<raft::CheckpointRestorer> begin_restore() override;
+  FormatVersion get_format_version() const override { return state_.format_version; }
+  FormatVersion get_command_version(std::string_view command) const override;
 
  private:
   using Handler = std::move_only_function<std::string(std::string_view)>;
@@ -34,7 +36,8 @@ class ShardStateMachine final : public raft::StateMachine {
 };
 
 // Returns the log entry that applies the command `type` to `request`.
-std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request);
+std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request,
+                           FormatVersion version = kFormatVersion1);
 
 // Parses the result of ShardStateMachine::apply() into `response`, or returns its error.
 Status decode_result(std::string_view result, google::protobuf::MessageLite& response);

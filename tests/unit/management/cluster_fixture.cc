@@ -29,6 +29,7 @@ Task<Status> send_gateway_heartbeats(Runtime runtime, std::vector<Address> membe
   proto::ServiceHeartbeatRequest request;
   request.set_name(name);
   request.set_nbd_address(name + ":10809");
+  *request.mutable_version() = get_node_version();
   while (true) {
     CO_RETURN_IF_ERROR(co_await cluster_group.call(methods::kServiceHeartbeat, request));
     co_await sleep_for(1s);

@@ -115,6 +115,7 @@ TEST_F(MaintenanceTest, RemovedGatewayNoLongerDegrades) {
 TEST_F(MaintenanceTest, RemovalWaitsForTheNodeTimeoutOfALargeCluster) {
   proto::ServiceHeartbeatRequest request;
   request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
+  *request.mutable_version() = get_node_version();
   for (const std::string& name : make_names("worker-", 1100)) {
     request.set_name(name);
     request.set_rpc_address(name + ":7400");

@@ -300,7 +300,7 @@ TEST_F(ClusterStateTest, MatchesGoldenBytes) {
 
 TEST_F(ClusterStateTest, RejectsMalformedCheckpoints) {
   EXPECT_TRUE(
-      has_error(machine->begin_restore()->add_piece("\x0a\x02\x08\x02"), ErrorCode::kUnsupported));
+      has_error(machine->begin_restore()->add_piece("\x0a\x02\x08\x7f"), ErrorCode::kUnsupported));
   EXPECT_TRUE(has_error(machine->begin_restore()->add_piece("\xff"), ErrorCode::kCorrupt));
   EXPECT_TRUE(has_error(machine->begin_restore()->finish(), ErrorCode::kCorrupt));
 }

@@ -34,7 +34,7 @@ TEST_F(ShardCheckpointTest, InvalidCheckpointChangesNothing) {
   open_volume(2);
   EXPECT_TRUE(
       has_error(restore_pieces(machine, {bytes.substr(0, bytes.size() - 1)}), ErrorCode::kCorrupt));
-  bytes[0] = 2;
+  bytes[0] = kNewestFormatVersion + 1;
   EXPECT_TRUE(has_error(restore_pieces(machine, {bytes}), ErrorCode::kUnsupported));
   EXPECT_EQ(get_state().volumes.size(), 2);
 }

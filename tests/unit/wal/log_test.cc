@@ -163,7 +163,7 @@ TEST_F(LogTest, DamageToBothMagicsIsCorruptionAndNotForeignData) {
 
 TEST_F(LogTest, RefusesAnotherVersion) {
   const Buffer page = disk.read_directly(kPageSize, kPageSize);
-  page.get_bytes()[12] = std::byte{2};
+  page.get_bytes()[12] = std::byte{kNewestFormatVersion + 1};
   copy_bytes(get_record_bytes(compute_checksum(page.get_bytes().subspan(12))),
              page.get_bytes().subspan(8));
   disk.write_directly(kPageSize, page.get_bytes());

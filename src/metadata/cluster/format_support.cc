@@ -1,0 +1,46 @@
+#include "metadata/cluster/format_support.h"
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+namespace caldera {
+
+Status check_nodes_support_format(const proto::Membership& membership, FormatVersion version) {
+  std::vector<std::string> obstacles;
+  size_t unreported_count = 0;
+  const auto check_node = [&](const std::string& name, bool is_up,
+                              const proto::NodeVersion& reported) {
+    if (!is_up) {
+      obstacles.push_back(fmt::format("'{}' is down", name));
+    } else if (reported.newest_format_version() == 0) {
+      ++unreported_count;
+    } else if (reported.newest_format_version() < version) {
+      obstacles.push_back(fmt::format("'{}' runs release {}", name, reported.release()));
+    }
+  };
+  for (const auto& node : membership.storage_nodes()) {
+    if (!node.is_replaced()) {
+      check_node(node.info().name(), node.info().is_up() || node.is_flapping(), node.version());
+    }
+  }
+  for (const auto& service : membership.services()) {
+    check_node(service.registration().name(), service.is_up(), service.version());
+  }
+  if (!obstacles.empty()) {
+    constexpr size_t kMaxListedCount = 10;
+    return make_error(
+        ErrorCode::kConflict,
+        "format version {} is not known to be supported by {} of the nodes: {}. Upgrade and start "
+        "them, or remove them with 'caldera node remove'",
+        version, obstacles.size(),
+        fmt::join(std::span(obstacles).first(std::min(obstacles.size(), kMaxListedCount)), ", "));
+  }
+  if (unreported_count > 0) {
+    return make_error(ErrorCode::kBusy, "{} of the nodes have not reported their version yet",
+                      unreported_count);
+  }
+  return {};
+}
+
+}  // namespace caldera

@@ -28,7 +28,8 @@ BlockFetcher::BlockFetcher(BlockReader& reader, size_t cache_size_bytes)
     : reader_(reader), cache_(cache_size_bytes / kBlockSize) {}
 
 Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> locations,
-                                                     ReadPriority priority) {
+                                                     ReadPriority priority,
+                                                     SkippedBlocks skipped_blocks) {
   size_t block_count = 0;
   for (const Location& location : locations) {
     block_count += location.entry.block_count;
@@ -51,8 +52,9 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
 
   const CacheKey first_key = misses.front().get_key();
   const Location& first_location = *misses.front().location;
-  const bool fills_cache =
-      priority == ReadPriority::kForeground && is_cacheable(first_location, block_count);
+  const bool fills_cache = priority == ReadPriority::kForeground &&
+                           skipped_blocks == SkippedBlocks::kNone &&
+                           is_cacheable(first_location, block_count);
   const bool is_shared = fills_cache && first_location.ancestor_depth > 0;
   const bool is_first_reader = is_shared && shared_reads_.insert(first_key).second;
   const ScopeExit end_shared_read([&] {
@@ -81,7 +83,7 @@ Task<Result<BufferChain>> BlockFetcher::fetch_blocks(std::span<const Location> l
   for (std::span<const Miss> rest(misses.data(), misses.size()); !rest.empty() && status;) {
     const size_t count =
         std::ranges::upper_bound(rest, get_object(rest.front()), {}, get_object) - rest.begin();
-    reads.spawn(read_object(rest.first(count), priority, status));
+    reads.spawn(read_object(rest.first(count), priority, skipped_blocks, status));
     rest = rest.subspan(count);
     while (reads.size() >= kMaxConcurrentObjectReads) {
       co_await reads.wait_for_next();
@@ -111,16 +113,16 @@ Buffer BlockFetcher::find_block(const Miss& block, bool uses_cache) {
 }
 
 Task<> BlockFetcher::read_object(std::span<const Miss> misses, ReadPriority priority,
-                                 Status& status) {
+                                 SkippedBlocks skipped_blocks, Status& status) {
   const Location& location = *misses.front().location;
   Result<std::vector<Buffer>> blocks;
   if (location.entry.kind == EntryKind::kJournal) {
     blocks = co_await reader_.read_segment(location.shard, *location.segment,
-                                           list_journal_blocks(misses), priority);
+                                           list_journal_blocks(misses), priority, skipped_blocks);
   } else {
     const BlockSpanList spans = list_spans(misses);
     blocks = co_await reader_.read_chunk(location.shard, *location.chunk,
-                                         {spans.data(), spans.size()}, priority);
+                                         {spans.data(), spans.size()}, priority, skipped_blocks);
   }
   if (!blocks) {
     status = std::unexpected(std::move(blocks.error()));

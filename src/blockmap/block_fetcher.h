@@ -17,8 +17,8 @@ class BlockFetcher {
 
   // Returns one Buffer for each block of `locations`, in order. No block of an object may occur
   // twice. Fails as BlockReader does.
-  Task<Result<BufferChain>> fetch_blocks(std::span<const Location> locations,
-                                         ReadPriority priority);
+  Task<Result<BufferChain>> fetch_blocks(std::span<const Location> locations, ReadPriority priority,
+                                         SkippedBlocks skipped_blocks = SkippedBlocks::kNone);
 
   void set_cache_size(size_t size_bytes) { cache_.set_capacity(size_bytes / kBlockSize); }
 
@@ -47,7 +47,8 @@ class BlockFetcher {
 
   // Returns an empty Buffer unless the block is in memory.
   Buffer find_block(const Miss& block, bool uses_cache);
-  Task<> read_object(std::span<const Miss> misses, ReadPriority priority, Status& status);
+  Task<> read_object(std::span<const Miss> misses, ReadPriority priority,
+                     SkippedBlocks skipped_blocks, Status& status);
   static std::vector<JournalBlock> list_journal_blocks(std::span<const Miss> misses);
   static BlockSpanList list_spans(std::span<const Miss> misses);
 

@@ -35,8 +35,16 @@ Task<Result<RunPageCache::LoadedPage>> RunPageCache::load_page(const Range& rang
     const uint32_t count = std::min(group_size, location.chunk->block_count - first_block);
     tasks_.spawn(run_read(first_key, *location.chunk, {first_block, count}, read));
   }
-  CO_ASSIGN_OR_RETURN(const Pages pages, co_await read.wait());
-  co_return (*pages)[offset];
+  if (const Result<Pages> group = co_await read.wait(); group || group_size == 1) {
+    CO_RETURN_IF_ERROR(group);
+    co_return (**group)[offset];
+  }
+  // The unreadable page may be a neighbour.
+  const Future<Result<Pages>> single_read;
+  co_await run_read({range.shard, run.page_chunks.front(), page_index}, *location.chunk,
+                    {location.block_index, 1}, single_read);
+  CO_ASSIGN_OR_RETURN(const Pages pages, co_await single_read.wait());
+  co_return pages->front();
 }
 
 Task<> RunPageCache::run_read(Key first_key, Chunk chunk, BlockSpan span,

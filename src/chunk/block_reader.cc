@@ -99,12 +99,21 @@ bool decode_block(const StripeData& data, FragmentMask sources, size_t offset, u
   return compute_checksum(block) == checksum;
 }
 
-// Tries every 8 of the intact fragments.
-bool decode_from_any_subset(const StripeData& data, size_t offset, uint32_t checksum,
-                            MutableByteSpan block) {
-  for (FragmentMask sources = data.intact; sources != 0; sources = (sources - 1) & data.intact) {
-    if (count_fragments(sources) == kDataFragmentCount &&
-        decode_block(data, sources, offset, checksum, block)) {
+// Tries `sources`, and then every 8 of the received fragments. Stores those that match in
+// `sources`.
+bool decode_from_any_subset(const StripeData& data, FragmentMask& sources, size_t offset,
+                            uint32_t checksum, MutableByteSpan block) {
+  const FragmentMask received = data.get_received_fragments();
+  const auto try_sources = [&](FragmentMask subset) {
+    return count_fragments(subset & received) == kDataFragmentCount &&
+           decode_block(data, subset, offset, checksum, block);
+  };
+  if (try_sources(sources)) {
+    return true;
+  }
+  for (FragmentMask subset = received; subset != 0; subset = (subset - 1) & received) {
+    if (try_sources(subset)) {
+      sources = subset;
       return true;
     }
   }
@@ -115,11 +124,13 @@ bool decode_from_any_subset(const StripeData& data, size_t offset, uint32_t chec
 
 Task<Result<std::vector<Buffer>>> BlockReader::read_chunk(ShardId shard, const Chunk& chunk,
                                                           std::span<const BlockSpan> spans,
-                                                          ReadPriority priority) {
+                                                          ReadPriority priority,
+                                                          SkippedBlocks skipped_blocks) {
   CO_ASSIGN_OR_RETURN(const size_t block_count, validate_spans(chunk, spans));
   RowRequestList requests = split_spans({.shard = shard,
                                          .chunk = &chunk,
                                          .priority = priority,
+                                         .skipped_blocks = skipped_blocks,
                                          .concurrent_bytes = block_count * kRowSize},
                                         spans);
   merge_requests(requests);
@@ -142,11 +153,13 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_chunk(ShardId shard, const C
 
 Task<Result<std::vector<Buffer>>> BlockReader::read_segment(ShardId shard, const Segment& segment,
                                                             std::span<const JournalBlock> blocks,
-                                                            ReadPriority priority) {
+                                                            ReadPriority priority,
+                                                            SkippedBlocks skipped_blocks) {
   CO_RETURN_IF_ERROR(validate_blocks(segment, blocks));
   const StripeRequest prototype{.shard = shard,
                                 .segment = &segment,
                                 .priority = priority,
+                                .skipped_blocks = skipped_blocks,
                                 .concurrent_bytes = blocks.size() * kBlockSize};
   std::vector<Buffer> output(blocks.size());
   std::vector<Task<Status>> reads;
@@ -162,18 +175,23 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_segment(ShardId shard, const
 Task<Status> BlockReader::read_rows(const StripeRequest& request, FragmentMask required,
                                     std::span<Buffer> output) {
   const Instant start_time = get_time();
-  Result<StripeData> data = co_await stripes_.read_sufficient(request, required);
+  StripeData data = co_await stripes_.read_sufficient(request, required);
   if (request.priority == ReadPriority::kForeground) {
     kChunkReadStage.add(get_time() - start_time);
   }
-  if (!data) {
-    co_return std::unexpected(std::move(data.error()));
+  std::vector<FragmentMask> cells;  // Stays empty if the required fragments are intact.
+  if ((required & ~data.intact) != 0) {
+    cells = salvage_rows(request, data, required);
   }
-  reconstruct_rows(request, *data, required);
   auto block = output.begin();
   for (const uint32_t index : list_fragments(required)) {
-    for (size_t offset = 0; offset < request.length; offset += kRowSize) {
-      *block++ = data->buffers[index].get_slice(offset, kBlockSize);
+    for (size_t row = 0; row < request.length / kRowSize; ++row, ++block) {
+      if (cells.empty() || has_fragment(cells[row], index)) {
+        *block = data.buffers[index].get_slice(row * kRowSize, kBlockSize);
+      } else if (auto failure = data.make_read_error(request, cells[row], to_fragment_mask(index));
+                 !request.skips_error(failure.error())) {
+        co_return failure;
+      }
     }
   }
   co_return Status();
@@ -184,25 +202,30 @@ Task<Status> BlockReader::read_cells(StripeRequest request, std::span<const Jour
   for (const JournalBlock& block : blocks) {
     request.add_range(block.index * kCellSize, kCellSize);
   }
-  CO_ASSIGN_OR_RETURN(const StripeData data,
-                      co_await stripes_.read_sufficient(request, kDataFragmentMask));
-  const FragmentMask sources = select_source_fragments(data.intact);
+  StripeData data = co_await stripes_.read_sufficient(request, kDataFragmentMask);
+  bool is_salvaged = !is_sufficient(data.intact, kDataFragmentMask);
+  FragmentMask sources = select_source_fragments(data.intact);
   const Buffer memory = Buffer::allocate(blocks.size() * kBlockSize);
-  std::optional<StripeData> all_data;
   for (size_t position = 0; position < blocks.size(); ++position) {
     output[position] = memory.get_slice(position * kBlockSize, kBlockSize);
     const MutableByteSpan block = output[position].get_bytes();
     const uint32_t checksum = blocks[position].checksum;
-    if (decode_block(data, sources, position * kCellSize, checksum, block)) {
-      continue;
-    }
-    if (!all_data) {
+    if (!is_salvaged) {
+      if (decode_block(data, sources, position * kCellSize, checksum, block)) {
+        continue;
+      }
       log_warning("journal block checksum mismatch: shard={} segment={} block={}", request.shard,
                   request.segment->id, blocks[position].index);
-      all_data = co_await stripes_.read_all(request);
+      data = co_await stripes_.read_all(request);
+      is_salvaged = true;
     }
-    if (!decode_from_any_subset(*all_data, position * kCellSize, checksum, block)) {
-      co_return all_data->make_read_error(request);
+    if (!decode_from_any_subset(data, sources, position * kCellSize, checksum, block)) {
+      auto failure =
+          data.make_read_error(request, data.get_received_fragments(), kDataFragmentMask);
+      if (!request.skips_error(failure.error())) {
+        co_return failure;
+      }
+      output[position] = Buffer();
     }
     co_await yield_to_loop();
   }

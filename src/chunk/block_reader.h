@@ -25,10 +25,11 @@ struct JournalBlock {
 // Reads verified blocks. A late, missing or corrupt fragment is reconstructed from 8 others.
 //
 // Both reads return one Buffer of kBlockSize bytes for each block, in request order; it may be a
-// slice of a larger allocation. They fail with kDataLost if at least 4 fragments are absent or
-// damaged, which also happens when the location is stale, and otherwise with kUnavailable.
-// Blocks outside the object, or out of order, are kInvalidArgument. Arguments must stay valid until
-// the Task ends.
+// slice of a larger allocation. A block is lost if its row has at least 4 absent or damaged cells,
+// its own among them, which also happens when the location is stale. Unless they skip it, the reads
+// fail with kDataLost for such a block, and with kUnavailable for one that needs an unreachable
+// node. Blocks outside the object, or out of order, are kInvalidArgument. Arguments must stay valid
+// until the Task ends.
 class BlockReader {
  public:
   BlockReader(ClusterClient& cluster, NodeSelector& nodes) : stripes_(cluster, nodes) {}
@@ -36,12 +37,13 @@ class BlockReader {
   // `spans` are ascending and disjoint.
   Task<Result<std::vector<Buffer>>> read_chunk(ShardId shard, const Chunk& chunk,
                                                std::span<const BlockSpan> spans,
-                                               ReadPriority priority);
+                                               ReadPriority priority,
+                                               SkippedBlocks skipped_blocks = SkippedBlocks::kNone);
 
   // `blocks` have ascending, distinct indexes.
-  Task<Result<std::vector<Buffer>>> read_segment(ShardId shard, const Segment& segment,
-                                                 std::span<const JournalBlock> blocks,
-                                                 ReadPriority priority);
+  Task<Result<std::vector<Buffer>>> read_segment(
+      ShardId shard, const Segment& segment, std::span<const JournalBlock> blocks,
+      ReadPriority priority, SkippedBlocks skipped_blocks = SkippedBlocks::kNone);
 
   StripeReader& get_stripe_reader() { return stripes_; }
 

@@ -10,31 +10,44 @@ std::vector<StripeRequest> split_chunk(ShardId shard, const Chunk& chunk) {
   const uint32_t row_count = get_row_count(chunk.block_count);
   std::vector<StripeRequest> requests;
   for (uint32_t row = 0; row < row_count; row += kMaxRowsPerRead) {
-    requests.push_back({.shard = shard, .chunk = &chunk, .priority = ReadPriority::kRepair});
+    requests.push_back({.shard = shard,
+                        .chunk = &chunk,
+                        .priority = ReadPriority::kRepair,
+                        .skipped_blocks = SkippedBlocks::kLostOrUnavailable});
     requests.back().add_range(row * kRowSize,
                               std::min(kMaxRowsPerRead, row_count - row) * kRowSize);
   }
   return requests;
 }
 
-bool is_codeword(const StripeRequest& request, const StripeData& data) {
-  StripeData expected{.buffers = data.buffers, .intact = select_source_fragments(data.intact)};
-  const FragmentMask redundant = data.intact & ~expected.intact;
-  reconstruct_rows(request, expected, redundant);
+// `row` indexes the only range of `request`, and is intact in the fragments `intact`.
+bool is_codeword(const StripeRequest& request, const StripeData& data, uint32_t row,
+                 FragmentMask intact) {
+  StripeRequest row_request{.shard = request.shard, .chunk = request.chunk};
+  row_request.add_range(request.ranges.front().offset + row * kRowSize, kRowSize);
+  const auto get_cell = [&](uint32_t index) {
+    return data.buffers[index].get_slice(size_t{row} * kRowSize, kRowSize);
+  };
+  StripeData expected{.intact = select_source_fragments(intact)};
+  for (const uint32_t index : list_fragments(expected.intact)) {
+    expected.buffers[index] = get_cell(index);
+  }
+  const FragmentMask redundant = intact & ~expected.intact;
+  reconstruct_rows(row_request, expected, redundant);
   return std::ranges::all_of(list_fragments(redundant), [&](uint32_t index) {
-    return std::memcmp(data.buffers[index].data(), expected.buffers[index].data(),
-                       request.length) == 0;
+    return std::memcmp(get_cell(index).data(), expected.buffers[index].data(), kRowSize) == 0;
   });
 }
 
 }  // namespace
 
-Task<Result<WrittenChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
+Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
                                              FragmentMask targets, NodeId destination) {
   if (targets == 0 || targets > kAllFragmentsMask) {
     co_return make_error(ErrorCode::kInvalidArgument, "fragment mask {:#x} is not in [0x1, {:#x}]",
                          targets, kAllFragmentsMask);
   }
+  Status status;
   FragmentBuffers fragments;
   for (const uint32_t index : list_fragments(targets)) {
     fragments[index] = Buffer::allocate(get_row_count(chunk.block_count) * kRowSize);
@@ -42,30 +55,41 @@ Task<Result<WrittenChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
   for (const StripeRequest& request : split_chunk(session.get_shard(), chunk)) {
     const Semaphore::Permit permit =
         co_await io.repair_read_window.acquire(request.length * kDataFragmentCount);
-    CO_ASSIGN_OR_RETURN(StripeData data,
-                        co_await io.reader.get_stripe_reader().read_sufficient(request, targets));
-    reconstruct_rows(request, data, targets);
+    StripeData data = co_await io.reader.get_stripe_reader().read_sufficient(request, targets);
+    for (const FragmentMask cells : salvage_rows(request, data, targets)) {
+      if ((targets & ~cells) != 0 && !has_error(status, ErrorCode::kDataLost)) {
+        status = data.make_read_error(request, cells, targets);
+      }
+      targets &= cells;
+    }
+    if (targets == 0) {
+      co_return RebuiltChunk{{std::move(chunk)}, targets, std::move(status)};
+    }
     for (const uint32_t index : list_fragments(targets)) {
       copy_bytes(data.buffers[index].get_bytes(),
                  fragments[index].get_bytes().subspan(request.ranges.front().offset));
     }
   }
+  for (const uint32_t index : list_fragments(~targets)) {
+    fragments[index] = Buffer();
+  }
   if (destination != NodeId()) {
     chunk.placement[std::countr_zero(targets)] = destination;
   }
-  co_return co_await io.writer.replace_fragments(session, std::move(chunk), std::move(fragments));
+  CO_ASSIGN_OR_RETURN(WrittenChunk written, co_await io.writer.replace_fragments(
+                                                session, std::move(chunk), std::move(fragments)));
+  co_return RebuiltChunk{std::move(written), targets, std::move(status)};
 }
 
-Task<Result<ParityReport>> verify_parity(ObjectIo& io, ShardId shard, Chunk chunk) {
+Task<ParityReport> verify_parity(ObjectIo& io, ShardId shard, Chunk chunk) {
   ParityReport report;
   for (const StripeRequest& request : split_chunk(shard, chunk)) {
     const StripeData data = co_await io.reader.get_stripe_reader().read_all(request);
-    if (count_fragments(data.intact) < kDataFragmentCount) {
-      co_return data.make_read_error(request);
-    }
-    report.lost_fragments |= data.lost;
+    report.lost_fragments |= data.damaged;
     report.unreachable_fragments |= data.unreachable;
-    report.is_consistent = report.is_consistent && is_codeword(request, data);
+    for (uint32_t row = 0; const FragmentMask intact : find_intact_cells(request, data)) {
+      report.is_consistent &= is_codeword(request, data, row++, intact);
+    }
   }
   co_return report;
 }

@@ -6,22 +6,27 @@
 
 namespace caldera {
 
+struct RebuiltChunk : WrittenChunk {
+  FragmentMask rebuilt_fragments = 0;
+  Status status;  // Why the other targets were not rebuilt: kDataLost, or else kUnavailable.
+};
+
 // Copies or reconstructs the fragments `targets` of `chunk`, which belongs to the shard of
-// `session`, and stores them as ChunkWriter::replace_fragments() does. Returns the repaired chunk,
-// whose other fields are unchanged. Fails as BlockReader and ChunkWriter do.
+// `session`, row by row. Stores them, and fails, as ChunkWriter::replace_fragments() does. A target
+// with a row that cannot be reconstructed keeps its fragment, whose disk may still deliver that
+// row.
 //
 // A `destination` moves the only target to that node, unless it does not accept writes.
-Task<Result<WrittenChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
+Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
                                              FragmentMask targets, NodeId destination = NodeId());
 
 struct ParityReport {
   FragmentMask lost_fragments = 0;  // Absent, or with a row whose checksum does not match.
   FragmentMask unreachable_fragments = 0;
-  bool is_consistent = true;  // Whether the other fragments are those of one codeword.
+  bool is_consistent = true;  // Whether the intact cells of each row form a codeword.
 };
 
-// Reads every row of every fragment of `chunk`. Fails as BlockReader does if fewer than 8 fragments
-// are intact.
-Task<Result<ParityReport>> verify_parity(ObjectIo& io, ShardId shard, Chunk chunk);
+// Reads every row of every fragment of `chunk`.
+Task<ParityReport> verify_parity(ObjectIo& io, ShardId shard, Chunk chunk);
 
 }  // namespace caldera

@@ -14,27 +14,14 @@ Duration get_transfer_allowance(const StripeRequest& request) {
   return 10ns * std::max<int64_t>(request.length, request.concurrent_bytes);
 }
 
-bool is_sufficient(FragmentMask available, FragmentMask required) {
-  return (required & ~available) == 0 || count_fragments(available) >= kDataFragmentCount;
-}
-
-// Calls `function` with the index of each row of `request` and its offset in a payload.
-template <typename Function>
-void for_each_row(const StripeRequest& request, Function function) {
-  size_t payload_offset = 0;
-  for (const ByteRange& range : request.ranges) {
-    for (uint32_t row = 0; row < range.length / kRowSize; ++row, payload_offset += kRowSize) {
-      function(range.offset / kRowSize + row, payload_offset);
-    }
-  }
-}
-
-proto::ReadRequest make_read_message(const StripeRequest& request, uint32_t index) {
+proto::ReadRequest make_read_message(const StripeRequest& request, uint32_t index,
+                                     bool is_salvage) {
   proto::ReadRequest message;
   append_record(*message.mutable_fragment(), request.get_fragment_id(index));
   message.set_ranges(request.ranges.data(), request.ranges.size() * sizeof(ByteRange));
   message.set_is_background(request.priority != ReadPriority::kForeground);
   message.set_is_repair(request.priority == ReadPriority::kRepair);
+  message.set_is_salvage(is_salvage);
   return message;
 }
 
@@ -46,40 +33,8 @@ rpc::CallOptions get_call_options(ReadPriority priority) {
 
 }  // namespace
 
-void StripeRequest::add_range(uint32_t offset, uint32_t range_length) {
-  if (!ranges.empty() && ranges.back().offset + ranges.back().length == offset) {
-    ranges.back().length += range_length;
-  } else {
-    ranges.push_back({offset, range_length});
-  }
-  length += range_length;
-}
-
-NodeId StripeRequest::get_node(uint32_t index) const {
-  return chunk != nullptr ? chunk->placement[index] : segment->placement[index];
-}
-
-FragmentId StripeRequest::get_fragment_id(uint32_t index) const {
-  return chunk != nullptr ? chunk->get_fragment_id(shard, index)
-                          : FragmentId{segment->id, shard, index};
-}
-
-FragmentMask StripeRequest::get_missing_fragments() const {
-  return chunk != nullptr ? chunk->missing_fragments : segment->missing_fragments;
-}
-
-std::unexpected<Error> StripeData::make_read_error(const StripeRequest& request) const {
-  const bool is_lost = count_fragments(lost) > kParityFragmentCount || unreachable == 0;
-  return make_error(is_lost ? ErrorCode::kDataLost : ErrorCode::kUnavailable,
-                    "cannot read object {} of shard {}: lost_fragments=[{}] "
-                    "unreachable_fragments=[{}]",
-                    request.chunk != nullptr ? request.chunk->id : request.segment->id,
-                    request.shard, fmt::join(list_fragments(lost), ","),
-                    fmt::join(list_fragments(unreachable), ","));
-}
-
-Task<Result<StripeData>> StripeReader::read_sufficient(const StripeRequest& request,
-                                                       FragmentMask required) {
+Task<StripeData> StripeReader::read_sufficient(const StripeRequest& request,
+                                               FragmentMask required) {
   HedgePolicy& policy = get_policy(request);
   policy.budget.record_request();
   const Duration hedge_delay = policy.latency.get_hedge_delay() + get_transfer_allowance(request);
@@ -89,7 +44,7 @@ Task<Result<StripeData>> StripeReader::read_sufficient(const StripeRequest& requ
   Instant hedge_time;
   TaskScope reads;
   const auto get_pending = [&]() -> FragmentMask {
-    return kAllFragmentsMask & ~(unread | data.intact | data.lost | data.unreachable);
+    return kAllFragmentsMask & ~(unread | data.intact | data.damaged | data.unreachable);
   };
 
   while (!is_sufficient(data.intact, required)) {
@@ -97,11 +52,12 @@ Task<Result<StripeData>> StripeReader::read_sufficient(const StripeRequest& requ
       const uint32_t index = choose_next_fragment(request, unread, required);
       unread &= ~to_fragment_mask(index);
       hedge_time = get_time() + hedge_delay;
-      reads.spawn(read_fragment(request, index, data));
+      reads.spawn(read_fragment(request, index, /*is_salvage=*/false, data));
     }
-    if (reads.empty() ||
-        ((data.lost & required) != 0 && count_fragments(data.lost) > kParityFragmentCount)) {
-      co_return data.make_read_error(request);
+    if (reads.empty() || !is_sufficient(kAllFragmentsMask & ~data.damaged, required)) {
+      reads.cancel_all();
+      co_await salvage_fragments(request, required, data);
+      co_return data;
     }
     co_await reads.wait_for_next(unread != 0 ? hedge_time : Instant::max());
     const FragmentMask timely = get_pending() & ~late;
@@ -120,12 +76,27 @@ Task<Result<StripeData>> StripeReader::read_sufficient(const StripeRequest& requ
 
 Task<StripeData> StripeReader::read_all(const StripeRequest& request) {
   StripeData data;
-  TaskScope reads;
-  for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    reads.spawn(read_fragment(request, index, data));
-  }
-  co_await reads.join();
+  co_await salvage_fragments(request, /*required=*/0, data);
   co_return data;
+}
+
+// Reads the fragments that are neither intact nor unreachable in `data`.
+Task<> StripeReader::salvage_fragments(const StripeRequest& request, FragmentMask required,
+                                       StripeData& data) {
+  data.damaged = 0;
+  TaskScope reads;
+  for (const uint32_t index : list_fragments(~(data.intact | data.unreachable))) {
+    reads.spawn(read_fragment(request, index, /*is_salvage=*/true, data));
+  }
+  // A read of a deleted object does not wait for late nodes.
+  const bool is_partial =
+      request.chunk != nullptr && request.skipped_blocks != SkippedBlocks::kNone;
+  const auto get_possible_fragments = [&] {
+    return (kAllFragmentsMask & ~data.damaged) | data.get_received_fragments();
+  };
+  while (!reads.empty() && (is_partial || is_sufficient(get_possible_fragments(), required))) {
+    co_await reads.wait_for_next();
+  }
 }
 
 StripeReader::HedgePolicy& StripeReader::get_policy(const StripeRequest& request) {
@@ -161,27 +132,33 @@ uint32_t StripeReader::choose_next_fragment(const StripeRequest& request, Fragme
   return std::countr_zero<FragmentMask>((group & required) != 0 ? group & required : group);
 }
 
-Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index, StripeData& data) {
+Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index, bool is_salvage,
+                                   StripeData& data) {
   const NodeId node = request.get_node(index);
   const FragmentMask fragment = to_fragment_mask(index);
   const Instant start_time = get_time();
-  auto response =
-      co_await cluster_.call_node(node, methods::kRead, make_read_message(request, index), {},
-                                  get_call_options(request.priority));
+  auto response = co_await cluster_.call_node(node, methods::kRead,
+                                              make_read_message(request, index, is_salvage), {},
+                                              get_call_options(request.priority));
   if (response) {
     get_policy(request).latency.record_latency(get_time() - start_time -
                                                get_transfer_allowance(request));
-    if (verify_payload(request, index, response->payload.get_bytes())) {
-      data.buffers[index] = std::move(response->payload);
-      data.intact |= fragment;
-    } else {
-      data.lost |= fragment;
+    Buffer& payload = response->payload;
+    const bool is_intact = is_payload_intact(request, index, payload.get_bytes());
+    if (!is_intact) {
+      start_corruption_report(request, index);
+    }
+    // Only the checksums of the blocks can verify the salvaged cells of a segment.
+    const bool is_verified = is_intact && (request.chunk != nullptr || !is_salvage);
+    (is_verified ? data.intact : data.damaged) |= fragment;
+    if (payload.size() == request.length) {
+      data.buffers[index] = std::move(payload);
     }
     co_return;
   }
   const ErrorCode code = response.error().code;
   if (code == ErrorCode::kNotFound || code == ErrorCode::kCorrupt || code == ErrorCode::kIo) {
-    data.lost |= fragment;
+    data.damaged |= fragment;
     co_return;
   }
   if (code != ErrorCode::kOverloaded) {
@@ -190,24 +167,15 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
   const StorageNode* storage_node = cluster_.find_storage_node(node);
   const bool is_retired =
       storage_node != nullptr && storage_node->info.state() == proto::NODE_STATE_RETIRED;
-  (is_retired || has_fragment(request.get_missing_fragments(), index) ? data.lost
-                                                                      : data.unreachable) |=
-      fragment;
+  (is_retired ? data.damaged : data.unreachable) |= fragment;
 }
 
-bool StripeReader::verify_payload(const StripeRequest& request, uint32_t index, ByteSpan payload) {
-  bool is_intact = payload.size() == request.length;
-  if (is_intact && request.chunk != nullptr) {
-    const uint32_t seed = compute_fragment_seed(request.shard, request.chunk->id, index);
-    for_each_row(request, [&](uint32_t row_index, size_t offset) {
-      is_intact = is_intact && is_row_intact(payload.subspan(offset, kRowSize), seed, row_index);
-    });
-  }
-  if (!is_intact && reported_fragments_.size() < kMaxConcurrentReports &&
+void StripeReader::start_corruption_report(const StripeRequest& request, uint32_t index) {
+  if (!has_fragment(request.get_missing_fragments(), index) &&
+      reported_fragments_.size() < kMaxConcurrentReports &&
       reported_fragments_.insert(request.get_fragment_id(index)).second) {
     reports_.spawn(report_corruption(request.get_node(index), request.get_fragment_id(index)));
   }
-  return is_intact;
 }
 
 Task<> StripeReader::report_corruption(NodeId node, FragmentId fragment) {
@@ -218,28 +186,6 @@ Task<> StripeReader::report_corruption(NodeId node, FragmentId fragment) {
   (void)co_await cluster_.call_node(node, methods::kVerify, std::move(request), {},
                                     get_call_options(ReadPriority::kBackground));
   reported_fragments_.erase(fragment);
-}
-
-void reconstruct_rows(const StripeRequest& request, StripeData& data, FragmentMask targets) {
-  targets &= ~data.intact;
-  if (targets == 0) {
-    return;
-  }
-  const FragmentMask sources = select_source_fragments(data.intact);
-  for (const uint32_t index : list_fragments(targets)) {
-    data.buffers[index] = Buffer::allocate(request.length);
-  }
-  Stripe stripe;
-  std::ranges::transform(data.buffers, stripe.begin(), &Buffer::data);
-  // One call codes all rows. It also codes the checksum fields, which are then overwritten.
-  reconstruct_stripe(stripe, request.length, sources, targets);
-  for (const uint32_t index : list_fragments(targets)) {
-    const uint32_t seed = compute_fragment_seed(request.shard, request.chunk->id, index);
-    for_each_row(request, [&](uint32_t row_index, size_t offset) {
-      write_row_checksum({stripe[index] + offset, kRowSize}, seed, row_index);
-    });
-  }
-  data.intact |= targets;
 }
 
 }  // namespace caldera

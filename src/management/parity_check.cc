@@ -60,8 +60,8 @@ class ParityCheck {
   }
 
   Task<> verify_chunk(Chunk chunk) {
-    const Result<ParityReport> parity = co_await verify_parity(io_, shard_, chunk);
-    if (parity && !parity->is_consistent) {
+    const ParityReport parity = co_await verify_parity(io_, shard_, chunk);
+    if (!parity.is_consistent) {
       ++report_.corrupt_fragment_count;
       report_.problems.push_back(fmt::format(
           "The parity of chunk {} in shard {} does not match its data.", chunk.id, shard_));

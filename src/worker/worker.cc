@@ -111,19 +111,22 @@ class Worker final : public JobExecutor {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid fragments={:#x} for chunk {}",
                            job.fragments(), chunk.id);
     }
-    const uint64_t byte_count =
-        uint64_t{get_row_count(chunk.block_count)} * kRowSize * count_fragments(job.fragments());
-    co_await sleep_until(reserve_repair_time(byte_count));
-    CO_ASSIGN_OR_RETURN(const WrittenChunk repaired,
+    const uint64_t fragment_size = uint64_t{get_row_count(chunk.block_count)} * kRowSize;
+    co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(job.fragments())));
+    CO_ASSIGN_OR_RETURN(RebuiltChunk repaired,
                         co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
                                                    NodeId(job.destination())));
-    proto::RepairRequest request;
-    request.set_map(job.map());
-    *request.mutable_expected() = job.chunk();
-    *request.mutable_repaired() = to_proto(repaired.chunk);
-    CO_RETURN_IF_ERROR(co_await session.call(methods::kRepair, std::move(request)));
-    kRepairedBytes.add(byte_count);
-    co_return Status();
+    const bool has_lost_rows = has_error(repaired.status, ErrorCode::kDataLost);
+    // A chunk that was deleted during the job also looks lost. The shard then answers kConflict.
+    if (repaired.rebuilt_fragments != 0 || has_lost_rows) {
+      proto::RepairRequest request;
+      request.set_map(job.map());
+      *request.mutable_expected() = job.chunk();
+      *request.mutable_repaired() = to_proto(repaired.chunk);
+      CO_RETURN_IF_ERROR(co_await session.call(methods::kRepair, std::move(request)));
+    }
+    kRepairedBytes.add(fragment_size * count_fragments(repaired.rebuilt_fragments));
+    co_return repaired.status;
   }
 
   // Returns when a repair that writes `byte_count` bytes may start.

@@ -111,11 +111,14 @@ Task<Result<rpc::Reply<proto::Empty>>> FakeStorageNode::handle_read(
   const auto stored = fragments.find(fragment);
   rpc::Reply<proto::Empty> reply;
   for (const ByteRange& range : ranges) {
-    if (stored == fragments.end() || range.offset + range.length > stored->second.size()) {
+    if (stored == fragments.end() ||
+        (range.offset + range.length > stored->second.size() && !request.body.is_salvage())) {
       co_return make_error(ErrorCode::kNotFound, "fragment {} is absent or too short", fragment);
     }
-    reply.payload.push_back(
-        Buffer::copy_from(to_bytes(stored->second).subspan(range.offset, range.length)));
+    std::string data =
+        stored->second.substr(std::min<size_t>(range.offset, stored->second.size()), range.length);
+    data.resize(range.length);
+    reply.payload.push_back(Buffer::copy_from(to_bytes(data)));
   }
   co_return reply;
 }
@@ -135,7 +138,6 @@ Task<Result<proto::VerifyResponse>> FakeStorageNode::handle_verify(proto::Verify
     verified_fragments.push_back(fragment);
     if (fragments.contains(fragment) && fragment_seeds_.contains(fragment) &&
         !are_rows_intact(to_bytes(fragments.at(fragment)), fragment_seeds_.at(fragment))) {
-      fragments.erase(fragment);
       append_record(*response.mutable_corrupt_fragments(), fragment);
     }
   }

@@ -37,7 +37,7 @@ TEST_F(ChunkReadTest, ReconstructsAroundACrashAnAbsenceAndACorruption) {
   EXPECT_TRUE(read_chunk(chunk));
   EXPECT_TRUE(io.nodes.is_suspect(chunk.placement[0]));
   EXPECT_FALSE(io.nodes.is_suspect(chunk.placement[3]));
-  EXPECT_TRUE(simulator.run_until([&] { return get_holder(7).fragments.empty(); }));
+  EXPECT_TRUE(simulator.run_until([&] { return !get_holder(7).verified_fragments.empty(); }));
 }
 
 TEST_F(ChunkReadTest, RejectsIntactRowsFromAnotherPosition) {
@@ -56,6 +56,46 @@ TEST_F(ChunkReadTest, DistinguishesLossFromUnavailability) {
   get_holder(10).fragments.clear();
   EXPECT_TRUE(has_error(read_chunk(chunk), ErrorCode::kDataLost));
   EXPECT_TRUE(read_chunk(chunk, {{36, 1}}));
+}
+
+TEST_F(ChunkReadTest, UsesTheIntactRowsOfDamagedShortAndMissingFragments) {
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    get_fragment(chunk, index)[index % 4 * kRowSize] ^= 1;
+  }
+  get_fragment(chunk, 2).resize(4 * kRowSize);
+  chunk.missing_fragments = kAllFragmentsMask;
+  EXPECT_TRUE(read_chunk(chunk));
+}
+
+TEST_F(ChunkReadTest, LostRowCostsOnlyItsDamagedDataCells) {
+  constexpr uint32_t kRowCount = 5;
+  for (const uint32_t index : {0, 1, 8, 9}) {
+    get_fragment(chunk, index)[kRowSize] ^= 1;
+  }
+  EXPECT_TRUE(has_error(read_chunk(chunk, {{1, 1}}), ErrorCode::kDataLost));
+  EXPECT_TRUE(read_chunk(chunk, {{0, 1}, {2, 4}, {7, 30}}));
+  const BlockSpan span{0, chunk.block_count};
+  const auto salvaged = run(io.reader.read_chunk(kShard, chunk, {&span, 1},
+                                                 ReadPriority::kBackground, SkippedBlocks::kLost));
+  for (uint32_t block = 0; block < chunk.block_count; ++block) {
+    EXPECT_EQ(salvaged.value()[block].empty(), block == 1 || block == kRowCount + 1) << block;
+  }
+}
+
+TEST_F(ChunkReadTest, DamagedFragmentOnAnUnreachableNodeIsNotLost) {
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    chunk.missing_fragments |= to_fragment_mask(index);
+    get_holder(index).process.crash();
+  }
+  EXPECT_TRUE(has_error(read_chunk(chunk), ErrorCode::kUnavailable));
+}
+
+TEST_F(ChunkReadTest, ReadOfADeletedChunkDoesNotWaitForAFrozenNode) {
+  for (FakeStorageNode& node : nodes) {
+    node.fragments.clear();
+  }
+  get_holder(3).process.pause();
+  EXPECT_LT(measure_duration([&] { EXPECT_FALSE(read_chunk(chunk)); }), 10ms);
 }
 
 TEST_F(ChunkReadTest, SkipsAKnownMissingFragment) {
@@ -135,6 +175,14 @@ TEST_F(SegmentReadTest, FindsTheIntactCellsUntilFourAreCorrupt) {
   get_fragment(segment, 2)[3 * kCellSize + 1] ^= 1;
   get_fragment(segment, 3)[3 * kCellSize] ^= 1;
   EXPECT_TRUE(has_error(read_segment(segment), ErrorCode::kDataLost));
+}
+
+TEST_F(SegmentReadTest, UsesTheCellsOfShortFragments) {
+  for (const uint32_t index : {0, 1, 2}) {
+    get_fragment(segment, index).resize(kCellSize);
+    get_fragment(segment, index + 3)[0] ^= 1;
+  }
+  EXPECT_TRUE(read_segment(segment));
 }
 
 TEST(HedgeBudgetTest, AllowsABurstAndThenAFractionOfTheRequests) {

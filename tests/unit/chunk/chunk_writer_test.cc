@@ -8,8 +8,7 @@ namespace {
 
 void expect_fully_redundant(ObjectIoFixture& fixture, const Chunk& chunk) {
   EXPECT_TRUE(has_distinct_hosts(chunk.placement));
-  const ParityReport report =
-      fixture.run(verify_parity(fixture.io, FakeCluster::kShard, chunk)).value();
+  const ParityReport report = fixture.run(verify_parity(fixture.io, FakeCluster::kShard, chunk));
   EXPECT_EQ(report.lost_fragments | report.unreachable_fragments, 0);
   EXPECT_TRUE(report.is_consistent);
   EXPECT_TRUE(fixture.read_chunk(chunk));
@@ -123,14 +122,39 @@ TEST(ChunkRepairTest, RebuildsInPlaceOrOnAnotherNode) {
   expect_fully_redundant(fixture, repaired.chunk);
 }
 
+TEST(ChunkRepairTest, RebuildsElevenDamagedFragmentsOnElevenHosts) {
+  ObjectIoFixture fixture(4 * kDataFragmentCount, {.node_count = kFragmentCount});
+  Chunk chunk = fixture.write_chunk().value().chunk;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    fixture.get_fragment(chunk, index)[index % 4 * kRowSize] ^= 1;
+  }
+  chunk.missing_fragments = kAllFragmentsMask;
+  const auto repaired =
+      fixture.run(rebuild_fragments(fixture.io, fixture.session, chunk, kAllFragmentsMask));
+  expect_fully_redundant(fixture, repaired.value().chunk);
+}
+
+TEST(ChunkRepairTest, KeepsOnlyTheFragmentsWithALostRow) {
+  ObjectIoFixture fixture(2 * kDataFragmentCount);
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  for (uint32_t index = 0; index < 5; ++index) {
+    fixture.get_fragment(chunk, index)[index / 4 * kRowSize] ^= 1;
+  }
+  const RebuiltChunk repaired =
+      fixture.run(rebuild_fragments(fixture.io, fixture.session, chunk, 0b11111)).value();
+  EXPECT_TRUE(has_error(repaired.status, ErrorCode::kDataLost));
+  ASSERT_EQ(repaired.chunk.replacements.size(), 1);
+  EXPECT_EQ(repaired.chunk.replacements[0].index, 4);
+}
+
 TEST(ChunkRepairTest, ConcurrentRebuildsShareTheReadWindow) {
   constexpr size_t kRebuildCount = 8;
-  std::optional<std::vector<Result<WrittenChunk>>> results;
+  std::optional<std::vector<Result<RebuiltChunk>>> results;
   ObjectIoFixture fixture(kDataFragmentCount * kMaxRowsPerRead);
   const Chunk chunk = fixture.write_chunk().value().chunk;
   FakeStorageNode& source = fixture.get_node(chunk.placement[0]);
   source.delay = 100ms;
-  std::vector<Task<Result<WrittenChunk>>> rebuilds;
+  std::vector<Task<Result<RebuiltChunk>>> rebuilds;
   rebuilds.reserve(kRebuildCount);
   for (size_t index = 0; index < kRebuildCount; ++index) {
     rebuilds.push_back(rebuild_fragments(fixture.io, fixture.session, chunk, to_fragment_mask(0)));
@@ -152,8 +176,7 @@ TEST(ChunkRepairTest, VerifyParityClassifiesDamage) {
   write_row_checksum(std::as_writable_bytes(std::span(parity)).first(kRowSize),
                      compute_fragment_seed(FakeCluster::kShard, chunk.id, 10), 0);
 
-  const ParityReport report =
-      fixture.run(verify_parity(fixture.io, FakeCluster::kShard, chunk)).value();
+  const ParityReport report = fixture.run(verify_parity(fixture.io, FakeCluster::kShard, chunk));
   EXPECT_EQ(report.lost_fragments, to_fragment_mask(1));
   EXPECT_EQ(report.unreachable_fragments, to_fragment_mask(2));
   EXPECT_FALSE(report.is_consistent);

@@ -1,0 +1,75 @@
+// Reads of the same ranges of an object's fragments, and what can be decoded from their results.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "chunk/erasure_code.h"
+#include "protocol/storage_methods.h"
+
+namespace caldera {
+
+enum class ReadPriority { kForeground, kBackground, kRepair };
+
+// Which blocks a read returns as empty Buffers, instead of failing.
+enum class SkippedBlocks { kNone, kLost, kLostOrUnavailable };
+
+// The same byte ranges of every fragment of a chunk or a segment.
+struct StripeRequest {
+  ShardId shard;
+  const Chunk* chunk = nullptr;  // Exactly one of `chunk` and `segment` is set.
+  const Segment* segment = nullptr;
+  ReadPriority priority = ReadPriority::kForeground;
+  SkippedBlocks skipped_blocks = SkippedBlocks::kNone;
+  boost::container::small_vector<ByteRange, 1> ranges;  // For a chunk: whole rows.
+  uint32_t length = 0;                                  // The total of `ranges`.
+
+  // The bytes that the caller reads at the same time, which may be sent before these.
+  uint64_t concurrent_bytes = 0;
+
+  // Appends a range, which must follow the others.
+  void add_range(uint32_t offset, uint32_t range_length);
+
+  NodeId get_node(uint32_t index) const;
+  FragmentId get_fragment_id(uint32_t index) const;
+  FragmentMask get_missing_fragments() const;
+
+  // Whether `skipped_blocks` includes a block whose read failed with `error`.
+  bool skips_error(const Error& error) const;
+};
+
+// The outcome of a StripeRequest, for each fragment that answered or failed.
+struct StripeData {
+  FragmentBuffers buffers;  // Those of `damaged` fragments are unverified, or empty.
+  FragmentMask intact = 0;
+  FragmentMask damaged = 0;  // Absent, or not intact in all ranges.
+  FragmentMask unreachable = 0;
+
+  FragmentMask get_received_fragments() const;
+
+  // Returns the error for a row or a block that has only the cells `usable`: kUnavailable if the
+  // unreachable fragments could complete the cells `required`, and otherwise kDataLost.
+  std::unexpected<Error> make_read_error(const StripeRequest& request, FragmentMask usable,
+                                         FragmentMask required) const;
+};
+
+// Whether the fragments `required` are among `available`, or can be reconstructed from them.
+constexpr bool is_sufficient(FragmentMask available, FragmentMask required) {
+  return (required & ~available) == 0 || count_fragments(available) >= kDataFragmentCount;
+}
+
+// Whether `payload` has the requested length and, for a chunk, only intact rows.
+bool is_payload_intact(const StripeRequest& request, uint32_t index, ByteSpan payload);
+
+// Returns, for each requested row of a chunk, the fragments in which it is intact.
+std::vector<FragmentMask> find_intact_cells(const StripeRequest& request, const StripeData& data);
+
+// Adds the `targets` that `data` lacks, from 8 intact fragments of the chunk, with row checksums.
+void reconstruct_rows(const StripeRequest& request, StripeData& data, FragmentMask targets);
+
+// As reconstruct_rows(), for any `data`: each row is reconstructed from its own intact cells, if it
+// has 8. Returns, for each row, the fragments in which it is now intact.
+std::vector<FragmentMask> salvage_rows(const StripeRequest& request, StripeData& data,
+                                       FragmentMask targets);
+
+}  // namespace caldera

@@ -8,6 +8,7 @@
 #include "management/activity_json.h"
 #include "management/flatten.h"
 #include "management/json.h"
+#include "management/upgrade.h"
 
 namespace caldera::api::handlers {
 namespace {
@@ -117,6 +118,10 @@ Task<Result<Json>> get_activity(Context context, const Json& arguments) {
 
 Task<Result<Json>> get_openapi_document(Context /*context*/, const Json& /*arguments*/) {
   co_return make_openapi_document(get_routes());
+}
+
+Task<Result<Json>> finalize_upgrade(Context context, const Json& /*arguments*/) {
+  return run_without_content(management::finalize_upgrade(context));
 }
 
 Task<Result<Json>> list_nodes(Context context, const Json& arguments) {

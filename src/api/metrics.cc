@@ -54,6 +54,7 @@ void add_cluster_metrics(MetricWriter& writer, const ClusterStatus& status) {
             estimate_unreferenced_bytes(status));
   add_gauge(writer, "dead_bytes", "Blocks in chunks that no version shows, before coding.",
             status.dead_bytes);
+  add_gauge(writer, "format_version", "The active format version.", status.format_version);
   add_gauge(writer, "volumes", "Volumes.", status.volume_count);
   add_gauge(writer, "degraded_chunks", "Chunks and segments that await repair.",
             status.degraded_chunk_count);
@@ -64,6 +65,10 @@ void add_cluster_metrics(MetricWriter& writer, const ClusterStatus& status) {
 
 void add_node_metrics(MetricWriter& writer, const NodeInfo& node, const std::string& labels) {
   add_gauge(writer, "node_up", "Whether the cluster considers the node up.", node.is_up, labels);
+  if (node.release) {
+    add_gauge(writer, "node_version_info", "1, with the release that the node has reported.", 1,
+              labels + "," + format_label("version", *node.release));
+  }
   if (node.role == NodeRole::kStorage) {
     add_gauge(writer, "node_capacity_bytes", "Capacity of a storage node.", node.capacity_bytes,
               labels);

@@ -44,6 +44,8 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/top", "get_activity",
      "Measure the busiest volumes and the slowest nodes", {kInterval, kRows}, "Activity",
      handlers::get_activity},
+    {"POST", "/v1/cluster/finalize-upgrade", "finalize_upgrade",
+     "Activate the newest format version", {}, "", handlers::finalize_upgrade},
     {"GET", "/v1/openapi.json", "get_openapi_document",
      "Get this document", {}, "OpenApiDocument", handlers::get_openapi_document},
 

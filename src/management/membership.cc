@@ -27,6 +27,10 @@ NodeState convert_node_state(proto::NodeState state) {
   }
 }
 
+std::optional<std::string> find_release(const proto::NodeVersion& version) {
+  return version.release().empty() ? std::nullopt : std::optional(version.release());
+}
+
 NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
   const proto::StorageNodeInfo& info = node.info();
   return {
@@ -38,6 +42,7 @@ NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
       .rpc_address = info.address(),
       .state = convert_node_state(info.state()),
       .is_up = info.is_up(),
+      .release = find_release(node.version()),
       .id = NodeId(info.id()),
       .capacity_bytes = info.space().capacity_bytes(),
       .used_bytes = info.space().used_bytes(),
@@ -112,7 +117,8 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                                                                             : NodeRole::kWorker,
                        .address = registration.nbd_address(),
                        .rpc_address = registration.rpc_address(),
-                       .is_up = service.is_up()});
+                       .is_up = service.is_up(),
+                       .release = find_release(service.version())});
     } else if (const std::string& address = registration.raft_address();
                service.is_up() || has_any_replica(membership, address)) {
       NodeInfo& node =
@@ -123,6 +129,7 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
         node.name = registration.name();
         node.host = registration.host();
         node.rack = registration.rack();
+        node.release = find_release(service.version());
       }
     }
   }

@@ -29,6 +29,7 @@ struct NodeInfo {
   std::string rpc_address;
   NodeState state = NodeState::kActive;
   bool is_up = false;
+  std::optional<std::string> release;  // Unknown until the node has sent the leader a heartbeat.
 
   // For storage nodes.
   NodeId id;

@@ -91,6 +91,16 @@ std::string_view format_health(Health health) {
   return kNames.at(std::to_underlying(health));
 }
 
+std::set<std::string> list_releases(const ClusterStatus& status) {
+  std::set<std::string> releases;
+  for (const NodeInfo& node : status.nodes) {
+    if (node.release) {
+      releases.insert(*node.release);
+    }
+  }
+  return releases;
+}
+
 Task<ClusterStatus> get_status(Context context) {
   const Result<ClusterReports> reports = co_await load_reports(context);
   if (!reports) {
@@ -100,7 +110,15 @@ Task<ClusterStatus> get_status(Context context) {
             "Start the metadata nodes that are down. If all run, use a longer --timeout.",
             reports.error())}};
   }
-  co_return assess_health(*reports);
+  ClusterStatus status = assess_health(*reports);
+  status.format_version = reports->membership.format_version();
+  if (status.format_version < kNewestFormatVersion) {
+    status.warnings.push_back(fmt::format(
+        "The upgrade is not finalized: format version {} is active, and the protections of version "
+        "{} are not. Run 'caldera cluster finalize-upgrade'.",
+        status.format_version, kNewestFormatVersion));
+  }
+  co_return status;
 }
 
 Task<Status> wait_until_ready(Context context, std::vector<std::string> node_names) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,6 +35,7 @@ struct ClusterStatus {
   uint64_t tail_entry_count = 0;
   uint64_t volume_count = 0;
   uint32_t shard_count = 0;
+  FormatVersion format_version = 0;    // The active one, or 0 if it is unknown.
   bool is_metadata_available = false;  // Whether every group has a leader.
   uint32_t usable_host_count = 0;      // Hosts with a storage node that is active and up.
 
@@ -44,6 +46,9 @@ struct ClusterStatus {
 
   std::vector<NodeInfo> nodes;
 };
+
+// Returns the distinct releases that the nodes of `status` have reported.
+std::set<std::string> list_releases(const ClusterStatus& status);
 
 // Returns by the deadline. A group is unavailable if no leader answers a query within
 // `context.query_timeout`, and the figures that it would have supplied are 0.

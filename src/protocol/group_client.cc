@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
+#include "rpc/error_details.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
@@ -87,6 +89,9 @@ class GroupClient::Call {
         replica, {.timeout = std::min(options_.attempt_timeout, options_.deadline - get_time()),
                   .lane = lane_});
     std::erase(pending_replicas_, replica);
+    if (!status && status.error().detail == rpc::kIncompatibleReleaseDetail) {
+      record_incompatible_replica(replica);
+    }
     const bool is_unknown =
         has_error(status, ErrorCode::kUnavailable) || has_error(status, ErrorCode::kTimeout);
     const bool is_final = !is_unknown && !has_error(status, ErrorCode::kOverloaded) &&
@@ -110,6 +115,20 @@ class GroupClient::Call {
     observer_.changed.notify_all();
   }
 
+  // A command then fails at once. Requests of the data path keep waiting.
+  void record_incompatible_replica(const Address& replica) {
+    std::erase(incompatible_replicas_, replica);
+    incompatible_replicas_.push_back(replica);
+    if (lane_ == rpc::Lane::kControl && !result_ &&
+        incompatible_replicas_.size() > group_.replicas_.size() / 2) {
+      result_ = make_error(ErrorCode::kUnsupported,
+                           "release {} has no protocol version in common with the metadata nodes "
+                           "at {}. An upgrade from 0.1.0 cannot be a rolling restart: install the "
+                           "new release on every host, and then restart all nodes together",
+                           get_release_version(), fmt::join(incompatible_replicas_, ", "));
+    }
+  }
+
   void schedule_retry(Error error) {
     if (error.code == ErrorCode::kTimeout && ++timeout_count_ >= kEqualTimeoutCount &&
         options_.attempt_timeout < kMaxAttemptTimeout) {
@@ -129,6 +148,7 @@ class GroupClient::Call {
   Duration hedge_interval_ = kHedgeInterval;
   LeaderObserver observer_;  // Also notified when an attempt ends.
   std::vector<Address> pending_replicas_;
+  std::vector<Address> incompatible_replicas_;
   size_t failure_count_ = 0;
   size_t timeout_count_ = 0;
   size_t hedge_index_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/units.h"
+#include "rpc/error_details.h"
 
 namespace caldera::rpc {
 namespace {
@@ -111,7 +112,8 @@ Task<> ClientConnection::connect_and_read(Network& network) {
   writer.spawn(write_queued_requests());
   const Status status = co_await read_replies();
   is_refused_ = !has_received_frame_;
-  close_connection(status.error().message);
+  close_connection(status.error().message,
+                   has_error(status, ErrorCode::kUnsupported) ? kIncompatibleReleaseDetail : "");
 }
 
 Task<Status> ClientConnection::read_replies() {
@@ -222,12 +224,13 @@ void ClientConnection::check_idle() {
   }
 }
 
-void ClientConnection::close_connection(std::string_view reason) {
+void ClientConnection::close_connection(std::string_view reason, std::string_view detail) {
   if (failure_) {
     return;
   }
   failure_ =
       make_error(ErrorCode::kUnavailable, "connection to {} failed: {}", address_, reason).error();
+  failure_->detail = detail;
   for (const auto& [request_id, call] : calls_) {
     call->set_result(std::unexpected(*failure_));
   }

@@ -76,7 +76,7 @@ class ClientConnection {
   void expect_response();
   void handle_response_timeout();
   void check_idle();
-  void close_connection(std::string_view reason);
+  void close_connection(std::string_view reason, std::string_view detail = {});
 
   Address address_;
   Lane lane_;

@@ -1,5 +1,7 @@
 #include "rpc/tls_stream.h"
 
+#include <openssl/err.h>
+
 #include <algorithm>
 #include <array>
 
@@ -181,6 +183,9 @@ void TlsStream::advance_handshake() {
   send_ciphertext();
   if (is_established_) {
     flush_.schedule_last();
+  } else if (ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
+    set_failure(take_openssl_error(ErrorCode::kUnsupported, "the peer runs an incompatible release")
+                    .error());
   } else if (!needs_input_) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS handshake failed").error());
   }

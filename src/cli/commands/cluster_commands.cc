@@ -4,6 +4,7 @@
 #include "cli/deployment/deployment_directory.h"
 #include "cli/deployment/layout.h"
 #include "management/status.h"
+#include "management/upgrade.h"
 
 namespace caldera::cli {
 namespace {
@@ -13,6 +14,7 @@ constexpr Duration kStartupTimeout = 10min;
 struct Arguments {
   std::string inventory_path;
   std::string directory;
+  bool is_confirmed = false;
 };
 
 TableRow make_files_row(const NodeFiles& files) {
@@ -56,10 +58,25 @@ Status run_wait(const GlobalOptions& options, const Arguments& arguments) {
   return {};
 }
 
+Status run_finalize_upgrade(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      confirm_action(fmt::format("activate format version {}, which earlier releases cannot read",
+                                 kNewestFormatVersion),
+                     arguments.is_confirmed));
+  RETURN_IF_ERROR(run_operation(options, management::finalize_upgrade));
+  if (options.prints_json) {
+    print_json({{"format_version", kNewestFormatVersion}});
+  } else {
+    print_line(fmt::format("Format version {} is active.", kNewestFormatVersion));
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_cluster_commands(Command& program) {
-  Command group = program.add_group("cluster", "Create and extend a cluster on several hosts");
+  Command group =
+      program.add_group("cluster", "Create, extend and upgrade a cluster on several hosts");
   Arguments& arguments = group.make_arguments<Arguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                Status (*action)(const GlobalOptions&, const Arguments&)) {
@@ -75,6 +92,10 @@ void add_cluster_commands(Command& program) {
               run_deployment<update_deployment>)
       .add_text("--dir", arguments.directory, "The output directory of 'cluster init'");
   add_command("wait", "Return when every node of the inventory is up", run_wait);
+  group
+      .add_command("finalize-upgrade", "Activate the newest format, once every node supports it",
+                   run_finalize_upgrade, arguments)
+      .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
 }
 
 }  // namespace caldera::cli

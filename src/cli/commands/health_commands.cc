@@ -44,6 +44,9 @@ void print_summary(const ClusterStatus& status) {
   // Without a leader the other values are unknown, and 0 would be a wrong answer.
   if (!status.nodes.empty()) {
     rows.push_back({"Nodes:", fmt::format("{} of {} up", up_count, node_count)});
+    rows.push_back({"Version:", fmt::format("{}, format {}",
+                                            fmt::join(management::list_releases(status), " and "),
+                                            status.format_version)});
     rows.push_back({"Volumes:", std::to_string(status.volume_count)});
     rows.push_back({"Raw space:", fmt::format("{} of {} used", format_size(status.raw_used_bytes),
                                               format_size(status.raw_capacity_bytes))});

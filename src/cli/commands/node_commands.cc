@@ -46,7 +46,8 @@ TableRow make_node_row(const NodeInfo& node) {
           node.address.empty() ? "-" : node.address,
           node.rack.empty() ? "-" : node.rack,
           has_space ? format_size(node.used_bytes) : "-",
-          has_space ? format_size(node.capacity_bytes) : "-"};
+          has_space ? format_size(node.capacity_bytes) : "-",
+          node.release.value_or("-")};
 }
 
 TableRow make_drain_row(const management::DrainProgress& drain) {
@@ -57,7 +58,7 @@ TableRow make_drain_row(const management::DrainProgress& drain) {
 Status run_list(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const auto nodes, run_operation(options, management::list_nodes));
   print_list(options, nodes,
-             {"NAME", "ROLE", "STATUS", "STATE", "ADDRESS", "RACK", "USED", "CAPACITY"},
+             {"NAME", "ROLE", "STATUS", "STATE", "ADDRESS", "RACK", "USED", "CAPACITY", "VERSION"},
              make_node_row, management::make_node_json);
   return {};
 }

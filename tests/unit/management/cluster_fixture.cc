@@ -56,16 +56,17 @@ Process& ClusterFixture::add_process(const std::string& name) {
 void ClusterFixture::start_metadata_node(const std::string& name, const std::string& host,
                                          const std::string& rack) {
   Process& process = processes_.contains(name) ? get_process(name) : add_process(name);
-  const MetadataOptions options{
-      .name = name,
-      .host = host,
-      .rack = rack,
-      .address = process.get_address(),
-      .initial_members = metadata_addresses_,
-      .initial_shard_count = kShardCount,
-      .raft = {.store = {.checkpoint_interval_bytes = 256 * kKiB}},
-      .cluster = {.node_timeout = node_timeout, .max_shard_imbalance = max_shard_imbalance_},
-      .shard = {.page_size = 500}};
+  const MetadataOptions options{.name = name,
+                                .host = host,
+                                .rack = rack,
+                                .address = process.get_address(),
+                                .initial_members = metadata_addresses_,
+                                .initial_shard_count = kShardCount,
+                                .raft = {.store = {.checkpoint_interval_bytes = 256 * kKiB}},
+                                .cluster = {.initial_format_version = initial_format_version,
+                                            .node_timeout = node_timeout,
+                                            .max_shard_imbalance = max_shard_imbalance_},
+                                .shard = {.page_size = 500}};
   start_role(process, [this, options](Runtime runtime) {
     return run_metadata_node(runtime, get_disk(options.name), options,
                              terminations_[options.name] = {});

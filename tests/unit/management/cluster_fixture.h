@@ -73,6 +73,7 @@ class ClusterFixture : public testing::Test {
 
   Simulator simulator{1};
   Duration node_timeout = 3s;  // Applies from start_cluster().
+  FormatVersion initial_format_version = kNewestFormatVersion;
 
  private:
   Process& add_process(const std::string& name);

@@ -1,0 +1,11 @@
+// The values of Error::detail that a failed call may have.
+#pragma once
+
+#include <string_view>
+
+namespace caldera::rpc {
+
+// With kUnavailable: the server and this release have no protocol version in common.
+inline constexpr std::string_view kIncompatibleReleaseDetail = "incompatible release";
+
+}  // namespace caldera::rpc

@@ -1,36 +1,21 @@
 """Moving metadata replicas, adding shards, and snapshot schedules."""
 
 import contextlib
-import json
 import signal
-import subprocess
 from collections.abc import Iterator
 
 from harness.api import ApiClient
-from harness.cluster import BINARY, MIB, Cluster, run_caldera
+from harness.cluster import MIB, Cluster
 from harness.load import create_populated_volume, repeat_in_background
-from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.metadata_node import run_extra_metadata_node
+from harness.waiting import wait_until
 
 
 @contextlib.contextmanager
 def run_metadata_node(cluster: Cluster, name: str, index: int) -> Iterator[None]:
-    """Runs a node that knows only the address of metadata-6. `index` selects its own address."""
-    known_host = cluster.get_nodes()["metadata-6"]["host"]
-    host = f"{known_host.rpartition('.')[0]}.{100 + index}"
-    run_caldera("credentials", "create", name, "--dir", cluster.directory / "credentials")
-    config = {"name": name, "address": f"{host}:7400", "source_host": host, "data_dir": name,
-              "credentials": f"credentials/{name}.pem",
-              "metadata_addresses": [f"{known_host}:7400"]}
-    path = cluster.directory / f"{name}.toml"
-    path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
-    with (open(cluster.directory / f"logs/{name}.log", "w") as log,
-          subprocess.Popen([BINARY, "run", "metadata", "--config", path], stderr=log) as process):
-        try:
-            wait_until(lambda: name in get_metadata_nodes(cluster), f"{name} registers")
-            yield
-        finally:
-            process.terminate()
-            process.wait(TIMEOUT_SECONDS)
+    with run_extra_metadata_node(cluster, name, index):
+        wait_until(lambda: name in get_metadata_nodes(cluster), f"{name} registers")
+        yield
 
 
 def get_metadata_nodes(cluster: Cluster) -> dict[str, dict]:

@@ -1,33 +1,88 @@
-"""Opens the disks that an earlier build wrote. docs/testing.md says when to regenerate them."""
+"""Upgrades the disks that each earlier release wrote. docs/formats.md describes the fixtures."""
 
-import json
+import contextlib
+import random
+import struct
 
-from harness.client import Client, ModelClient
+import pytest
+
+from harness.client import Client
 from harness.cluster import Cluster
-from harness.stored_state import MANIFEST_PATH, compute_digest, extract_archive
+from harness.metadata_node import run_extra_metadata_node
+from harness.sparse_contents import compute_digest, modify_regions, read_regions
+from harness.stored_state import (FIXTURE_DIRECTORY, REPLACEMENT_NODE, HistoryWriter,
+                                  extract_fixture, load_settings)
+from harness.waiting import wait_until
+
+NEWEST_FORMAT_VERSION = 2
 
 
-def read_digests(cluster: Cluster) -> dict[str, str]:
+@contextlib.contextmanager
+def run_until_power_loss(cluster):
+    with run_extra_metadata_node(cluster, REPLACEMENT_NODE, 0) as replacement:
+        try:
+            cluster.start_all()
+            yield
+            cluster.kill_nodes(*cluster.get_node_names())
+            replacement.kill()
+        finally:
+            cluster.stop_all()
+
+
+def read_contents(cluster):
     names = [volume["name"] for volume in cluster.run_json("volume", "list")]
     names += [f"{snapshot['volume']}@{snapshot['name']}"
               for snapshot in cluster.run_json("snapshot", "list")]
-    return {name: compute_digest(Client(cluster.attach(name)).read_all()) for name in names}
+    return {name: bytearray(read_regions(cluster.attach(name))) for name in names}
 
 
-def test_stored_volumes_and_snapshots_keep_their_contents(scratch_directory):
-    extract_archive(scratch_directory)
+def compute_digests(contents):
+    return {name: compute_digest(data) for name, data in contents.items()}
+
+
+def read_superblock_versions(cluster):
+    versions = set()
+    for path in cluster.directory.glob("*/disk"):
+        with path.open("rb") as disk:
+            versions |= {struct.unpack_from("<I", disk.read(4096), 12)[0] for _ in range(2)}
+    return versions
+
+
+@pytest.mark.parametrize("release", sorted(path.name for path in FIXTURE_DIRECTORY.iterdir()))
+def test_upgrade_keeps_every_volume_and_snapshot(scratch_directory, release):
+    manifest = extract_fixture(release, scratch_directory)
     cluster = Cluster(scratch_directory)
-    try:
-        cluster.start_all()
-        assert read_digests(cluster) == json.loads(MANIFEST_PATH.read_text())
-        cluster.wait_until_consistent()
+    stored_versions = read_superblock_versions(cluster)
+    writer = HistoryWriter(cluster)
+    writer.random = random.Random("after the upgrade")
 
-        uri = cluster.attach("old-clone")
-        model = ModelClient(uri, Client(uri).read_all())
-        model.modify(50)
-        model.verify()
-    finally:
-        cluster.stop_all()
+    with run_until_power_loss(cluster):
+        assert load_settings(cluster) == manifest["settings"]
+        for name, uri in manifest["uris"].items():
+            assert compute_digest(read_regions(uri)) == manifest["digests"][name]
+        writer.contents = read_contents(cluster)
+        assert compute_digests(writer.contents) == manifest["digests"]
+        modify_regions(Client(manifest["uris"]["old-clone"]), writer.contents["old-clone"],
+                       writer.random, 50)
+        cluster.wait_until_consistent()
+        assert {cluster.get_status()["format_version"]} == stored_versions
+        assert read_superblock_versions(cluster) == stored_versions
+
+        for _ in ("raises the version", "has nothing to do"):
+            cluster.run("cluster", "finalize-upgrade", "--yes")
+        assert cluster.get_status()["format_version"] == NEWEST_FORMAT_VERSION
+
+    with run_until_power_loss(cluster):
+        wait_until(lambda: read_superblock_versions(cluster) == {NEWEST_FORMAT_VERSION},
+                   "every superblock is raised")
+        modify_regions(Client(manifest["uris"]["old-clone"]), writer.contents["old-clone"],
+                       writer.random, 50)
+        writer.delete_snapshot("old-flattened@first")
+        writer.overwrite_until_compacted("old-flattened")
+
+    with run_until_power_loss(cluster):
+        assert compute_digests(read_contents(cluster)) == compute_digests(writer.contents)
+        cluster.wait_until_consistent()
     assert not cluster.get_crash_reports()
     # A node that took its disk for damaged could have been refilled by the others.
     for name, log in cluster.read_logs().items():

@@ -1,34 +1,31 @@
-"""Generates stored_state/, the disks of a small cluster that later releases must keep reading.
+"""Generates stored_state/RELEASE, the disks of a cluster that later releases must keep reading.
 
-Run it from tests/integration, with the targets caldera and shard_driver built:
+Run it from tests/integration. CALDERA_BINARY is that release's executable, beside its shard_driver:
     /usr/bin/python3 -m harness.stored_state
 """
 
-import hashlib
 import json
 import random
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
-from harness.client import BLOCK_SIZE, Client
-from harness.cluster import BINARY, KIB, MIB, REPOSITORY_DIRECTORY, Cluster, run_caldera
+from harness.client import Client
+from harness.cluster import BINARY, MIB, REPOSITORY_DIRECTORY, Cluster, run_caldera
+from harness.metadata_node import run_extra_metadata_node
+from harness.sparse_contents import CONTENTS_SIZE, VOLUME_SIZE, compute_digest, modify_regions
+from harness.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/integration/stored_state"
-ARCHIVE_PATH = FIXTURE_DIRECTORY / "cluster.tar.xz"
-MANIFEST_PATH = FIXTURE_DIRECTORY / "manifest.json"
-MAX_ARCHIVE_BYTES = 1_000_000
+MAX_ARCHIVE_BYTES = 2_000_000
 
-CLUSTER_OPTIONS = {"storage_nodes": 12, "metadata_nodes": 3, "shards": 2, "gateways": 1,
+CLUSTER_OPTIONS = {"storage_nodes": 13, "metadata_nodes": 3, "shards": 2, "gateways": 1,
                    "workers": 1, "gateway_threads": 1, "disk_size": "64M", "write_buffer": "4M"}
-VOLUME_SIZE = 8 * MIB
+REPLACEMENT_NODE = "replacement"  # Has taken over the replicas of metadata-0.
 # More than the log between two checkpoints of a metadata node.
 LOG_FILL_SIZE = "65M"
-
-
-def compute_digest(contents: bytes) -> str:
-    return hashlib.sha256(contents).hexdigest()
 
 
 class HistoryWriter:
@@ -41,7 +38,7 @@ class HistoryWriter:
 
     def create_volume(self, name: str) -> None:
         self.cluster.run("volume", "create", name, "--size", VOLUME_SIZE)
-        self.contents[name] = bytearray(VOLUME_SIZE)
+        self.contents[name] = bytearray(CONTENTS_SIZE)
 
     def create_snapshot(self, name: str) -> None:
         self.cluster.run("snapshot", "create", name)
@@ -62,81 +59,139 @@ class HistoryWriter:
         self.contents[name] = self.contents[snapshot].copy()
 
     def modify_volume(self, name: str, request_count: int) -> None:
-        """Sends journaled writes, direct writes and discards. Each block repeats one byte, so that
-        the archive is small."""
-        client = Client(self.cluster.attach(name))
-        for index in range(request_count):
-            length = 256 * KIB if index % 100 == 0 else self.random.choice([1, 1, 4]) * BLOCK_SIZE
-            offset = self.random.randrange(0, VOLUME_SIZE - length + 1, BLOCK_SIZE)
-            if index % 10 == 9:
-                data = bytes(length)
-                client.discard(offset, length)
-            else:
-                data = b"".join(self.random.randbytes(1) * BLOCK_SIZE
-                                for _ in range(length // BLOCK_SIZE))
-                client.write(offset, data)
-            self.contents[name][offset:offset + length] = data
+        modify_regions(Client(self.cluster.attach(name)), self.contents[name], self.random,
+                       request_count)
+
+    def overwrite_until_compacted(self, name: str) -> None:
+        """Returns when a worker has merged runs and sent 1 MiB of relocated blocks."""
+        def count_sent_bytes() -> int:
+            return self.cluster.get_counter("network_bytes_sent", "worker")
+
+        def overwrite_volume() -> bool:
+            self.modify_volume(name, 200)
+            self.cluster.run("volume", "detach", name)  # The tail becomes a run.
+            return count_sent_bytes() > initial_count + MIB
+
+        initial_count = count_sent_bytes()
+        wait_until(overwrite_volume, "blocks are relocated")
+
+
+def replace_disk(cluster: Cluster, name: str) -> None:
+    cluster.kill_nodes(name)
+    (cluster.directory / name / "disk").unlink()
+    cluster.start_nodes(name)
+    cluster.wait_until_healthy()
+
+
+def write_generation(writer: HistoryWriter, prefix: str) -> None:
+    cluster = writer.cluster
+    volume, clone, flattened = f"{prefix}-volume", f"{prefix}-clone", f"{prefix}-flattened"
+    writer.create_volume(volume)
+    writer.overwrite_until_compacted(volume)
+    for snapshot in ("first", "second", "third"):
+        writer.modify_volume(volume, 150)
+        writer.create_snapshot(f"{volume}@{snapshot}")
+        cluster.run("volume", "detach", volume)
+    writer.create_clone(f"{volume}@second", clone)
+    writer.delete_snapshot(f"{volume}@second")
+    writer.roll_back_volume(f"{volume}@first")
+    writer.modify_volume(volume, 20)
+    writer.modify_volume(clone, 20)
+    writer.create_snapshot(f"{clone}@first")
+    writer.create_clone(f"{clone}@first", f"{clone}-of-clone")
+    writer.create_clone(f"{clone}@first", flattened)
+    writer.modify_volume(flattened, 20)
+    writer.create_snapshot(f"{flattened}@first")
+    cluster.run("volume", "flatten", flattened, "--wait")
+    cluster.run("volume", "limit", clone, "--iops", 90_000, "--bandwidth", "900M")
+    cluster.run("schedule", "set", prefix, "--keep", 3, "--every", "1w", "--prefix", "unused-")
+
+
+def take_scheduled_snapshot(writer: HistoryWriter, volume: str) -> None:
+    """Leaves a schedule that owns snapshots of `volume`, and that no longer selects it."""
+    cluster = writer.cluster
+    cluster.run("schedule", "set", "frequent", "--keep", 2, "--every", "1s", "--prefix", volume)
+    wait_until(lambda: cluster.run_json("snapshot", "list", volume), "the schedule runs")
+    cluster.run("schedule", "set", "frequent", "--keep", 2, "--every", "1w", "--prefix", "unused-")
+    wait_until(lambda: not any(schedule["running"] for schedule in
+                               cluster.run_json("schedule", "list")), "the run ends")
+    for snapshot in cluster.run_json("snapshot", "list", volume):
+        writer.contents[f"{volume}@{snapshot['name']}"] = writer.contents[volume].copy()
 
 
 def write_history(writer: HistoryWriter) -> None:
     """Leaves each kind of state both in the metadata checkpoint and in the log after it."""
-    for generation in ("old", "new"):
-        volume, clone = f"{generation}-volume", f"{generation}-clone"
-        writer.create_volume(volume)
-        for snapshot in ("first", "second", "third"):
-            writer.modify_volume(volume, 150)
-            writer.create_snapshot(f"{volume}@{snapshot}")
-            writer.cluster.run("volume", "detach", volume)  # The tail becomes a run.
-        writer.create_clone(f"{volume}@second", clone)
-        writer.delete_snapshot(f"{volume}@second")
-        writer.roll_back_volume(f"{volume}@first")
-        writer.modify_volume(volume, 20)
-        writer.modify_volume(clone, 20)
-        writer.create_snapshot(f"{clone}@first")
-        writer.create_clone(f"{clone}@first", f"{clone}-of-clone")
-        if generation == "old":
-            writer.cluster.run("node", "drain", "storage-11", "--wait")  # Replaces fragments.
-            subprocess.run([BINARY.with_name("shard_driver"), "--config",
-                            writer.cluster.directory / "client.toml", "fill-log", "--size",
-                            LOG_FILL_SIZE], check=True)
+    cluster = writer.cluster
+    write_generation(writer, "old")
+    take_scheduled_snapshot(writer, "old-clone-of-clone")
+    cluster.run("node", "drain", "storage-12", "--wait")  # Replaces fragments.
+    replace_disk(cluster, "storage-0")
+    replace_disk(cluster, "metadata-1")
+    subprocess.run([BINARY.with_name("shard_driver"), "--config", cluster.directory / "client.toml",
+                    "fill-log", "--size", LOG_FILL_SIZE], check=True)
+    cluster.run("metadata", "replace", "metadata-0", REPLACEMENT_NODE, "--wait")
+    write_generation(writer, "new")
+    for name in ("old-clone", "new-flattened"):  # These writes are only in journal segments.
+        writer.modify_volume(name, 20)
 
 
-def write_archive(cluster: Cluster) -> None:
+def load_settings(cluster: Cluster) -> dict[str, Any]:
+    """Returns the fields of the listings that no release and no passage of time may change."""
+    keys = {"volume": ("name", "size_bytes", "gateway", "shard", "chain_depth", "limits"),
+            "snapshot": ("volume", "name", "created_at", "size_bytes", "gateway"),
+            "schedule": ("name", "interval_seconds", "keep_count", "volume_prefix")}
+    return {noun: [{key: item[key] for key in keys[noun]}
+                   for item in cluster.run_json(noun, "list")] for noun in keys}
+
+
+def make_manifest(writer: HistoryWriter) -> dict[str, Any]:
+    attached_names = ("old-clone", "new-flattened", "new-volume@third")
+    return {"uris": {name: writer.cluster.attach(name) for name in attached_names},
+            "settings": load_settings(writer.cluster),
+            "digests": {name: compute_digest(data) for name, data in writer.contents.items()}}
+
+
+def write_archive(cluster: Cluster, archive_path: Path) -> None:
     """Omits the credentials, and stores zeros as holes."""
     for name in ("credentials", "logs", "run"):
         shutil.rmtree(cluster.directory / name)
     for disk_path in cluster.directory.glob("*/disk"):
         subprocess.run(["fallocate", "--dig-holes", disk_path], check=True)
     subprocess.run(["tar", "--create", "--sparse", "--sort=name", "--owner=0", "--group=0",
-                    "--use-compress-program=xz -9", "--file", ARCHIVE_PATH,
+                    "--use-compress-program=xz -9", "--file", archive_path,
                     "--directory", cluster.directory, "."], check=True)
-    size_bytes = ARCHIVE_PATH.stat().st_size
+    size_bytes = archive_path.stat().st_size
     assert size_bytes <= MAX_ARCHIVE_BYTES, f"{size_bytes} bytes exceed {MAX_ARCHIVE_BYTES}"
 
 
-def extract_archive(directory: Path) -> None:
-    """Restores the stopped cluster in `directory`, with new credentials."""
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", ARCHIVE_PATH,
-                    "--directory", directory], check=True)
+def extract_fixture(release: str, directory: Path) -> dict[str, Any]:
+    """Restores the stopped cluster in `directory` with new credentials. Returns its manifest."""
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--directory", directory,
+                    "--file", FIXTURE_DIRECTORY / release / "cluster.tar.xz"], check=True)
     names = [path.stem for path in directory.glob("config/*.toml")]
     run_caldera("credentials", "create", "client", *names, "--dir", directory / "credentials")
+    return json.loads((FIXTURE_DIRECTORY / release / "manifest.json").read_text())
 
 
 def generate_fixture() -> None:
-    FIXTURE_DIRECTORY.mkdir(exist_ok=True)
+    output_directory = FIXTURE_DIRECTORY / run_caldera("--version").stdout.split()[-1]
+    output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=REPOSITORY_DIRECTORY / "build") as directory:
         cluster = Cluster(Path(directory))
         writer = HistoryWriter(cluster)
         try:
             cluster.start_all(**CLUSTER_OPTIONS)
-            write_history(writer)
-            # A graceful stop would destage the tails.
-            cluster.kill_nodes(*reversed(cluster.get_node_names()))
+            with run_extra_metadata_node(cluster, REPLACEMENT_NODE, 0) as replacement:
+                write_history(writer)
+                manifest = make_manifest(writer)
+                # A graceful stop would destage the tails.
+                cluster.kill_nodes(*reversed(cluster.get_node_names()))
+                replacement.kill()
         finally:
             cluster.stop_all()
-        write_archive(cluster)
-    digests = {name: compute_digest(contents) for name, contents in writer.contents.items()}
-    MANIFEST_PATH.write_text(json.dumps(digests, indent=2, sort_keys=True) + "\n")
+        write_archive(cluster, output_directory / "cluster.tar.xz")
+    (output_directory / "manifest.json").write_text(
+        json.dumps(manifest, indent=2, sort_keys=True) + "\n")
 
 
 if __name__ == "__main__":

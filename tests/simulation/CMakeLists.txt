@@ -8,7 +8,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
   set(required_counters
       client.write_fenced client.write_on_older_connection client.write_with_unknown_outcome
       client.write_without_space commit.FENCED commit.OUT_OF_ORDER commit.REJECTED
-      log.closing_silent_session log.dropping_damaged_fragment log.raft_checkpoint_installed
+      log.closing_silent_session log.damaged_fragment_found log.raft_checkpoint_installed
       log.raft_log_formatted log.raft_replica_discarded operation.metadata_change
       node.exit_after_failed_write node.metadata_disk_damaged node.storage_disk_damaged
       log.NBD_connection_forwarded operation.atomic_snapshot operation.diff

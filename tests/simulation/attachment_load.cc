@@ -122,7 +122,7 @@ Task<> AttachmentLoad::query_block_status() {
     const VolumeModel::Time start_time = model_->advance_time();
     const auto holes = co_await find_holes(context_.network, target_.uri,
                                            {draw_range(cell_count).begin, cell_count});
-    if ((!holes && is_revocation_requested_) ||
+    if ((!holes && is_revocation_requested_) || context_.is_explained_read_error(holes) ||
         !context_.report.expect_success(holes, target_.volume + ": block status")) {
       co_return;
     }
@@ -162,6 +162,8 @@ Task<> AttachmentLoad::send_read(Connection& connection, CellRange range) {
     connection.has_failed = true;
   } else if (has_error(reply, ErrorCode::kPermissionDenied) && is_revocation_requested_) {
     report.increment_counter("client.read_fenced");
+  } else if (context_.is_explained_read_error(reply)) {
+    report.increment_counter("client.read_without_cells");
   } else if (reply && was_revoked) {
     report.record_violation("{}: a read succeeded on a revoked attachment", target_.volume);
   } else if (report.expect_success(reply, target_.volume + ": read")) {
@@ -222,7 +224,7 @@ Outcome AttachmentLoad::classify_reply(const Result<Buffer>& reply, VolumeModel:
   }
   if (code == ErrorCode::kNoSpace && context_.options.may_run_out_of_space) {
     report.increment_counter("client.write_without_space");
-  } else {
+  } else if (!context_.is_explained_read_error(reply)) {
     report.record_violation("{}: write: {}", target_.volume, reply.error());
   }
   return Outcome::kFailed;

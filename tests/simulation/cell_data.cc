@@ -1,5 +1,6 @@
 #include "simulation/cell_data.h"
 
+#include <algorithm>
 #include <array>
 
 #include "protocol/geometry.h"
@@ -58,6 +59,14 @@ Result<CellValues> decode_cells(CellRange range, ByteSpan data) {
     }
   }
   return values;
+}
+
+// The words of each cell form an arithmetic progression.
+bool is_volume_block(ByteSpan block) {
+  return std::ranges::all_of(kCellOffsets, [&](uint32_t offset) {
+    const auto words = load_record<std::array<uint32_t, 4>>(block.subspan(offset));
+    return words[1] - words[0] == words[2] - words[1] && words[1] - words[0] == words[3] - words[2];
+  });
 }
 
 }  // namespace caldera::simulation

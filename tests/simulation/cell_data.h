@@ -37,4 +37,7 @@ Buffer encode_cells(CellRange range, WriteId id);
 // Fails with kCorrupt if a cell holds neither zeros nor the bytes that a write produced for it.
 Result<CellValues> decode_cells(CellRange range, ByteSpan data);
 
+// Whether `block` decodes at some block index.
+bool is_volume_block(ByteSpan block);
+
 }  // namespace caldera::simulation

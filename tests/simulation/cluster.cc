@@ -2,10 +2,22 @@
 
 #include "management/status.h"
 #include "nbd/wire.h"
+#include "simulation/ledger_traffic.h"
 #include "simulation/load_balancer.h"
 #include "storage/storage_node.h"
 
 namespace caldera::simulation {
+
+MonitoredDisk::Image Node::swap_disk(MonitoredDisk::Image image) {
+  const bool was_running = process.is_running();
+  process.lose_power();
+  MonitoredDisk::Image previous_image = monitored_disk->save_image();
+  monitored_disk->restore_image(std::move(image));
+  if (was_running) {
+    process.restart();
+  }
+  return previous_image;
+}
 
 Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOptions options)
     : configuration_(std::move(configuration)), simulator_(seed, options) {
@@ -18,8 +30,12 @@ Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOpt
     metadata_addresses_.push_back(node->process.get_address());
   }
   metadata_addresses_.resize(configuration_.metadata_node_count);
+  observers_.emplace_back(std::bind_front(&ProtocolMonitor::observe_request, &monitor_));
+  if (configuration_.records_cells) {
+    observers_.emplace_back(std::bind_front(record_in_ledger, std::ref(ledger_)));
+  }
   for (Node& node : nodes_) {
-    Network& network = networks_.emplace_back(node.process.get_runtime().network, monitor_);
+    Network& network = networks_.emplace_back(node.process.get_runtime().network, observers_);
     node.process.start([this, &node, &network](Runtime runtime) {
       auto scope = std::make_unique<TaskScope>();
       scope->spawn(supervise_role(node, {network, runtime.random}));
@@ -70,13 +86,25 @@ std::vector<Node*> Cluster::get_nodes(NodeRole role) {
   return nodes;
 }
 
+Node& Cluster::get_node(std::string_view name) {
+  return *std::ranges::find(nodes_, name, &Node::get_name);
+}
+
 void Cluster::add_nodes(NodeRole role, uint32_t count) {
   for (uint32_t index = 0; index < count; ++index) {
     Process& process = simulator_.add_process(fmt::format("{}-{}", format_node_role(role), index));
     Node& node = nodes_.emplace_back(role, process);
     if (role == NodeRole::kStorage || role == NodeRole::kMetadata) {
-      node.rack = fmt::format("rack-{}", index % configuration_.rack_count);
-      node.disk = &process.add_disk(configuration_.disk);
+      const auto choose_value = [&](const auto& overrides, auto value) {
+        return role == NodeRole::kStorage && overrides.contains(index) ? overrides.at(index)
+                                                                       : value;
+      };
+      node.rack = fmt::format("rack-{}", choose_value(configuration_.storage_rack_indexes,
+                                                      index % configuration_.rack_count));
+      SimulatedDiskOptions disk = configuration_.disk;
+      disk.size = choose_value(configuration_.storage_disk_sizes, disk.size);
+      node.disk = &process.add_disk(disk);
+      node.monitored_disk = std::make_unique<MonitoredDisk>(*node.disk, simulator_);
     }
   }
 }
@@ -98,7 +126,8 @@ Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
     options.rack = node.rack;
     options.address = node.process.get_address();
     options.initial_members = metadata_addresses_;
-    return run_metadata_node(runtime, *node.disk, std::move(options), node.termination = {});
+    return run_metadata_node(runtime, *node.monitored_disk, std::move(options),
+                             node.termination = {});
   }
   const auto complete_options = [&](auto options) {
     options.name = node.get_name();
@@ -110,7 +139,7 @@ Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
     options.host = node.get_name();
     options.rack = node.rack;
     options.listen_address = node.process.get_address();
-    return run_storage_node(runtime, *node.disk, std::move(options));
+    return run_storage_node(runtime, *node.monitored_disk, std::move(options));
   }
   return node.role == NodeRole::kGateway
              ? run_gateway(runtime, complete_options(configuration_.gateway),

@@ -7,8 +7,11 @@
 #include "management/context.h"
 #include "management/nodes.h"
 #include "metadata/metadata_server.h"
+#include "simulation/cell_ledger.h"
 #include "simulation/gateway_threads.h"
+#include "simulation/monitored_disk.h"
 #include "simulation/monitored_network.h"
+#include "simulation/protocol_monitor.h"
 #include "simulation/report.h"
 #include "storage/options.h"
 #include "support/simulator.h"
@@ -26,6 +29,11 @@ struct ClusterConfiguration {
   uint32_t gateway_count = 2;
   uint32_t worker_count = 1;
   SimulatedDiskOptions disk;
+  // By the index of a storage node: a disk size other than `disk.size`, and a rack index other than
+  // the node's index modulo `rack_count`.
+  std::map<uint32_t, uint64_t> storage_disk_sizes;
+  std::map<uint32_t, uint32_t> storage_rack_indexes;
+  bool records_cells = false;  // Otherwise the CellLedger stays empty.
 
   // The Cluster sets the names and the addresses. The address of a gateway group must be on the
   // client's host, where a load balancer then listens.
@@ -39,6 +47,10 @@ struct ClusterConfiguration {
 struct Node {
   const std::string& get_name() const { return process.get_name(); }
 
+  // Cuts the power, and returns the disk's content after replacing it with `image`. Restarts the
+  // process if it was running.
+  MonitoredDisk::Image swap_disk(MonitoredDisk::Image image);
+
   NodeRole role;
   Process& process;
   std::string rack;
@@ -46,7 +58,10 @@ struct Node {
   bool may_exit = false;            // Otherwise an exit of the role is a violation.
   WaitQueue termination_requested;  // A gateway then releases its volumes and exits.
   Future<Status> termination;       // A metadata node then hands over its groups and exits.
+  std::unique_ptr<MonitoredDisk> monitored_disk;  // The role's view of `disk`.
 };
+
+using NodeList = std::vector<Node*>;
 
 // The production code of every role, with one simulated host for each node and one for all clients.
 // Nodes are named ROLE-INDEX.
@@ -70,11 +85,14 @@ class Cluster {
 
   Simulator& get_simulator() { return simulator_; }
   Report& get_report() { return report_; }
+  const ProtocolMonitor& get_monitor() const { return monitor_; }
+  CellLedger& get_ledger() { return ledger_; }
   Process& get_client() { return client_; }
   const ClusterConfiguration& get_configuration() const { return configuration_; }
   std::deque<Node>& get_nodes() { return nodes_; }
   std::vector<Node*> get_nodes(NodeRole role);
   Node& get_node(NodeRole role, size_t index) { return *get_nodes(role).at(index); }
+  Node& get_node(std::string_view name);
 
  private:
   void add_nodes(NodeRole role, uint32_t count);
@@ -86,6 +104,8 @@ class Cluster {
   Report report_{simulator_};
   Process& client_ = simulator_.add_process(std::string(kClientHost));
   ProtocolMonitor monitor_{report_};
+  CellLedger ledger_{simulator_};
+  std::vector<RequestObserver> observers_;
   std::deque<MonitoredNetwork> networks_;
   std::deque<Node> nodes_;
   std::vector<Address> metadata_addresses_;

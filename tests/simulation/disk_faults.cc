@@ -38,39 +38,47 @@ bool FaultInjector::fail_disk_write() {
   return control_process(node, draw_duration(), begin, end);
 }
 
+// Several flipped bits may hit all copies of a structure, and so cost the whole disk.
 bool FaultInjector::corrupt_disk() {
   Node& node = draw_node_with_disk();
+  const CellLedger::CellList cells = ledger_.list_host_cells(node.get_name());
+  if (!may_damage(node, cells)) {
+    return false;
+  }
   const auto corrupt = [&] {
     for (int count = draw_one_of(random_, {1, 5, 50}); count > 0; --count) {
       node.disk->corrupt_random_byte();
     }
+    ledger_.destroy_cells(cells, true);
+    damaged_structures_.insert(node.get_name());
   };
-  // A metadata node reads its disk only when it starts.
-  if (node.role == NodeRole::kMetadata || random_.draw_bool(0.2)) {
-    return damage_disk(node, corrupt);
-  }
-  if (!budget_.may_damage(node)) {
-    return false;
+  // A metadata node reads its disk only when it starts. A running storage node would go on
+  // accepting cells, which only a limit on the number of damaged nodes protects.
+  if (node.role == NodeRole::kMetadata || options_.limit != FaultLimit::kFaultModel ||
+      random_.draw_bool(0.2)) {
+    return damage_disk(node, draw_duration(), corrupt);
   }
   record_damage(node);
   corrupt();
+  ledger_.destroy_future_cells(node.get_name());
   return true;
 }
 
 bool FaultInjector::restore_old_disk() {
   Node& node = draw_node_with_disk();
-  schedule_action(draw_duration(), [this, &node, image = node.disk->save_image()] {
-    damage_disk(node, [&] { node.disk->restore_image(image); });
-  });
+  const Duration delay = draw_duration();
+  schedule_disk_rollback(node, delay, draw_duration());
   return true;
 }
 
 // A majority of the metadata replicas may then lack a committed entry.
 bool FaultInjector::restore_old_disks_in_power_loss() {
-  std::vector<std::pair<Node*, SimulatedDisk::Image>> images;
+  ImageList images;
   for (const NodeRole role : {NodeRole::kMetadata, NodeRole::kStorage}) {
     for (Node* node : draw_nodes(role, draw_between(random_, 1, kParityFragmentCount))) {
-      images.emplace_back(node, node->disk->save_image());
+      if (!unmounted_disks_.contains(node->get_name())) {
+        images.emplace_back(node, node->monitored_disk->save_image());
+      }
     }
   }
   run_actions_until(cluster_.get_simulator().get_time() + draw_log_uniform(random_, 1ms, 1s));
@@ -79,21 +87,83 @@ bool FaultInjector::restore_old_disks_in_power_loss() {
     return false;
   }
   for (auto& [node, image] : images) {
-    if (budget_.may_damage(*node)) {
+    const CellLedger::CellList cells = ledger_.list_host_cells(node->get_name(), image.time);
+    if (may_damage(*node, cells)) {
       record_damage(*node);
-      node->disk->restore_image(std::move(image));
+      ledger_.destroy_cells(cells, false);
+      node->monitored_disk->restore_image(std::move(image));
       monitor_recovery(*node);
     }
   }
   return true;
 }
 
-bool FaultInjector::erase_disk() {
-  Node& node = draw_node_with_disk();
-  return damage_disk(node, [&] { node.disk->erase(); });
+// The isolated replicas and the one with the old disk are a majority that lacks committed entries.
+// All replicas that hold them are silent.
+bool FaultInjector::restore_old_metadata_disk_in_partition() {
+  NodeList nodes = cluster_.get_nodes(NodeRole::kMetadata);
+  nodes.resize(cluster_.get_configuration().metadata_node_count);
+  shuffle_elements(random_, nodes);
+  const auto middle = nodes.begin() + budget_.get_metadata_failure_limit();
+  const Duration partition_duration = random_.draw_duration(500ms, 4s);
+  if (!isolate_nodes({nodes.begin(), middle}, partition_duration + 1ms)) {
+    return false;
+  }
+  schedule_disk_rollback(**middle, partition_duration, 0s);
+  schedule_fault(partition_duration, [this, holders = NodeList(middle + 1, nodes.end())] {
+    const Duration pause_duration = random_.draw_duration(1s, 15s);
+    for (Node* node : holders) {
+      pause_process(*node, pause_duration);
+      // Otherwise the entries that wait on the blocked links would still arrive.
+      cluster_.get_simulator().get_links().reset_connections(node->get_name());
+    }
+  });
+  return true;
 }
 
-bool FaultInjector::damage_disk(Node& node, const Action& damage) {
+// The nodes may reach the cluster group's leader, and not that of a shard.
+bool FaultInjector::restore_old_storage_disks_in_partition() {
+  const NodeList nodes =
+      draw_nodes(NodeRole::kStorage, draw_between(random_, 1, kParityFragmentCount));
+  const Duration delay = random_.draw_duration(500ms, 3s);
+  for (Node* node : nodes) {
+    schedule_disk_rollback(*node, delay, 0s);
+  }
+  schedule_fault(delay, [this, nodes] {
+    if (const std::string& leader = cluster_.get_monitor().get_last_commit_host();
+        !leader.empty()) {
+      separate_nodes(nodes, {&cluster_.get_node(leader)}, 3s + draw_duration());
+    }
+  });
+  return true;
+}
+
+bool FaultInjector::erase_disk() {
+  Node& node = draw_node_with_disk();
+  return replace_disk(node, node.monitored_disk->make_blank_image(), draw_duration());
+}
+
+void FaultInjector::schedule_disk_rollback(Node& node, Duration delay, Duration downtime) {
+  if (!unmounted_disks_.contains(node.get_name())) {
+    schedule_fault(delay, [this, &node, image = node.monitored_disk->save_image(), downtime] {
+      replace_disk(node, image, downtime);
+    });
+  }
+}
+
+bool FaultInjector::replace_disk(Node& node, const MonitoredDisk::Image& image, Duration downtime) {
+  const CellLedger::CellList cells = ledger_.list_host_cells(node.get_name(), image.time);
+  return may_damage(node, cells) && damage_disk(node, downtime, [&] {
+           ledger_.destroy_cells(cells, false);
+           node.monitored_disk->restore_image(image);
+         });
+}
+
+bool FaultInjector::may_damage(Node& node, const CellLedger::CellList& cells) const {
+  return !unmounted_disks_.contains(node.get_name()) && budget_.may_damage(node, cells);
+}
+
+bool FaultInjector::damage_disk(Node& node, Duration downtime, const Action& damage) {
   const auto begin = [&] {
     record_damage(node);
     node.process.lose_power();
@@ -103,7 +173,7 @@ bool FaultInjector::damage_disk(Node& node, const Action& damage) {
     node.process.restart();
     monitor_recovery(node);
   };
-  return budget_.may_damage(node) && control_process(node, draw_duration(), begin, end);
+  return control_process(node, downtime, begin, end);
 }
 
 void FaultInjector::record_damage(Node& node) {

@@ -71,8 +71,16 @@ Task<Status> DiskPair::verify_snapshot() {
   std::vector<WriteId> values;
   for (const management::Attachment& attachment : attachments) {
     CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachment.uri));
-    CO_ASSIGN_OR_RETURN(const auto cells, co_await read_export(context_.network, uri, kBlock.end));
-    values.push_back(cells.front());
+    const auto cells = co_await read_export(context_.network, uri, kBlock.end);
+    if (!context_.is_explained_read_error(cells)) {
+      CO_RETURN_IF_ERROR(cells);
+      values.push_back(cells->front());
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await management::detach_snapshots(context, names));
+  CO_RETURN_IF_ERROR(co_await management::delete_snapshots(context, names));
+  if (values.size() < names.size()) {
+    co_return Status();
   }
   const auto [older, newer] = std::ranges::minmax(values);
   if (newer - older > 1 || newer < min_value || newer > max_value) {
@@ -81,8 +89,7 @@ Task<Status> DiskPair::verify_snapshot() {
                          "in [{}, {}]",
                          older, newer, min_value, max_value);
   }
-  CO_RETURN_IF_ERROR(co_await management::detach_snapshots(context, names));
-  co_return co_await management::delete_snapshots(context, names);
+  co_return Status();
 }
 
 Task<Status> DiskPair::delete_volumes() {

@@ -14,7 +14,8 @@ auto get_metadata_names(const NodeList& nodes) {
 }  // namespace
 
 bool FaultBudget::may_impair(const NodeList& nodes) const {
-  return damaged_metadata_.empty() || count_metadata_failures(nodes) <= metadata_failure_limit_;
+  return limit_ != FaultLimit::kFaultModel || damaged_metadata_.empty() ||
+         count_metadata_failures(nodes) <= metadata_failure_limit_;
 }
 
 void FaultBudget::add_impairment(const NodeList& nodes) {
@@ -29,13 +30,18 @@ void FaultBudget::remove_impairment(const NodeList& nodes) {
   }
 }
 
-bool FaultBudget::may_damage(Node& node) const {
-  if (node.role == NodeRole::kStorage) {
+bool FaultBudget::may_damage(Node& node, const CellLedger::CellList& cells) const {
+  if (node.role == NodeRole::kMetadata) {
+    const size_t failure_count = limit_ == FaultLimit::kFaultModel
+                                     ? count_metadata_failures({&node})
+                                     : damaged_metadata_.size() + 1;
+    return !damaged_metadata_.contains(node.get_name()) && failure_count <= metadata_failure_limit_;
+  }
+  if (limit_ == FaultLimit::kFaultModel) {
     return damaged_storage_.contains(node.get_name()) ||
            damaged_storage_.size() < kParityFragmentCount;
   }
-  return node.role == NodeRole::kMetadata && !damaged_metadata_.contains(node.get_name()) &&
-         count_metadata_failures({&node}) <= metadata_failure_limit_;
+  return limit_ == FaultLimit::kNone || cells.empty() || ledger_.is_recoverable_without(cells);
 }
 
 void FaultBudget::add_damage(Node& node) {

@@ -38,6 +38,16 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"metadata_termination", &FaultInjector::terminate_metadata_node},
       {"metadata_move", &FaultInjector::move_metadata_replicas},
       {"metadata_rebalance", &FaultInjector::rebalance_metadata},
+      {"finalize_upgrade", &FaultInjector::finalize_upgrade},
+      {"rack_power_loss", &FaultInjector::cut_rack_power},
+      {"old_metadata_disk_in_partition", &FaultInjector::restore_old_metadata_disk_in_partition},
+      {"old_storage_disks_in_partition", &FaultInjector::restore_old_storage_disks_in_partition},
+      {"damaged_sectors", &FaultInjector::damage_sectors},
+      {"damaged_stripe", &FaultInjector::damage_stripe},
+      {"temporary_blank_disks", &FaultInjector::mount_blank_disks},
+      {"temporary_old_disks", &FaultInjector::mount_old_disks},
+      {"temporary_blank_metadata_disks", &FaultInjector::mount_blank_metadata_disks},
+      {"temporary_old_metadata_disks", &FaultInjector::mount_old_metadata_disks},
   };
   return kTypes;
 }
@@ -49,9 +59,14 @@ std::vector<std::string_view> FaultInjector::list_fault_names() {
 
 FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
     : cluster_(cluster),
+      ledger_(cluster.get_ledger()),
       options_(std::move(options)),
       random_(cluster.get_simulator().get_random()()),
-      budget_(cluster.get_configuration().metadata_node_count) {}
+      budget_(options_.limit, ledger_, cluster.get_configuration().metadata_node_count) {
+  if (options_.limit != FaultLimit::kFaultModel) {
+    ledger_.permit_loss();
+  }
+}
 
 void FaultInjector::run_for(Duration duration) {
   const Simulator& simulator = cluster_.get_simulator();
@@ -64,6 +79,23 @@ void FaultInjector::run_for(Duration duration) {
     inject_random_fault();
   }
   run_actions_until(simulator.get_time() + draw_duration() / 2);
+}
+
+void FaultInjector::reduce_redundancy() {
+  for (Node* worker : cluster_.get_nodes(NodeRole::kWorker)) {
+    pause_process(*worker, 1h);
+  }
+  const auto inject =
+      draw_one_of(random_, {&FaultInjector::restore_old_storage_disks_in_partition,
+                            &FaultInjector::restore_old_storage_disks_in_partition,
+                            &FaultInjector::mount_old_disks, &FaultInjector::erase_disk,
+                            &FaultInjector::cut_gateway_and_storage_power});
+  (this->*inject)();
+  run_actions_until(cluster_.get_simulator().get_time() + 3s);
+}
+
+void FaultInjector::end_faults() {
+  is_ending_ = true;
   while (!actions_.empty() && !cluster_.get_report().get_violation()) {
     actions_.extract(actions_.begin()).mapped()();
   }
@@ -110,6 +142,14 @@ void FaultInjector::run_actions_until(Instant time) {
 
 void FaultInjector::schedule_action(Duration delay, Action action) {
   actions_.emplace(cluster_.get_simulator().get_time() + delay, std::move(action));
+}
+
+void FaultInjector::schedule_fault(Duration delay, Action fault) {
+  schedule_action(delay, [this, fault = std::move(fault)] {
+    if (!is_ending_) {
+      fault();
+    }
+  });
 }
 
 bool FaultInjector::impair_nodes(const NodeList& nodes, Duration duration, const Action& begin,
@@ -159,6 +199,17 @@ NodeList FaultInjector::draw_nodes(NodeRole role, size_t count) {
   NodeList nodes = cluster_.get_nodes(role);
   while (nodes.size() > count) {
     nodes.erase(nodes.begin() + random_.draw_below(nodes.size()));
+  }
+  return nodes;
+}
+
+NodeList FaultInjector::draw_rack(std::initializer_list<NodeRole> roles) {
+  const std::string& rack = draw_node(NodeRole::kStorage).rack;
+  NodeList nodes;
+  for (Node& node : cluster_.get_nodes()) {
+    if (node.rack == rack && std::ranges::count(roles, node.role) != 0) {
+      nodes.push_back(&node);
+    }
   }
   return nodes;
 }

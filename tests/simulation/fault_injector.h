@@ -14,6 +14,7 @@ struct FaultOptions {
   std::map<std::string_view, uint32_t> weights;  // By fault name. Absent faults do not occur.
   Duration max_interval = 2s;                    // Between the starts of two faults.
   Duration max_duration = 6s;
+  FaultLimit limit = FaultLimit::kFaultModel;
 };
 
 // Injects random faults within a FaultBudget. It knows nothing of the workload. The cluster must
@@ -24,11 +25,21 @@ class FaultInjector {
 
   FaultInjector(Cluster& cluster, FaultOptions options);
 
-  // Runs the simulation under faults for `duration`, and then ends every fault.
+  // Runs the simulation under faults for `duration`. Those that are active then stay so.
   void run_for(Duration duration);
+
+  // Pauses the workers until end_faults(), and takes cells from some storage nodes.
+  void reduce_redundancy();
+
+  // Ends the faults of processes and of the network.
+  void end_faults();
+
+  // Gives each node that runs on a substitute disk its own disk again.
+  void return_disks();
 
  private:
   using Action = std::function<void()>;
+  using ImageList = std::vector<std::pair<Node*, MonitoredDisk::Image>>;
 
   struct FaultType {
     std::string_view name;
@@ -41,6 +52,8 @@ class FaultInjector {
   void wait_for_disk_write();
   void run_actions_until(Instant time);
   void schedule_action(Duration delay, Action action);
+  // Like schedule_action(), but end_faults() discards `fault`.
+  void schedule_fault(Duration delay, Action fault);
 
   // Network faults.
   bool reset_connections();
@@ -59,6 +72,7 @@ class FaultInjector {
   bool cut_node_power();
   bool cut_gateway_and_storage_power();
   bool cut_metadata_power();
+  bool cut_rack_power();
   bool cut_all_power();
 
   // Disk faults.
@@ -67,11 +81,20 @@ class FaultInjector {
   bool corrupt_disk();
   bool restore_old_disk();
   bool restore_old_disks_in_power_loss();
+  bool restore_old_metadata_disk_in_partition();
+  bool restore_old_storage_disks_in_partition();
   bool erase_disk();
+  bool damage_sectors();
+  bool damage_stripe();
+  bool mount_blank_disks();
+  bool mount_old_disks();
+  bool mount_blank_metadata_disks();
+  bool mount_old_metadata_disks();
 
   // Changes by an operator, which run during the other faults.
   bool move_metadata_replicas();
   bool rebalance_metadata();
+  bool finalize_upgrade();
   bool start_metadata_change(Task<Status> change);
   Task<> record_metadata_change(Task<Status> change);
 
@@ -83,8 +106,21 @@ class FaultInjector {
   bool block_links(const NodeList& impaired, const SimulatedLinks::HostList& sources,
                    const SimulatedLinks::HostList& destinations, bool is_symmetric,
                    Duration duration);
-  // Cuts the power of `node`, applies `damage` to its disk, and restarts it later.
-  bool damage_disk(Node& node, const Action& damage);
+  bool isolate_nodes(const NodeList& nodes, Duration duration);
+  bool separate_nodes(const NodeList& nodes, const NodeList& peers, Duration duration);
+  bool pause_process(Node& node, Duration duration);
+  // Whether every disk, and every copy of one, has the newest format.
+  bool has_newest_format() const;
+  bool may_damage(Node& node, const CellLedger::CellList& cells) const;
+  // Cuts the power of `node`, applies `damage` to its disk, and restarts it after `downtime`.
+  bool damage_disk(Node& node, Duration downtime, const Action& damage);
+  bool replace_disk(Node& node, const MonitoredDisk::Image& image, Duration downtime);
+  void schedule_disk_rollback(Node& node, Duration delay, Duration downtime);
+  bool damage_sector(Node& node, uint64_t offset);
+  bool mount_metadata_substitutes(const ImageList& images);
+  bool mount_substitute(Node& node, const MonitoredDisk::Image& image);
+  void schedule_disk_return(Node& node);
+  void return_disk(Node& node);
   void record_damage(Node& node);
   void monitor_recovery(Node& node);
   Task<> wait_for_metadata_recovery(Node& node);
@@ -93,15 +129,21 @@ class FaultInjector {
   Node& draw_node(NodeRole role);
   Node& draw_node_with_disk();
   NodeList draw_nodes(NodeRole role, size_t count);
+  NodeList draw_metadata_majority();
+  NodeList draw_rack(std::initializer_list<NodeRole> roles);
   Duration draw_duration();
   SimulatedLinks::HostList list_other_hosts(const NodeList& nodes);
 
   Cluster& cluster_;
+  CellLedger& ledger_;
   FaultOptions options_;
   SeededRandom random_;
   FaultBudget budget_;
   std::multimap<Instant, Action> actions_;
+  bool is_ending_ = false;
   std::set<std::string> controlled_processes_;
+  std::set<std::string> damaged_structures_;  // The nodes with disk damage outside of chunks.
+  std::map<std::string, MonitoredDisk::Image> unmounted_disks_;
   std::map<std::pair<std::string, std::string>, uint32_t> link_block_counts_;
   TaskScope recovery_monitors_;
   TaskScope metadata_changes_;

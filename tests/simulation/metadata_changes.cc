@@ -1,4 +1,5 @@
 #include "management/metadata_groups.h"
+#include "management/upgrade.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_choice.h"
 
@@ -15,6 +16,16 @@ bool FaultInjector::rebalance_metadata() {
   return start_metadata_change(random_.draw_bool(0.5)
                                    ? management::add_shards(cluster_.make_context(), shard_count)
                                    : management::rebalance_metadata(cluster_.make_context(), 0));
+}
+
+bool FaultInjector::finalize_upgrade() {
+  return !has_newest_format() &&
+         start_metadata_change(management::finalize_upgrade(cluster_.make_context()));
+}
+
+bool FaultInjector::has_newest_format() const {
+  return cluster_.get_configuration().metadata.cluster.initial_format_version ==
+         kNewestFormatVersion;
 }
 
 bool FaultInjector::start_metadata_change(Task<Status> change) {

@@ -9,41 +9,39 @@ namespace {
 // Finds the frames in one direction of a connection.
 class FrameParser {
  public:
-  // Calls `visit(header, body)` for each frame whose body ends within `bytes`.
+  // Calls `visit(header, body, payload)` for each frame that ends within `bytes`.
   template <typename Visitor>
   void parse_bytes(ByteSpan bytes, Visitor visit) {
     while (!bytes.empty()) {
-      const size_t skipped_size = std::min(unseen_payload_size_, bytes.size());
-      unseen_payload_size_ -= skipped_size;
-      bytes = bytes.subspan(skipped_size);
-      const size_t copied_size = std::min(get_prefix_size() - prefix_.size(), bytes.size());
-      prefix_ += to_string_view(bytes.first(copied_size));
+      const size_t copied_size = std::min(get_frame_size() - frame_.size(), bytes.size());
+      frame_ += to_string_view(bytes.first(copied_size));
       bytes = bytes.subspan(copied_size);
-      if (prefix_.size() == get_prefix_size()) {
-        const auto header = load_record<rpc::FrameHeader>(to_bytes(prefix_));
-        visit(header, std::string_view(prefix_).substr(sizeof(header)));
-        unseen_payload_size_ = header.payload_size;
-        prefix_.clear();
+      if (frame_.size() == get_frame_size()) {
+        const auto header = load_record<rpc::FrameHeader>(to_bytes(frame_));
+        const std::string_view content = std::string_view(frame_).substr(sizeof(header));
+        visit(header, content.substr(0, header.body_size), content.substr(header.body_size));
+        frame_.clear();
       }
     }
   }
 
  private:
-  size_t get_prefix_size() const {
-    return sizeof(rpc::FrameHeader) +
-           (prefix_.size() < sizeof(rpc::FrameHeader)
-                ? 0
-                : load_record<rpc::FrameHeader>(to_bytes(prefix_)).body_size);
+  size_t get_frame_size() const {
+    if (frame_.size() < sizeof(rpc::FrameHeader)) {
+      return sizeof(rpc::FrameHeader);
+    }
+    const auto header = load_record<rpc::FrameHeader>(to_bytes(frame_));
+    return sizeof(header) + header.body_size + header.payload_size;
   }
 
-  std::string prefix_;  // The header and the body of the current frame.
-  size_t unseen_payload_size_ = 0;
+  std::string frame_;  // The received part of the current frame.
 };
 
 class MonitoredStream final : public Stream {
  public:
-  MonitoredStream(std::unique_ptr<Stream> stream, std::string host, ProtocolMonitor& monitor)
-      : stream_(std::move(stream)), host_(std::move(host)), monitor_(monitor) {}
+  MonitoredStream(std::unique_ptr<Stream> stream, std::string host,
+                  std::span<const RequestObserver> observers)
+      : stream_(std::move(stream)), host_(std::move(host)), request_observers_(observers) {}
 
   Result<size_t> read_available(MutableByteSpan destination) override {
     ASSIGN_OR_RETURN(const size_t size, stream_->read_available(destination));
@@ -67,38 +65,44 @@ class MonitoredStream final : public Stream {
   std::string get_peer_name() const override { return stream_->get_peer_name(); }
 
  private:
-  void observe_request(const rpc::FrameHeader& header, std::string_view body) {
-    if (auto observer =
-            monitor_.observe_request({host_, header.method_id, body, header.payload_size})) {
-      observers_.emplace(header.request_id, std::move(observer));
+  void observe_request(const rpc::FrameHeader& header, std::string_view body,
+                       std::string_view payload) {
+    for (const RequestObserver& observe : request_observers_) {
+      if (ResponseObserver observer = observe({host_, header.method_id, body, payload})) {
+        observers_[header.request_id].push_back(std::move(observer));
+      }
     }
   }
 
-  void observe_response(const rpc::FrameHeader& header, std::string_view body) {
+  void observe_response(const rpc::FrameHeader& header, std::string_view body,
+                        std::string_view /*payload*/) {
     const auto position = observers_.find(header.request_id);
     if (position == observers_.end()) {
       return;
     }
-    position->second(
+    const auto result =
         header.kind == rpc::FrameKind::kResponse
             ? Result<std::string_view>(body)
-            : std::unexpected(rpc::parse_error_body(Buffer::copy_from(to_bytes(body)))));
+            : std::unexpected(rpc::parse_error_body(Buffer::copy_from(to_bytes(body))));
+    for (ResponseObserver& observe : position->second) {
+      observe(result);
+    }
     observers_.erase(position);
   }
 
   std::unique_ptr<Stream> stream_;
   std::string host_;
-  ProtocolMonitor& monitor_;
+  std::span<const RequestObserver> request_observers_;
   FrameParser input_;
   FrameParser output_;
-  HashMap<uint64_t, ProtocolMonitor::ResponseObserver> observers_;  // By request identifier.
+  HashMap<uint64_t, std::vector<ResponseObserver>> observers_;  // By request identifier.
 };
 
 }  // namespace
 
 Task<Result<std::unique_ptr<Stream>>> MonitoredNetwork::connect(Address address) {
   CO_ASSIGN_OR_RETURN(auto stream, co_await network_.connect(address));
-  co_return std::make_unique<MonitoredStream>(std::move(stream), address.host, monitor_);
+  co_return std::make_unique<MonitoredStream>(std::move(stream), address.host, observers_);
 }
 
 }  // namespace caldera::simulation

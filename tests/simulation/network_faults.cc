@@ -41,7 +41,7 @@ bool FaultInjector::partition_network() {
       side.push_back(&node);
     }
   }
-  return block_links(side, list_hosts(side), list_other_hosts(side), true, draw_duration());
+  return isolate_nodes(side, draw_duration());
 }
 
 bool FaultInjector::block_one_direction() {
@@ -59,20 +59,26 @@ bool FaultInjector::block_role_links() {
   Node& node = draw_node();
   NodeList peers = draw_nodes(draw_node_with_disk().role, draw_one_of(random_, {1, 4, 100}));
   std::erase(peers, &node);
-  return block_links({&node}, {node.get_name()}, list_hosts(peers), true, draw_duration());
+  return separate_nodes({&node}, peers, draw_duration());
 }
 
 bool FaultInjector::flap_rack() {
-  const std::string rack = draw_node(NodeRole::kStorage).rack;
-  NodeList nodes = cluster_.get_nodes(NodeRole::kStorage);
-  std::erase_if(nodes, [&](const Node* node) { return node->rack != rack; });
+  const NodeList nodes = draw_rack({NodeRole::kStorage});
   const Duration period = draw_log_uniform(random_, 100ms, 4s);
   for (int index = draw_between(random_, 2, 8); index > 0; --index) {
-    schedule_action(period * (index - 1), [this, nodes, period] {
-      block_links(nodes, list_hosts(nodes), list_other_hosts(nodes), true, period / 2);
-    });
+    schedule_action(period * (index - 1),
+                    [this, nodes, period] { isolate_nodes(nodes, period / 2); });
   }
   return true;
+}
+
+bool FaultInjector::isolate_nodes(const NodeList& nodes, Duration duration) {
+  return block_links(nodes, list_hosts(nodes), list_other_hosts(nodes), true, duration);
+}
+
+bool FaultInjector::separate_nodes(const NodeList& nodes, const NodeList& peers,
+                                   Duration duration) {
+  return block_links(nodes, list_hosts(nodes), list_hosts(peers), true, duration);
 }
 
 bool FaultInjector::block_links(const NodeList& impaired, const HostList& sources,

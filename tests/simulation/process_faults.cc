@@ -5,8 +5,12 @@ namespace caldera::simulation {
 
 bool FaultInjector::pause_node() {
   Node& node = draw_node();
+  return pause_process(node, draw_duration());
+}
+
+bool FaultInjector::pause_process(Node& node, Duration duration) {
   return control_process(
-      node, draw_duration(), [&] { node.process.pause(); }, [&] { node.process.resume(); });
+      node, duration, [&] { node.process.pause(); }, [&] { node.process.resume(); });
 }
 
 bool FaultInjector::shift_wall_clock() {
@@ -58,6 +62,10 @@ bool FaultInjector::cut_gateway_and_storage_power() {
 bool FaultInjector::cut_metadata_power() {
   const uint32_t node_count = cluster_.get_configuration().metadata_node_count;
   return cut_power(draw_nodes(NodeRole::kMetadata, draw_between(random_, 2, node_count)));
+}
+
+bool FaultInjector::cut_rack_power() {
+  return cut_power(draw_rack({NodeRole::kStorage, NodeRole::kMetadata}));
 }
 
 // All nodes return well within Raft's grace period, so none counts as impaired, and some metadata

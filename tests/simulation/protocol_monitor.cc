@@ -5,6 +5,7 @@
 
 #include "protocol/shard_methods.h"
 #include "protocol/storage_methods.h"
+#include "simulation/stripe_references.h"
 
 namespace caldera::simulation {
 namespace {
@@ -43,16 +44,9 @@ std::string_view format_result(const Result<std::string_view>& result) {
   return name == kNames.end() ? "other_error" : name->second;
 }
 
-template <typename Message>
-Message parse_message(std::string_view body) {
-  Message message;
-  CALDERA_ASSERT(message.ParseFromArray(body.data(), body.size()));
-  return message;
-}
-
 }  // namespace
 
-ProtocolMonitor::ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
+ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
   const std::string_view name = get_method_name(request.method_id);
   if (name.empty()) {
     return {};
@@ -77,7 +71,9 @@ std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
     const Request& request) {
   if (request.method_id == methods::kCommit.id) {
     const auto commit = parse_message<proto::CommitRequest>(request.body);
-    return [this, fenced_indexes = find_fenced_commits(commit)](std::string_view body) {
+    return [this, fenced_indexes = find_fenced_commits(commit),
+            host = std::string(request.host)](std::string_view body) {
+      last_commit_host_ = host;
       check_commit_response(parse_message<proto::CommitResponse>(body), fenced_indexes);
     };
   }
@@ -136,33 +132,23 @@ std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const R
     }
   } else if (request.method_id == methods::kPut.id) {
     const auto put = parse_message<proto::PutRequest>(request.body);
-    ends.push_back({load_record<FragmentId>(to_bytes(put.fragment())), request.payload_size});
+    ends.push_back({load_record<FragmentId>(to_bytes(put.fragment())), request.payload.size()});
     record_target(ends.back().fragment, NodeId(put.node()), request.host);
   } else if (request.method_id == methods::kCommit.id) {
-    check_commit(parse_message<proto::CommitRequest>(request.body));
+    const auto batch = parse_message<proto::CommitRequest>(request.body);
+    for (const proto::MapCommit& commit : batch.commits()) {
+      if (count_segment_blocks(commit) != 0) {
+        check_segment_retained(batch, commit);
+      }
+    }
   } else if (request.method_id == methods::kDestage.id) {
     const auto destage = parse_message<proto::DestageRequest>(request.body);
     uint64_t& version =
         destaged_versions_[{destage.shard(), destage.session(), destage.map(), destage.epoch()}];
     version = std::max(version, destage.last_version());
-    for (const proto::Range& range : destage.additions()) {
-      for (const proto::Chunk& chunk : range.chunks()) {
-        check_chunk(ShardId(destage.shard()), chunk);
-      }
-    }
-  } else if (request.method_id == methods::kCompact.id) {
-    const auto compaction = parse_message<proto::CompactRequest>(request.body);
-    for (const proto::Chunk& chunk : compaction.added_chunks()) {
-      check_chunk(ShardId(compaction.shard()), chunk);
-    }
-  } else if (request.method_id == methods::kFlatten.id) {
-    const auto flatten = parse_message<proto::FlattenRequest>(request.body);
-    for (const proto::Chunk& chunk : flatten.addition().chunks()) {
-      check_chunk(ShardId(flatten.shard()), chunk);
-    }
-  } else if (request.method_id == methods::kRepair.id) {
-    const auto repair = parse_message<proto::RepairRequest>(request.body);
-    check_chunk(ShardId(repair.shard()), repair.repaired());
+  }
+  for (const StripeReference& reference : list_stripe_references(request)) {
+    check_stripe(reference.shard, reference.stripe, reference.length);
   }
   return ends;
 }
@@ -173,30 +159,6 @@ void ProtocolMonitor::record_target(const FragmentId& id, NodeId node, std::stri
   if (fragment.node != node) {
     report_.record_violation("I3: fragment {} was sent to nodes {} and {}", id, fragment.node,
                              node);
-  }
-}
-
-void ProtocolMonitor::check_commit(const proto::CommitRequest& request) {
-  const ShardId shard(request.shard());
-  for (const proto::MapCommit& commit : request.commits()) {
-    for (const proto::Chunk& chunk : commit.chunks()) {
-      check_chunk(shard, chunk);
-    }
-    uint64_t segment_block_count = 0;
-    const auto entries = parse_records<CommitEntry>(commit.entries());
-    for (const CommitEntry& entry : entries.value()) {
-      if (entry.kind == EntryKind::kJournal) {
-        segment_block_count =
-            std::max<uint64_t>(segment_block_count, entry.object_offset + entry.block_count);
-      }
-    }
-    if (segment_block_count != 0) {
-      Chunk stripe{.id = {SessionId(request.session()), commit.segment_sequence()}};
-      std::ranges::transform(request.placements(commit.placement_index()).nodes(),
-                             stripe.placement.begin(), [](uint32_t node) { return NodeId(node); });
-      check_stripe(shard, stripe, segment_block_count * kCellSize);
-      check_segment_retained(request, commit);
-    }
   }
 }
 
@@ -216,13 +178,6 @@ void ProtocolMonitor::check_segment_retained(const proto::CommitRequest& request
   }
   last_version =
       std::max(last_version, commit.base_version() + commit.entries().size() / sizeof(CommitEntry));
-}
-
-void ProtocolMonitor::check_chunk(ShardId shard, const proto::Chunk& message) {
-  const Result<Chunk> chunk = from_proto(message);
-  if (report_.expect_success(chunk, "I1")) {
-    check_stripe(shard, *chunk, uint64_t{get_row_count(chunk->block_count)} * kRowSize);
-  }
 }
 
 void ProtocolMonitor::check_stripe(ShardId shard, const Chunk& stripe, uint64_t length) {

@@ -9,6 +9,7 @@
 #include "protocol/map_types.h"
 #include "protocol/shard.pb.h"
 #include "protocol/storage.pb.h"
+#include "simulation/monitored_network.h"
 #include "simulation/report.h"
 
 namespace caldera::simulation {
@@ -22,19 +23,13 @@ namespace caldera::simulation {
 // It also counts the calls of the storage and shard methods, by result.
 class ProtocolMonitor {
  public:
-  struct Request {
-    std::string_view host;  // Of the server.
-    uint16_t method_id;
-    std::string_view body;
-    uint32_t payload_size;
-  };
-
-  using ResponseObserver = std::function<void(const Result<std::string_view>& body)>;
-
   explicit ProtocolMonitor(Report& report) : report_(report) {}
 
   // Returns the function to call with the response, or an empty one.
   ResponseObserver observe_request(const Request& request);
+
+  // Returns the last host that answered a commit, which probably leads a shard, or "".
+  const std::string& get_last_commit_host() const { return last_commit_host_; }
 
  private:
   struct Fragment {
@@ -54,16 +49,15 @@ class ProtocolMonitor {
   // Returns the lengths that the fragments have if the request succeeds.
   std::vector<FragmentEnd> check_request(const Request& request);
   void record_target(const FragmentId& id, NodeId node, std::string_view host);
-  void check_commit(const proto::CommitRequest& request);
   void check_segment_retained(const proto::CommitRequest& request, const proto::MapCommit& commit);
   void check_commit_response(const proto::CommitResponse& response,
                              const std::vector<int>& fenced_indexes);
   std::vector<int> find_fenced_commits(const proto::CommitRequest& request);
   void record_epoch(uint32_t shard, const proto::OpenAttachmentResponse& response);
-  void check_chunk(ShardId shard, const proto::Chunk& message);
   void check_stripe(ShardId shard, const Chunk& stripe, uint64_t length);
 
   Report& report_;
+  std::string last_commit_host_;
   HashMap<FragmentId, Fragment> fragments_;
   // By shard and map.
   std::map<std::tuple<uint32_t, uint64_t>, uint64_t> opened_epochs_;

@@ -18,6 +18,14 @@ T draw_one_of(Random& random, std::initializer_list<T> values) {
   return draw_element(random, values);
 }
 
+// Unlike std::shuffle, its result does not depend on the standard library.
+template <std::ranges::random_access_range Range>
+void shuffle_elements(Random& random, Range& elements) {
+  for (size_t count = std::ranges::size(elements); count > 1; --count) {
+    std::swap(elements[count - 1], elements[random.draw_below(count)]);
+  }
+}
+
 // Returns a value in [minimum, maximum].
 inline uint64_t draw_between(Random& random, uint64_t minimum, uint64_t maximum) {
   return minimum + random.draw_below(maximum - minimum + 1);

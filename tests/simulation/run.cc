@@ -3,8 +3,10 @@
 #include "management/check.h"
 #include "management/metadata_groups.h"
 #include "management/status.h"
+#include "management/upgrade.h"
 #include "simulation/random_choice.h"
 #include "simulation/scenario.h"
+#include "simulation/tolerance_audit.h"
 #include "simulation/workload.h"
 
 namespace caldera::simulation {
@@ -27,11 +29,9 @@ class Run {
     report.record_event("scenario: {}", format_scenario(scenario_));
     bool is_passing = run_step("startup", cluster_.wait_until_ready()) &&
                       run_step("volume creation", workload_.create_initial_volumes());
-    for (uint32_t round = 0; is_passing && round < scenario_.round_count; ++round) {
-      if (round > 0) {
-        wait_for_scrub();
-      }
-      is_passing = run_round();
+    for (uint32_t round = 0;
+         is_passing && round < scenario_.round_count && !ledger_.has_lost_rows(); ++round) {
+      is_passing = (round == 0 || wait_for_scrub()) && run_round();
     }
     if (is_passing && run_step("volume deletion", workload_.delete_volumes()) &&
         run_step("reclamation", wait_until(&Run::check_reclamation))) {
@@ -44,41 +44,96 @@ class Run {
  private:
   bool run_round() {
     cluster_.get_client().execute([&] { workload_.start(); });
-    FaultInjector(cluster_, scenario_.faults).run_for(scenario_.round_duration);
-    return run_step("completion of operations", workload_.stop()) &&
-           run_step("metadata changes", wait_until_groups_settled(cluster_.make_context())) &&
-           run_step("progress of writes", workload_.verify_progress()) &&
-           run_step("return to full redundancy", wait_until(&Run::check_redundancy)) &&
-           verify_content();
+    FaultInjector injector(cluster_, scenario_.faults);
+    injector.run_for(scenario_.round_duration);
+    std::optional<NodeList> failures;
+    if (scenario_.audits_status_under_faults) {
+      if (random_.draw_bool(0.5)) {
+        injector.reduce_redundancy();
+      }
+      run_for(draw_one_of<Duration>(random_, {0s, 6s, 6s}));
+      failures = ledger_.has_lost_rows() ? std::nullopt : choose_failures();
+    }
+    injector.end_faults();
+    if (failures && !verify_content_without(*failures)) {
+      return false;
+    }
+    injector.return_disks();
+    return run_step("completion of operations", workload_.stop()) && verify_recovery();
+  }
+
+  bool verify_recovery() {
+    if (!run_step("metadata changes", wait_until_groups_settled(cluster_.make_context()))) {
+      return false;
+    }
+    if (ledger_.has_lost_rows()) {
+      restart_gateways();
+      return run_step("return of the nodes", cluster_.wait_until_ready()) &&
+             run_step("read of surviving blocks", workload_.verify_surviving_content());
+    }
+    if (!run_step("drain", workload_.finish_drain()) ||
+        !run_step("progress of writes", workload_.verify_progress()) || !wait_for_redundancy()) {
+      return false;
+    }
+    if (scenario_.faults.weights["finalize_upgrade"] != 0 &&
+        !run_step("upgrade", finalize_upgrade(cluster_.make_context()))) {
+      return false;
+    }
+    const auto failures = random_.draw_bool(0.5) ? choose_failures() : std::nullopt;
+    return failures ? verify_content_without(*failures)
+                    : run_step("final read", workload_.verify_content());
+  }
+
+  bool wait_for_redundancy() {
+    const bool is_passing =
+        run_step("return to full redundancy", wait_until(&Run::check_redundancy));
+    ledger_.forget_faults();
+    return is_passing;
   }
 
   // The deep check reads only fragments. Bit rot elsewhere stays latent until a scrub pass ends.
-  void wait_for_scrub() {
-    cluster_.run_until([] { return false; },
-                       scenario_.cluster.storage.scrub.pass_interval + kMaxScrubDuration);
+  bool wait_for_scrub() {
+    run_for(scenario_.cluster.storage.scrub.pass_interval + kMaxScrubDuration);
+    return wait_for_redundancy();
   }
 
-  // Reads everything, in half of the runs without a cache and without any three storage nodes.
-  bool verify_content() {
-    SeededRandom& random = cluster_.get_simulator().get_random();
-    if (random.draw_bool(0.5)) {
-      return run_step("final read", workload_.verify_content());
-    }
-    for (Node* gateway : cluster_.get_nodes(NodeRole::kGateway)) {
-      gateway->process.restart();
-    }
-    NodeList stopped_nodes = cluster_.get_nodes(NodeRole::kStorage);
-    std::ranges::rotate(stopped_nodes,
-                        stopped_nodes.begin() + random.draw_below(stopped_nodes.size()));
-    stopped_nodes.resize(kParityFragmentCount);
-    for (Node* node : stopped_nodes) {
+  std::optional<NodeList> choose_failures() {
+    const Instant request_time = cluster_.get_simulator().get_time();
+    const management::ClusterStatus status =
+        cluster_.get_client().run(get_status(cluster_.make_context()));
+    cluster_.get_report().record_event(
+        "status: tolerated_data_failure_count={} tolerated_metadata_failure_count={} {}",
+        status.tolerated_data_failure_count, status.tolerated_metadata_failure_count,
+        fmt::join(status.problems, " "));
+    return choose_tolerated_failures(cluster_, status, request_time);
+  }
+
+  // Reads everything while `failed_nodes` have no power.
+  bool verify_content_without(const NodeList& failed_nodes) {
+    const std::string name =
+        fmt::format("read without the tolerated nodes {}",
+                    fmt::join(failed_nodes | std::views::transform(&Node::get_name), ","));
+    for (Node* node : failed_nodes) {
       node->process.lose_power();
     }
-    const bool is_passing = run_step("degraded final read", workload_.verify_content());
-    for (Node* node : stopped_nodes) {
+    run_step(name, workload_.stop());
+    restart_gateways();
+    const bool is_passing = run_step(name, workload_.verify_content());
+    for (Node* node : failed_nodes) {
       node->process.restart();
     }
     return is_passing;
+  }
+
+  // Empties their caches.
+  void restart_gateways() {
+    for (Node* gateway : cluster_.get_nodes(NodeRole::kGateway)) {
+      gateway->process.restart();
+    }
+  }
+
+  void run_for(Duration duration) {
+    cluster_.run_until([] { return false; }, duration);
   }
 
   // Runs `task` in the client process. Returns false if there is a violation.
@@ -112,7 +167,8 @@ class Run {
 
   Task<Status> check_redundancy() {
     const management::ClusterStatus status = co_await get_status(cluster_.make_context());
-    if (status.health != management::Health::kOk) {
+    if (status.health != management::Health::kOk ||
+        status.tolerated_data_failure_count != kParityFragmentCount) {
       co_return make_error(ErrorCode::kBusy, "{}", fmt::join(status.problems, " "));
     }
     CO_RETURN_IF_ERROR(co_await check_fragments());
@@ -149,6 +205,8 @@ class Run {
   std::optional<Status> step_result_;
   std::string last_problem_;  // Why the current step has not ended.
   Cluster cluster_;
+  CellLedger& ledger_ = cluster_.get_ledger();
+  SeededRandom& random_ = cluster_.get_simulator().get_random();
   Workload& workload_;
 };
 

@@ -116,7 +116,20 @@ FaultOptions draw_fault_options(SeededRandom& random) {
       options.weights[name] = draw_between(random, 1, 4);
     }
   }
+  options.limit = random.draw_bool(0.4)    ? FaultLimit::kFaultModel
+                  : random.draw_bool(0.75) ? FaultLimit::kThreeCellsPerRow
+                                           : FaultLimit::kNone;
   return options;
+}
+
+void draw_uneven_layout(SeededRandom& random, ClusterConfiguration& cluster) {
+  for (int count = draw_one_of(random, {0, 0, 1, 4}); count > 0; --count) {
+    cluster.storage_disk_sizes[random.draw_below(cluster.storage_node_count)] =
+        4 * cluster.disk.size;
+  }
+  for (int count = draw_one_of(random, {0, 0, 1, 3}); count > 0; --count) {
+    cluster.storage_rack_indexes[random.draw_below(cluster.storage_node_count)] = 0;
+  }
 }
 
 }  // namespace
@@ -146,6 +159,22 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.workload.may_run_out_of_space = scenario.cluster.disk.size <= 4 * kMiB;
   scenario.cluster.gateway_threads = {draw_one_of<size_t>(random, {1, 1, 2, 3}),
                                       draw_one_of<Duration>(random, {50us, 1ms, 20ms})};
+  scenario.cluster.records_cells = true;
+  scenario.cluster.storage.accepts_data_loss = random.draw_bool(0.5);
+  draw_uneven_layout(random, scenario.cluster);
+  scenario.audits_status_under_faults = random.draw_bool(0.4);
+  if (random.draw_bool(0.2)) {
+    scenario.cluster.metadata.cluster.initial_format_version = kFormatVersion1;
+    scenario.faults.weights["finalize_upgrade"] = draw_one_of(random, {0, 2, 8});
+  }
+  // The system does not survive these faults yet.
+  scenario.faults.limit = FaultLimit::kFaultModel;
+  scenario.audits_status_under_faults = false;
+  for (const std::string_view name :
+       {"damaged_sectors", "damaged_stripe", "temporary_blank_metadata_disks",
+        "temporary_old_metadata_disks"}) {
+    scenario.faults.weights.erase(name);
+  }
   return scenario;
 }
 
@@ -153,12 +182,14 @@ std::string format_scenario(const Scenario& scenario) {
   const ClusterConfiguration& cluster = scenario.cluster;
   return fmt::format(
       "storage_nodes={} racks={} metadata_nodes={} shards={} disk_size_mib={} range_blocks={} "
-      "volume_blocks={} fills_cluster={} drains_node={} rounds={} gateway_threads={} faults={}",
+      "volume_blocks={} fills_cluster={} drains_node={} rounds={} gateway_threads={} "
+      "fault_limit={} faults={}",
       cluster.storage_node_count, cluster.rack_count, cluster.metadata_node_count,
       cluster.metadata.initial_shard_count, cluster.disk.size / kMiB,
       cluster.metadata.shard.range_block_count, scenario.workload.volume_block_count,
       scenario.workload.fills_cluster, scenario.workload.drains_node, scenario.round_count,
-      cluster.gateway_threads.count, fmt::join(std::views::keys(scenario.faults.weights), ","));
+      cluster.gateway_threads.count, std::to_underlying(scenario.faults.limit),
+      fmt::join(std::views::keys(scenario.faults.weights), ","));
 }
 
 }  // namespace caldera::simulation

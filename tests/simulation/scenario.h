@@ -18,6 +18,8 @@ struct Scenario {
   // Each round runs the workload under faults, lets the cluster heal, and verifies it.
   uint32_t round_count = 1;
   Duration round_duration;
+  // Whether the failures that the status tolerates are inflicted before the cluster has healed.
+  bool audits_status_under_faults = false;
 };
 
 Scenario draw_scenario(uint64_t seed);

@@ -60,6 +60,10 @@ Status VolumeModel::check_read(CellRange range, std::span<const WriteId> values,
   return check_cells(range, values, {start_time, advance_time()}, ReadKind::kVolume);
 }
 
+Status VolumeModel::check_possible_read(CellRange range, std::span<const WriteId> values) {
+  return check_cells(range, values, {advance_time(), advance_time()}, ReadKind::kPossible);
+}
+
 Status VolumeModel::check_snapshot(std::span<const WriteId> values, Interval interval) {
   // All cells are captured at one instant, which is after the start of each write that they show.
   const CellRange range{0, static_cast<uint32_t>(values.size())};
@@ -116,8 +120,10 @@ Status VolumeModel::check_cell(uint32_t cell, CellRange range, std::span<const W
     return make_error(ErrorCode::kCorrupt, "cell {} of block {} holds write {}, but {}", cell,
                       cell / kCellsPerBlock, value, reason);
   }
-  *match->first = match->second;
-  match->first->write->is_observed = true;
+  if (kind != ReadKind::kPossible) {
+    *match->first = match->second;
+    match->first->write->is_observed = true;
+  }
   return {};
 }
 

@@ -66,6 +66,9 @@ class VolumeModel {
   // Checks a read that has just returned `values`.
   Status check_read(CellRange range, std::span<const WriteId> values, Time start_time);
 
+  // Like check_read() for a read that starts now, without recording it in the history.
+  Status check_possible_read(CellRange range, std::span<const WriteId> values);
+
   // Checks the content of a snapshot that was taken during `interval`.
   Status check_snapshot(std::span<const WriteId> values, Interval interval);
 
@@ -82,7 +85,7 @@ class VolumeModel {
     bool is_applied = false;
   };
 
-  enum class ReadKind { kVolume, kSnapshot };
+  enum class ReadKind { kVolume, kSnapshot, kPossible };
 
   Status check_cells(CellRange range, std::span<const WriteId> values, Interval interval,
                      ReadKind kind);

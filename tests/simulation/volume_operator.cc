@@ -9,6 +9,7 @@
 #include "management/volumes.h"
 #include "simulation/nbd_requests.h"
 #include "simulation/random_choice.h"
+#include "simulation/surviving_blocks.h"
 
 namespace caldera::simulation {
 namespace {
@@ -77,11 +78,16 @@ Task<Result<CellValues>> VolumeOperator::create_clone(std::string name) {
   co_return content;
 }
 
-Task<Status> VolumeOperator::verify_progress() {
+Task<Status> VolumeOperator::ensure_attachment() {
   if (!load_) {
     CO_RETURN_IF_ERROR(co_await attach_volume(false));
     stop_load();
   }
+  co_return Status();
+}
+
+Task<Status> VolumeOperator::verify_progress() {
+  CO_RETURN_IF_ERROR(co_await ensure_attachment());
   while (!co_await load_->write_once({0, kCellsPerBlock})) {
     co_await sleep_for(kWriteRetryDelay);
   }
@@ -96,6 +102,7 @@ Task<Status> VolumeOperator::verify_progress() {
 }
 
 Task<Status> VolumeOperator::verify_content() {
+  CO_RETURN_IF_ERROR(co_await ensure_attachment());
   const CellRange range{0, model_->get_cell_count()};
   const VolumeModel::Time start_time = model_->advance_time();
   CO_ASSIGN_OR_RETURN(const CellValues content,
@@ -105,6 +112,24 @@ Task<Status> VolumeOperator::verify_content() {
     CO_RETURN_IF_ERROR(co_await verify_snapshot(snapshot));
   }
   co_return snapshots_.empty() ? Status() : co_await verify_differences();
+}
+
+Task<Status> VolumeOperator::verify_surviving_content() {
+  CO_RETURN_IF_ERROR(co_await ensure_attachment());
+  CO_RETURN_IF_ERROR(
+      co_await verify_surviving_blocks(context_, load_->get_target().uri, model_->get_cell_count(),
+                                       std::bind_front(&VolumeModel::check_possible_read, model_)));
+  const management::Context context = context_.cluster.make_context();
+  for (const auto& [snapshot, content] : snapshots_) {
+    CO_ASSIGN_OR_RETURN(const nbd::Uri uri, co_await attach_snapshot(snapshot));
+    VolumeModel model(content);
+    CO_RETURN_IF_ERROR(add_context(co_await verify_surviving_blocks(
+                                       context_, uri, content.size(),
+                                       std::bind_front(&VolumeModel::check_possible_read, &model)),
+                                   snapshot));
+    CO_RETURN_IF_ERROR(co_await management::detach_snapshots(context, {{name_, snapshot}}));
+  }
+  co_return Status();
 }
 
 Task<Status> VolumeOperator::delete_volume() {
@@ -165,14 +190,18 @@ Task<Status> VolumeOperator::create_snapshot() {
   co_return add_context(model_->check_snapshot(snapshots_[snapshot], interval), snapshot);
 }
 
-Task<Result<CellValues>> VolumeOperator::read_snapshot(std::string snapshot, uint32_t cell_count) {
-  const std::vector<management::SnapshotName> names = {{name_, std::move(snapshot)}};
-  const management::Context context = context_.cluster.make_context();
+Task<Result<nbd::Uri>> VolumeOperator::attach_snapshot(std::string snapshot) {
   CO_ASSIGN_OR_RETURN(const auto attachments,
-                      co_await management::attach_snapshots(context, names, {draw_gateway()}));
-  CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+                      co_await management::attach_snapshots(context_.cluster.make_context(),
+                                                            {{name_, snapshot}}, {draw_gateway()}));
+  co_return nbd::parse_uri(attachments.front().uri);
+}
+
+Task<Result<CellValues>> VolumeOperator::read_snapshot(std::string snapshot, uint32_t cell_count) {
+  CO_ASSIGN_OR_RETURN(nbd::Uri uri, co_await attach_snapshot(snapshot));
   auto content = co_await read_export(context_.network, std::move(uri), cell_count);
-  CO_RETURN_IF_ERROR(co_await management::detach_snapshots(context, names));
+  CO_RETURN_IF_ERROR(
+      co_await management::detach_snapshots(context_.cluster.make_context(), {{name_, snapshot}}));
   co_return content;
 }
 

@@ -36,13 +36,18 @@ class VolumeOperator {
   // Reads the whole volume and all its snapshots.
   Task<Status> verify_content();
 
+  // Like verify_content(), after the faults have destroyed rows.
+  Task<Status> verify_surviving_content();
+
   Task<Status> delete_volume();
 
  private:
+  Task<Status> ensure_attachment();
   Task<Status> attach_volume(bool is_forced);
   Task<Status> detach_volume();
   void retire_load();
   Task<Status> create_snapshot();
+  Task<Result<nbd::Uri>> attach_snapshot(std::string snapshot);
   Task<Result<CellValues>> read_snapshot(std::string snapshot, uint32_t cell_count);
   Task<Status> verify_snapshot(std::string snapshot);
   Task<Status> verify_differences();

@@ -60,7 +60,7 @@ void Workload::start() {
     spawn_checked("fill", fill_cluster());
   }
   if (context_.options.drains_node && !std::exchange(has_drained_node_, true)) {
-    spawn_checked("drain", drain_node());
+    drain_.spawn(expect_success(context_.report, "drain", drain_node()));
   }
 }
 
@@ -71,9 +71,18 @@ Task<Status> Workload::stop() {
   co_return Status();
 }
 
+Task<Status> Workload::finish_drain() {
+  co_await drain_.join();
+  co_return Status();
+}
+
 Task<Status> Workload::verify_progress() { return visit_volumes(&VolumeOperator::verify_progress); }
 
 Task<Status> Workload::verify_content() { return visit_volumes(&VolumeOperator::verify_content); }
+
+Task<Status> Workload::verify_surviving_content() {
+  return visit_volumes(&VolumeOperator::verify_surviving_content);
+}
 
 Task<Status> Workload::delete_volumes() { return visit_volumes(&VolumeOperator::delete_volume); }
 
@@ -82,17 +91,20 @@ void Workload::spawn_checked(std::string subject, Task<Status> task) {
 }
 
 Task<Status> Workload::operate_volume(VolumePosition volume) {
+  const auto ignore_explained_read_error = [&](const Status& status) {
+    return context_.is_explained_read_error(status) ? Status() : status;
+  };
   CO_RETURN_IF_ERROR(co_await volume->start_load());
   while (co_await wait_for_next_operation(context_.options.max_operation_interval)) {
     if (context_.random.draw_bool(0.1) && live_volume_count_ < context_.options.max_volume_count) {
-      CO_RETURN_IF_ERROR(co_await add_clone(*volume));
+      CO_RETURN_IF_ERROR(ignore_explained_read_error(co_await add_clone(*volume)));
     } else if (context_.random.draw_bool(0.05) && live_volume_count_ > 1) {
       --live_volume_count_;
       CO_RETURN_IF_ERROR(co_await volume->delete_volume());
       volumes_.erase(volume);
       co_return Status();
     } else {
-      CO_RETURN_IF_ERROR(co_await volume->run_random_operation());
+      CO_RETURN_IF_ERROR(ignore_explained_read_error(co_await volume->run_random_operation()));
     }
   }
   volume->stop_load();
@@ -102,8 +114,12 @@ Task<Status> Workload::operate_volume(VolumePosition volume) {
 Task<Status> Workload::add_clone(VolumeOperator& source) {
   ++live_volume_count_;
   const std::string name = make_volume_name();
-  CO_ASSIGN_OR_RETURN(const CellValues content, co_await source.create_clone(name));
-  spawn_checked(name, operate_volume(volumes_.emplace(volumes_.end(), context_, name, content)));
+  const Result<CellValues> content = co_await source.create_clone(name);
+  if (!content) {
+    --live_volume_count_;
+    co_return std::unexpected(content.error());
+  }
+  spawn_checked(name, operate_volume(volumes_.emplace(volumes_.end(), context_, name, *content)));
   co_return Status();
 }
 

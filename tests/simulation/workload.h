@@ -19,14 +19,18 @@ class Workload {
   // Starts requests and management operations, which continue until stop().
   void start();
 
-  // Waits for the management operations in progress, and drops all connections.
+  // Waits for the operations on volumes that are in progress, and drops all connections.
   Task<Status> stop();
+
+  // A drain ends only if all data of its node can be rebuilt.
+  Task<Status> finish_drain();
 
   // Returns once each volume has accepted a write.
   Task<Status> verify_progress();
 
   // Reads every volume and snapshot.
   Task<Status> verify_content();
+  Task<Status> verify_surviving_content();
 
   Task<Status> delete_volumes();
 
@@ -53,6 +57,7 @@ class Workload {
   bool is_stopping_ = false;
   WaitQueue stop_requested_;
   TaskScope tasks_;
+  TaskScope drain_;
 };
 
 }  // namespace caldera::simulation

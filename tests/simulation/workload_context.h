@@ -15,6 +15,13 @@ struct WorkloadContext {
         network(cluster.get_client().get_runtime().network),
         random(cluster.get_simulator().get_random()()) {}
 
+  // Whether `result` failed to read data, and the injected faults explain that.
+  template <typename T>
+  bool is_explained_read_error(const Result<T>& result) const {
+    return cluster.get_ledger().has_had_unreadable_row() &&
+           (has_error(result, ErrorCode::kIo) || has_error(result, ErrorCode::kDataLost));
+  }
+
   Cluster& cluster;
   WorkloadOptions options;
   Report& report;

@@ -126,6 +126,17 @@ void Process::crash() {
   }
   is_running_ = false;
   is_paused_ = false;
+  state_change_time_ = simulator_.get_time();
+}
+
+void Process::pause() {
+  is_paused_ = true;
+  state_change_time_ = simulator_.get_time();
+}
+
+void Process::resume() {
+  is_paused_ = false;
+  state_change_time_ = simulator_.get_time();
 }
 
 void Process::lose_power() {
@@ -142,6 +153,7 @@ void Process::restart() {
   }
   simulator_.links_.set_powered(name_, true);
   is_running_ = true;
+  state_change_time_ = simulator_.get_time();
   if (role_factory_) {
     execute(role_factory_);
   }

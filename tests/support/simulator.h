@@ -158,11 +158,13 @@ class Process {
 
   // A paused process runs no code. Its clock advances, and its host still accepts connections and
   // data.
-  void pause() { is_paused_ = true; }
-  void resume() { is_paused_ = false; }
+  void pause();
+  void resume();
 
   bool is_running() const { return is_running_; }
   bool is_paused() const { return is_paused_; }
+  // The virtual time of the last crash, restart, pause or resumption.
+  Instant get_state_change_time() const { return state_change_time_; }
 
  private:
   friend class Simulator;
@@ -199,6 +201,7 @@ class Process {
   SimulatedNetwork network_;
   bool is_running_ = true;
   bool is_paused_ = false;
+  Instant state_change_time_;
   Instant busy_until_;
   Instant local_deadline_ = Instant::max();
   Instant virtual_deadline_ = Instant::max();  // Caches the conversion of `local_deadline_`.

@@ -1,0 +1,46 @@
+#include "simulation/monitored_disk.h"
+
+namespace caldera::simulation {
+
+Task<Status> MonitoredDisk::write(uint64_t offset, BufferChain data, Durability durability) {
+  const size_t length = get_total_size(data);
+  std::shared_ptr<Batch> batch;
+  if (durability == Durability::kDurable) {
+    if (!last_batch_ || last_batch_->time != simulator_.get_time()) {
+      last_batch_ = std::make_shared<Batch>(simulator_.get_time());
+    }
+    batch = last_batch_;
+    batch->ranges.emplace_back(offset, length);
+  }
+  for (uint64_t page = offset / kIoAlignment; page < (offset + length) / kIoAlignment; ++page) {
+    batches_[page] = batch;
+  }
+  last_write_ends_[durability] = offset + length;
+  return disk_.write(offset, std::move(data), durability);
+}
+
+std::string MonitoredDisk::read_batch(uint64_t offset) const {
+  std::string content;
+  if (const auto batch = batches_.find(offset / kIoAlignment);
+      batch != batches_.end() && batch->second) {
+    for (const auto& [start, length] : batch->second->ranges) {
+      content += to_string_view(disk_.read_directly(start, length).get_bytes());
+    }
+  }
+  return content;
+}
+
+MonitoredDisk::Image MonitoredDisk::save_image() const {
+  return {disk_.save_image(), simulator_.get_time(), batches_};
+}
+
+void MonitoredDisk::restore_image(Image image) {
+  disk_.restore_image(std::move(image.content));
+  batches_ = std::move(image.batches);
+}
+
+MonitoredDisk::Image MonitoredDisk::make_blank_image() const {
+  return {.content = {.size = disk_.get_size()}};
+}
+
+}  // namespace caldera::simulation

@@ -1,0 +1,123 @@
+// Nodes that start on a blank or old disk by mistake, and later on their own disk again.
+#include "simulation/fault_injector.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+
+bool FaultInjector::mount_blank_disks() {
+  if (random_.draw_bool(0.5)) {
+    cut_power(draw_nodes(NodeRole::kStorage, 1));
+  }
+  bool is_injected = false;
+  for (Node* node : draw_nodes(NodeRole::kStorage, draw_one_of(random_, {1, 3, 3, 5, 100}))) {
+    is_injected |= mount_substitute(*node, node->monitored_disk->make_blank_image());
+  }
+  return is_injected;
+}
+
+bool FaultInjector::mount_old_disks() {
+  const Duration age = draw_duration() / 2;
+  for (Node* node : draw_nodes(NodeRole::kStorage, draw_one_of(random_, {1, 3, 4, 5, 100}))) {
+    if (!unmounted_disks_.contains(node->get_name())) {
+      schedule_fault(age, [this, node, image = node->monitored_disk->save_image()] {
+        mount_substitute(*node, image);
+      });
+    }
+  }
+  return true;
+}
+
+bool FaultInjector::mount_blank_metadata_disks() {
+  ImageList images;
+  for (Node* node : draw_metadata_majority()) {
+    images.emplace_back(node, node->monitored_disk->make_blank_image());
+  }
+  return mount_metadata_substitutes(images);
+}
+
+// Only the storage nodes can tell that the copies are old, so the newer history must reach them.
+// They store it from format version 2 on.
+bool FaultInjector::mount_old_metadata_disks() {
+  if (!has_newest_format()) {
+    return false;
+  }
+  ImageList images;
+  for (Node* node : draw_metadata_majority()) {
+    images.emplace_back(node, node->monitored_disk->save_image());
+  }
+  while (!actions_.empty()) {
+    run_actions_until(actions_.rbegin()->first);
+  }
+  run_actions_until(cluster_.get_simulator().get_time() + random_.draw_duration(3s, 5s));
+  wait_for_disk_write();
+  const bool is_injected = mount_metadata_substitutes(images);
+  cut_power(draw_nodes(NodeRole::kStorage, draw_one_of(random_, {0, 100})));
+  return is_injected;
+}
+
+// The other nodes are a minority of each group.
+NodeList FaultInjector::draw_metadata_majority() {
+  return draw_nodes(NodeRole::kMetadata,
+                    cluster_.get_nodes(NodeRole::kMetadata).size() -
+                        draw_between(random_, 0, budget_.get_metadata_failure_limit()));
+}
+
+// All disks leave and return at one instant, so that no group commits in between.
+bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
+  const auto keys = std::views::keys(images);
+  const NodeList nodes(keys.begin(), keys.end());
+  if (!budget_.may_impair(nodes) || std::ranges::any_of(nodes, [&](const Node* node) {
+        return controlled_processes_.contains(node->get_name());
+      })) {
+    return false;
+  }
+  const Duration duration = 2 * draw_duration();
+  for (const auto& [node, substitute] : images) {
+    control_process(
+        *node, duration, [] {},
+        [node, image = node->swap_disk(substitute)] { node->swap_disk(image); });
+  }
+  return true;
+}
+
+bool FaultInjector::mount_substitute(Node& node, const MonitoredDisk::Image& image) {
+  if (!may_damage(node, {})) {
+    return false;
+  }
+  cluster_.get_report().record_event("disk unmounted: node={}", node.get_name());
+  budget_.add_damage(node);
+  ledger_.unmount_cells(ledger_.list_host_cells(node.get_name(), image.time));
+  unmounted_disks_.emplace(node.get_name(), node.swap_disk(image));
+  schedule_disk_return(node);
+  return true;
+}
+
+// The return destroys what the substitute has stored.
+void FaultInjector::schedule_disk_return(Node& node) {
+  schedule_fault(draw_duration(), [this, &node] {
+    const Instant unmount_time = unmounted_disks_.at(node.get_name()).time;
+    if (budget_.may_damage(node, ledger_.list_host_cells(node.get_name(), unmount_time))) {
+      return_disk(node);
+    } else {
+      schedule_disk_return(node);
+    }
+  });
+}
+
+void FaultInjector::return_disk(Node& node) {
+  const std::string& host = node.get_name();
+  cluster_.get_report().record_event("disk returned: node={}", host);
+  cluster_.get_report().increment_counter("node.disk_returned");
+  const MonitoredDisk::Image image = std::move(unmounted_disks_.extract(host).mapped());
+  ledger_.remount_cells(host);
+  ledger_.destroy_cells(ledger_.list_host_cells(host, image.time), false);
+  node.swap_disk(image);
+}
+
+void FaultInjector::return_disks() {
+  while (!unmounted_disks_.empty()) {
+    return_disk(cluster_.get_node(unmounted_disks_.begin()->first));
+  }
+}
+
+}  // namespace caldera::simulation

@@ -62,6 +62,7 @@ std::vector<FragmentLength> FragmentIndex::list_fragments(std::optional<Fragment
 }
 
 void FragmentIndex::insert_chunk(const FragmentId& id, ChunkFragment chunk) {
+  CALDERA_ASSERT(chunk.length > 0 && chunk.length <= wal::get_total_length(chunk.extents));
   erase_fragment(id);
   used_bytes_ += wal::get_total_length(chunk.extents);
   extent_count_ += chunk.extents.size();
@@ -71,6 +72,7 @@ void FragmentIndex::insert_chunk(const FragmentId& id, ChunkFragment chunk) {
 void FragmentIndex::apply_extent(const LocatedExtent& located) {
   const AppendExtent& extent = located.extent;
   const SegmentExtent entry{located.position, extent.offset + extent.length, extent.checksum};
+  CALDERA_ASSERT(entry.end_offset > extent.offset);
   auto* const found = const_cast<SegmentFragment*>(find_segment(extent.fragment));
   if (found == nullptr) {
     if (extent.offset != 0 || chunks_.contains(extent.fragment)) {
@@ -123,6 +125,7 @@ void FragmentIndex::account_extent(const LocatedExtent& located, int sign) {
     const uint64_t zone_index = start / zone_size_;
     const uint64_t length = std::min(end, (zone_index + 1) * zone_size_) - start;
     uint64_t& live_bytes = live_bytes_by_zone_[zone_index];
+    CALDERA_ASSERT(sign > 0 || live_bytes >= length + overhead);
     live_bytes += sign * static_cast<int64_t>(length + std::exchange(overhead, 0));
     if (live_bytes == 0) {
       live_bytes_by_zone_.erase(zone_index);

@@ -70,6 +70,8 @@ class FragmentIndex {
   // Returns the disk extents that the fragment owned, which the caller must free.
   wal::ExtentList erase_fragment(const FragmentId& id);
 
+  size_t get_fragment_count() const { return chunks_.size() + segments_.size(); }
+
   // The bytes that fragments occupy.
   uint64_t get_used_bytes() const { return used_bytes_; }
 

@@ -5,19 +5,11 @@
 #include "protocol/geometry.h"
 #include "runtime/run_to_completion.h"
 #include "storage/checkpoint.h"
+#include "storage/recovery.h"
 #include "wal/extent_io.h"
 
 namespace caldera::storage {
 namespace {
-
-using LogResult = Result<std::unique_ptr<wal::Log>>;
-
-Task<Result<std::unique_ptr<FragmentStore>>> recover_store(LogResult opened, StoreOptions options) {
-  CO_ASSIGN_OR_RETURN(auto log, std::move(opened));
-  auto state = std::make_unique<StoreState>(std::move(log), options);
-  CO_RETURN_IF_ERROR(co_await recover_state(*state));
-  co_return std::make_unique<FragmentStore>(std::move(state));
-}
 
 IoPriority get_write_priority(proto::SpaceClass space_class, const IoPacer& pacer) {
   switch (space_class) {
@@ -40,13 +32,12 @@ bool indicates_damage(const Result<T>& result) {
 Task<Result<std::unique_ptr<FragmentStore>>> FragmentStore::open(Disk& disk, Random& random,
                                                                  StoreOptions options) {
   const wal::LogOptions log_options{.owner = wal::Owner::kStorageNode,
-                                    .zone_size = choose_zone_size(disk.get_size())};
-  auto store = co_await recover_store(co_await wal::Log::open(disk, random, log_options), options);
-  if (!has_error(store, ErrorCode::kCorrupt)) {
-    co_return store;
-  }
-  log_error("disk is damaged, formatting it as a new node: {}", store.error());
-  co_return co_await recover_store(co_await wal::Log::format(disk, random, log_options), options);
+                                    .zone_size = choose_zone_size(disk.get_size()),
+                                    .salvages = true};
+  CO_ASSIGN_OR_RETURN(auto log, co_await wal::Log::open(disk, random, log_options));
+  auto state = std::make_unique<StoreState>(std::move(log), options);
+  CO_RETURN_IF_ERROR(co_await recover_state(*state));
+  co_return std::make_unique<FragmentStore>(std::move(state));
 }
 
 FragmentStore::FragmentStore(std::unique_ptr<StoreState> state)
@@ -282,7 +273,19 @@ Task<Status> FragmentStore::raise_format_version(FormatVersion version) {
     co_return Status();
   }
   state_->cluster_format_version = version;
-  co_return co_await run_to_completion(operations_, write_checkpoint(*state_));
+  CO_RETURN_IF_ERROR(co_await run_to_completion(operations_, write_checkpoint(*state_)));
+  cleaner_.notify_change();  // Its next checkpoint has the redundancy of the new format.
+  co_return Status();
+}
+
+void FragmentStore::store_scrub_progress(const ScrubProgress& progress) {
+  if (std::exchange(state_->scrub_progress, progress) == progress) {
+    return;
+  }
+  if (const std::string record = state_->encode_scrub_progress(); !record.empty()) {
+    (void)state_->log->append(to_bytes(record));  // After a failure, the next checkpoint stores it.
+    cleaner_.notify_change();
+  }
 }
 
 }  // namespace caldera::storage

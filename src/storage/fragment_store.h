@@ -20,8 +20,7 @@ class FragmentStore {
     std::function<void(const FragmentId&)> on_damaged = [](const FragmentId&) {};
   };
 
-  // Recovers `disk`. Formats it if it is blank, or if its superblocks or checkpoint are damaged.
-  // Otherwise fails as wal::Log::open().
+  // Recovers `disk`, or formats it if it is blank. Fails as wal::Log::open() and recover_state().
   static Task<Result<std::unique_ptr<FragmentStore>>> open(Disk& disk, Random& random,
                                                            StoreOptions options = {});
 
@@ -59,6 +58,13 @@ class FragmentStore {
   // Soon writes a checkpoint, which replaces everything that a recovery would read.
   void request_checkpoint() { cleaner_.request_checkpoint(); }
 
+  // Whether open() met damage in the log, which may extend to segment data.
+  bool has_damaged_batches() const { return state_->log->has_damaged_batches(); }
+
+  // The progress soon becomes durable, from format version 2.
+  void store_scrub_progress(const ScrubProgress& progress);
+  const std::optional<ScrubProgress>& get_scrub_progress() const { return state_->scrub_progress; }
+
   void record_cluster_free_space(double free_fraction) {
     state_->pacer.record_cluster_free_space(free_fraction);
   }
@@ -73,6 +79,7 @@ class FragmentStore {
 
   // Durably raises the disk to the cluster's active `version`, unless it has that version already.
   Task<Status> raise_format_version(FormatVersion version);
+  FormatVersion get_format_version() const { return state_->log->get_format_version(); }
 
   void set_observers(Observers observers) { observers_ = std::move(observers); }
   Task<Error> wait_for_failure() { return state_->log->wait_for_failure(); }

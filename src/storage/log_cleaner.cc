@@ -55,6 +55,7 @@ void LogCleaner::notify_change() {
 
 void LogCleaner::request_checkpoint() {
   is_checkpoint_requested_ = true;
+  unreadable_zones_.clear();
   notify_change();
 }
 
@@ -82,7 +83,8 @@ Task<Status> LogCleaner::clean_log() {
     usage = measure_usage();
     has_changes_ |= usage.sparse_garbage_bytes < previous_garbage_bytes;
   }
-  if (std::exchange(is_checkpoint_requested_, false) || should_checkpoint(usage)) {
+  if (std::exchange(is_checkpoint_requested_, false) || state_.log->needs_checkpoint() ||
+      should_checkpoint(usage)) {
     CO_RETURN_IF_ERROR(co_await write_checkpoint(state_));
     has_changes_ = true;
   }
@@ -100,7 +102,7 @@ LogCleaner::LogUsage LogCleaner::measure_usage() const {
     const uint64_t live_bytes = state_.index.get_live_bytes(index);
     if (live_bytes == 0) {
       usage.empty_zone_bytes += zone_size;
-    } else if (live_bytes < zone_size * 3 / 4) {
+    } else if (live_bytes < zone_size * 3 / 4 && !unreadable_zones_.contains(index)) {
       usage.sparse_garbage_bytes += zone_size - live_bytes;
       usage.sparse_zones.push_back({live_bytes, index});
     }
@@ -198,13 +200,7 @@ Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents
   const Result<Buffer> data = co_await FragmentReader(state_).read_log_extents(
       extents, state_.pacer.get_cleaning_priority());
   if (!data) {
-    HashSet<FragmentId> checked;
-    for (const LocatedExtent& located : extents) {
-      if (checked.insert(located.extent.fragment).second) {
-        co_await check_fragment_(located.extent.fragment);
-      }
-    }
-    co_return Status();
+    co_return co_await relocate_readable_extents(extents);
   }
   std::vector<AppendExtent> survivors;
   std::string surviving_data;
@@ -218,6 +214,25 @@ Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents
   }
   CO_RETURN_IF_ERROR(state_.log_extents(survivors, to_bytes(surviving_data)));
   co_return co_await state_.log->wait_until_durable(state_.log->get_end());
+}
+
+// Bisects `extents`, which could not be read together. An unreadable extent stays in place, because
+// its other sectors may be needed, and the error may be transient.
+Task<Status> LogCleaner::relocate_readable_extents(std::span<const LocatedExtent> extents) {
+  if (extents.size() > 1) {
+    CO_RETURN_IF_ERROR(co_await relocate_extents(extents.first(extents.size() / 2)));
+    co_return co_await relocate_extents(extents.subspan(extents.size() / 2));
+  }
+  const auto& [extent, position] = extents.front();
+  if (is_current(extents.front())) {
+    const wal::ZoneTable& zones = state_.log->get_zones();
+    for (uint64_t index = zones.get_zone_index(position);
+         index <= zones.get_zone_index(position + extent.length - 1); ++index) {
+      unreadable_zones_.insert(index);
+    }
+    co_await check_fragment_(extent.fragment);
+  }
+  co_return Status();
 }
 
 bool LogCleaner::is_current(const LocatedExtent& located) const {

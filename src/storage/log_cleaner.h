@@ -20,7 +20,7 @@ class LogCleaner {
   // Call after each change to the store. An unchanged store costs no wakeups.
   void notify_change();
 
-  // Makes the next decision write a checkpoint.
+  // Makes the next decision write a checkpoint, and retry the zones that were unreadable.
   void request_checkpoint();
 
  private:
@@ -47,10 +47,12 @@ class LogCleaner {
   Task<std::vector<LocatedExtent>> find_extents(HashSet<uint64_t> zones) const;
   Task<Status> relocate_zones(HashSet<uint64_t> zones);
   Task<Status> relocate_extents(std::span<const LocatedExtent> extents);
+  Task<Status> relocate_readable_extents(std::span<const LocatedExtent> extents);
   bool is_current(const LocatedExtent& located) const;
 
   StoreState& state_;
   CheckFunction check_fragment_;
+  HashSet<uint64_t> unreadable_zones_;  // They stay until their unreadable extents are deleted.
   bool has_changes_ = true;
   bool is_checkpoint_requested_ = false;
   WaitQueue changed_;

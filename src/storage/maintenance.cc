@@ -1,19 +1,13 @@
 #include "storage/maintenance.h"
 
 namespace caldera::storage {
-namespace {
-
-// A small fragment costs about as much to scrub as this many bytes of a large one.
-constexpr uint64_t kMinScrubCost = 64 * kKiB;
-
-}  // namespace
 
 Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
                          const StorageOptions& options, bool may_lack_fragments)
     : store_(store),
       cluster_(cluster),
       reconcile_options_(options.reconcile),
-      scrub_options_(options.scrub),
+      scrubber_(store, cluster.get_runtime().random, options.scrub),
       sweeper_(store, cluster, options.sweep),
       may_lack_fragments_(may_lack_fragments) {
   store_.set_observers({
@@ -28,7 +22,6 @@ Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
             }
           },
   });
-  tasks_.spawn(run_scrub());
 }
 
 Maintenance::~Maintenance() { store_.set_observers({}); }
@@ -46,27 +39,6 @@ void Maintenance::track_shards() {
                              may_lack_fragments_ || has_untracked_damage_);
   }
   may_lack_fragments_ = false;  // Any further shard was created after the node started.
-}
-
-Task<> Maintenance::run_scrub() {
-  for (std::optional<FragmentId> cursor;;) {
-    if (!cursor) {
-      co_await sleep_for(scrub_options_.pass_interval);
-    }
-    const std::vector<FragmentLength> next = store_.get_index().list_fragments(cursor, 1);
-    cursor.reset();
-    if (next.empty()) {
-      // Damage in the checkpoint or in the log after it would show only at the next start, and then
-      // cost intact fragments.
-      store_.request_checkpoint();
-    }
-    for (const auto& [id, length] : next) {
-      cursor = id;
-      co_await store_.check_for_damage(id);
-      co_await sleep_for(Duration(1s) * std::max(length, kMinScrubCost) /
-                         scrub_options_.bytes_per_second);
-    }
-  }
 }
 
 }  // namespace caldera::storage

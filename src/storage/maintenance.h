@@ -3,6 +3,7 @@
 #include <map>
 
 #include "storage/reconciler.h"
+#include "storage/scrubber.h"
 #include "storage/sweeper.h"
 
 namespace caldera::storage {
@@ -19,19 +20,16 @@ class Maintenance {
   void track_shards();
 
  private:
-  Task<> run_scrub();
-
   FragmentStore& store_;
   ClusterClient& cluster_;
   ReconcileOptions reconcile_options_;
-  ScrubOptions scrub_options_;
+  Scrubber scrubber_;
   Sweeper sweeper_;
   // Whether a shard without a Reconciler may reference a fragment that the node has lost.
   bool may_lack_fragments_;
   bool has_untracked_damage_ = false;
   Semaphore pass_slot_{1};
   std::map<ShardId, Reconciler> reconcilers_;
-  TaskScope tasks_;
 };
 
 }  // namespace caldera::storage

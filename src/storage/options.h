@@ -40,8 +40,9 @@ struct ReconcileOptions {
 };
 
 struct ScrubOptions {
-  Duration pass_interval = 10min;  // Before the first pass, and between two passes.
-  uint64_t bytes_per_second = 8 * kMiB;
+  Duration pass_interval = 10min;        // Before the first pass, and between two passes.
+  uint64_t bytes_per_second = 8 * kMiB;  // Exceeded as far as `max_pass_duration` requires.
+  Duration max_pass_duration = 72h;      // Includes downtime.
 };
 
 }  // namespace caldera::storage

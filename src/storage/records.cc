@@ -9,9 +9,10 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 
-enum class RecordType : uint32_t { kAppend = 1, kDelete = 2, kChunk = 3, kSegment = 4 };
+enum class RecordType : uint32_t { kAppend = 1, kDelete = 2, kChunk = 3, kSegment = 4, kScrub = 5 };
 
-// Followed by a FragmentHeader for kChunk and kSegment, and by `count` array elements.
+// Followed by a FragmentHeader for kChunk and kSegment or a ScrubHeader for kScrub, and by `count`
+// array elements.
 struct RecordHeader {
   RecordType type;
   uint32_t count;
@@ -21,6 +22,12 @@ struct FragmentHeader {
   FragmentId id;
   uint32_t length;
   uint32_t seed;  // 0 for a segment.
+};
+
+// Nanoseconds since the Unix epoch. The array holds the cursor, if there is one.
+struct ScrubHeader {
+  int64_t pass_start_time;
+  int64_t verified_time;
 };
 
 struct IdentityHeader {
@@ -51,14 +58,23 @@ Result<T> consume_record(ByteSpan& input) {
   return records.front();
 }
 
+// The log bytes before `next` stand in for the lost data.
+void fill_gap_before(FragmentIndex& index, const LocatedExtent& next, uint64_t max_gap_size) {
+  const uint32_t length = index.get_length(next.extent.fragment);
+  const uint32_t gap_size = subtract_saturating(next.extent.offset, length);
+  if (gap_size > 0 && gap_size <= max_gap_size) {
+    index.apply_extent({{next.extent.fragment, length, gap_size, 0}, next.position - gap_size});
+  }
+}
+
 // An append record extends to the end of `input`, which lies before `end_position`.
-Status apply_append(FragmentIndex& index, ByteSpan& input, uint32_t count,
+Status apply_append(ReplayState& state, ByteSpan& input, uint32_t count,
                     wal::LogPosition end_position) {
   ASSIGN_OR_RETURN(const auto extents, consume_array<AppendExtent>(input, count));
   if (const Status status = validate_extent_lengths(extents, input.size()); !status) {
     return make_error(ErrorCode::kCorrupt, "append record is invalid: {}", status.error());
   }
-  apply_extents(index, extents, end_position - input.size());
+  apply_extents(state.index, extents, end_position - input.size(), state.max_gap_size);
   input = {};
   return {};
 }
@@ -71,7 +87,7 @@ Status apply_delete(FragmentIndex& index, ByteSpan& input, uint32_t count) {
   return {};
 }
 
-Status apply_chunk(FragmentIndex& index, ByteSpan& input, uint32_t count) {
+Status apply_chunk(ReplayState& state, ByteSpan& input, uint32_t count) {
   ASSIGN_OR_RETURN(const auto header, consume_record<FragmentHeader>(input));
   ASSIGN_OR_RETURN(const auto extents, consume_array<wal::Extent>(input, count));
   if (header.length == 0 || header.length % kRowSize != 0 ||
@@ -79,38 +95,62 @@ Status apply_chunk(FragmentIndex& index, ByteSpan& input, uint32_t count) {
     return make_error(ErrorCode::kCorrupt, "chunk record is invalid: fragment={} length={}",
                       header.id, header.length);
   }
-  index.insert_chunk(header.id, {{extents.begin(), extents.end()}, header.length, header.seed});
+  state.chunk_order.push_back(header.id);
+  state.index.insert_chunk(header.id,
+                           {{extents.begin(), extents.end()}, header.length, header.seed});
   return {};
+}
+
+bool is_valid_segment(const FragmentHeader& header, const SegmentFragment& segment) {
+  uint32_t offset = 0;
+  for (const SegmentExtent& extent : segment) {
+    if (extent.end_offset <= offset || extent.end_offset - offset > rpc::kMaxPayloadSize ||
+        extent.position > wal::kMaxLogPosition) {
+      return false;
+    }
+    offset = extent.end_offset;
+  }
+  return offset > 0 && header.length == offset && header.seed == 0;
 }
 
 Status apply_segment(FragmentIndex& index, ByteSpan& input, uint32_t count) {
   ASSIGN_OR_RETURN(const auto header, consume_record<FragmentHeader>(input));
   ASSIGN_OR_RETURN(const SegmentFragment segment, consume_array<SegmentExtent>(input, count));
+  if (!is_valid_segment(header, segment)) {
+    return make_error(ErrorCode::kCorrupt, "segment record is invalid: fragment={} length={}",
+                      header.id, header.length);
+  }
   for (size_t extent_index = 0; extent_index < segment.size(); ++extent_index) {
-    const LocatedExtent located = locate_extent(header.id, segment, extent_index);
-    if (segment[extent_index].end_offset <= located.extent.offset ||
-        located.extent.length > rpc::kMaxPayloadSize || located.position > wal::kMaxLogPosition) {
-      return make_error(ErrorCode::kCorrupt, "segment record is invalid: fragment={} offset={}",
-                        header.id, located.extent.offset);
-    }
-    index.apply_extent(located);
+    index.apply_extent(locate_extent(header.id, segment, extent_index));
   }
   return {};
 }
 
-Status apply_record(FragmentIndex& index, ByteSpan& input, wal::LogPosition end_position) {
+Status apply_scrub(ReplayState& state, ByteSpan& input, uint32_t count) {
+  ASSIGN_OR_RETURN(const auto header, consume_record<ScrubHeader>(input));
+  ASSIGN_OR_RETURN(const auto cursors, consume_array<FragmentId>(input, count));
+  state.scrub_progress = {cursors.empty() ? std::nullopt : std::optional(cursors.front()),
+                          WallTime(Duration(header.pass_start_time)),
+                          WallTime(Duration(header.verified_time))};
+  return {};
+}
+
+Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_position) {
   ASSIGN_OR_RETURN(const auto header, consume_record<RecordHeader>(input));
   switch (header.type) {
     case RecordType::kAppend:
-      return apply_append(index, input, header.count, end_position);
+      return apply_append(state, input, header.count, end_position);
     case RecordType::kDelete:
-      return apply_delete(index, input, header.count);
+      return apply_delete(state.index, input, header.count);
     case RecordType::kChunk:
-      return apply_chunk(index, input, header.count);
+      return apply_chunk(state, input, header.count);
     case RecordType::kSegment:
-      return apply_segment(index, input, header.count);
+      return apply_segment(state.index, input, header.count);
+    case RecordType::kScrub:
+      return apply_scrub(state, input, header.count);
   }
-  return make_error(ErrorCode::kCorrupt, "record type {} is unknown",
+  return make_error(ErrorCode::kUnsupported,
+                    "storage record has the unknown type {}: a newer release may have written it",
                     std::to_underlying(header.type));
 }
 
@@ -124,6 +164,17 @@ std::string encode_array_record(RecordType type, std::span<const T> elements) {
 }
 
 }  // namespace
+
+std::string encode_scrub_record(const ScrubProgress& progress) {
+  std::string output;
+  append_record(output, RecordHeader{RecordType::kScrub, progress.cursor ? 1U : 0U});
+  append_record(output, ScrubHeader{progress.pass_start_time.time_since_epoch().count(),
+                                    progress.verified_time.time_since_epoch().count()});
+  if (progress.cursor) {
+    append_record(output, *progress.cursor);
+  }
+  return output;
+}
 
 std::string encode_append_prefix(std::span<const AppendExtent> extents) {
   return encode_array_record(RecordType::kAppend, extents);
@@ -149,8 +200,7 @@ void append_fragment_record(std::string& output, const FragmentId& id,
 
 uint64_t get_checkpoint_size(const FragmentIndex& index) {
   static_assert(sizeof(wal::Extent) == sizeof(SegmentExtent));
-  const uint64_t fragment_count = index.get_chunks().size() + index.get_segments().size();
-  return fragment_count * (sizeof(RecordHeader) + sizeof(FragmentHeader)) +
+  return index.get_fragment_count() * (sizeof(RecordHeader) + sizeof(FragmentHeader)) +
          index.get_extent_count() * sizeof(SegmentExtent);
 }
 
@@ -173,19 +223,34 @@ Status validate_extent_lengths(std::span<const AppendExtent> extents, uint64_t d
 }
 
 void apply_extents(FragmentIndex& index, std::span<const AppendExtent> extents,
-                   wal::LogPosition data_position) {
+                   wal::LogPosition data_position, uint64_t max_gap_size) {
   for (const AppendExtent& extent : extents) {
+    if (max_gap_size > 0) {
+      fill_gap_before(index, {extent, data_position}, max_gap_size);
+    }
     index.apply_extent({extent, data_position});
     data_position += extent.length;
   }
 }
 
-Status apply_records(FragmentIndex& index, wal::LogPosition position, ByteSpan records) {
+Status apply_records(ReplayState& state, wal::LogPosition position, ByteSpan records) {
   const wal::LogPosition end_position = position + records.size();
   while (!records.empty()) {
-    RETURN_IF_ERROR(apply_record(index, records, end_position));
+    RETURN_IF_ERROR(apply_record(state, records, end_position));
   }
   return {};
+}
+
+void salvage_fragment_records(ReplayState& state, ByteSpan records, bool is_damage_located) {
+  // The size of each record is a multiple of its header's.
+  while (records.size() >= sizeof(RecordHeader)) {
+    const RecordType type = load_record<RecordHeader>(records).type;
+    ByteSpan rest = records;
+    const bool is_applied =
+        (type == RecordType::kChunk || (type == RecordType::kSegment && is_damage_located)) &&
+        apply_record(state, rest, 0);
+    records = is_applied ? rest : records.subspan(sizeof(RecordHeader));
+  }
 }
 
 std::string encode_identity(const NodeIdentity& identity) {

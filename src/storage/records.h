@@ -4,9 +4,20 @@
 #include <span>
 #include <string>
 
+#include "runtime/clock.h"
 #include "storage/fragment_index.h"
 
 namespace caldera::storage {
+
+struct ScrubProgress {
+  std::optional<FragmentId> cursor;  // The last fragment that the current pass has verified.
+  WallTime pass_start_time;          // In the future between two passes.
+  WallTime verified_time;            // Every fragment has been verified or written since.
+
+  friend bool operator==(const ScrubProgress&, const ScrubProgress&) = default;
+};
+
+std::string encode_scrub_record(const ScrubProgress& progress);
 
 // Returns the start of an append record, which continues with the concatenated data of `extents`.
 std::string encode_append_prefix(std::span<const AppendExtent> extents);
@@ -25,13 +36,29 @@ uint64_t get_checkpoint_size(const FragmentIndex& index);
 // Fails with kInvalidArgument.
 Status validate_extent_lengths(std::span<const AppendExtent> extents, uint64_t data_size);
 
-// Applies `extents`, whose concatenated data starts at `data_position`.
+// Applies `extents`, whose concatenated data starts at `data_position`. An extent may start up to
+// `max_gap_size` bytes after the end of its fragment: the gap becomes an extent that fails its
+// checksum.
 void apply_extents(FragmentIndex& index, std::span<const AppendExtent> extents,
-                   wal::LogPosition data_position);
+                   wal::LogPosition data_position, uint64_t max_gap_size = 0);
+
+// What the records of a checkpoint and a log are applied to.
+struct ReplayState {
+  FragmentIndex& index;
+  std::vector<FragmentId> chunk_order;  // The name in each chunk record, oldest first.
+  std::optional<ScrubProgress> scrub_progress;
+  uint64_t max_gap_size = 0;  // The size of the batches that were lost so far.
+};
 
 // Applies concatenated records, which start at `position` if they are in the log. Fails with
-// kCorrupt.
-Status apply_records(FragmentIndex& index, wal::LogPosition position, ByteSpan records);
+// kUnsupported for an unknown type, or with kCorrupt.
+Status apply_records(ReplayState& state, wal::LogPosition position, ByteSpan records);
+
+// Applies the well-formed records of a checkpoint part that fails its checksum. Row checksums
+// expose an altered chunk record, but nothing would expose an altered segment name. So segment
+// records apply only if `is_damage_located`: unreadable sectors, zeroed in `records`, explain the
+// failure.
+void salvage_fragment_records(ReplayState& state, ByteSpan records, bool is_damage_located);
 
 // The node that a disk is registered as. It is the header of each checkpoint.
 struct NodeIdentity {

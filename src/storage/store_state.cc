@@ -10,18 +10,25 @@ StoreState::StoreState(std::unique_ptr<wal::Log> opened_log, const StoreOptions&
 
 SpaceState StoreState::get_space_state() const {
   const uint64_t checkpoint_size = get_checkpoint_size(index);
-  const uint64_t part_count = divide_round_up(checkpoint_size, options.checkpoint_part_size);
+  // Chunks and segments share no part. Each part has padding and a parity page.
+  const uint64_t part_count = divide_round_up(checkpoint_size, options.checkpoint_part_size) + 1;
   return {.capacity_bytes = log->get_space().get_disk().get_size(),
           .free_bytes = log->get_space().get_allocator().get_free_bytes(),
           .zone_size = log->get_zones().get_zone_size(),
-          .checkpoint_size = checkpoint_size + part_count * wal::kPageSize};
+          .checkpoint_size = checkpoint_size + 2 * part_count * wal::kPageSize};
 }
 
 Status StoreState::log_extents(std::span<const AppendExtent> extents, ByteSpan data) {
   const std::string prefix = encode_append_prefix(extents);
-  ASSIGN_OR_RETURN(const wal::LogPosition position, log->append({{to_bytes(prefix), data}}));
+  ASSIGN_OR_RETURN(const wal::LogPosition position, log->append({{to_bytes(prefix)}}, data));
   apply_extents(index, extents, position + prefix.size());
   return {};
+}
+
+std::string StoreState::encode_scrub_progress() const {
+  return scrub_progress && log->get_format_version() >= kFormatVersion2
+             ? encode_scrub_record(*scrub_progress)
+             : "";
 }
 
 }  // namespace caldera::storage

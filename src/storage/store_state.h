@@ -22,11 +22,15 @@ struct StoreState {
   // Appends `extents` with their concatenated `data` to the log, and applies them to the index.
   Status log_extents(std::span<const AppendExtent> extents, ByteSpan data);
 
+  // Returns the record of `scrub_progress`, or nothing if the disk's format has none.
+  std::string encode_scrub_progress() const;
+
   StoreOptions options;
   std::unique_ptr<wal::Log> log;
   FragmentIndex index;
   NodeIdentity identity;
   FormatVersion cluster_format_version = kFormatVersion1;  // The next checkpoint adopts it.
+  std::optional<ScrubProgress> scrub_progress;
   IoPacer pacer;
   Semaphore checkpoint_lock{1};
 };

@@ -27,13 +27,15 @@ BatchBuilder::BatchBuilder(LogPosition position)
       buffers_{allocate_disk_buffer(kFirstBufferSize)},
       unused_(buffers_.back().get_bytes().subspan(length_)) {}
 
-LogPosition BatchBuilder::add_record(RecordType type, std::span<const ByteSpan> parts) {
-  append_bytes(
-      get_record_bytes(RecordHeader{static_cast<uint32_t>(get_payload_size(parts)), type}));
+LogPosition BatchBuilder::add_record(RecordType type, std::span<const ByteSpan> parts,
+                                     ByteSpan bulk_data) {
+  const uint32_t length = get_payload_size(parts) + bulk_data.size();
+  append_bytes(get_record_bytes(RecordHeader{length, type}));
   const LogPosition payload_position = get_end();
   for (const ByteSpan part : parts) {
     append_bytes(part);
   }
+  append_bytes(bulk_data);
   return payload_position;
 }
 
@@ -74,21 +76,16 @@ uint64_t get_payload_size(std::span<const ByteSpan> parts) {
   return size;
 }
 
-std::optional<BatchHeader> parse_batch_header(ByteSpan page, uint64_t nonce, LogPosition position) {
-  const auto header = load_record<BatchHeader>(page);
-  if (header.nonce != nonce || header.position != position || header.length < sizeof(header)) {
-    return std::nullopt;
-  }
-  return header;
+bool is_batch_header(const BatchHeader& header, uint64_t nonce, LogPosition position) {
+  return header.nonce == nonce && header.position == position && header.length >= sizeof(header);
 }
 
-bool is_batch_intact(ByteSpan batch) {
-  const auto header = load_record<BatchHeader>(batch);
-  return header.checksum ==
-         finish_checksum(header, compute_checksum(batch.subspan(sizeof(header))));
+uint32_t compute_batch_checksum(const BatchHeader& header, ByteSpan batch) {
+  return finish_checksum(header, compute_checksum(batch.subspan(sizeof(header))));
 }
 
-Result<std::vector<ParsedRecord>> parse_batch_records(ByteSpan batch) {
+Result<ParsedBatch> parse_batch(LogPosition position, Buffer bytes) {
+  const ByteSpan batch = bytes.get_bytes();
   std::vector<ParsedRecord> records;
   for (size_t offset = sizeof(BatchHeader); offset < batch.size();) {
     const size_t payload_offset = offset + sizeof(RecordHeader);
@@ -102,7 +99,7 @@ Result<std::vector<ParsedRecord>> parse_batch_records(ByteSpan batch) {
                        batch.subspan(payload_offset, header.length)});
     offset = payload_offset + header.length;
   }
-  return records;
+  return ParsedBatch{position, std::move(bytes), std::move(records)};
 }
 
 }  // namespace caldera::wal

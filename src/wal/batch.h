@@ -1,7 +1,6 @@
 // A batch is the unit of group commit: a header and records, padded to whole pages.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/buffer.h"
@@ -18,12 +17,14 @@ struct BatchHeader {
 };
 static_assert(sizeof(BatchHeader) == 24);
 
-enum class RecordType : uint32_t { kPayload = 1, kZone = 2 };
+enum class RecordType : uint32_t { kPayload = 1, kZone = 2, kSummary = 3 };
 
 struct RecordHeader {
   uint32_t length = 0;  // Of the payload.
   RecordType type = RecordType::kPayload;
 };
+
+inline constexpr uint64_t kFirstPayloadOffset = sizeof(BatchHeader) + sizeof(RecordHeader);
 
 struct SealedBatch {
   LogPosition position = 0;
@@ -34,8 +35,8 @@ class BatchBuilder {
  public:
   explicit BatchBuilder(LogPosition position);
 
-  // Returns the position of the payload, which is the concatenation of `parts`.
-  LogPosition add_record(RecordType type, std::span<const ByteSpan> parts);
+  // Returns the position of the payload, which is the concatenation of `parts` and `bulk_data`.
+  LogPosition add_record(RecordType type, std::span<const ByteSpan> parts, ByteSpan bulk_data = {});
 
   LogPosition get_end() const { return position_ + length_; }
 
@@ -56,15 +57,21 @@ struct ParsedRecord {
   ByteSpan payload;
 };
 
+struct ParsedBatch {
+  LogPosition position = 0;
+  Buffer bytes;
+  std::vector<ParsedRecord> records;  // They point into `bytes`.
+};
+
 uint64_t get_payload_size(std::span<const ByteSpan> parts);
 
-// Returns the header at the start of `page` if it was written for `position` under `nonce`.
-std::optional<BatchHeader> parse_batch_header(ByteSpan page, uint64_t nonce, LogPosition position);
+// Whether `header` was written for `position` under `nonce`.
+bool is_batch_header(const BatchHeader& header, uint64_t nonce, LogPosition position);
 
-// `batch` has the length that its header states.
-bool is_batch_intact(ByteSpan batch);
+// Returns the checksum that `batch` would have with `header` instead of its own.
+uint32_t compute_batch_checksum(const BatchHeader& header, ByteSpan batch);
 
 // Splits an intact batch. Fails with kCorrupt.
-Result<std::vector<ParsedRecord>> parse_batch_records(ByteSpan batch);
+Result<ParsedBatch> parse_batch(LogPosition position, Buffer bytes);
 
 }  // namespace caldera::wal

@@ -1,9 +1,12 @@
 #include "wal/disk_space.h"
 
 #include "base/checksum.h"
+#include "base/log.h"
 #include "base/units.h"
 #include "runtime/run_to_completion.h"
+#include "wal/blob_parity.h"
 #include "wal/extent_io.h"
+#include "wal/salvage.h"
 #include "wal/superblock.h"
 
 namespace caldera::wal {
@@ -16,9 +19,10 @@ constexpr int kGrowthPauseFactor = 4;
 
 }  // namespace
 
-DiskSpace::DiskSpace(Disk& disk, uint64_t growth_reserve)
+DiskSpace::DiskSpace(Disk& disk, uint64_t growth_reserve, bool salvages)
     : disk_(disk),
       growth_reserve_(round_up(growth_reserve, kPageSize)),
+      salvages_(salvages),
       allocatable_end_(round_down(disk.get_size(), kPageSize)) {
   allocator_->free({{{kSuperblockAreaSize, allocatable_end_ - kSuperblockAreaSize}}});
 }
@@ -80,30 +84,49 @@ Task<Result<BlobPart>> DiskSpace::write_blob_part(Buffer data) {
 
 Task<Result<BlobPart>> DiskSpace::store_blob_part(Buffer data) {
   BlobPart part{.length = static_cast<uint32_t>(data.size()),
-                .checksum = compute_checksum(data.get_bytes())};
+                .checksum = compute_checksum(data.get_bytes()),
+                .has_parity = writes_parity_};
+  BufferChain pages = pad_to_pages(std::move(data));
+  if (part.has_parity) {
+    pages.push_back(compute_parity_page(pages));
+  }
+  const uint64_t size = get_total_size(pages);
   // The reserve is left to the log.
-  if (const uint64_t required_bytes = growth_reserve_ + round_up(data.size(), kPageSize);
+  if (const uint64_t required_bytes = growth_reserve_ + size;
       growth_reserve_ != 0 && allocator_->get_free_bytes() < required_bytes) {
     CO_RETURN_IF_ERROR(
         co_await grow_disk(allocatable_end_ + required_bytes - allocator_->get_free_bytes()));
   }
-  CO_ASSIGN_OR_RETURN(part.allocation, allocate(data.size()));
+  CO_ASSIGN_OR_RETURN(part.allocation, allocate(size));
   CO_RETURN_IF_ERROR(co_await apply_growth());
   CO_RETURN_IF_ERROR(co_await write_extents(disk_, part.allocation->get_extents(), 0,
-                                            pad_to_pages(std::move(data)),
-                                            Disk::Durability::kVolatile));
+                                            std::move(pages), Disk::Durability::kVolatile));
   co_return part;
 }
 
-Task<Result<Buffer>> DiskSpace::read_blob_part(BlobPart part) const {
-  CO_ASSIGN_OR_RETURN(Buffer data,
-                      co_await read_extents(disk_, part.allocation->get_extents(), 0, part.length));
-  if (const uint32_t checksum = compute_checksum(data.get_bytes()); checksum != part.checksum) {
-    co_return make_error(ErrorCode::kCorrupt,
-                         "blob part is damaged: length={} checksum={:#x} expected_checksum={:#x}",
-                         part.length, checksum, part.checksum);
+Task<Result<Buffer>> DiskSpace::read_blob_part(BlobPart part) {
+  const ExtentList& extents = part.allocation->get_extents();
+  CO_ASSIGN_OR_RETURN(const SalvagedData pages,
+                      co_await salvage_extents(disk_, extents, 0, get_total_length(extents)));
+  const Buffer data = pages.data.get_slice(0, part.length);
+  const uint32_t checksum = compute_checksum(data.get_bytes());
+  const Buffer syndrome = part.has_parity ? compute_parity_page({pages.data}) : Buffer();
+  const bool has_parity_error = !is_zero(syndrome.get_bytes());
+  has_degraded_parts_ |= checksum != part.checksum || has_parity_error ||
+                         pages.has_unreadable_sectors || part.has_parity != writes_parity_;
+  if (checksum == part.checksum) {
+    co_return data;
   }
-  co_return data;
+  if ((has_parity_error && correct_page(data.get_bytes(), syndrome.get_bytes(), part.checksum)) ||
+      (salvages_ && !pages.has_unreadable_sectors &&
+       correct_bit_flip(data.get_bytes(), checksum ^ part.checksum))) {
+    log_warning("checkpoint part is damaged, and was corrected: offset={} length={}",
+                extents.front().offset, part.length);
+    co_return data;
+  }
+  co_return make_error(ErrorCode::kCorrupt,
+                       "blob part is damaged: length={} checksum={:#x} expected_checksum={:#x}",
+                       part.length, checksum, part.checksum);
 }
 
 }  // namespace caldera::wal

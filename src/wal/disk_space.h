@@ -16,6 +16,7 @@ struct BlobPart {
   SharedAllocation allocation;
   uint32_t length = 0;
   uint32_t checksum = 0;
+  bool has_parity = false;
 };
 
 // A large value, written and read one part (of about 1 MiB) at a time.
@@ -25,7 +26,8 @@ using Blob = std::vector<BlobPart>;
 class DiskSpace {
  public:
   // If `growth_reserve` is not 0, the disk grows in the background until that many bytes are free.
-  DiskSpace(Disk& disk, uint64_t growth_reserve);
+  // For `salvages`, see LogOptions.
+  DiskSpace(Disk& disk, uint64_t growth_reserve, bool salvages = false);
 
   Disk& get_disk() const { return disk_; }
   ExtentAllocator& get_allocator() const { return *allocator_; }
@@ -45,8 +47,18 @@ class DiskSpace {
   // flight.
   Task<Result<BlobPart>> write_blob_part(Buffer data);
 
-  // Fails with kCorrupt if the checksum does not match.
-  Task<Result<Buffer>> read_blob_part(BlobPart part) const;
+  // Corrects one damaged or unreadable page of a part with parity. Fails with kCorrupt if the
+  // damage cannot be corrected, or with kIo if the device has failed.
+  Task<Result<Buffer>> read_blob_part(BlobPart part);
+
+  // Whether a part of the current checkpoint turned out to be damaged or to lack its parity.
+  bool has_degraded_parts() const { return has_degraded_parts_; }
+
+  // Called when a checkpoint becomes the current one. Later parts have parity if `writes_parity`.
+  void start_checkpoint_generation(bool writes_parity) {
+    writes_parity_ = writes_parity;
+    has_degraded_parts_ = false;
+  }
 
  private:
   void extend_allocator(uint64_t end_offset);
@@ -56,6 +68,9 @@ class DiskSpace {
 
   Disk& disk_;
   uint64_t growth_reserve_;
+  bool salvages_;
+  bool writes_parity_ = false;
+  bool has_degraded_parts_ = false;
   uint64_t allocatable_end_;  // Above the disk's size while growth is pending.
   std::shared_ptr<ExtentAllocator> allocator_ = std::make_shared<ExtentAllocator>();
   Semaphore growth_lock_{1};

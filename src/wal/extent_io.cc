@@ -71,6 +71,11 @@ BufferChain pad_to_pages(Buffer data) {
   return pages;
 }
 
+bool is_zero(ByteSpan bytes) {
+  return bytes.empty() || (bytes[0] == std::byte{0} &&
+                           std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
 Result<ExtentList> parse_extents(std::string_view bytes) {
   ASSIGN_OR_RETURN(const auto extents, parse_records<Extent>(bytes));
   return ExtentList(extents.begin(), extents.end());

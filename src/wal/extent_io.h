@@ -21,6 +21,8 @@ Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, Buff
 // page is copied.
 BufferChain pad_to_pages(Buffer data);
 
+bool is_zero(ByteSpan bytes);
+
 // Parses concatenated Extent records.
 Result<ExtentList> parse_extents(std::string_view bytes);
 

@@ -1,9 +1,8 @@
-// The write path of Log. Recovery and checkpoints are in log_recovery.cc and log_checkpoint.cc.
+// The write path of Log. The rest is in log_recovery.cc, log_replay.cc and log_checkpoint.cc.
 #include "wal/log.h"
 
 #include "base/duration_histogram.h"
 #include "wal/extent_io.h"
-#include "wal/log_reader.h"
 #include "wal/manifest.h"
 
 namespace caldera::wal {
@@ -18,29 +17,38 @@ constexpr uint64_t kMaxRecordSize = kGiB;
 Log::Log(Disk& disk, Random& random, const LogOptions& options, Superblock superblock)
     : random_(random),
       superblock_(std::move(superblock)),
-      space_(disk, options.growth_reserve),
+      space_(disk, options.growth_reserve, options.salvages),
       zones_(superblock_.zone_size),
+      salvages_(options.salvages),
       start_writer_([this] {
         if (writer_.empty()) {
           writer_.spawn(write_batches());
         }
-      }) {}
+      }),
+      flush_summary_([this] {
+        if (!open_batch_ && writer_.empty() && summary_ && summary_->has_records()) {
+          start_batch();
+        }
+      }) {
+  space_.start_checkpoint_generation(has_redundancy());
+}
 
-Result<LogPosition> Log::append(std::span<const ByteSpan> parts) {
+Result<LogPosition> Log::append(std::span<const ByteSpan> parts, ByteSpan bulk_data) {
   RETURN_IF_ERROR(status_);
   if (!is_writable_) {
     return make_error(ErrorCode::kConflict, "log needs a replay, or a checkpoint after damage");
   }
-  const uint64_t size = get_payload_size(parts);
+  const uint64_t size = get_payload_size(parts) + bulk_data.size();
   if (size >= kMaxRecordSize) {
     return make_error(ErrorCode::kInvalidArgument, "record size {} is not below {}", size,
                       kMaxRecordSize);
   }
   // Stays a zone ahead, so that zones are normally announced long before a batch needs them.
-  while (zones_.get_end() < end_ + size + zones_.get_zone_size() + 2 * kPageSize) {
+  while (zones_.get_end() <
+         end_ + size + get_summary_size_with(parts) + zones_.get_zone_size() + 2 * kPageSize) {
     RETURN_IF_ERROR(add_zone());
   }
-  return add_record(RecordType::kPayload, parts);
+  return add_record(RecordType::kPayload, parts, bulk_data);
 }
 
 Status Log::add_zone() {
@@ -52,22 +60,44 @@ Status Log::add_zone() {
   return {};
 }
 
-// Recovery must locate a batch, and the header of the next one, from earlier batches alone. So a
-// batch ends before the end of the zones that they announced.
-LogPosition Log::add_record(RecordType type, std::span<const ByteSpan> parts) {
-  const uint64_t size = sizeof(RecordHeader) + get_payload_size(parts);
-  if (end_ + size + kPageSize > batch_limit_) {
+uint64_t Log::get_summary_size_with(std::span<const ByteSpan> parts) const {
+  return (summary_ ? summary_->get_size() : 0) +
+         (has_redundancy() ? BatchSummary::get_entry_size(get_payload_size(parts)) : 0);
+}
+
+// Recovery must locate a batch, and the header and the summary that start the next one, from
+// earlier batches alone. So all of that ends before the end of the zones that they announced.
+LogPosition Log::add_record(RecordType type, std::span<const ByteSpan> parts, ByteSpan bulk_data) {
+  const RecordHeader header{static_cast<uint32_t>(get_payload_size(parts) + bulk_data.size()),
+                            type};
+  if (end_ + sizeof(header) + header.length + kPageSize + get_summary_size_with(parts) >
+      batch_limit_) {
     seal_batch();
   }
   if (!open_batch_) {
-    open_batch_.emplace(end_);
-    batch_limit_ = zones_.get_end();
-    start_writer_.schedule_last();
+    start_batch();
   }
-  const LogPosition position = open_batch_->add_record(type, parts);
-  end_ = open_batch_->get_end();
+  const LogPosition position = open_batch_.value().add_record(type, parts, bulk_data);
+  if (summary_) {
+    summary_->add_record(header, position, parts);
+  }
+  end_ = position + header.length;
   CALDERA_ASSERT(end_ <= batch_limit_);
   return position;
+}
+
+void Log::start_batch() {
+  BatchBuilder& batch = open_batch_.emplace(end_);
+  if (summary_) {
+    summary_->write_to_batch(batch);
+  }
+  if (has_redundancy()) {
+    summary_.emplace(end_);
+  }
+  end_ = batch.get_end();
+  batch_limit_ = zones_.get_end();
+  CALDERA_ASSERT(end_ <= batch_limit_);
+  start_writer_.schedule_last();
 }
 
 void Log::seal_batch() {
@@ -92,6 +122,8 @@ Task<> Log::write_batches() {
   // The next batch also takes the records of the rest of this loop iteration.
   if (status_ && open_batch_) {
     start_writer_.schedule_last();
+  } else if (status_ && summary_ && summary_->has_records()) {
+    flush_summary_.schedule_at(get_time() + kSummaryDelay);
   }
 }
 
@@ -133,7 +165,12 @@ void Log::fail_log(Error error) {
 
 Task<Result<Buffer>> Log::read(LogPosition position, uint32_t length) const {
   CALDERA_ASSERT(position + length <= durable_end_);
-  return read_log_range(space_.get_disk(), zones_, position, length);
+  if (!zones_.contains(position, length)) {
+    co_return make_error(ErrorCode::kNotFound, "log has no zone for position={} length={}",
+                         position, length);
+  }
+  const ZoneTable::Mapping mapping = zones_.map_range(position, length);
+  co_return co_await read_extents(space_.get_disk(), mapping.extents, mapping.offset, length);
 }
 
 }  // namespace caldera::wal

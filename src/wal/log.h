@@ -1,6 +1,6 @@
 // A group-committed log with checkpoints, on one Disk. The layout is in docs/formats/wal.md.
 //
-//   auto log = co_await Log::open(disk, random, options);   // or Log::format() after kCorrupt
+//   auto log = co_await Log::open(disk, random, options);
 //   ... load log->get_checkpoint() ...
 //   co_await log->replay(apply_record);
 //   log->append(record);  co_await log->wait_until_durable(log->get_end());
@@ -14,12 +14,17 @@
 
 #include "base/units.h"
 #include "runtime/random.h"
-#include "wal/batch.h"
+#include "wal/batch_summary.h"
 #include "wal/disk_space.h"
 #include "wal/superblock.h"
 #include "wal/zone_table.h"
 
 namespace caldera::wal {
+
+class LogReader;
+
+// An idle log waits this long for a next batch, and then writes the last summary by itself.
+inline constexpr Duration kSummaryDelay = 100ms;
 
 struct LogOptions {
   Owner owner = Owner::kStorageNode;
@@ -29,6 +34,10 @@ struct LogOptions {
   // If not 0, the disk grows ahead of demand to keep this many bytes free, and append() never fails
   // with kNoSpace. With at least `zone_size`, a log write does not normally wait for growth.
   uint64_t growth_reserve = 0;
+  // Where the format's redundancy does not suffice, recovery also corrects one inverted bit by the
+  // checksum alone, and continues after lost batches. For an owner that verifies its data end to
+  // end, and whose records have a meaning without their predecessors.
+  bool salvages = false;
 };
 
 // The state from which the owner recovers: `header` and `blobs`, then the records from
@@ -42,22 +51,23 @@ struct Checkpoint {
 };
 
 enum class ReplayOutcome {
-  // Every record that was reported durable has been replayed. Damage to the last group commit is
-  // indistinguishable from a torn write, and also gives this outcome.
+  // Every record that was reported durable has been replayed. Damage to a last batch without a
+  // summary is indistinguishable from a torn write, and also gives this outcome.
   kComplete,
-  // Durable records were lost, and those before the first lost one have been replayed. append()
-  // fails until a checkpoint that was started after the replay has been committed.
+  // Durable records were lost. Those before the first lost one have been replayed, and with
+  // LogOptions::salvages also later ones. append() fails until a checkpoint that was started after
+  // the replay has been committed.
   kDamaged,
 };
 
 class Log {
  public:
-  // `payload` is valid during the call. An error ends the replay.
+  // `payload` is valid during the call. Its bulk data is unspecified. An error ends the replay.
   using RecordHandler = std::function<Status(LogPosition position, ByteSpan payload)>;
 
-  // Loads the checkpoint, or formats a blank disk. Leaves the disk untouched when it fails with
-  // kUnsupported (another format version), kInvalidArgument (other data, or another owner) or
-  // kCorrupt (both superblocks or the manifest are damaged).
+  // Loads the checkpoint without writing, or formats a blank disk. Fails with kUnsupported (a newer
+  // format version), kInvalidArgument (no superblock but not blank, or another owner), kCorrupt
+  // (both superblocks or the manifest are lost) or kIo.
   static Task<Result<std::unique_ptr<Log>>> open(Disk& disk, Random& random, LogOptions options);
 
   // Atomically replaces the contents of `disk` with an empty log that has a new UUID and the
@@ -66,15 +76,17 @@ class Log {
                                                    Checkpoint initial = {});
 
   // Passes the records since the checkpoint to `handler`, in order. Call it exactly once, after
-  // open() or format(), and before anything that writes.
+  // open() or format(), and before anything that writes. Leaves the disk untouched when it fails
+  // with kUnsupported (an unknown record type), kCorrupt or an error of `handler`.
   Task<Result<ReplayOutcome>> replay(RecordHandler handler);
 
-  // Copies the concatenation of `parts` into the next group commit, which starts at the end of the
-  // loop iteration or after the previous one. Returns the position of the payload's first byte. A
-  // record of any size below 1 GiB survives a crash whole or not at all, and only with all earlier
-  // records. The caller bounds get_end() - get_durable_end(). Fails with kNoSpace, or with the
-  // error that failed the log.
-  Result<LogPosition> append(std::span<const ByteSpan> parts);
+  // Copies a payload, the concatenation of `parts` and `bulk_data`, into the next group commit,
+  // which starts at the end of the loop iteration or after the previous one. Returns the position
+  // of its first byte. A record of any size below 1 GiB survives a crash whole or not at all, and
+  // only with all earlier records. From format version 2, `parts` also survive damage to their
+  // batch. The caller bounds get_end() - get_durable_end(). Fails with kNoSpace, or with the error
+  // that failed the log.
+  Result<LogPosition> append(std::span<const ByteSpan> parts, ByteSpan bulk_data = {});
   Result<LogPosition> append(ByteSpan payload) { return append(std::span(&payload, 1)); }
 
   LogPosition get_end() const { return end_; }
@@ -103,6 +115,16 @@ class Log {
   // kNoSpace, which changes nothing, or with the error that failed the log.
   Task<Status> commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t> retained_zones = {});
 
+  // Whether a part of what a recovery would read is damaged, or lacks the redundancy of the format.
+  // The owner then commits a checkpoint with newly written blobs.
+  bool needs_checkpoint() const { return lacks_redundancy_ || space_.has_degraded_parts(); }
+
+  // Whether replay() met damage, which may extend to bulk data.
+  bool has_damaged_batches() const { return has_damaged_batches_; }
+
+  // The total size of the lost batches that replay() has passed so far.
+  uint64_t get_skipped_bytes() const { return skipped_bytes_; }
+
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
   // The version in both superblocks. Only a release that supports it can open the disk.
   FormatVersion get_format_version() const { return superblock_.format_version; }
@@ -117,14 +139,19 @@ class Log {
  private:
   Log(Disk& disk, Random& random, const LogOptions& options, Superblock superblock);
 
+  bool has_redundancy() const { return get_format_version() >= kFormatVersion2; }
   Task<Status> load_checkpoint();
   void renew_nonce();
   Status add_zone();
-  LogPosition add_record(RecordType type, std::span<const ByteSpan> parts);
+  uint64_t get_summary_size_with(std::span<const ByteSpan> parts) const;
+  LogPosition add_record(RecordType type, std::span<const ByteSpan> parts, ByteSpan bulk_data = {});
+  void start_batch();
   void seal_batch();
   Task<> write_batches();
   Task<Status> write_batch(SealedBatch batch);
-  Status apply_batch(LogPosition position, ByteSpan batch, const RecordHandler& handler);
+  Task<Result<std::optional<ParsedBatch>>> recover_batch(LogReader& reader, LogPosition position);
+  Status apply_batch(const ParsedBatch& batch, const RecordHandler& handler);
+  Status apply_announcement(ByteSpan payload);
   Task<Status> switch_superblock(Superblock superblock);
 
   Random& random_;
@@ -136,14 +163,21 @@ class Log {
   LogPosition end_ = 0;
   LogPosition durable_end_ = 0;
   LogPosition batch_limit_ = 0;  // The end of the zones that preceded the open batch.
+  uint64_t skipped_bytes_ = 0;
+  bool salvages_;
+  bool has_damaged_batches_ = false;
+  bool has_lost_records_ = false;
+  bool lacks_redundancy_ = false;
   bool is_new_ = false;
   bool is_writable_ = false;
   Status status_;
   std::optional<BatchBuilder> open_batch_;
+  std::optional<BatchSummary> summary_;  // Of the open batch, or else of the last one.
   std::deque<SealedBatch> sealed_batches_;
   WaitQueue durable_end_changed_;
   WaitQueue failed_;
   Callback start_writer_;
+  Callback flush_summary_;
   TaskScope writer_;
 };
 

@@ -13,7 +13,13 @@ LogPosition Log::start_checkpoint() {
 Task<Status> Log::commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t> retained_zones) {
   CO_RETURN_IF_ERROR(status_);
   CALDERA_ASSERT(checkpoint.replay_position >= checkpoint_.replay_position);
+  // A new log, or one that has lost an announcement, has no room to announce its next zone.
+  if (!is_writable_ && zones_.get_end() < end_ + zones_.get_zone_size() / 2) {
+    CO_ASSIGN_OR_RETURN(SharedAllocation zone, space_.allocate(zones_.get_zone_size()));
+    zones_.insert_zone(zones_.get_zone_index(zones_.get_end()), std::move(zone));
+  }
   proto::Manifest manifest;
+  manifest.set_raises_format_version(checkpoint.format_version > get_format_version());
   manifest.set_header(checkpoint.header);
   manifest.set_replay_position(checkpoint.replay_position);
   manifest.set_durable_end(end_);
@@ -50,6 +56,8 @@ Task<Status> Log::commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t>
     zones_.erase_zone(index);
   }
   is_writable_ = true;
+  lacks_redundancy_ = manifest.raises_format_version();
+  space_.start_checkpoint_generation(has_redundancy());
   co_return Status();
 }
 

@@ -3,28 +3,36 @@
 #include <optional>
 
 #include "runtime/disk.h"
+#include "wal/batch.h"
 #include "wal/zone_table.h"
 
 namespace caldera::wal {
 
-// Reads `length` bytes at `position`. Fails with kNotFound unless `zones` contains them.
-Task<Result<Buffer>> read_log_range(Disk& disk, const ZoneTable& zones, LogPosition position,
-                                    uint32_t length);
-
-// Reads batches for recovery, with read-ahead. `zones` may grow between calls.
+// Reads batches for recovery, with read-ahead. `zones` may grow between calls. An unreadable sector
+// reads as zeros, so the functions fail only if the whole device does, or for a malformed batch.
 class LogReader {
  public:
+  using BatchResult = Result<std::optional<ParsedBatch>>;
+
   LogReader(Disk& disk, const ZoneTable& zones, uint64_t nonce)
       : disk_(disk), zones_(zones), nonce_(nonce) {}
 
   // Returns the batch at `position`, or nullopt if no intact one is there.
-  Task<Result<std::optional<Buffer>>> read_batch(LogPosition position);
+  Task<BatchResult> read_batch(LogPosition position);
 
-  // Whether the header of a batch follows `position` in the known zones. Batches are written one
-  // at a time, so that proves that the batch at `position` was durable.
-  Task<Result<bool>> has_batch_after(LogPosition position);
+  // Returns the position of the first batch header after `position` in the known zones. Batches are
+  // written one at a time, so it proves that the batch at `position` was durable.
+  Task<Result<std::optional<LogPosition>>> find_batch_after(LogPosition position);
+
+  // Restores the predecessor of the batch at `position` from its summary, if that is intact.
+  Task<BatchResult> restore_batch_before(LogPosition position);
+
+  // Returns the batch at `position` if it has at most `max_length` bytes, and one inverted bit.
+  Task<BatchResult> correct_batch(LogPosition position, uint32_t max_length);
 
  private:
+  // Returns the batch that `header` describes, unverified, or nullopt if `header` is invalid.
+  Task<Result<std::optional<Buffer>>> read_batch_bytes(LogPosition position, BatchHeader header);
   Task<Result<Buffer>> read_range(LogPosition position, uint32_t length);
 
   Disk& disk_;

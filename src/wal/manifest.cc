@@ -24,12 +24,15 @@ proto::BlobPart encode_blob_part(const BlobPart& part) {
   message.set_extents(encode_records(part.allocation->get_extents()));
   message.set_length(part.length);
   message.set_checksum(part.checksum);
+  message.set_has_parity(part.has_parity);
   return message;
 }
 
 Result<BlobPart> claim_blob_part(DiskSpace& space, const proto::BlobPart& message) {
-  ASSIGN_OR_RETURN(auto allocation, claim_extents(space, message.extents(), message.length()));
-  return BlobPart{std::move(allocation), message.length(), message.checksum()};
+  const uint64_t size = message.length() + (message.has_parity() ? kPageSize : 0);
+  ASSIGN_OR_RETURN(auto allocation, claim_extents(space, message.extents(), size));
+  return BlobPart{std::move(allocation), message.length(), message.checksum(),
+                  message.has_parity()};
 }
 
 }  // namespace

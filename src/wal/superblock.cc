@@ -4,16 +4,14 @@
 #include <numeric>
 
 #include "base/checksum.h"
-#include "base/units.h"
+#include "wal/extent_io.h"
+#include "wal/salvage.h"
 #include "wal/zone_table.h"
 
 namespace caldera::wal {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'C', 'A', 'L', 'D', 'E', 'R', 'A', 'W'};
-
-// File systems, volume managers and partition tables have signatures within this prefix.
-constexpr uint64_t kBlankPrefixSize = 128 * kKiB;
 
 // `magic`, `checksum` and `version` keep their offsets and meaning in every version.
 struct SuperblockHeader {
@@ -40,8 +38,23 @@ bool is_intact(ByteSpan page) {
          load_record<SuperblockHeader>(page).checksum == compute_page_checksum(page);
 }
 
-bool is_zero(ByteSpan bytes) {
-  return std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; });
+// Whether `page` was a superblock of any version, even if the damage includes its magic.
+bool has_partial_magic(ByteSpan page) {
+  constexpr int kMinEqualByteCount = 6;
+  return std::inner_product(kMagic.begin(), kMagic.end(), to_string_view(page).begin(), 0,
+                            std::plus(), std::equal_to()) >= kMinEqualByteCount;
+}
+
+// Returns whether the checksummed bytes of `page` are intact, after at most one bit is inverted.
+bool correct_copy(MutableByteSpan page) {
+  const uint32_t syndrome =
+      load_record<SuperblockHeader>(page).checksum ^ compute_page_checksum(page);
+  return std::popcount(syndrome) <= 1 ||
+         correct_bit_flip(page.subspan(offsetof(SuperblockHeader, version)), syndrome);
+}
+
+Task<Result<SalvagedData>> read_copy(Disk& disk, uint64_t offset) {
+  return salvage_extents(disk, {{offset, kPageSize}}, 0, kPageSize);
 }
 
 Result<Superblock> parse_superblock(ByteSpan page, Owner owner) {
@@ -68,10 +81,10 @@ Result<Superblock> parse_superblock(ByteSpan page, Owner owner) {
 
 }  // namespace
 
-bool has_partial_superblock_magic(ByteSpan page) {
-  constexpr int kMinEqualByteCount = 6;
-  return std::inner_product(kMagic.begin(), kMagic.end(), to_string_view(page).begin(), 0,
-                            std::plus(), std::equal_to()) >= kMinEqualByteCount;
+bool is_torn_first_superblock(ByteSpan page) {
+  const size_t written_size =
+      std::ranges::mismatch(kMagic, to_string_view(page)).in1 - kMagic.begin();
+  return has_magic(page) || is_zero(page.subspan(written_size));
 }
 
 Buffer encode_superblock(const Superblock& superblock) {
@@ -91,35 +104,37 @@ Buffer encode_superblock(const Superblock& superblock) {
   return page;
 }
 
-Task<Result<std::optional<Superblock>>> load_superblock(Disk& disk, Owner owner) {
-  const uint64_t prefix_size = std::min(kBlankPrefixSize, round_down(disk.get_size(), kPageSize));
-  CO_ASSIGN_OR_RETURN(const Buffer prefix, co_await disk.read(0, prefix_size));
-  const ByteSpan first = prefix.get_bytes().first(kPageSize);
-  const ByteSpan second = prefix.get_bytes().subspan(kPageSize, kPageSize);
-
+Task<Result<std::optional<Superblock>>> load_superblock(Disk& disk, Owner owner, bool salvages) {
+  CO_ASSIGN_OR_RETURN(const SalvagedData first, co_await read_copy(disk, 0));
+  CO_ASSIGN_OR_RETURN(const SalvagedData second, co_await read_copy(disk, kPageSize));
   // The second copy is written first, so it is never the older one.
-  if (is_intact(first) || is_intact(second)) {
-    const bool is_second_intact = is_intact(second);
-    CO_ASSIGN_OR_RETURN(Superblock superblock,
-                        parse_superblock(is_second_intact ? second : first, owner));
-    if (!std::ranges::equal(first, second)) {
-      const BufferChain page{encode_superblock(superblock)};
-      CO_RETURN_IF_ERROR(
-          co_await disk.write(is_second_intact ? 0 : kPageSize, page, Disk::Durability::kDurable));
-    }
-    co_return superblock;
+  const std::array pages{second.data.get_bytes(), first.data.get_bytes()};
+  if (const auto* const page = std::ranges::find_if(pages, is_intact); page != pages.end()) {
+    co_return parse_superblock(*page, owner);
   }
-  // An interrupted format may have left anything in the second page.
-  if (is_zero(first) && is_zero(prefix.get_bytes().subspan(kSuperblockAreaSize))) {
+  // A format that was interrupted in the second copy has not touched the first one.
+  if (std::ranges::none_of(pages, has_partial_magic) ||
+      (is_zero(first.data.get_bytes()) && !first.has_unreadable_sectors)) {
     co_return std::nullopt;
   }
-  if (has_partial_superblock_magic(first) || has_partial_superblock_magic(second)) {
-    co_return make_error(ErrorCode::kCorrupt, "both copies of the superblock are damaged");
+  for (const MutableByteSpan page : pages) {
+    if (salvages && correct_copy(page)) {
+      co_return parse_superblock(page, owner);
+    }
   }
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "disk holds other data: it has no superblock, and its first {} bytes are "
-                       "not all zero",
-                       prefix_size);
+  co_return make_error(ErrorCode::kCorrupt, "both copies of the superblock are damaged");
+}
+
+Task<Status> repair_superblocks(Disk& disk, const Superblock& superblock) {
+  const BufferChain page{encode_superblock(superblock)};
+  for (const uint64_t offset : {kPageSize, uint64_t{0}}) {
+    CO_ASSIGN_OR_RETURN(const SalvagedData copy, co_await read_copy(disk, offset));
+    if (copy.has_unreadable_sectors ||
+        !std::ranges::equal(copy.data.get_bytes(), page.front().get_bytes())) {
+      CO_RETURN_IF_ERROR(co_await disk.write(offset, page, Disk::Durability::kDurable));
+    }
+  }
+  co_return Status();
 }
 
 Task<Status> store_superblock(Disk& disk, const Superblock& superblock) {

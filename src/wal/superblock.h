@@ -29,14 +29,19 @@ struct Superblock {
   std::string root;
 };
 
-// Whether `page` was a superblock of any version, even if the damage includes its magic.
-bool has_partial_superblock_magic(ByteSpan page);
+// Whether `page` may be what an interrupted write of a superblock leaves on a blank disk.
+bool is_torn_first_superblock(ByteSpan page);
 
 // Returns one page.
 Buffer encode_superblock(const Superblock& superblock);
 
-// Returns nullopt for a blank disk, and repairs a damaged or outdated copy. Fails as Log::open().
-Task<Result<std::optional<Superblock>>> load_superblock(Disk& disk, Owner owner);
+// Returns the newest intact copy, or nullopt if there is no trace of one. Fails as Log::open().
+// For `salvages`, see LogOptions.
+Task<Result<std::optional<Superblock>>> load_superblock(Disk& disk, Owner owner,
+                                                        bool salvages = false);
+
+// Rewrites each copy that is unreadable or differs from the loaded `superblock`.
+Task<Status> repair_superblocks(Disk& disk, const Superblock& superblock);
 
 // Durably writes one copy after the other, so that a power loss leaves at least one intact.
 Task<Status> store_superblock(Disk& disk, const Superblock& superblock);

@@ -1,4 +1,4 @@
-// Applies arbitrary records to a fragment index. An accepted index must survive a checkpoint.
+// Applies or salvages arbitrary records. The resulting index must survive a checkpoint.
 #include <cstdint>
 
 #include "base/units.h"
@@ -23,13 +23,15 @@ std::string encode_index(const FragmentIndex& index) {
 void fuzz_records(ByteSpan input) {
   (void)parse_identity(to_string_view(input));
   FragmentIndex index(kZoneSize);
-  if (!apply_records(index, 0, input)) {
-    return;
+  ReplayState state{index};
+  if (!apply_records(state, 0, input)) {
+    salvage_fragment_records(state, input, true);
   }
   const std::string checkpoint = encode_index(index);
   CALDERA_ASSERT(checkpoint.size() == get_checkpoint_size(index));
   FragmentIndex restored(kZoneSize);
-  CALDERA_ASSERT(apply_records(restored, 0, to_bytes(checkpoint)).has_value());
+  ReplayState restored_state{restored};
+  CALDERA_ASSERT(apply_records(restored_state, 0, to_bytes(checkpoint)).has_value());
   CALDERA_ASSERT(encode_index(restored) == checkpoint);
   CALDERA_ASSERT(restored.get_used_bytes() == index.get_used_bytes());
 }

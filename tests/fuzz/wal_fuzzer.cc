@@ -1,13 +1,14 @@
 // Recovers a disk whose manifest or first batch is arbitrary, but has a valid checksum.
 #include <cstdint>
 
+#include "base/checksum.h"
 #include "support/simulator.h"
 #include "wal/log.h"
 
 namespace caldera::wal {
 namespace {
 
-constexpr LogOptions kOptions{.zone_size = kMinZoneSize};
+constexpr LogOptions kOptions{.zone_size = kMinZoneSize, .salvages = true};
 
 // Bit 0 of `mode` selects the manifest or a record, and the other bits its depth or type.
 Task<> write_input(Disk& disk, Random& random, uint8_t mode, ByteSpan input) {
@@ -43,7 +44,10 @@ void fuzz_recovery(ByteSpan input) {
   Random& random = process.get_runtime().random;
   process.run(write_input(disk, random, std::to_integer<uint8_t>(input[0]), input.subspan(1)));
   (void)process.run(recover_and_append(disk, random));
-  (void)parse_batch_records(input);
+  (void)parse_batch(0, Buffer::copy_from(input));
+  std::string summary;
+  append_record(summary, compute_checksum(input));
+  (void)restore_batch(to_bytes(summary.append(to_string_view(input))), kPageSize);
 }
 
 }  // namespace

@@ -110,7 +110,14 @@ void Cluster::add_nodes(NodeRole role, uint32_t count) {
 }
 
 Task<> Cluster::supervise_role(Node& node, Runtime runtime) {
-  const Status status = co_await run_role(node, runtime);
+  Status status = co_await run_role(node, runtime);
+  // The operator erases a disk that has lost both superblocks or its manifest.
+  if (node.role == NodeRole::kStorage && node.has_multiple_bit_flips &&
+      has_error(status, ErrorCode::kCorrupt)) {
+    report_.increment_counter("node.erased_after_refusal");
+    node.monitored_disk->restore_image(node.monitored_disk->make_blank_image());
+    status = co_await run_role(node, runtime);
+  }
   if (node.may_exit && (status || has_error(status, ErrorCode::kIo))) {
     report_.increment_counter(status ? "node.exit_on_request" : "node.exit_after_failed_write");
   } else {

@@ -104,28 +104,108 @@ TEST_F(FragmentStoreTest, KeepsAndReportsDamagedFragments) {
   EXPECT_FALSE(store->is_damaged(first_id));
 }
 
-TEST_F(FragmentStoreTest, KeepsWhatPrecedesDamageToTheLog) {
-  const Buffer damaged_cell = random.draw_buffer(kCellSize);
+TEST_F(FragmentStoreTest, KeepsTheCellsAroundALostBatch) {
+  const Buffer cell = random.draw_buffer(kCellSize);
+  const Buffer lost_cell = random.draw_buffer(kCellSize);
   ASSERT_TRUE(process.run(store->store_identity({NodeId(5), "cluster"})));
-  ASSERT_TRUE(append_data(first_id, 0, random.draw_buffer(kCellSize)));
-  ASSERT_TRUE(append_data(first_id, kCellSize, damaged_cell));
-  ASSERT_TRUE(put_rows(second_id, draw_rows(random, 1)));
-  corrupt_data(damaged_cell.get_bytes().first(16));
-  reopen_store();
-  EXPECT_EQ(store->get_identity().node, NodeId(5));
-  EXPECT_EQ(store->get_index().get_length(first_id), kCellSize);
+  ASSERT_TRUE(append_data(first_id, 0, cell));
+  ASSERT_TRUE(append_data(first_id, kCellSize, lost_cell));
+  ASSERT_TRUE(append_data(first_id, 2 * kCellSize, cell));
+  make_data_unreadable(lost_cell.get_bytes().first(16));
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    reopen_store();
+    EXPECT_EQ(store->get_identity().node, NodeId(5));
+    EXPECT_EQ(read_ranges(first_id, {{0, kCellSize}}), copy_to_string(cell));
+    EXPECT_FALSE(read_ranges(first_id, {{kCellSize, kCellSize}}));
+    EXPECT_EQ(read_ranges(first_id, {{2 * kCellSize, kCellSize}}), copy_to_string(cell));
+  }
   EXPECT_TRUE(put_rows(second_id, draw_rows(random, 2)));
 }
 
-TEST_F(FragmentStoreTest, BecomesANewNodeAfterDamageToTheCheckpoint) {
+TEST_F(FragmentStoreTest, RefusesAnUnknownRecordTypeWithoutWriting) {
+  ASSERT_TRUE(put_rows(first_id, draw_rows(random, 1)));
+  process.restart();
+  auto& log = process.create<std::unique_ptr<wal::Log>>();
+  log = process.run(wal::Log::open(disk, process.get_runtime().random, {})).value();
+  ASSERT_TRUE(process.run(log->replay([](wal::LogPosition, ByteSpan) { return Status(); })));
+  ASSERT_TRUE(process.execute([&] { return log->append(get_record_bytes(uint64_t{99})); }));
+  simulator.run_for(1s);
+  disk.corrupt_byte(100);  // Not even the superblock is repaired.
+  expect_refusal(ErrorCode::kUnsupported, "unknown type 99");
+}
+
+TEST_F(FragmentStoreTest, RefusesADiskWithoutSuperblocksWithoutWriting) {
+  ASSERT_TRUE(put_rows(first_id, draw_rows(random, 40)));
+  disk.corrupt_byte(100);
+  disk.corrupt_byte(wal::kPageSize + 100);
+  reopen_store();
+  EXPECT_EQ(store->get_index().get_fragment_count(), 1);
+  disk.write_directly(100, to_bytes("garbage"));
+  disk.write_directly(wal::kPageSize + 100, to_bytes("garbage"));
+  expect_refusal(ErrorCode::kCorrupt, "both copies");
+  disk.make_sector_unreadable(0);
+  disk.make_sector_unreadable(wal::kPageSize);
+  expect_refusal(ErrorCode::kIo, "read failed");
+  disk.write_directly(0, Buffer::allocate_zeroed(128 * kKiB).get_bytes());
+  expect_refusal(ErrorCode::kInvalidArgument, "other data at offset 131072");
+}
+
+TEST_F(FragmentStoreTest, DeviceFailureDuringRecoveryLosesNothing) {
   ASSERT_TRUE(put_rows(first_id, draw_rows(random, 1)));
   ASSERT_TRUE(process.run(store->store_identity({NodeId(5), "cluster"})));
-  const wal::Uuid previous_uuid = store->get_disk_uuid();
-  corrupt_data(get_record_bytes(first_id));
-  reopen_store();
-  EXPECT_EQ(store->get_identity(), NodeIdentity());
-  EXPECT_NE(store->get_disk_uuid(), previous_uuid);
-  EXPECT_EQ(store->get_space().used_bytes(), 0);
+  ASSERT_TRUE(put_rows(second_id, draw_rows(random, 1)));
+  for (uint64_t successful_count = 1; successful_count < 5; ++successful_count) {
+    process.restart();
+    auto& result = process.create<std::optional<Result<std::unique_ptr<FragmentStore>>>>();
+    const uint64_t read_count = disk.get_counters().read_count + successful_count;
+    process.spawn(store_result(FragmentStore::open(disk, process.get_runtime().random), result));
+    ASSERT_TRUE(simulator.run_until([&] { return disk.get_counters().read_count > read_count; }));
+    disk.set_reads_failing(true);
+    simulator.run_for(1s);
+    EXPECT_TRUE(has_error(result.value(), ErrorCode::kIo));
+    disk.set_reads_failing(false);
+    reopen_store();
+    EXPECT_EQ(store->get_index().get_fragment_count(), 2);
+  }
+}
+
+TEST_F(FragmentStoreTest, RedundancyAddsNoWriteAndNoPageToASmallAppend) {
+  ASSERT_TRUE(process.run(store->raise_format_version(kFormatVersion2)));
+  simulator.run_for(1s);
+  const SimulatedDisk::Counters before = disk.get_counters();
+  for (uint32_t index = 0; index < 100; ++index) {
+    ASSERT_TRUE(append_data(first_id, index * kCellSize, random.draw_buffer(kCellSize)));
+  }
+  EXPECT_EQ(disk.get_counters().write_count, before.write_count + 100);
+  EXPECT_EQ(disk.get_counters().written_bytes, before.written_bytes + 100 * wal::kPageSize);
+  EXPECT_EQ(disk.get_counters().sync_count, before.sync_count);
+}
+
+TEST_F(FragmentStoreTest, CleanerContinuesPastAnUnreadableSector) {
+  std::string expected;
+  const Buffer filler = random.draw_buffer(16 * kKiB);
+  for (uint64_t step = 0; step < 1000; ++step) {
+    const Buffer cell = random.draw_buffer(kCellSize);
+    ASSERT_TRUE(append_data(first_id, expected.size(), cell));
+    expected += copy_to_string(cell);
+    if (step < 20) {
+      make_data_unreadable(cell.get_bytes().first(16));
+    }
+    ASSERT_TRUE(append_data(make_fragment_id(10 + step), 0, filler));
+    ASSERT_TRUE(process.run(store->delete_fragments({make_fragment_id(10 + step)})));
+    simulator.run_for(5ms);
+  }
+  // On a full disk the cleaner tolerates less garbage than the unreadable zones hold.
+  for (uint64_t sequence = 2000; put_rows(make_fragment_id(sequence), draw_rows(random, 4));
+       ++sequence) {
+    simulator.run_for(100ms);
+  }
+  simulator.run_for(10s);
+  const uint64_t read_count = disk.get_counters().read_count;
+  simulator.run_for(10s);
+  EXPECT_EQ(disk.get_counters().read_count, read_count);
+  EXPECT_TRUE(read_ranges(first_id, {{21 * kCellSize, 979 * kCellSize}}) ==
+              expected.substr(21 * kCellSize));
 }
 
 TEST_F(FragmentStoreTest, SurvivorsDoNotPinTheLog) {

@@ -34,16 +34,18 @@ TEST(RecordsTest, MatchGoldenBytes) {
 
 TEST(RecordsTest, RejectAPositionThatOverflows) {
   FragmentIndex index(wal::kMinZoneSize);
+  ReplayState state{index};
   const std::string record = encode_fragment(SegmentFragment{{~uint64_t{0} - 1000, 512, 0}});
-  EXPECT_TRUE(has_error(apply_records(index, 0, to_bytes(record)), ErrorCode::kCorrupt));
+  EXPECT_TRUE(has_error(apply_records(state, 0, to_bytes(record)), ErrorCode::kCorrupt));
 }
 
 TEST(RecordsTest, RejectTruncationAndAnotherVersion) {
   const std::string record = encode_fragment(SegmentFragment{{5, 6, 7}});
   for (size_t length = 1; length < record.size(); ++length) {
     FragmentIndex index(wal::kMinZoneSize);
+    ReplayState state{index};
     EXPECT_TRUE(
-        has_error(apply_records(index, 0, to_bytes(record).first(length)), ErrorCode::kCorrupt));
+        has_error(apply_records(state, 0, to_bytes(record).first(length)), ErrorCode::kCorrupt));
   }
   std::string header = encode_identity({NodeId(5), "ab"});
   header[0] = 2;

@@ -39,11 +39,23 @@ class StoreHarness {
     reopen_store();
   }
 
-  void reopen_store() {
+  Status try_reopen_store() {
     process.restart();
     auto& slot = process.create<std::unique_ptr<FragmentStore>>();
-    slot = process.run(FragmentStore::open(disk, process.get_runtime().random, options)).value();
+    ASSIGN_OR_RETURN(slot,
+                     process.run(FragmentStore::open(disk, process.get_runtime().random, options)));
     store = slot.get();
+    return {};
+  }
+
+  void reopen_store() { try_reopen_store().value(); }
+
+  void expect_refusal(ErrorCode code, std::string_view expected_text) {
+    const uint64_t write_count = disk.get_counters().write_count;
+    const Status status = try_reopen_store();
+    ASSERT_TRUE(has_error(status, code));
+    EXPECT_TRUE(status.error().message.contains(expected_text)) << status.error().message;
+    EXPECT_EQ(disk.get_counters().write_count, write_count);
   }
 
   Status append_data(const FragmentId& id, uint32_t offset, const Buffer& data) {
@@ -66,13 +78,27 @@ class StoreHarness {
     return read_ranges(id, {{0, store->get_index().get_length(id)}});
   }
 
-  // Corrupts the first byte of each copy of `data`, which lies within one page, on the disk.
-  void corrupt_data(ByteSpan data) {
+  // Returns the offset of each copy of `data` that lies within one page of the disk.
+  std::vector<uint64_t> find_data(ByteSpan data) const {
+    std::vector<uint64_t> offsets;
     for (const auto& [page_index, page] : disk.save_image().pages) {
       const size_t offset = to_string_view(page.get_bytes()).find(to_string_view(data));
       if (offset != std::string_view::npos) {
-        disk.corrupt_byte(page_index * kIoAlignment + offset);
+        offsets.push_back(page_index * kIoAlignment + offset);
       }
+    }
+    return offsets;
+  }
+
+  void corrupt_data(ByteSpan data) {
+    for (const uint64_t offset : find_data(data)) {
+      disk.corrupt_byte(offset);
+    }
+  }
+
+  void make_data_unreadable(ByteSpan data) {
+    for (const uint64_t offset : find_data(data)) {
+      disk.make_sector_unreadable(offset);
     }
   }
 

@@ -38,6 +38,9 @@ class StoreModel {
     }
   }
 
+  // The migration runs concurrently with the next operations.
+  void start_migration() { harness_.process.spawn(raise_format_version()); }
+
   void inject_crash() {
     if (random_.draw_bool(0.2)) {
       harness_.disk.fail_next_write();
@@ -113,6 +116,10 @@ class StoreModel {
     no_space_count_ += error.code == ErrorCode::kNoSpace ? 1 : 0;
     EXPECT_TRUE(error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kIo || has_bit_rot_)
         << error.message;
+  }
+
+  Task<> raise_format_version() {
+    (void)co_await harness_.store->raise_format_version(kFormatVersion2);
   }
 
   Task<> append_extents() {
@@ -201,10 +208,13 @@ class StoreModel {
 };
 
 // Returns the count of writes that found the disk full.
-uint64_t run_model(uint64_t seed, bool has_bit_rot) {
+uint64_t run_model(uint64_t seed, bool has_bit_rot, bool migrates = false) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   StoreModel model(seed);
   for (int round = 0; round < 10 && !testing::Test::HasFailure(); ++round) {
+    if (migrates && round > 0) {
+      model.start_migration();
+    }
     model.run_operations();
     model.inject_crash();
     if (has_bit_rot) {
@@ -227,6 +237,12 @@ TEST(StoreModelTest, KeepsAcknowledgedDataThroughCrashesAndFullDisks) {
     no_space_count += run_model(seed, false);
   }
   EXPECT_GT(no_space_count, 0);
+}
+
+TEST(StoreModelTest, HoldsDuringAndAfterTheMigrationToVersion2) {
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    run_model(seed, seed % 4 == 3, true);
+  }
 }
 
 TEST(StoreModelTest, ReturnsNoWrongDataAfterBitRot) {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "wal/batch.h"
+#include "wal/batch_summary.h"
 #include "wal/superblock.h"
 
 namespace caldera::wal {
@@ -41,6 +41,22 @@ TEST(FormatTest, BatchMatchesGoldenBytes) {
             "03000000"
             "01000000"
             "61626300");
+}
+
+TEST(FormatTest, SummaryMatchesGoldenBytes) {
+  BatchSummary summary(0x2000);
+  summary.add_record({515, RecordType::kPayload}, 0x2020, {{to_bytes("abc")}});
+  BatchBuilder builder(0x3000);
+  summary.write_to_batch(builder);
+  EXPECT_EQ(builder.get_end(), 0x3000 + summary.get_size());
+  const Buffer pages = flatten_chain(std::move(builder).seal(1).pages);
+  EXPECT_EQ(format_hex(pages.get_bytes().first(summary.get_size()).subspan(sizeof(BatchHeader))),
+            "1f00000003000000"
+            "6a3bdfa3"
+            "0020000000000000"
+            "0302000001000000"
+            "2000000003000000"
+            "616263");
 }
 
 }  // namespace

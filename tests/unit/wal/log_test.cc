@@ -128,6 +128,45 @@ TEST_F(LogTest, ReportsDamageToABatchThatAnnouncesZones) {
   EXPECT_THAT(records, ElementsAre("first"));
 }
 
+TEST_F(LogTest, Version2RecoversEveryRecordAndBlobAfterTheLossOfAnyPage) {
+  ASSERT_TRUE(commit_checkpoint({.format_version = kFormatVersion2}));
+  EXPECT_TRUE(log->needs_checkpoint());
+  const Buffer data = simulator.get_random().draw_buffer(10000);
+  ASSERT_TRUE(commit_checkpoint(
+      {.header = draw_payload(2 * kPageSize),
+       .blobs = {{process.run(log->get_space().write_blob_part(data)).value()}}}));
+  EXPECT_FALSE(log->needs_checkpoint());
+  std::vector<std::string> expected;
+  for (const size_t size : {10, 0, 5000, 70000, 3, 16000, 16000, 9000, 40000, 40000, 100}) {
+    ASSERT_TRUE(append_record(expected.emplace_back(draw_payload(size))));
+    append_durably(expected.emplace_back(draw_payload(size / 3)));
+  }
+  simulator.run_for(1s);
+  ASSERT_EQ(reopen_log(), ReplayOutcome::kComplete);
+  append_durably(expected.emplace_back("after a restart"));
+  simulator.run_for(1s);
+  const SimulatedDisk::Image image = disk.save_image();
+  for (const auto& [page_index, page] : image.pages) {
+    SCOPED_TRACE(page_index);
+    disk.restore_image(image);
+    disk.write_directly(page_index * kPageSize, to_bytes(draw_payload(kPageSize)));
+    ASSERT_EQ(reopen_log(), ReplayOutcome::kComplete);
+    ASSERT_TRUE(records == expected);
+    const BlobPart& part = log->get_checkpoint().blobs.at(0).at(0);
+    ASSERT_TRUE(std::ranges::equal(
+        process.run(log->get_space().read_blob_part(part)).value().get_bytes(), data.get_bytes()));
+    EXPECT_EQ(log->needs_checkpoint(), page_index * kPageSize >= kSuperblockAreaSize);
+  }
+}
+
+TEST_F(LogTest, RefusesAnUnknownRecordType) {
+  BatchBuilder batch(0);
+  batch.add_record(std::bit_cast<RecordType>(99), {{to_bytes("newer")}});
+  const uint64_t nonce = process.run(load_superblock(disk, options.owner)).value().value().nonce;
+  disk.write_directly(kSuperblockAreaSize, std::move(batch).seal(nonce).pages.front().get_bytes());
+  expect_refusal(ErrorCode::kUnsupported);
+}
+
 TEST_F(LogTest, IgnoresPayloadThatImitatesABatch) {
   const LogPosition next_page = append_durably("first") / kPageSize * kPageSize + 2 * kPageSize;
   BatchBuilder imitation(next_page);
@@ -241,11 +280,14 @@ size_t run_until_power_loss(LogHarness& harness, std::vector<std::string>& appen
 }
 
 TEST(LogPowerLossTest, RecoversAPrefixThatHoldsEveryDurableRecord) {
-  for (uint64_t seed = 0; seed < 100; ++seed) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);
     LogHarness harness(seed, 0);
     harness.options.growth_reserve = 64 * kKiB;
     ASSERT_EQ(harness.reopen_log(), ReplayOutcome::kComplete);
+    if (seed >= 100) {
+      ASSERT_TRUE(harness.commit_checkpoint({.format_version = kFormatVersion2}));
+    }
     std::vector<std::string> appended;
     for (int round = 0; round < 20; ++round) {
       const size_t durable_count = run_until_power_loss(harness, appended);

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 import nbd
 import pytest
 
-from harness.cluster import KIB, MIB
+from harness.cluster import GIB, KIB, MIB
 from harness.waiting import TIMEOUT_SECONDS
 
 BLOCK_SIZE = 4 * KIB
@@ -103,8 +103,8 @@ class Client:
                 offset += length
 
         while offset < self.size:
-            self.wait_for_reply(
-                self.handle.aio_block_status(self.size - offset, offset, add_extents))
+            length = min(self.size - offset, 2 * GIB)
+            self.wait_for_reply(self.handle.aio_block_status(length, offset, add_extents))
         return extents
 
 

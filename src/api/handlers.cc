@@ -101,6 +101,13 @@ Task<Result<Json>> get_status(Context context, const Json& /*arguments*/) {
   co_return management::make_status_json(co_await management::get_status(context));
 }
 
+Task<Result<Json>> check_cluster(Context context, const Json& arguments) {
+  CO_ASSIGN_OR_RETURN(
+      const management::CheckReport report,
+      co_await management::check_cluster(context, {.is_deep = arguments.value("deep", false)}));
+  co_return management::make_check_json(report);
+}
+
 Task<Result<Json>> get_metrics(Context context, const Json& arguments) {
   CO_ASSIGN_OR_RETURN(std::string text,
                       co_await collect_metrics(context, find_text(arguments, "role")));

@@ -18,6 +18,7 @@ constexpr Parameter kName{"name", kString, true, "The new name"};
 constexpr Parameter kSize{"size_bytes", kInteger, true, "A positive multiple of 512"};
 constexpr Parameter kGateway{"gateway", kString, false, "A gateway or a group, by default any"};
 constexpr Parameter kMember{"gateway", kString, true, "The member that is to serve the volume"};
+constexpr Parameter kDeep{"deep", kBoolean, false, "Also verifies all checksums and parity"};
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
 constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
 constexpr Parameter kIops{"iops", kInteger, false, "0, the default, is unlimited"};
@@ -38,6 +39,9 @@ constexpr Parameter kPrefix{"volume_prefix", kString, false, "Selects volumes by
 const std::vector<Route> kRoutes = {
     {"GET", "/v1/status", "get_status",
      "Get the health and the space of the cluster", {}, "Status", handlers::get_status},
+    {"GET", "/v1/check", "check_cluster",
+     "Find missing and corrupt fragments, and unreadable byte ranges", {kDeep}, "CheckReport",
+     handlers::check_cluster},
     {"GET", "/v1/metrics", "get_metrics",
      "Get the metrics of the cluster and its nodes", {kRole}, kMetricsSchema,
      handlers::get_metrics},

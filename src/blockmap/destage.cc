@@ -94,19 +94,7 @@ class Destage {
     addition.set_index(index);
     const std::vector<Location> journal_blocks = flatten_and_locate_blocks(entries);
     co_await yield_to_loop();
-    if (!journal_blocks.empty()) {
-      CO_ASSIGN_OR_RETURN(WrittenChunk written, co_await copy_to_chunk(journal_blocks));
-      uint32_t object_offset = 0;
-      for (MapEntry& entry : entries) {
-        if (entry.kind == EntryKind::kJournal) {
-          entry.kind = EntryKind::kChunk;
-          entry.object = written.chunk.id;
-          entry.object_offset = object_offset++;
-          entry.checksum = 0;
-        }
-      }
-      add_chunk(std::move(written), addition);
-    }
+    CO_RETURN_IF_ERROR(co_await copy_journal_blocks(journal_blocks, entries, addition));
 
     // Blocks that are neighbours in the volume are now neighbours in the chunk, and can be joined.
     entries = flatten_entries(std::move(entries), retained_versions_);
@@ -143,14 +131,47 @@ class Destage {
     return journal_blocks;
   }
 
-  Task<Result<WrittenChunk>> copy_to_chunk(std::span<const Location> journal_blocks) {
+  // Copies `locations`, those of the journal entries of `entries`, to a chunk, and redirects the
+  // entries. The entry of a lost block stays as it is, and pins its segment.
+  Task<Status> copy_journal_blocks(std::span<const Location> locations,
+                                   std::vector<MapEntry>& entries, proto::Range& addition) {
     MapContext& context = view_.get_context();
-    CO_ASSIGN_OR_RETURN(BufferChain blocks, co_await context.blocks.fetch_blocks(
-                                                journal_blocks, ReadPriority::kBackground));
-    std::vector<Buffer> block_list(std::move_iterator(blocks.begin()),
-                                   std::move_iterator(blocks.end()));
-    co_return co_await context.io.writer.write_chunk(session_, std::move(block_list),
-                                                     proto::SPACE_CLASS_DESTAGE);
+    const bool can_pin = context.io.cluster.get_format_version() >= kFormatVersion2;
+    CO_ASSIGN_OR_RETURN(BufferChain blocks,
+                        co_await context.blocks.fetch_blocks(
+                            locations, ReadPriority::kBackground,
+                            can_pin ? SkippedBlocks::kLost : SkippedBlocks::kNone));
+    std::vector<Buffer> copied_blocks;
+    std::vector<MapEntry*> copied_entries;
+    HashSet<ObjectId> pinned_segments;
+    for (size_t index = 0; MapEntry & entry : entries) {
+      if (entry.kind != EntryKind::kJournal) {
+        continue;
+      }
+      if (!blocks[index].empty()) {
+        copied_blocks.push_back(std::move(blocks[index]));
+        copied_entries.push_back(&entry);
+      } else if (pinned_segments.insert(entry.object).second) {
+        proto::PinnedSegment& pin = *addition.add_pinned_segments();
+        *pin.mutable_segment() = to_proto(*locations[index].segment);
+        pin.set_version(last_version_.value);
+      }
+      ++index;
+    }
+    if (copied_blocks.empty()) {
+      co_return Status();
+    }
+    CO_ASSIGN_OR_RETURN(WrittenChunk written,
+                        co_await context.io.writer.write_chunk(session_, std::move(copied_blocks),
+                                                               proto::SPACE_CLASS_DESTAGE));
+    for (uint32_t object_offset = 0; MapEntry* const entry : copied_entries) {
+      entry->kind = EntryKind::kChunk;
+      entry->object = written.chunk.id;
+      entry->object_offset = object_offset++;
+      entry->checksum = 0;
+    }
+    add_chunk(std::move(written), addition);
+    co_return Status();
   }
 
   Task<Result<proto::DestageResponse>> publish_edit() {
@@ -212,7 +233,16 @@ Version choose_destage_prefix(const Tail& tail, size_t max_entry_count, uint32_t
 
 Task<Status> destage_prefix(MapView& view, Session& session, Version last_version) {
   Destage destage(view, session, last_version);
-  co_return co_await destage.run();
+  const Status status = co_await destage.run();
+  // The segments that another destage has released also look lost.
+  if (has_error(status, ErrorCode::kDataLost)) {
+    CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view.load_header());
+    if (Version(header.destaged_version()) != view.get_tail().get_base_version()) {
+      co_return make_error(ErrorCode::kConflict, "map {} has been destaged up to version {}",
+                           view.get_map(), header.destaged_version());
+    }
+  }
+  co_return status;
 }
 
 Task<Status> destage_detached_map(ObjectIo& io, Session& session, MapId map) {

@@ -10,7 +10,8 @@ namespace caldera {
 Version choose_destage_prefix(const Tail& tail, size_t max_entry_count, uint32_t max_block_count);
 
 // Writes the live journal blocks of the tail's entries up to `last_version` to chunks, writes one
-// run for each range, and swaps them for those entries, in the shard and in `view`. Only one
+// run for each range, and swaps them for those entries, in the shard and in `view`. From format
+// version 2 on, a lost block keeps its entry and pins its segment. Only one
 // destage of a view may run at a time. Nothing has changed on kNoSpace, kUnavailable, kDataLost or
 // kConflict.
 Task<Status> destage_prefix(MapView& view, Session& session, Version last_version);

@@ -212,7 +212,10 @@ Task<Status> MapView::resolve_in_runs(uint64_t first_block, uint64_t end_block,
                                             std::min(end_block, (index + 1) * range_block_count_)));
     for (const MapEntry& entry : entries) {
       locations.push_back({.entry = entry, .shard = reference_.shard});
-      if (entry.kind == EntryKind::kChunk) {
+      if (entry.kind == EntryKind::kJournal) {
+        CO_ASSIGN_OR_RETURN(const Segment* const segment, range->get_segment(entry.object));
+        locations.back().segment = {range, segment};
+      } else if (entry.kind != EntryKind::kZero) {
         CO_ASSIGN_OR_RETURN(const Chunk* const chunk, range->get_chunk(entry.object));
         locations.back().chunk = {range, chunk};
       }

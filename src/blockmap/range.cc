@@ -11,8 +11,19 @@ Result<const Chunk*> Range::get_chunk(ObjectId id) const {
   return &position->second;
 }
 
+Result<const Segment*> Range::get_segment(ObjectId id) const {
+  for (const PinnedSegment& pin : pinned_segments) {
+    if (pin.segment.id == id) {
+      return &pin.segment;
+    }
+  }
+  return make_error(ErrorCode::kCorrupt, "a run names segment {}.{}, which its range does not pin",
+                    shard, id);
+}
+
 size_t Range::estimate_memory_bytes() const {
-  size_t size_bytes = sizeof(Range) + chunks.size() * sizeof(*chunks.begin());
+  size_t size_bytes = sizeof(Range) + chunks.size() * sizeof(*chunks.begin()) +
+                      pinned_segments.size() * sizeof(PinnedSegment);
   for (const Run& run : runs) {
     size_bytes += sizeof(run) + run.root.size() + run.page_chunks.size() * sizeof(ObjectId);
   }
@@ -30,6 +41,10 @@ Result<Range> parse_range(ShardId shard, const proto::Range& message) {
   range.chunks.reserve(message.chunks_size());
   for (const proto::Chunk& chunk : message.chunks()) {
     ASSIGN_OR_RETURN(range.chunks[from_proto(chunk.id())], from_proto(chunk));
+  }
+  for (const proto::PinnedSegment& pin : message.pinned_segments()) {
+    ASSIGN_OR_RETURN(const Segment segment, from_proto(pin.segment()));
+    range.pinned_segments.push_back({segment, Version(pin.version())});
   }
   return range;
 }

@@ -1,5 +1,6 @@
 #include "blockmap/run_page.h"
 
+#include <algorithm>
 #include <limits>
 
 namespace caldera {
@@ -24,6 +25,9 @@ enum LeafColumn {
 };
 constexpr size_t kIndexColumnCount = 2;
 
+// Indexed by the column kKind.
+constexpr std::array kStoredKinds{EntryKind::kZero, EntryKind::kChunk, EntryKind::kJournal};
+
 size_t get_column_count(uint8_t level) { return level == 0 ? kLeafColumnCount : kIndexColumnCount; }
 
 }  // namespace
@@ -38,11 +42,12 @@ RunPageBuilder RunPageBuilder::make_for_root(uint8_t level) {
 }
 
 bool RunPageBuilder::try_add(const MapEntry& entry) {
-  CALDERA_ASSERT(level_ == 0 && entry.kind != EntryKind::kJournal);
+  CALDERA_ASSERT(level_ == 0 && entry.kind != EntryKind::kUnknown);
+  const uint64_t kind = std::ranges::find(kStoredKinds, entry.kind) - kStoredKinds.begin();
+  const uint64_t checksum = entry.kind == EntryKind::kJournal ? entry.checksum : 0;
   return table_.try_add_row(std::array<uint64_t, kLeafColumnCount>{
-      entry.first_block, entry.block_count, entry.version.value,
-      entry.kind == EntryKind::kChunk ? 1U : 0U, entry.object.session.value, entry.object.sequence,
-      entry.object_offset});
+      entry.first_block, entry.block_count, entry.version.value, kind, entry.object.session.value,
+      entry.object.sequence, checksum << 32 | entry.object_offset});
 }
 
 bool RunPageBuilder::try_add(const IndexEntry& entry) {
@@ -93,7 +98,8 @@ Result<MapEntry> RunPage::get_entry(uint32_t row) const {
   const uint64_t object_offset = table_.get_cell(row, kObjectOffset);
   constexpr uint64_t kMaxField = std::numeric_limits<uint32_t>::max();
   if (block_count == 0 || block_count > kMaxField || first_block + block_count < first_block ||
-      kind > 1 || object_offset > kMaxField) {
+      kind >= kStoredKinds.size() ||
+      (object_offset > kMaxField && kStoredKinds[kind] != EntryKind::kJournal)) {
     return make_error(ErrorCode::kCorrupt,
                       "invalid run entry: first_block={} block_count={} kind={} object_offset={}",
                       first_block, block_count, kind, object_offset);
@@ -104,7 +110,8 @@ Result<MapEntry> RunPage::get_entry(uint32_t row) const {
       .object = {SessionId(table_.get_cell(row, kSession)), table_.get_cell(row, kSequence)},
       .object_offset = static_cast<uint32_t>(object_offset),
       .block_count = static_cast<uint32_t>(block_count),
-      .kind = kind == 1 ? EntryKind::kChunk : EntryKind::kZero};
+      .checksum = static_cast<uint32_t>(object_offset >> 32),
+      .kind = kStoredKinds[kind]};
 }
 
 Result<RunRoot> parse_run_root(const Run& run) {

@@ -20,9 +20,14 @@ Task<Result<std::vector<MapEntry>>> RunReader::find_entries(const Range& range, 
     while (const std::optional<uint64_t> page_index = search.get_next_page_index()) {
       if (const RunPage* const page = pages_.find_page(range, *run, *page_index)) {
         CO_RETURN_IF_ERROR(search.visit_page(*page));
+      } else if (const auto loaded = co_await pages_.load_page(range, *run, *page_index)) {
+        CO_RETURN_IF_ERROR(search.visit_page(loaded->page));
+      } else if (skips_unreadable_pages_) {
+        CO_ASSIGN_OR_RETURN(const PageLocation location, locate_page(range, *run, *page_index));
+        CO_RETURN_IF_ERROR(
+            search.skip_page(root, {.object = location.chunk->id, .kind = EntryKind::kUnknown}));
       } else {
-        CO_ASSIGN_OR_RETURN(const auto loaded, co_await pages_.load_page(range, *run, *page_index));
-        CO_RETURN_IF_ERROR(search.visit_page(loaded.page));
+        co_return std::unexpected(loaded.error());
       }
     }
     fill_gaps(entries, search.take_entries());

@@ -19,7 +19,11 @@ class RunReader {
   Task<Result<std::vector<MapEntry>>> find_entries(const Range& range, Version version,
                                                    uint64_t first_block, uint64_t end_block);
 
+  // Makes find_entries() return kUnknown entries for an unreadable page, instead of failing.
+  void skip_unreadable_pages() { skips_unreadable_pages_ = true; }
+
  private:
+  bool skips_unreadable_pages_ = false;
   RunPageCache pages_;
 };
 

@@ -17,13 +17,20 @@ Task<Status> RunScanner::read_page(std::vector<MapEntry>& entries) {
     if (blocks_.empty()) {
       CO_RETURN_IF_ERROR(co_await read_next_blocks());
     }
-    CO_ASSIGN_OR_RETURN(const RunPage leaf, RunPage::parse(blocks_.back().get_bytes()));
-    CO_RETURN_IF_ERROR(decode_leaf(leaf, entries));
+    if (!blocks_.back().empty()) {
+      CO_ASSIGN_OR_RETURN(const RunPage leaf, RunPage::parse(blocks_.back().get_bytes()));
+      CO_RETURN_IF_ERROR(decode_leaf(leaf, entries));
+    }
+    is_previous_page_lost_ = blocks_.back().empty();
+    has_lost_pages_ |= is_previous_page_lost_;
     blocks_.pop_back();
     ++next_page_index_;
   }
-  const bool was_last_leaf = next_page_index_ == root.leaf_page_count;
-  if (was_last_leaf != is_finished()) {
+  is_finished_ = next_page_index_ == root.leaf_page_count;
+  if (is_finished_ && is_previous_page_lost_) {
+    append_unknown_entries(mapped_blocks_.end_block, entries);
+  }
+  if (!has_lost_pages_ && is_finished_ != (entry_count_ == run_.entry_count)) {
     co_return make_error(ErrorCode::kCorrupt,
                          "run has entry_count={}, but {} of its {} leaves hold {} entries",
                          run_.entry_count, next_page_index_, root.leaf_page_count, entry_count_);
@@ -35,10 +42,37 @@ Task<Status> RunScanner::read_next_blocks() {
   CO_ASSIGN_OR_RETURN(const PageLocation location, locate_page(range_, run_, next_page_index_));
   const uint32_t remaining_count = location.chunk->block_count - location.block_index;
   const BlockSpan span{location.block_index, std::min(kReadPageCount, remaining_count)};
-  CO_ASSIGN_OR_RETURN(blocks_, co_await reader_.read_chunk(range_.shard, *location.chunk,
-                                                           {&span, 1}, ReadPriority::kBackground));
+  CO_ASSIGN_OR_RETURN(blocks_,
+                      co_await reader_.read_chunk(range_.shard, *location.chunk, {&span, 1},
+                                                  ReadPriority::kBackground, SkippedBlocks::kLost));
   std::ranges::reverse(blocks_);
   co_return Status();
+}
+
+// Covers the older versions of the last group, and the blocks from its end to `end_block`.
+void RunScanner::append_unknown_entries(uint64_t end_block, std::vector<MapEntry>& entries) const {
+  CALDERA_ASSERT(!mapped_blocks_.empty());
+  const Version oldest_version = run_.base_version + 1;
+  BlockInterval gap{mapped_blocks_.first_block, end_block};
+  if (last_entry_) {
+    gap.first_block = last_entry_->get_end_block();
+    if (oldest_version < last_entry_->version) {
+      entries.push_back(
+          make_unknown_entry({last_entry_->first_block, gap.first_block}, oldest_version));
+    }
+  }
+  if (!gap.empty()) {
+    entries.push_back(make_unknown_entry(gap, oldest_version));
+  }
+}
+
+// The object identifies the run.
+MapEntry RunScanner::make_unknown_entry(BlockInterval blocks, Version version) const {
+  return {.first_block = blocks.first_block,
+          .version = version,
+          .object = run_.page_chunks.front(),
+          .block_count = static_cast<uint32_t>(blocks.end_block - blocks.first_block),
+          .kind = EntryKind::kUnknown};
 }
 
 Status RunScanner::decode_leaf(const RunPage& leaf, std::vector<MapEntry>& entries) {
@@ -52,6 +86,14 @@ Status RunScanner::decode_leaf(const RunPage& leaf, std::vector<MapEntry>& entri
       return make_error(ErrorCode::kCorrupt,
                         "entry with first_block={} version={} is out of order in run ({}, {}]",
                         entry.first_block, entry.version, run_.base_version, run_.last_version);
+    }
+    if (row == 0 && is_previous_page_lost_) {
+      append_unknown_entries(entry.first_block, entries);
+      // The group may have begun in the lost page, with newer versions.
+      if (entry.version < run_.last_version) {
+        entries.push_back(
+            make_unknown_entry({entry.first_block, entry.get_end_block()}, entry.version + 1));
+      }
     }
     entries.push_back(entry);
     last_entry_ = entry;

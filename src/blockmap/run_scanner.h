@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "blockmap/overlay.h"
 #include "blockmap/run_page.h"
 #include "chunk/block_reader.h"
 
@@ -12,27 +13,34 @@ namespace caldera {
 // `range` and `run` must outlive it.
 class RunScanner {
  public:
-  RunScanner(BlockReader& reader, const Range& range, const Run& run)
-      : reader_(reader), range_(range), run_(run) {}
+  // `mapped_blocks` contains all entries of `range`.
+  RunScanner(BlockReader& reader, const Range& range, const Run& run, BlockInterval mapped_blocks)
+      : reader_(reader), range_(range), run_(run), mapped_blocks_(mapped_blocks) {}
 
-  bool is_finished() const { return entry_count_ == run_.entry_count; }
+  bool is_finished() const { return is_finished_; }
 
   // Appends the entries of the next page to `entries`. Requires !is_finished(). Fails as
   // BlockReader does, or with kCorrupt if the order, a version or the number of entries contradicts
-  // the run.
+  // the run. Lost pages yield kUnknown entries, for all that they may have mapped.
   Task<Status> read_page(std::vector<MapEntry>& entries);
 
  private:
   Task<Status> read_next_blocks();
   Status decode_leaf(const RunPage& leaf, std::vector<MapEntry>& entries);
+  void append_unknown_entries(uint64_t end_block, std::vector<MapEntry>& entries) const;
+  MapEntry make_unknown_entry(BlockInterval blocks, Version version) const;
 
   BlockReader& reader_;
   const Range& range_;
   const Run& run_;
+  BlockInterval mapped_blocks_;
   std::vector<Buffer> blocks_;  // Read and not yet decoded, last page first.
   uint32_t next_page_index_ = 0;
   uint64_t entry_count_ = 0;
   std::optional<MapEntry> last_entry_;
+  bool is_finished_ = false;
+  bool has_lost_pages_ = false;
+  bool is_previous_page_lost_ = false;
 };
 
 }  // namespace caldera

@@ -1,11 +1,13 @@
 #include "blockmap/run_search.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace caldera {
 
 Status RunSearch::visit_root(const RunRoot& root) {
   leaf_page_count_ = root.leaf_page_count;
+  page_end_block_ = end_block_;
   next_level_ = root.page.get_level();
   return visit_page(root.page);
 }
@@ -18,9 +20,24 @@ Status RunSearch::visit_page(const RunPage& page) {
   if (next_level_ == 0) {
     return scan_leaf(page);
   }
-  next_page_index_ = page.get_child_page_index(page.find_floor_row(position_));
+  const uint32_t row = page.find_floor_row(position_);
+  if (row + 1 < page.get_row_count()) {
+    page_end_block_ = std::min(page_end_block_, page.get_first_block(row + 1));
+  }
+  next_page_index_ = page.get_child_page_index(row);
   --next_level_;
   return {};
+}
+
+Status RunSearch::skip_page(const RunRoot& root, MapEntry unknown_entry) {
+  // After several leaves, only a new descent finds the end of the next one.
+  if (position_ < page_end_block_) {
+    unknown_entry.first_block = std::exchange(position_, page_end_block_);
+    unknown_entry.block_count = position_ - unknown_entry.first_block;
+    entries_.push_back(unknown_entry);
+  }
+  next_page_index_.reset();
+  return position_ < end_block_ ? visit_root(root) : Status();
 }
 
 Status RunSearch::scan_leaf(const RunPage& leaf) {
@@ -48,6 +65,7 @@ Status RunSearch::scan_leaf(const RunPage& leaf) {
   }
   if (page_index && *page_index + 1 < leaf_page_count_) {
     next_page_index_ = *page_index + 1;
+    position_ = std::max(position_, leaf.get_first_block(leaf.get_row_count() - 1));
   }
   return {};
 }

@@ -20,6 +20,9 @@ class RunSearch {
   std::optional<uint64_t> get_next_page_index() const { return next_page_index_; }
   Status visit_page(const RunPage& page);
 
+  // Instead of visiting the page, returns a copy of `unknown_entry` for the blocks that it may map.
+  Status skip_page(const RunRoot& root, MapEntry unknown_entry);
+
   // Returns ascending, disjoint entries that are clipped to the interval.
   std::vector<MapEntry> take_entries() { return std::move(entries_); }
 
@@ -29,6 +32,7 @@ class RunSearch {
   Version version_;
   uint64_t position_;  // The blocks below it are resolved.
   uint64_t end_block_;
+  uint64_t page_end_block_ = 0;  // A lookup from this block on does not descend to the next page.
   uint32_t leaf_page_count_ = 0;
   uint8_t next_level_ = 0;
   std::optional<uint64_t> next_page_index_;

@@ -136,6 +136,10 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
                                    StripeData& data) {
   const NodeId node = request.get_node(index);
   const FragmentMask fragment = to_fragment_mask(index);
+  if (!excluded_nodes_.empty() && excluded_nodes_.contains(node)) {
+    data.unreachable |= fragment;
+    co_return;
+  }
   const Instant start_time = get_time();
   auto response = co_await cluster_.call_node(node, methods::kRead,
                                               make_read_message(request, index, is_salvage), {},

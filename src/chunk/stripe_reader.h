@@ -20,6 +20,9 @@ class StripeReader {
   // Waits for the outcome of all 11 fragments, with what is left of the damaged ones.
   Task<StripeData> read_all(const StripeRequest& request);
 
+  // Makes the fragments on `nodes` unreachable at once, instead of after a timeout.
+  void exclude_nodes(HashSet<NodeId> nodes) { excluded_nodes_ = std::move(nodes); }
+
  private:
   struct HedgePolicy {
     LatencyEstimator latency;
@@ -40,7 +43,8 @@ class StripeReader {
   NodeSelector& nodes_;
   HedgePolicy foreground_{LatencyEstimator(10ms), HedgeBudget(0.02, 256)};
   HedgePolicy background_{LatencyEstimator(200ms), HedgeBudget(0.02, 64)};
-  HedgePolicy repair_ = background_;        // Its reads have their own queue in each node.
+  HedgePolicy repair_ = background_;  // Its reads have their own queue in each node.
+  HashSet<NodeId> excluded_nodes_;
   HashSet<FragmentId> reported_fragments_;  // Those whose report is in flight.
   TaskScope reports_;
 };

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "management/inventory_check.h"
+#include "management/loss_check.h"
+#include "management/names.h"
 #include "management/parity_check.h"
 #include "management/requests.h"
 #include "runtime/semaphore.h"
@@ -32,15 +34,16 @@ Task<Status> add_referenced_nodes(Context context, ShardId shard, ShardsByNode& 
   co_return Status();
 }
 
-Task<Status> check_inventories(Context context, CheckOptions options, CheckReport& report) {
+Task<Status> check_inventories(Context context, CheckOptions options, CheckReport& report,
+                               InventoryDefects& defects) {
   ShardsByNode shards;
   CO_RETURN_IF_ERROR(co_await run_for_each_shard(
       context, [&](ShardId shard) { return add_referenced_nodes(context, shard, shards); }));
   Semaphore semaphore(kConcurrentNodeCount);
   std::vector<Task<Status>> tasks;
   for (const auto& [id, node] : context.cluster.get_storage_nodes()) {
-    tasks.push_back(
-        run_with_permit(semaphore, check_node_inventory(context, id, shards[id], options, report)));
+    tasks.push_back(run_with_permit(
+        semaphore, check_node_inventory(context, id, shards[id], options, report, defects)));
   }
   co_return co_await run_all(std::move(tasks));
 }
@@ -48,17 +51,32 @@ Task<Status> check_inventories(Context context, CheckOptions options, CheckRepor
 Task<Result<CheckReport>> run_checks(Context context, CheckOptions options) {
   context.cluster.track_storage_nodes();
   CheckReport report;
-  CO_RETURN_IF_ERROR(co_await check_inventories(context, options, report));
+  InventoryDefects defects;
+  CO_RETURN_IF_ERROR(co_await check_inventories(context, options, report, defects));
   if (options.is_deep) {
     for (const ShardId shard : context.cluster.get_shards()) {
       CO_RETURN_IF_ERROR(co_await check_shard_parity(context, shard, report));
     }
   }
+  CO_RETURN_IF_ERROR(co_await find_unreadable_disks(context, defects, report));
+  std::ranges::sort(report.unreadable_disks, {}, &UnreadableDisk::get_name);
   std::ranges::sort(report.problems);
   co_return report;
 }
 
 }  // namespace
+
+std::string UnreadableDisk::get_name() const {
+  return snapshot ? format_snapshot_name({volume, *snapshot}) : volume;
+}
+
+uint64_t UnreadableDisk::get_unreadable_bytes() const {
+  uint64_t total = 0;
+  for (const DiskRange& range : ranges) {
+    total += range.length;
+  }
+  return total;
+}
 
 Task<Result<CheckReport>> check_cluster(Context context, CheckOptions options) {
   auto report = co_await run_until_deadline(run_checks(context, options), context.deadline);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,13 +14,29 @@ struct CheckOptions {
   Duration orphan_delay = 1s;
 };
 
+struct DiskRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+// A volume or a snapshot with blocks that are lost, or that need an unreachable node.
+struct UnreadableDisk {
+  std::string volume;
+  std::optional<std::string> snapshot;
+  std::vector<DiskRange> ranges;  // Ascending.
+
+  std::string get_name() const;  // VOLUME or VOLUME@SNAPSHOT.
+  uint64_t get_unreadable_bytes() const;
+};
+
 struct CheckReport {
   uint64_t referenced_fragment_count = 0;
   // Referenced, and absent, too short, or on a node that is unreachable or retired.
   uint64_t missing_fragment_count = 0;
-  uint64_t corrupt_fragment_count = 0;
-  uint64_t orphan_fragment_count = 0;  // Stored, and garbage.
-  std::vector<std::string> problems;   // Sentences about missing and corrupt fragments.
+  uint64_t corrupt_fragment_count = 0;  // Without `is_deep`: those that their nodes know of.
+  uint64_t orphan_fragment_count = 0;   // Stored, and garbage.
+  std::vector<std::string> problems;    // Sentences about missing and corrupt fragments.
+  std::vector<UnreadableDisk> unreadable_disks;  // Sorted by name.
 };
 
 // Compares the references of all shards with the inventories of all storage nodes. Concurrent

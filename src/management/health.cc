@@ -137,16 +137,35 @@ void assess_storage(ClusterStatus& status) {
 
 void assess_redundancy(const ClusterReports& reports, ClusterStatus& status) {
   uint32_t max_lost_count = 0;
+  uint64_t lost_object_count = 0;
   for (const proto::ShardStatistics& shard : reports.shards) {
     status.degraded_chunk_count += shard.degraded_chunk_count() + shard.degraded_segment_count();
     status.stored_bytes += shard.stored_bytes();
     status.dead_bytes += shard.dead_bytes();
     status.tail_entry_count += shard.tail_entry_count();
     status.segment_count += shard.segment_count();
+    lost_object_count += shard.lost_object_count();
     max_lost_count = std::max(max_lost_count, shard.max_lost_fragment_count());
   }
   status.tolerated_data_failure_count = subtract_saturating(kParityFragmentCount, max_lost_count);
-  if (max_lost_count > kParityFragmentCount) {
+  const bool is_storage_node_down = std::ranges::any_of(status.nodes, [](const NodeInfo& node) {
+    return node.role == NodeRole::kStorage && node.state != NodeState::kRetired && !node.is_up;
+  });
+  if (lost_object_count != 0) {
+    status.tolerated_data_failure_count = 0;
+    add_problem(
+        status, Health::kUnavailable,
+        fmt::format("Data is lost: {} chunks have blocks with fewer than {} intact cells. Run "
+                    "'caldera check' to list the affected volumes, snapshots and byte ranges.",
+                    lost_object_count, kDataFragmentCount));
+  } else if (max_lost_count > kParityFragmentCount && !is_storage_node_down) {
+    add_problem(
+        status, Health::kUnavailable,
+        fmt::format("Data may be lost: a chunk has {} damaged or missing fragments, and no worker "
+                    "has repaired it yet. Run 'caldera check' to list any unreadable byte ranges.",
+                    max_lost_count));
+  }
+  if (max_lost_count > kParityFragmentCount && is_storage_node_down) {
     add_problem(
         status, Health::kUnavailable,
         fmt::format("Some data cannot be read: only {} of its fragments are usable, and a "

@@ -40,12 +40,13 @@ size_t count_listed(const Fragments& fragments, const FragmentLengths& list) {
 class InventoryCheck {
  public:
   InventoryCheck(Context context, const proto::StorageNodeInfo& node, std::vector<ShardId> shards,
-                 CheckOptions options, CheckReport& report)
+                 CheckOptions options, CheckReport& report, InventoryDefects& defects)
       : context_(context),
         node_(node),
         shards_(std::move(shards)),
         options_(options),
-        report_(report) {}
+        report_(report),
+        defects_(defects) {}
 
   Task<Status> run() {
     CO_ASSIGN_OR_RETURN(const FragmentLengths references, co_await list_references());
@@ -61,6 +62,9 @@ class InventoryCheck {
     Fragments damaged;
     if (options_.is_deep) {
       co_await verify_fragments(present, damaged, absent);
+    } else {
+      std::ranges::copy_if(present, std::back_inserter(damaged),
+                           [&](const FragmentId& id) { return known_damage_.contains(id); });
     }
     CO_RETURN_IF_ERROR(co_await report_confirmed_losses(absent, damaged));
     co_return co_await report_orphans(inventory, references);
@@ -124,6 +128,9 @@ class InventoryCheck {
       if (!page || page->fragments().empty() || !append_records(inventory, page->fragments())) {
         co_return inventory;
       }
+      if (const auto damaged = parse_records<FragmentId>(page->damaged_fragments())) {
+        known_damage_.insert(damaged->begin(), damaged->end());
+      }
       request.set_start_after(encode_records(std::span(&inventory.back().fragment, 1)));
     }
   }
@@ -141,6 +148,13 @@ class InventoryCheck {
 
   // Damage needs no confirmation, and a repair may already have replaced the fragment.
   Task<Status> report_confirmed_losses(const Fragments& absent, const Fragments& damaged) {
+    defects_.node_count += absent.empty() && damaged.empty() ? 0 : 1;
+    defects_.fragments.insert(damaged.begin(), damaged.end());
+    if (node_error_) {
+      defects_.unreachable_nodes.emplace(node_.id());
+    } else {
+      defects_.fragments.insert(absent.begin(), absent.end());
+    }
     if (!damaged.empty()) {
       report_.corrupt_fragment_count += damaged.size();
       report_.problems.push_back(
@@ -170,13 +184,9 @@ class InventoryCheck {
     }
     Fragments garbage;
     for (const ShardId shard : context_.cluster.get_shards()) {
-      for (const auto batch : split_into_batches<FragmentId>(unreferenced[shard])) {
-        proto::FindGarbageRequest request;
-        request.set_fragments(encode_records(batch));
-        CO_ASSIGN_OR_RETURN(const auto response,
-                            co_await call_shard(context_, shard, methods::kFindGarbage, request));
-        CO_RETURN_IF_ERROR(append_records(garbage, response.garbage_fragments()));
-      }
+      CO_ASSIGN_OR_RETURN(const Fragments found,
+                          co_await find_garbage_fragments(context_, shard, unreferenced[shard]));
+      garbage.insert(garbage.end(), found.begin(), found.end());
     }
     co_return garbage;
   }
@@ -196,6 +206,8 @@ class InventoryCheck {
   std::vector<ShardId> shards_;
   CheckOptions options_;
   CheckReport& report_;
+  InventoryDefects& defects_;
+  HashSet<FragmentId> known_damage_;  // As listed by the node.
   // Why the node's fragments cannot be used.
   std::optional<std::string> node_error_ =
       node_.state() == proto::NODE_STATE_RETIRED ? std::optional("is retired") : std::nullopt;
@@ -203,10 +215,24 @@ class InventoryCheck {
 
 }  // namespace
 
+Task<Result<Fragments>> find_garbage_fragments(Context context, ShardId shard,
+                                               std::span<const FragmentId> fragments) {
+  Fragments garbage;
+  for (const auto batch : split_into_batches(fragments)) {
+    proto::FindGarbageRequest request;
+    request.set_fragments(encode_records(batch));
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await call_shard(context, shard, methods::kFindGarbage, request));
+    CO_RETURN_IF_ERROR(append_records(garbage, response.garbage_fragments()));
+  }
+  co_return garbage;
+}
+
 Task<Status> check_node_inventory(Context context, NodeId node, std::vector<ShardId> shards,
-                                  CheckOptions options, CheckReport& report) {
+                                  CheckOptions options, CheckReport& report,
+                                  InventoryDefects& defects) {
   InventoryCheck check(context, context.cluster.find_storage_node(node)->info, std::move(shards),
-                       options, report);
+                       options, report, defects);
   co_return co_await check.run();
 }
 

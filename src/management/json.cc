@@ -8,6 +8,26 @@ Json make_attachment_json(const Attachment& attachment) {
   return {{"name", attachment.name}, {"gateway", attachment.gateway}, {"uri", attachment.uri}};
 }
 
+Json make_check_json(const CheckReport& report) {
+  Json disks = Json::array();
+  for (const UnreadableDisk& disk : report.unreadable_disks) {
+    Json ranges = Json::array();
+    for (const auto& [offset, length] : disk.ranges) {
+      ranges.push_back({{"offset", offset}, {"length", length}});
+    }
+    disks.push_back({{"volume", disk.volume},
+                     {"snapshot", to_json_or_null(disk.snapshot)},
+                     {"unreadable_bytes", disk.get_unreadable_bytes()},
+                     {"ranges", std::move(ranges)}});
+  }
+  return {{"referenced_fragment_count", report.referenced_fragment_count},
+          {"missing_fragment_count", report.missing_fragment_count},
+          {"corrupt_fragment_count", report.corrupt_fragment_count},
+          {"orphan_fragment_count", report.orphan_fragment_count},
+          {"problems", report.problems},
+          {"unreadable_disks", std::move(disks)}};
+}
+
 Json make_drain_json(const DrainProgress& drain) {
   return {{"name", drain.name},
           {"state", format_node_state(drain.state)},

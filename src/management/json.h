@@ -6,6 +6,7 @@
 #include <string>
 
 #include "management/attachments.h"
+#include "management/check.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
 #include "management/metadata_groups.h"
@@ -20,6 +21,7 @@ namespace caldera::management {
 using Json = nlohmann::ordered_json;
 
 Json make_attachment_json(const Attachment& attachment);
+Json make_check_json(const CheckReport& report);
 Json make_drain_json(const DrainProgress& drain);
 Json make_group_json(const GroupInfo& group);
 Json make_metadata_node_json(const MetadataNodeInfo& node);

@@ -94,6 +94,7 @@ proto::Chunk to_proto(const Chunk& chunk) {
   message.set_live_block_count(chunk.live_block_count);
   message.set_relocation_count(chunk.relocation_count);
   message.set_missing_fragments(chunk.missing_fragments);
+  message.set_has_lost_rows(chunk.has_lost_rows);
   message.set_layout(static_cast<proto::ObjectLayout>(chunk.layout));
   return message;
 }
@@ -146,7 +147,8 @@ Result<Chunk> from_proto(const proto::Chunk& message) {
               .live_block_count = message.live_block_count(),
               .relocation_count = static_cast<uint8_t>(message.relocation_count()),
               .missing_fragments = static_cast<FragmentMask>(message.missing_fragments()),
-              .layout = layout};
+              .layout = layout,
+              .has_lost_rows = message.has_lost_rows()};
   for (const proto::Chunk::Replacement& replacement : message.replacements()) {
     if (replacement.index() >= kFragmentCount) {
       return make_error(ErrorCode::kCorrupt, "fragment index={} is not below {}",

@@ -23,8 +23,9 @@ using FragmentMask = uint16_t;
 
 enum class EntryKind : uint8_t {
   kZero = 0,     // The blocks read as zeros, and hide the parent map.
-  kJournal = 1,  // One block in a segment. Occurs only in a tail.
+  kJournal = 1,  // One block in a segment. In a run, the segment is a proto::PinnedSegment.
   kChunk = 2,    // Consecutive blocks of a chunk.
+  kUnknown = 3,  // Stands for the entries of an unreadable page of a chunk. It is never stored.
 };
 
 // Maps a range of a volume's blocks to a location, from `version` on.
@@ -83,6 +84,7 @@ struct Chunk {
   uint8_t relocation_count = 0;   // The lifetime class that a compaction assigned, or 0.
   FragmentMask missing_fragments = 0;
   ObjectLayout layout = ObjectLayout::kVersion1;
+  bool has_lost_rows = false;  // The last repair found a row that it could not reconstruct.
 
   FragmentId get_fragment_id(ShardId shard, uint32_t index) const;
   void replace_fragment(uint32_t index, NodeId node, ObjectId object);

@@ -1,6 +1,7 @@
 #include "protocol/victim_selection.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <utility>
 
 namespace caldera {
@@ -40,7 +41,14 @@ VictimSelection select_victims(std::span<const Chunk> chunks, const proto::Compa
   std::vector<const Chunk*> small_chunks;
   for (const Chunk& chunk : chunks) {
     if (chunk.version.value <= job.base_version() || chunk.version.value > job.last_version() ||
-        chunk.live_block_count == 0) {
+        chunk.live_block_count == 0 || chunk.has_lost_rows != (policy.salvage_round() != 0)) {
+      continue;
+    }
+    if (chunk.has_lost_rows) {
+      // In a fixed order, chunks without a readable block could use up the limit of every job.
+      size_t hash = hash_value(chunk.id);
+      boost::hash_combine(hash, policy.salvage_round());
+      candidates.push_back({&chunk, static_cast<double>(hash)});
       continue;
     }
     const uint32_t dead_count =

@@ -144,8 +144,13 @@ Task<Result<proto::ListFragmentsResponse>> StorageServer::handle_list(
     CO_ASSIGN_OR_RETURN(start_after, parse_fragment_id(request.start_after()));
   }
   proto::ListFragmentsResponse response;
-  response.set_fragments(
-      encode_records(store_.get_index().list_fragments(start_after, kListPageSize)));
+  const auto page = store_.get_index().list_fragments(start_after, kListPageSize);
+  response.set_fragments(encode_records(page));
+  for (const auto& [id, length] : page) {
+    if (store_.is_damaged(id)) {
+      append_record(*response.mutable_damaged_fragments(), id);
+    }
+  }
   *response.mutable_space() = store_.get_space();
   co_return response;
 }

@@ -18,6 +18,11 @@ std::span<const Run> find_input_runs(const Range& range, const proto::Compaction
                                           &Run::last_version)};
 }
 
+BlockInterval get_mapped_blocks(const proto::CompactionJob& job, const proto::MapHeader& header) {
+  const uint64_t first_block = job.range_index() * header.range_block_count();
+  return {first_block, std::min(first_block + header.range_block_count(), job.map_block_count())};
+}
+
 // Makes up to three passes over the merged entries: it counts, relocates, and writes the new run.
 class Compaction {
  public:
@@ -28,14 +33,18 @@ class Compaction {
         session_(session),
         job_(job),
         header_(header),
+        range_(range),
         runs_(runs),
         options_(options),
         retention_(compute_retention(header, range, runs)),
-        merger_(io.reader, range, runs, retention_, options),
+        merger_(io.reader, range, runs, get_mapped_blocks(job, header), retention_, options),
         counts_(range, runs, header.is_writable()) {}
 
+  // After run(): an input with a lost page that a retained version needs, or nullptr.
+  const Run* get_incomplete_run() const { return incomplete_run_; }
+
   Task<Status> run(const EditPublisher& publish) {
-    CO_RETURN_IF_ERROR(co_await count_live_blocks());
+    CO_RETURN_IF_ERROR(co_await visit_windows(std::bind_front(&Compaction::count_window, this)));
     const Status relocation_status = co_await relocate_victims();
     if (!relocation_status) {
       relocator_.reset();
@@ -59,12 +68,16 @@ class Compaction {
       if (window.empty()) {
         co_return Status();
       }
+      if (const auto entry = std::ranges::find(window, EntryKind::kUnknown, &MapEntry::kind);
+          entry != window.end()) {
+        incomplete_run_ = &*std::ranges::find_if(runs_, [&](const Run& run) {
+          return std::ranges::count(run.page_chunks, entry->object) != 0;
+        });
+        co_return make_error(ErrorCode::kDataLost, "a page that maps block {} of map {} is lost",
+                             entry->first_block, job_.map());
+      }
       CO_RETURN_IF_ERROR(co_await visit(window));
     }
-  }
-
-  Task<Status> count_live_blocks() {
-    return visit_windows(std::bind_front(&Compaction::count_window, this));
   }
 
   Task<Status> count_window(std::span<const MapEntry> window) {
@@ -73,17 +86,19 @@ class Compaction {
 
   Task<Status> relocate_victims() {
     const VictimSelection selection = select_victims(counts_.get_chunks(), job_);
-    if (selection.victims.empty()) {
+    const bool is_salvage = job_.relocation().salvage_round() != 0;
+    if (selection.victims.empty() && !is_salvage) {
       co_return Status();
     }
     // An output that counts as small would be coalesced again, without end.
     const uint32_t small_block_count = job_.relocation().small_chunk_block_count();
     const uint32_t max_block_count =
         std::max(options_.output_chunk_block_count, 2 * small_block_count);
-    relocator_.emplace(io_, session_, counts_, selection.victims,
+    relocator_.emplace(io_, session_, range_, counts_, selection.victims,
                        RelocatorOptions{.is_writable = header_.is_writable(),
                                         .max_chunk_block_count = max_block_count,
-                                        .min_chunk_block_count = small_block_count});
+                                        .min_chunk_block_count = small_block_count,
+                                        .is_salvage = is_salvage});
     CO_RETURN_IF_ERROR(
         co_await visit_windows(std::bind_front(&Relocator::copy_blocks, &*relocator_)));
     co_return co_await relocator_->finish_copying();
@@ -102,11 +117,20 @@ class Compaction {
 
   Task<Status> write_window(RunWriter& writer, std::span<const MapEntry> window) {
     if (!relocator_) {
-      co_return co_await writer.add_entries(window);
+      co_return co_await write_entries(writer, window);
     }
     // Flattening restores run order after splits, and joins blocks that have become neighbours.
-    co_return co_await writer.add_entries(
-        flatten_entries(relocator_->redirect_entries(window), retention_.versions));
+    co_return co_await write_entries(
+        writer, flatten_entries(relocator_->redirect_entries(window), retention_.versions));
+  }
+
+  Task<Status> write_entries(RunWriter& writer, std::span<const MapEntry> entries) {
+    for (const MapEntry& entry : entries) {
+      if (entry.kind == EntryKind::kJournal) {
+        output_segments_.insert(entry.object);
+      }
+    }
+    return writer.add_entries(entries);
   }
 
   proto::CompactRequest build_edit() const {
@@ -121,6 +145,11 @@ class Compaction {
     *assumptions.mutable_snapshot_versions() = header_.snapshot_versions();
     assumptions.set_was_writable(header_.is_writable());
     add_input_chunks(edit);
+    for (const PinnedSegment& pin : range_.pinned_segments) {
+      if (!output_segments_.contains(pin.segment.id)) {
+        *edit.add_unpinned_segments() = to_proto(pin.segment.id);
+      }
+    }
     if (output_) {
       add_output(edit);
     }
@@ -129,12 +158,14 @@ class Compaction {
 
   void add_input_chunks(proto::CompactRequest& edit) const {
     for (const Chunk& chunk : counts_.get_chunks()) {
-      if (chunk.live_block_count == 0 || (relocator_ && relocator_->is_victim(chunk.id))) {
+      const uint32_t live_block_count =
+          relocator_ ? relocator_->get_remaining_block_count(chunk) : chunk.live_block_count;
+      if (live_block_count == 0) {
         *edit.add_removed_chunks() = to_proto(chunk.id);
       } else {
         proto::CompactRequest::LiveCount& count = *edit.add_live_counts();
         *count.mutable_chunk() = to_proto(chunk.id);
-        count.set_live_block_count(chunk.live_block_count);
+        count.set_live_block_count(live_block_count);
       }
     }
   }
@@ -156,6 +187,7 @@ class Compaction {
   Session& session_;
   const proto::CompactionJob& job_;
   const proto::MapHeader& header_;
+  const Range& range_;
   std::span<const Run> runs_;
   const CompactionOptions& options_;
   Retention retention_;
@@ -163,6 +195,8 @@ class Compaction {
   LiveCounts counts_;
   std::optional<Relocator> relocator_;
   std::optional<WrittenRun> output_;
+  HashSet<ObjectId> output_segments_;
+  const Run* incomplete_run_ = nullptr;
 };
 
 Task<Status> publish_edit(Session& session, proto::CompactRequest edit) {
@@ -182,7 +216,15 @@ Task<Status> compact_range(ObjectIo& io, Session& session, const proto::Compacti
                          job.range_index(), job.map(), job.base_version(), job.last_version());
   }
   Compaction compaction(io, session, job, loaded.header(), range, runs, options);
-  co_return co_await compaction.run(publish);
+  const Status status = co_await compaction.run(publish);
+  // That run must stay, with all of its chunks. The newer ones must not accumulate behind it.
+  const Run* const incomplete_run = compaction.get_incomplete_run();
+  if (incomplete_run != nullptr && &runs.back() - incomplete_run > 1) {
+    proto::CompactionJob newer_job = job;
+    newer_job.set_base_version(incomplete_run->last_version.value);
+    CO_RETURN_IF_ERROR(co_await compact_range(io, session, newer_job, loaded, options, publish));
+  }
+  co_return status;
 }
 
 Task<Status> run_compaction_job(ObjectIo& io, Session& session, const proto::CompactionJob& job,
@@ -193,8 +235,18 @@ Task<Status> run_compaction_job(ObjectIo& io, Session& session, const proto::Com
   CO_ASSIGN_OR_RETURN(
       const proto::LoadRangeResponse loaded,
       co_await io.cluster.call_shard(session.get_shard(), methods::kLoadRange, request));
-  co_return co_await compact_range(io, session, job, loaded, options,
-                                   std::bind_front(publish_edit, std::ref(session)));
+  const Status status = co_await compact_range(io, session, job, loaded, options,
+                                               std::bind_front(publish_edit, std::ref(session)));
+  // The pages of a map that was deleted during the job also look lost.
+  if (has_error(status, ErrorCode::kDataLost)) {
+    CO_ASSIGN_OR_RETURN(const auto current, co_await io.cluster.call_shard(
+                                                session.get_shard(), methods::kLoadRange, request));
+    if (current.range().runs().empty()) {
+      co_return make_error(ErrorCode::kConflict, "range {} of map {} has been deleted",
+                           job.range_index(), job.map());
+    }
+  }
+  co_return status;
 }
 
 }  // namespace caldera

@@ -23,6 +23,7 @@ LiveCounts::LiveCounts(const Range& range, std::span<const Run> runs, bool is_wr
 Status LiveCounts::add_entries(std::span<const MapEntry> entries) {
   for (size_t index = 0; index < entries.size(); ++index) {
     const MapEntry& entry = entries[index];
+    journal_block_count_ += entry.kind == EntryKind::kJournal ? 1 : 0;
     const auto position =
         entry.kind == EntryKind::kChunk ? indexes_.find(entry.object) : indexes_.end();
     // An entry that a newer run hides may name a chunk that an edit with `keeps_runs` removed.

@@ -25,6 +25,8 @@ class LiveCounts {
   // The chunks in identifier order, with the counts so far as their `live_block_count`.
   std::span<const Chunk> get_chunks() const { return chunks_; }
 
+  uint64_t get_journal_block_count() const { return journal_block_count_; }
+
   uint32_t get_snapshot_only_count(ObjectId chunk) const {
     return snapshot_only_counts_[indexes_.at(chunk)];
   }
@@ -34,6 +36,7 @@ class LiveCounts {
   std::vector<Chunk> chunks_;
   std::vector<uint32_t> snapshot_only_counts_;  // Parallel to `chunks_`.
   HashMap<ObjectId, size_t> indexes_;
+  uint64_t journal_block_count_ = 0;
 };
 
 }  // namespace caldera

@@ -14,19 +14,22 @@ struct RelocatorOptions {
   uint32_t max_chunk_block_count = 0;
   // A lifetime class with fewer blocks gets no chunk of its own.
   uint32_t min_chunk_block_count = 0;
+  // Also copies the blocks of pinned segments, and skips those that need an unreachable node.
+  bool is_salvage = false;
 };
 
 // Copies the live blocks of victim chunks to new chunks, in address order. Blocks with different
-// expected lifetimes go to different chunks.
+// expected lifetimes go to different chunks. A lost block is skipped, and keeps its location.
 //
 // The caller passes all windows that `counts` has counted to copy_blocks(), calls finish_copying(),
 // and then passes the same windows to redirect_entries(). The arguments must outlive this object.
 class Relocator {
  public:
-  Relocator(ObjectIo& io, Session& session, const LiveCounts& counts,
+  Relocator(ObjectIo& io, Session& session, const Range& range, const LiveCounts& counts,
             std::span<const Chunk* const> victims, RelocatorOptions options);
 
-  bool is_victim(ObjectId chunk) const { return victims_.contains(chunk); }
+  // The live blocks of `chunk` that have not been copied. Requires finish_copying().
+  uint32_t get_remaining_block_count(const Chunk& chunk) const;
 
   // Both fail as BlockReader and ChunkWriter do.
   Task<Status> copy_blocks(std::span<const MapEntry> entries);
@@ -57,10 +60,9 @@ class Relocator {
     std::vector<WrittenChunk> chunks;
   };
 
-  // Consecutive live blocks of a victim.
+  // Consecutive live blocks of a victim, or a block of a pinned segment.
   struct Extent {
-    const Chunk* chunk = nullptr;
-    BlockSpan span;
+    MapEntry entry;
     Output* output = nullptr;
     std::vector<Buffer> blocks;
   };
@@ -69,12 +71,17 @@ class Relocator {
   std::optional<Extent> find_extent(std::span<const MapEntry> entries, size_t index);
   Task<Status> copy_pending_extents();
   Task<Status> read_extents(std::vector<Extent*> extents);
+  Task<Result<std::vector<Buffer>>> read_blocks(std::span<Extent* const> extents);
   Task<Status> append_extent(const Extent& extent);
+  Task<Status> write_chunk(Output& output, size_t size);
+  bool is_skipped(const MapEntry& entry, uint64_t block) const;
 
   ObjectIo& io_;
   Session& session_;
+  const Range& range_;
   RelocatorOptions options_;
   HashMap<ObjectId, const Chunk*> victims_;
+  HashMap<ObjectId, HashSet<uint32_t>> skipped_offsets_;
   std::array<Output, kLifetimeCount> outputs_;
   std::array<Output*, kLifetimeCount> lifetime_outputs_ = {};  // Small classes share an output.
   std::vector<Extent> pending_extents_;

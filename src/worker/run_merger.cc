@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/checksum.h"
 #include "blockmap/entry_flattener.h"
 
 namespace caldera {
@@ -59,8 +60,14 @@ Retention compute_retention(const proto::MapHeader& header, const Range& range,
 }
 
 RunMerger::RunMerger(BlockReader& reader, const Range& range, std::span<const Run> runs,
-                     const Retention& retention, const CompactionOptions& options)
-    : reader_(reader), range_(range), runs_(runs), retention_(retention), options_(options) {
+                     BlockInterval mapped_blocks, const Retention& retention,
+                     const CompactionOptions& options)
+    : reader_(reader),
+      range_(range),
+      runs_(runs),
+      mapped_blocks_(mapped_blocks),
+      retention_(retention),
+      options_(options) {
   uint64_t entry_count = 0;
   for (const Run& run : runs) {
     entry_count += run.entry_count;
@@ -76,8 +83,9 @@ void RunMerger::start_pass() {
   }
   windows_.clear();
   inputs_.clear();
+  verified_window_count_ = 0;
   for (const Run& run : runs_) {
-    inputs_.push_back({RunScanner(reader_, range_, run)});
+    inputs_.push_back({RunScanner(reader_, range_, run, mapped_blocks_)});
   }
 }
 
@@ -93,6 +101,7 @@ Task<Result<std::span<const MapEntry>>> RunMerger::read_window() {
       co_return std::span<const MapEntry>();
     }
     if (auto window = apply_retention(take_window()); !window.empty()) {
+      CO_RETURN_IF_ERROR(verify_window(window));
       windows_.push_back(std::move(window));
     } else {
       co_await yield_to_loop();
@@ -110,6 +119,18 @@ Task<Status> RunMerger::fill_inputs() {
     }
   }
   co_return Status();
+}
+
+Status RunMerger::verify_window(std::span<const MapEntry> window) {
+  const uint32_t checksum = keeps_windows_ ? 0 : compute_checksum(std::as_bytes(window));
+  if (verified_window_count_ == window_checksums_.size()) {
+    window_checksums_.push_back(checksum);
+  }
+  if (window_checksums_[verified_window_count_++] != checksum) {
+    return make_error(ErrorCode::kUnavailable, "the window at block {} differs between two passes",
+                      window.front().first_block);
+  }
+  return {};
 }
 
 bool RunMerger::has_input() const {

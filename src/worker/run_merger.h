@@ -25,13 +25,15 @@ Retention compute_retention(const proto::MapHeader& header, const Range& range,
 class RunMerger {
  public:
   RunMerger(BlockReader& reader, const Range& range, std::span<const Run> runs,
-            const Retention& retention, const CompactionOptions& options);
+            BlockInterval mapped_blocks, const Retention& retention,
+            const CompactionOptions& options);
 
   // Starts a pass. Call it before the first one too.
   void start_pass();
 
   // Returns all entries of the next interval of blocks, or none at the end of the pass. They are
-  // valid until the next call. Yields to the event loop. Fails as RunScanner does.
+  // valid until the next call. Yields to the event loop. Fails as RunScanner does, or with
+  // kUnavailable if a page has become lost or readable since the first pass.
   Task<Result<std::span<const MapEntry>>> read_window();
 
  private:
@@ -44,16 +46,20 @@ class RunMerger {
   bool has_input() const;
   std::vector<MapEntry> take_window();
   std::vector<MapEntry> apply_retention(std::vector<MapEntry> entries) const;
+  Status verify_window(std::span<const MapEntry> window);
 
   BlockReader& reader_;
   const Range& range_;
   std::span<const Run> runs_;
+  BlockInterval mapped_blocks_;
   const Retention& retention_;
   const CompactionOptions& options_;
   bool keeps_windows_ = false;
   std::vector<Input> inputs_;
   std::vector<std::vector<MapEntry>> windows_;  // Only the newest, unless `keeps_windows_`.
   size_t next_window_index_ = 0;
+  std::vector<uint32_t> window_checksums_;  // From the first pass.
+  size_t verified_window_count_ = 0;
 };
 
 }  // namespace caldera

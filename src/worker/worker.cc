@@ -116,9 +116,10 @@ class Worker final : public JobExecutor {
     CO_ASSIGN_OR_RETURN(RebuiltChunk repaired,
                         co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
                                                    NodeId(job.destination())));
-    const bool has_lost_rows = has_error(repaired.status, ErrorCode::kDataLost);
+    repaired.chunk.has_lost_rows = has_error(repaired.status, ErrorCode::kDataLost);
     // A chunk that was deleted during the job also looks lost. The shard then answers kConflict.
-    if (repaired.rebuilt_fragments != 0 || has_lost_rows) {
+    if (repaired.rebuilt_fragments != 0 ||
+        (repaired.chunk.has_lost_rows && !job.chunk().has_lost_rows())) {
       proto::RepairRequest request;
       request.set_map(job.map());
       *request.mutable_expected() = job.chunk();

@@ -79,22 +79,35 @@ Status run_status(const GlobalOptions& options) {
   return {};
 }
 
+std::vector<std::string> describe_unreadable_ranges(const CheckReport& report) {
+  std::vector<std::string> lines;
+  for (const management::UnreadableDisk& disk : report.unreadable_disks) {
+    for (const auto& [offset, length] : disk.ranges) {
+      lines.push_back(fmt::format("{} '{}': {} bytes at offset {}",
+                                  disk.snapshot ? "Snapshot" : "Volume", disk.get_name(), length,
+                                  offset));
+    }
+  }
+  return lines;
+}
+
 Status run_check(const GlobalOptions& options, const management::CheckOptions& check_options) {
   ASSIGN_OR_RETURN(const CheckReport report,
                    run_operation_for(options.get_timeout(kCheckTimeout), options,
                                      management::check_cluster, check_options));
   if (options.prints_json) {
-    print_json({{"referenced_fragment_count", report.referenced_fragment_count},
-                {"missing_fragment_count", report.missing_fragment_count},
-                {"corrupt_fragment_count", report.corrupt_fragment_count},
-                {"orphan_fragment_count", report.orphan_fragment_count},
-                {"problems", report.problems}});
+    print_json(management::make_check_json(report));
   } else {
     print_table({{"Referenced fragments:", std::to_string(report.referenced_fragment_count)},
                  {"Missing fragments:", std::to_string(report.missing_fragment_count)},
                  {"Corrupt fragments:", std::to_string(report.corrupt_fragment_count)},
                  {"Orphan fragments:", std::to_string(report.orphan_fragment_count)}});
     print_section("Problems", report.problems);
+    print_section("Unreadable data", describe_unreadable_ranges(report));
+  }
+  if (!report.unreadable_disks.empty()) {
+    return make_error(ErrorCode::kDataLost, "{} volumes and snapshots have unreadable data",
+                      report.unreadable_disks.size());
   }
   if (report.missing_fragment_count + report.corrupt_fragment_count > 0) {
     return make_error(ErrorCode::kCorrupt, "{} fragments are missing and {} are corrupt",

@@ -120,6 +120,11 @@ std::optional<proto::CompactionJob> CompactionPlanner::examine_range(RangeKey ke
   if (job) {
     tracked.claims.insert(Version(job->last_version()));
     claimed_block_count_ += job->relocation().max_block_count();
+    if (job->relocation().salvage_round() != 0) {
+      ++tracked.salvage_count;
+      tracked.next_salvage_time = get_time() + options_.salvage_interval +
+                                  options_.salvage_interval_per_entry * count_entries(*range);
+    }
   }
   return job;
 }
@@ -136,6 +141,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
   proto::CompactionJob job;
   job.set_map(key.map.value);
   job.set_range_index(key.index);
+  job.set_map_block_count(map.block_count);
   job.set_base_version(range.runs.front().run.base_version.value);
   job.set_last_version(range.runs.back().run.last_version.value);
   proto::RelocationPolicy& policy = *job.mutable_relocation();
@@ -147,6 +153,15 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
 
   // While other jobs hold the space for relocation, a scan waits for them.
   const bool is_waiting = policy.max_block_count() == 0 && claimed_block_count_ > 0;
+  if (tracked.claims.empty() && !is_waiting && range.has_lost_data() &&
+      get_time() >= tracked.next_salvage_time) {
+    policy.set_salvage_round(tracked.salvage_count + 1);
+    // Salvaging frees no space, because a chunk stays referenced for its lost blocks.
+    if (free_fraction < options_.critical_free_fraction) {
+      policy.set_max_block_count(0);
+    }
+    return job;
+  }
   if (tracked.claims.empty() && !is_waiting && is_scan_worthwhile(map, range, job, thresholds)) {
     return job;
   }

@@ -39,6 +39,8 @@ class CompactionPlanner {
   struct TrackedRange {
     std::multiset<Version> claims;  // The last version of each running job.
     Instant retry_time = Instant::min();
+    Instant next_salvage_time = Instant::min();
+    uint64_t salvage_count = 0;
   };
 
   std::optional<proto::CompactionJob> examine_changed_ranges();

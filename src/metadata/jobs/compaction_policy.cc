@@ -49,7 +49,7 @@ uint64_t count_entries(const RangeState& range) {
 }
 
 bool may_need_compaction(const MapState& map, const RangeState& range) {
-  return range.runs.size() > 1 || map.has_released_versions(range) ||
+  return range.runs.size() > 1 || range.has_lost_data() || map.has_released_versions(range) ||
          range.chunks.size() >= kMinCoalescedChunkCount ||
          range.chunks.get_live_block_count() < range.chunks.get_stored_block_count();
 }

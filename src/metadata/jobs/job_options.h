@@ -39,6 +39,11 @@ struct JobOptions {
   size_t max_range_chunk_count = 2560;
   uint32_t large_chunk_block_count = kMaxChunkBlockCount / 2;
 
+  // Between the jobs that salvage a range with lost data: the first duration, plus the second for
+  // each entry that they merge.
+  Duration salvage_interval = 5s;
+  Duration salvage_interval_per_entry = 20us;
+
   Duration destage_delay = 2s;       // Since a map with a tail lost its holder.
   size_t max_flatten_job_count = 2;  // Leaves the workers' other slots to compaction.
 

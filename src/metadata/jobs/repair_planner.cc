@@ -59,7 +59,9 @@ void RepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
   }
   if (has_failed) {
     retry_times_[id] = get_time() + options_.retry_delay * kRetryDelayFactor;
-    resume_time_ = get_time() + options_.refresh_interval;
+    if (!chunk->has_lost_rows) {
+      resume_time_ = get_time() + options_.refresh_interval;
+    }
   } else if (const Diagnosis diagnosis = diagnose_chunk(*chunk); diagnosis.targets != 0) {
     // Usually the worker has abandoned the poll that claimed the job.
     queue_.emplace(diagnosis.available_fragment_count, id);
@@ -112,7 +114,8 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
   // A fragment that is marked missing or retired may be readable in part, so only the worker can
   // tell that such a chunk is lost.
   const bool is_repairable = targets != 0 && count_fragments(down) <= kParityFragmentCount;
-  return {kFragmentCount - unavailable_count,
+  // A chunk with lost rows goes last, because its repair is likely to fail again.
+  return {chunk.has_lost_rows ? kFragmentCount : kFragmentCount - unavailable_count,
           is_repairable ? limit_to_spare_hosts(chunk, unavailable, targets) : FragmentMask{0}};
 }
 

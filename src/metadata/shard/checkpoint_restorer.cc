@@ -113,6 +113,7 @@ Status restore_range(ShardState& state, const records::RangeRecord& record) {
     range.runs.push_back({from_proto(message.runs(index)),
                           {record.written_block_counts(index), record.zeroed_block_counts(index)}});
   }
+  range.pinned_segments.assign(message.pinned_segments().begin(), message.pinned_segments().end());
   return restore_chunks(state, *map, message.index(), message.chunks());
 }
 

@@ -63,6 +63,7 @@ void ChunkTable::insert(const Chunk& chunk) {
   }
   stored_block_count_ += chunk.block_count;
   live_block_count_ += chunk.live_block_count;
+  lost_chunk_count_ += chunk.has_lost_rows ? 1 : 0;
   insert_densely(rows_, std::ranges::lower_bound(rows_, chunk.id, {}, &Row::id), encode_row(chunk));
 }
 
@@ -71,6 +72,8 @@ void ChunkTable::replace(const Chunk& chunk) {
   CALDERA_ASSERT(row != rows_.end() && row->id == chunk.id &&
                  row->block_count == chunk.block_count);
   live_block_count_ = live_block_count_ - row->live_block_count + chunk.live_block_count;
+  lost_chunk_count_ =
+      lost_chunk_count_ - (row->has_lost_rows ? 1 : 0) + (chunk.has_lost_rows ? 1 : 0);
   const auto previous =
       std::ranges::equal_range(overrides_, chunk.id, {}, &FragmentOverride::chunk);
   overrides_.erase(previous.begin(), previous.end());
@@ -82,6 +85,7 @@ void ChunkTable::erase(const std::set<ObjectId>& ids) {
     const bool is_erased = ids.contains(row.id);
     stored_block_count_ -= is_erased ? row.block_count : 0;
     live_block_count_ -= is_erased ? row.live_block_count : 0;
+    lost_chunk_count_ -= is_erased && row.has_lost_rows ? 1 : 0;
     return is_erased;
   });
   CALDERA_ASSERT(erased_count == ids.size());
@@ -98,7 +102,8 @@ ChunkTable::Row ChunkTable::encode_row(const Chunk& chunk) {
           .live_block_count = static_cast<uint16_t>(chunk.live_block_count),
           .missing_fragments = chunk.missing_fragments,
           .relocation_count = chunk.relocation_count,
-          .layout = chunk.layout};
+          .layout = chunk.layout,
+          .has_lost_rows = chunk.has_lost_rows};
   const auto add_override = [&](uint32_t index, ObjectId object) {
     insert_densely(overrides_,
                    std::ranges::upper_bound(overrides_, chunk.id, {}, &FragmentOverride::chunk),
@@ -124,7 +129,8 @@ Chunk ChunkTable::decode_row(const Row& row) const {
               .live_block_count = row.live_block_count,
               .relocation_count = row.relocation_count,
               .missing_fragments = row.missing_fragments,
-              .layout = row.layout};
+              .layout = row.layout,
+              .has_lost_rows = row.has_lost_rows};
   std::ranges::transform(row.node_codes, chunk.placement.begin(),
                          [&](uint16_t code) { return nodes_->get_node(code); });
   if (!row.has_overrides) {

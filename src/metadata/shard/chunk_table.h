@@ -55,6 +55,7 @@ class ChunkTable {
   // Totals over all chunks, page chunks included.
   uint64_t get_stored_block_count() const { return stored_block_count_; }
   uint64_t get_live_block_count() const { return live_block_count_; }
+  uint64_t count_chunks_with_lost_rows() const { return lost_chunk_count_; }
 
  private:
   class NodeDictionary;
@@ -68,6 +69,7 @@ class ChunkTable {
     FragmentMask missing_fragments = 0;
     uint8_t relocation_count = 0;
     ObjectLayout layout = {};
+    bool has_lost_rows = false;
     bool has_overrides = false;
   };
   static_assert(sizeof(Row) == 56 && kMaxChunkBlockCount <= UINT16_MAX);
@@ -89,6 +91,7 @@ class ChunkTable {
   std::shared_ptr<NodeDictionary> nodes_;    // Null until the first insertion.
   uint64_t stored_block_count_ = 0;
   uint64_t live_block_count_ = 0;
+  uint64_t lost_chunk_count_ = 0;
 };
 
 }  // namespace caldera

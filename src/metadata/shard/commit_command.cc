@@ -84,6 +84,8 @@ class TailAppender {
       return false;
     }
     switch (entry.kind) {
+      case EntryKind::kUnknown:
+        break;
       case EntryKind::kZero:
         return true;
       case EntryKind::kJournal:

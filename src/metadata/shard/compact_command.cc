@@ -114,6 +114,22 @@ void replace_runs(RangeState& range, const CompactionPlan& plan) {
   }
 }
 
+void unpin_segments(ShardState& state, MapState& map, const proto::CompactRequest& request,
+                    const Run& interval) {
+  HashSet<ObjectId> segments;
+  for (const proto::ObjectId& id : request.unpinned_segments()) {
+    segments.insert(from_proto(id));
+  }
+  const auto is_unpinned = [&](const proto::PinnedSegment& pin) {
+    return interval.contains(Version(pin.version())) &&
+           segments.contains(from_proto(pin.segment().id()));
+  };
+  if (std::erase_if(map.ranges.get_mutable(request.range_index()).pinned_segments, is_unpinned) >
+      0) {
+    remove_segments(state, map, map.destaged_version);
+  }
+}
+
 void apply_plan(ShardState& state, MapState& map, const proto::CompactRequest& request,
                 const CompactionPlan& plan) {
   RangeState& range = map.ranges.get_mutable(request.range_index());
@@ -127,6 +143,7 @@ void apply_plan(ShardState& state, MapState& map, const proto::CompactRequest& r
     range.compacted_release_count = map.release_count;
   }
   replace_runs(range, plan);
+  unpin_segments(state, map, request, plan.interval);
   if (plan.output) {
     for (const Chunk& chunk : plan.output->chunks) {
       add_chunk(state, map, request.range_index(), chunk);

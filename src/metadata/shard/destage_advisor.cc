@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace caldera {
+namespace {
+
+// Compaction can salvage a chunk, or find that a write has replaced a lost block, only in runs.
+bool has_lost_data(const MapState& map) {
+  return map.tail_chunks.count_chunks_with_lost_rows() != 0 ||
+         std::ranges::any_of(map.ranges,
+                             [](const auto& entry) { return entry.second->has_lost_data(); });
+}
+
+}  // namespace
 
 void DestageAdvisor::refresh_conditions() {
   refresh_unusable_nodes();
@@ -21,7 +31,10 @@ std::vector<HoldId> DestageAdvisor::list_holds_to_destage(SessionId session) con
       continue;
     }
     const MapState& map = state_.maps.get(state_.volumes.get(target.volume).map);
-    if (map.tail.size() >= tail_limit_ ||
+    if (map.tail.empty()) {
+      continue;
+    }
+    if (map.tail.size() >= tail_limit_ || has_lost_data(map) ||
         std::ranges::any_of(map.segments,
                             [&](const TailSegment& entry) { return is_degraded(entry.segment); })) {
       holds.push_back({attachment, map.epoch});

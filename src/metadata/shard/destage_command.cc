@@ -9,7 +9,8 @@ namespace caldera::commands {
 namespace {
 
 struct DestagePlan {
-  std::map<uint64_t, NewRun> runs;  // By range index.
+  std::map<uint64_t, NewRun> runs;                                // By range index.
+  std::multimap<uint64_t, proto::PinnedSegment> pinned_segments;  // By range index.
   std::set<ObjectId> removed_chunks;
   std::map<ObjectId, uint64_t> moved_chunks;  // With their range indexes.
 };
@@ -41,6 +42,25 @@ Status check_interval(const MapState& map, const proto::DestageRequest& request)
   return {};
 }
 
+Status plan_pins(const ShardState& state, const MapState& map, const proto::Range& range,
+                 DestagePlan& plan) {
+  for (const proto::PinnedSegment& pin : range.pinned_segments()) {
+    // A sender can learn of the new format version shortly before the shard does.
+    RETURN_IF_ERROR(
+        require_format_version(state.format_version, kFormatVersion2, "destaging lost blocks"));
+    const ObjectId id = from_proto(pin.segment().id());
+    const ObjectOwner* const owner = state.references.find_owner(id);
+    if (owner == nullptr || owner->map != map.id || owner->table != ObjectOwner::kTailSegments ||
+        !plan.runs.at(range.index()).run.contains(Version(pin.version()))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "pinned segment {} is not in map {}, or its version {} is not in the run",
+                        id, map.id, pin.version());
+    }
+    plan.pinned_segments.emplace(range.index(), pin);
+  }
+  return {};
+}
+
 Status plan_runs(const ShardState& state, const MapState& map, const proto::DestageRequest& request,
                  DestagePlan& plan) {
   ReferenceValidator validator(state);
@@ -60,6 +80,7 @@ Status plan_runs(const ShardState& state, const MapState& map, const proto::Dest
                         request.last_version());
     }
     ASSIGN_OR_RETURN(plan.runs[range.index()], claim_run(validator, run, range.chunks()));
+    RETURN_IF_ERROR(plan_pins(state, map, range, plan));
   }
   return {};
 }
@@ -150,6 +171,9 @@ void apply_plan(ShardState& state, MapState& map, Version last_version, DestageP
   std::map<uint64_t, uint64_t> zeroed_block_counts = count_zeroed_blocks(map, prefix, plan);
   for (auto& [range_index, added] : plan.runs) {
     add_run(state, map, range_index, std::move(added), zeroed_block_counts[range_index]);
+  }
+  for (auto& [range_index, pin] : plan.pinned_segments) {
+    map.ranges.get_mutable(range_index).pinned_segments.push_back(std::move(pin));
   }
   remove_segments(state, map, last_version);
   state.tail_entry_count -= prefix.size();

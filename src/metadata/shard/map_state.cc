@@ -70,6 +70,8 @@ proto::Range make_range_message(const MapState& map, uint64_t range_index) {
   message.set_index(range_index);
   if (const RangeState* const range = map.ranges.find(range_index)) {
     message.set_edit_count(range->edit_count);
+    message.mutable_pinned_segments()->Add(range->pinned_segments.begin(),
+                                           range->pinned_segments.end());
     for (const StoredRun& stored : range->runs) {
       *message.add_runs() = to_proto(stored.run);
     }

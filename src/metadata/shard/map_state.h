@@ -28,12 +28,17 @@ struct StoredRun {
 struct RangeState {
   std::vector<StoredRun> runs;  // Oldest first, and never empty.
   ChunkTable chunks;
+  std::vector<proto::PinnedSegment> pinned_segments;  // Each is also in MapState::segments.
   uint64_t edit_count = 0;  // MapState::edit_count as of the last edit of this range.
   // MapState::release_count as of the last compaction that included the oldest run.
   uint64_t compacted_release_count = 0;
 
   // Returns what was destaged since the last compaction that included the oldest run.
   OverwriteCounts get_overwrite_counts() const;
+
+  bool has_lost_data() const {
+    return !pinned_segments.empty() || chunks.count_chunks_with_lost_rows() != 0;
+  }
 };
 
 struct TailSegment {

@@ -51,11 +51,11 @@ bool has_more_range_chunks(const MapState& map, size_t chunk_count) {
 }
 
 void unreference_objects(ShardState& state, MapState& map) {
-  remove_segments(state, map, map.version);
   for (const Chunk& chunk : map.tail_chunks) {
     unreference_chunk(state, chunk);
   }
   remove_ranges(state, map, SIZE_MAX);
+  remove_segments(state, map, map.version);
   state.tail_entry_count -= map.tail.size();
 }
 
@@ -160,7 +160,15 @@ void replace_chunk(ShardState& state, const Chunk& chunk) {
 }
 
 void remove_segments(ShardState& state, MapState& map, Version version) {
-  const auto is_destaged = [&](const TailSegment& entry) { return entry.last_version <= version; };
+  HashSet<ObjectId> pinned_segments;
+  for (const auto& [index, range] : map.ranges) {
+    for (const proto::PinnedSegment& pin : range->pinned_segments) {
+      pinned_segments.insert(from_proto(pin.segment().id()));
+    }
+  }
+  const auto is_destaged = [&](const TailSegment& entry) {
+    return entry.last_version <= version && !pinned_segments.contains(entry.segment.id);
+  };
   for (const TailSegment& entry : map.segments) {
     if (!is_destaged(entry)) {
       continue;

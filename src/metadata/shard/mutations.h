@@ -22,7 +22,7 @@ void remove_chunks(ShardState& state, ChunkTable& table, const std::set<ObjectId
 // Replaces the referenced chunk that has the identifier of `chunk`.
 void replace_chunk(ShardState& state, const Chunk& chunk);
 
-// Unreferences the segments of `map` that have no entry above `version`.
+// Unreferences the segments of `map` that have no entry above `version`, and that no range pins.
 void remove_segments(ShardState& state, MapState& map, Version version);
 
 void retain_version(ShardState& state, MapId map, Version version);

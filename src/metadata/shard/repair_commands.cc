@@ -78,6 +78,7 @@ Result<proto::Empty> repair_chunk(ShardState& state, const proto::RepairRequest&
     chunk.replace_fragment(index, repaired.placement[index], fragment.object);
   }
   RETURN_IF_ERROR(check_distinct_hosts(chunk.placement));
+  chunk.has_lost_rows = repaired.has_lost_rows && state.format_version >= kFormatVersion2;
   replace_chunk(state, chunk);
   MapState& map = modify_map(state, MapId(request.map()));
   ++map.edit_count;

@@ -50,6 +50,17 @@ uint64_t count_exposed_chunks(const ChunkTable& chunks, const RackMap& racks) {
   });
 }
 
+// `segments` belong to one map. Only a pin keeps a destaged segment referenced.
+uint64_t count_pinned_segments(const ShardState& state, std::span<const TailSegment> segments) {
+  if (segments.empty()) {
+    return 0;
+  }
+  const MapState& map = state.maps.get(state.references.find_owner(segments[0].segment.id)->map);
+  return std::ranges::count_if(segments, [&](const TailSegment& entry) {
+    return entry.last_version <= map.destaged_version;
+  });
+}
+
 proto::ShardStatistics get_counts(const ShardState& state) {
   proto::ShardStatistics statistics;
   statistics.set_volume_count(state.volumes.size());
@@ -92,6 +103,9 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
     statistics.set_stored_bytes(statistics.stored_bytes() + block_count * kBlockSize);
     const uint64_t dead_count = chunks.get_stored_block_count() - chunks.get_live_block_count();
     statistics.set_dead_bytes(statistics.dead_bytes() + dead_count * kBlockSize);
+    statistics.set_lost_object_count(statistics.lost_object_count() +
+                                     chunks.count_chunks_with_lost_rows() +
+                                     count_pinned_segments(state, segments));
     if (has_degraded_objects) {
       count_degraded_objects(segments, chunks, unavailable_nodes, statistics);
     }

@@ -46,7 +46,8 @@ class RunTest : public testing::Test {
 
   Result<Entries> scan_run(const caldera::Run& run) {
     Entries entries;
-    for (RunScanner scanner(cluster.io.reader, range, run); !scanner.is_finished();) {
+    for (RunScanner scanner(cluster.io.reader, range, run, {0, UINT32_MAX});
+         !scanner.is_finished();) {
       RETURN_IF_ERROR(cluster.run(scanner.read_page(entries)));
     }
     return entries;

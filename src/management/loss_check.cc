@@ -1,0 +1,268 @@
+#include "management/loss_check.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "blockmap/map_view.h"
+#include "management/map_walker.h"
+#include "management/requests.h"
+#include "protocol/shard_methods.h"
+
+namespace caldera::management {
+namespace {
+
+constexpr size_t kMapCacheSize = 64 * kMiB;
+constexpr uint64_t kStepBlockCount = kGiB / kBlockSize;  // Bounds the map entries in memory.
+constexpr int kMaxScanAttemptCount = 8;
+
+void append_block(std::vector<DiskRange>& ranges, uint64_t block, uint64_t disk_size) {
+  const uint64_t offset = block * kBlockSize;
+  if (ranges.empty() || ranges.back().offset + ranges.back().length != offset) {
+    ranges.push_back({.offset = offset});
+  }
+  ranges.back().length += std::min<uint64_t>(kBlockSize, disk_size - offset);
+}
+
+class LossCheck {
+ public:
+  LossCheck(Context context, const InventoryDefects& defects, CheckReport& report)
+      : context_(context), defects_(defects), report_(report), io_(context.cluster) {
+    io_.reader.get_stripe_reader().exclude_nodes(defects.unreachable_nodes);
+  }
+
+  Task<Status> run() {
+    const std::vector<ShardId> shards = context_.cluster.get_shards();
+    for (const ShardId shard : shards) {
+      CO_RETURN_IF_ERROR(co_await find_suspect_maps(shard));
+    }
+    if (suspect_maps_.empty()) {
+      co_return Status();
+    }
+    for (const ShardId shard : shards) {
+      CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(shard));
+      for (const Disk& disk : disks) {
+        co_await check_disk(disk);
+      }
+    }
+    co_return Status();
+  }
+
+ private:
+  using MapKey = std::pair<ShardId, MapId>;
+
+  struct Disk {
+    std::string volume;
+    std::optional<std::string> snapshot;
+    MapReference map;  // The version applies to a snapshot only.
+    uint64_t size_bytes = 0;
+  };
+
+  bool is_suspect(const StripeRequest& object) const {
+    FragmentMask unusable = object.get_missing_fragments();
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      if (defects_.unreachable_nodes.contains(object.get_node(index)) ||
+          defects_.fragments.contains(object.get_fragment_id(index))) {
+        unusable |= to_fragment_mask(index);
+      }
+    }
+    return count_fragments(unusable) > kParityFragmentCount;
+  }
+
+  Task<Status> find_suspect_maps(ShardId shard) {
+    CO_ASSIGN_OR_RETURN(const auto statistics,
+                        co_await call_shard(context_, shard, methods::kGetShardStatistics, {}));
+    if (statistics.lost_object_count() == 0 &&
+        statistics.max_lost_fragment_count() + defects_.node_count <= kParityFragmentCount) {
+      co_return Status();
+    }
+    co_return co_await walk_maps(context_, shard,
+                                 {std::bind_front(&LossCheck::examine_segments, this, shard),
+                                  std::bind_front(&LossCheck::examine_chunk, this, shard)});
+  }
+
+  Status examine_segments(ShardId shard, const proto::MapRoot& root) {
+    for (const proto::Segment& message : root.segments()) {
+      ASSIGN_OR_RETURN(const Segment segment, from_proto(message));
+      if (is_suspect({.shard = shard, .segment = &segment})) {
+        add_suspect(shard, root, segment.id);
+      }
+    }
+    return {};
+  }
+
+  Task<> examine_chunk(ShardId shard, const proto::MapRoot& root, Chunk chunk) {
+    if (chunk.has_lost_rows || is_suspect({.shard = shard, .chunk = &chunk})) {
+      add_suspect(shard, root, chunk.id);
+    }
+    co_return;
+  }
+
+  void add_suspect(ShardId shard, const proto::MapRoot& root, ObjectId object) {
+    suspect_objects_.emplace(shard, object);
+    suspect_maps_.emplace(shard, MapId(root.header().map()));
+  }
+
+  Task<Result<std::vector<Disk>>> list_disks(ShardId shard) {
+    std::vector<Disk> disks;
+    CO_RETURN_IF_ERROR(
+        co_await read_pages(context_, shard, methods::kListVolumes, {}, [&](const auto& page) {
+          for (const proto::VolumeInfo& volume : page.volumes()) {
+            disks.push_back(
+                {volume.name(), std::nullopt, {shard, MapId(volume.map())}, volume.size_bytes()});
+          }
+        }));
+    CO_RETURN_IF_ERROR(
+        co_await read_pages(context_, shard, methods::kListSnapshots, {}, [&](const auto& page) {
+          for (const proto::SnapshotInfo& snapshot : page.snapshots()) {
+            disks.push_back({snapshot.volume_name(), snapshot.name(),
+                             from_proto(snapshot.reference()), snapshot.size_bytes()});
+          }
+        }));
+    co_return disks;
+  }
+
+  // Whether `map` or one of its ancestors has a suspect object.
+  Task<Result<bool>> inherits_suspect_map(std::optional<MapKey> map) {
+    for (; map && !suspect_maps_.contains(*map); map = parents_.at(*map)) {
+      if (parents_.contains(*map)) {
+        continue;
+      }
+      proto::LoadMapRequest request;
+      request.set_map(map->second.value);
+      CO_ASSIGN_OR_RETURN(
+          const proto::MapHeader header,
+          co_await call_shard(context_, map->first, methods::kLoadMapHeader, request));
+      const MapReference parent = from_proto(header.parent());
+      parents_[*map] =
+          header.has_parent() ? std::optional(MapKey(parent.shard, parent.map)) : std::nullopt;
+    }
+    co_return map.has_value();
+  }
+
+  Task<> check_disk(const Disk& disk) {
+    UnreadableDisk result{disk.volume, disk.snapshot};
+    Status status;
+    for (int attempt = 0; attempt < kMaxScanAttemptCount; ++attempt) {
+      result.ranges.clear();
+      status = co_await scan_disk(disk, result.ranges);
+      if (has_error(status, ErrorCode::kNotFound)) {
+        co_return;  // It was deleted after the listing.
+      }
+      if (status) {
+        if (!result.ranges.empty()) {
+          report_.unreadable_disks.push_back(std::move(result));
+        }
+        co_return;
+      }
+    }
+    report_.problems.push_back(
+        fmt::format("'{}' may have unreadable blocks, but its scan failed: {}.", result.get_name(),
+                    status.error()));
+  }
+
+  Task<Status> scan_disk(const Disk& disk, std::vector<DiskRange>& ranges) {
+    CO_ASSIGN_OR_RETURN(const bool is_affected,
+                        co_await inherits_suspect_map(MapKey(disk.map.shard, disk.map.map)));
+    if (!is_affected) {
+      co_return Status();
+    }
+    MapContext maps(io_, kMapCacheSize, 0);
+    maps.runs.skip_unreadable_pages();
+    CO_ASSIGN_OR_RETURN(
+        const auto view,
+        co_await (disk.snapshot ? MapView::load_snapshot(maps, disk.map)
+                                : MapView::load_head(maps, disk.map.shard, disk.map.map)));
+    const uint64_t block_count = divide_round_up(disk.size_bytes, kBlockSize);
+    for (uint64_t block = 0; block < block_count; block += kStepBlockCount) {
+      CO_ASSIGN_OR_RETURN(
+          const LocationList locations,
+          co_await view->find_locations(block, std::min(block + kStepBlockCount, block_count)));
+      for (const Location& location : locations) {
+        const MapEntry& entry = location.entry;
+        if (entry.kind == EntryKind::kUnknown ||
+            suspect_objects_.contains({location.shard, entry.object})) {
+          CO_RETURN_IF_ERROR(co_await scan_location(location, disk.size_bytes, ranges));
+        }
+      }
+      co_await yield_to_loop();
+    }
+    co_return Status();
+  }
+
+  Task<Status> scan_location(const Location& location, uint64_t disk_size,
+                             std::vector<DiskRange>& ranges) {
+    const MapEntry& entry = location.entry;
+    const bool is_chunk = entry.kind == EntryKind::kChunk;
+    const ReadKey key{location.shard, entry.object, is_chunk ? 0 : entry.object_offset};
+    if (!unreadable_blocks_.contains(key)) {
+      CO_ASSIGN_OR_RETURN(unreadable_blocks_[key], co_await find_unreadable_blocks(location));
+    }
+    const std::vector<bool>& is_unreadable = unreadable_blocks_.at(key);
+    for (uint32_t index = 0; index < entry.block_count; ++index) {
+      if (is_unreadable.at(is_chunk ? entry.object_offset + index : 0)) {
+        append_block(ranges, entry.first_block + index, disk_size);
+      }
+    }
+    co_return Status();
+  }
+
+  // Returns one flag for each block of the data chunk of `location`, or else one for `location`.
+  Task<Result<std::vector<bool>>> find_unreadable_blocks(Location location) {
+    if (location.entry.kind == EntryKind::kChunk) {
+      location.entry.object_offset = 0;
+      location.entry.block_count = location.chunk->block_count;
+    }
+    BufferChain blocks(1);
+    if (location.entry.kind != EntryKind::kUnknown) {
+      CO_ASSIGN_OR_RETURN(blocks,
+                          co_await fetcher_.fetch_blocks({&location, 1}, ReadPriority::kRepair,
+                                                         SkippedBlocks::kLostOrUnavailable));
+    }
+    if (std::ranges::any_of(blocks, &Buffer::empty)) {
+      CO_RETURN_IF_ERROR(co_await check_still_referenced(location));
+    }
+    std::vector<bool> is_unreadable;
+    std::ranges::transform(blocks, std::back_inserter(is_unreadable), &Buffer::empty);
+    co_return is_unreadable;
+  }
+
+  // The fragments that a compaction, a destage or a repair has released also look lost.
+  Task<Status> check_still_referenced(const Location& location) {
+    const StripeRequest object{location.shard, location.chunk.get(), location.segment.get()};
+    std::array<FragmentId, kFragmentCount> fragments;
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      fragments[index] = object.get_fragment_id(index);
+    }
+    CO_ASSIGN_OR_RETURN(const auto garbage,
+                        co_await find_garbage_fragments(context_, location.shard, fragments));
+    if (!garbage.empty()) {
+      co_return make_error(ErrorCode::kConflict, "fragment {} was released during the scan",
+                           garbage.front());
+    }
+    co_return Status();
+  }
+
+  // A chunk, or a block of a segment.
+  using ReadKey = std::tuple<ShardId, ObjectId, uint32_t>;
+
+  Context context_;
+  const InventoryDefects& defects_;
+  CheckReport& report_;
+  ObjectIo io_;
+  BlockFetcher fetcher_{io_.reader, 0};
+  HashSet<std::pair<ShardId, ObjectId>> suspect_objects_;
+  std::set<MapKey> suspect_maps_;
+  std::map<MapKey, std::optional<MapKey>> parents_;
+  std::map<ReadKey, std::vector<bool>> unreadable_blocks_;  // Snapshots and clones share objects.
+};
+
+}  // namespace
+
+Task<Status> find_unreadable_disks(Context context, const InventoryDefects& defects,
+                                   CheckReport& report) {
+  LossCheck check(context, defects, report);
+  co_return co_await check.run();
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,54 @@
+#include "management/map_walker.h"
+
+#include "management/requests.h"
+#include "protocol/shard_methods.h"
+
+namespace caldera::management {
+namespace {
+
+Task<Status> visit_chunks(const proto::MapRoot& root,
+                          const google::protobuf::RepeatedPtrField<proto::Chunk>& chunks,
+                          const MapVisitor& visitor) {
+  for (const proto::Chunk& message : chunks) {
+    CO_ASSIGN_OR_RETURN(Chunk chunk, from_proto(message));
+    co_await visitor.visit_chunk(root, std::move(chunk));
+  }
+  co_return Status();
+}
+
+Task<Status> walk_map(Context context, ShardId shard, uint64_t map, const MapVisitor& visitor) {
+  proto::LoadMapRequest map_request;
+  map_request.set_map(map);
+  CO_ASSIGN_OR_RETURN(const proto::MapRoot root,
+                      co_await call_shard(context, shard, methods::kLoadMap, map_request));
+  CO_RETURN_IF_ERROR(visitor.visit_root(root));
+  CO_RETURN_IF_ERROR(co_await visit_chunks(root, root.tail_chunks(), visitor));
+  for (const uint64_t range_index : root.range_indexes()) {
+    proto::LoadRangeRequest request;
+    request.set_map(map);
+    request.set_range_index(range_index);
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await call_shard(context, shard, methods::kLoadRange, request));
+    CO_RETURN_IF_ERROR(co_await visit_chunks(root, response.range().chunks(), visitor));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> walk_maps(Context context, ShardId shard, MapVisitor visitor) {
+  std::vector<uint64_t> maps;
+  CO_RETURN_IF_ERROR(co_await read_pages(
+      context, shard, methods::kListMaps, {},
+      [&](const auto& page) { maps.insert(maps.end(), page.maps().begin(), page.maps().end()); }));
+  for (const uint64_t map : maps) {
+    // kNotFound: the map was dropped after the listing.
+    if (Status status = co_await walk_map(context, shard, map, visitor);
+        !has_error(status, ErrorCode::kNotFound)) {
+      CO_RETURN_IF_ERROR(std::move(status));
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace caldera::management

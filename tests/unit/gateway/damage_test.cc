@@ -1,0 +1,353 @@
+// Damage to chosen cells of chunks, run pages and segments, on the disks of a simulated cluster.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "chunk/fragment_mask.h"
+#include "management/check.h"
+#include "management/flatten.h"
+#include "management/snapshots.h"
+#include "management/status.h"
+#include "management/volumes.h"
+#include "protocol/shard_methods.h"
+#include "protocol/storage_methods.h"
+#include "protocol/volume_methods.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace caldera {
+namespace {
+
+using management::Health;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::Pair;
+
+constexpr ShardId kShard(1);
+constexpr uint64_t kBlockCount = kMiB / kBlockSize;
+
+enum class Damage { kBitFlip, kUnreadableSector };
+
+using BlockSet = std::set<uint64_t>;
+
+class DamageTest : public GatewayFixture, public testing::WithParamInterface<Damage> {
+ protected:
+  void SetUp() override {
+    simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount};
+    configuration.gateway.read_cache_size = 0;
+    configuration.metadata.raft.store.checkpoint_interval_bytes = 4 * kKiB;
+    start_cluster(configuration);
+    client_ = &connect(volume_uri);
+  }
+
+  template <typename Request, typename Response>
+  Response call_shard(rpc::Method<Request, Response> method, Request request = {}) {
+    return run(cluster->make_context().cluster.call_shard(kShard, method, request)).value();
+  }
+
+  proto::MapRoot load_root() {
+    proto::LoadMapRequest request;
+    request.set_map(call_shard(methods::kListVolumes).volumes(0).map());
+    return call_shard(methods::kLoadMap, request);
+  }
+
+  proto::Range load_range() {
+    proto::LoadRangeRequest request;
+    request.set_map(load_root().header().map());
+    return call_shard(methods::kLoadRange, request).range();
+  }
+
+  void write_blocks(uint64_t first_block, uint32_t block_count = 1) {
+    const Buffer data = cluster->get_simulator().get_random().draw_buffer(block_count * kBlockSize);
+    ASSERT_TRUE(
+        run(client_->call(nbd::Command::kWrite, first_block * kBlockSize, data.size(), data)));
+    content_.replace(first_block * kBlockSize, data.size(), to_string_view(data.get_bytes()));
+  }
+
+  void discard_block(uint64_t block) {
+    ASSERT_TRUE(run(client_->call(nbd::Command::kTrim, block * kBlockSize, kBlockSize, {})));
+    content_.replace(block * kBlockSize, kBlockSize, make_block(0));
+  }
+
+  Chunk write_chunk() {
+    write_blocks(0, kBlockCount);
+    return from_proto(load_root().tail_chunks(0)).value();
+  }
+
+  // One append, so the node has one checksum for all cells of a fragment.
+  Segment write_segment() {
+    write_blocks(0, 32);
+    return from_proto(load_root().segments(0)).value();
+  }
+
+  // Returns the page chunk of a run with several leaves, each in its own fragment.
+  Chunk write_run_pages() {
+    constexpr uint64_t kGrownBlockCount = 8192;
+    content_.resize(kGrownBlockCount * kBlockSize);
+    EXPECT_TRUE(run(management::resize_volume(cluster->make_context(), kVolume, content_.size())));
+    client_ = &connect(volume_uri);
+    for (uint64_t index = 0; index < kGrownBlockCount * 3 / 4; ++index) {
+      write_blocks(cluster->get_simulator().get_random().draw_below(kGrownBlockCount));
+      if (index % 1024 == 1023) {
+        run_for(7s);
+      }
+    }
+    run_for(20s);
+    const proto::Range range = load_range();
+    const ObjectId id = from_proto(range.runs(0).page_chunks(0));
+    return from_proto(*std::ranges::find_if(
+                          range.chunks(),
+                          [&](const proto::Chunk& chunk) { return from_proto(chunk.id()) == id; }))
+        .value();
+  }
+
+  void damage_cell(const Chunk& chunk, uint32_t index, uint32_t row) {
+    damage_bytes(chunk.placement[index], chunk.get_fragment_id(kShard, index),
+                 row * kRowSize + 600);
+  }
+
+  void damage_cell(const Segment& segment, uint32_t index, uint32_t block) {
+    damage_bytes(segment.placement[index], {segment.id, kShard, index}, block * kCellSize + 200);
+  }
+
+  void undo_damage() {
+    for (const auto& [disk, offset, sector] : original_sectors_) {
+      disk->write_directly(offset, sector.get_bytes());
+    }
+  }
+
+  // Empties the write buffer and the caches.
+  void restart_gateway() {
+    get_process(NodeRole::kGateway).crash();
+    get_process(NodeRole::kGateway).restart();
+    client_ = &connect(volume_uri);
+  }
+
+  void restart_metadata_nodes() {
+    for (simulation::Node* const node : cluster->get_nodes(NodeRole::kMetadata)) {
+      node->process.crash();
+      node->process.restart();
+    }
+  }
+
+  // Fails the test if a block has wrong content.
+  BlockSet find_failing_blocks(nbd::Client& client) {
+    BlockSet blocks;
+    for (uint64_t block = 0; block < content_.size() / kBlockSize; ++block) {
+      const auto data = run(client.call(nbd::Command::kRead, block * kBlockSize, kBlockSize, {}));
+      if (data) {
+        EXPECT_TRUE(to_string_view(data->get_bytes()) ==
+                    content_.substr(block * kBlockSize, kBlockSize))
+            << block;
+      } else {
+        blocks.insert(block);
+      }
+    }
+    return blocks;
+  }
+
+  BlockSet find_failing_blocks() {
+    restart_gateway();
+    return find_failing_blocks(*client_);
+  }
+
+  management::CheckReport run_check(bool is_deep) {
+    return run(management::check_cluster(cluster->make_context(), {.is_deep = is_deep})).value();
+  }
+
+  std::map<std::string, BlockSet> list_reported_blocks(bool is_deep = false) {
+    std::map<std::string, BlockSet> blocks;
+    for (const management::UnreadableDisk& disk : run_check(is_deep).unreadable_disks) {
+      for (const auto& [offset, length] : disk.ranges) {
+        for (uint64_t byte = offset; byte < offset + length; byte += kBlockSize) {
+          blocks[disk.get_name()].insert(byte / kBlockSize);
+        }
+      }
+    }
+    return blocks;
+  }
+
+  management::ClusterStatus get_status() {
+    return run(management::get_status(cluster->make_context()));
+  }
+
+  void expect_loss_in_status() {
+    run_for(20s);
+    EXPECT_THAT(get_status().problems, Contains(HasSubstr("Data is lost")));
+    EXPECT_THAT(get_status().problems, Not(Contains(HasSubstr("Start the"))));
+  }
+
+  void expect_full_recovery() {
+    run_for(40s);
+    EXPECT_THAT(get_status().problems, IsEmpty());
+    EXPECT_THAT(run_check(true).problems, IsEmpty());
+    EXPECT_THAT(find_failing_blocks(), IsEmpty());
+  }
+
+  // The three nodes hold undamaged fragments of `placement`.
+  void expect_failing_blocks_without_three_nodes(const Placement& placement,
+                                                 const BlockSet& expected) {
+    for (const NodeId node : std::span(placement).subspan(4, 3)) {
+      find_node(node).process.pause();
+    }
+    EXPECT_EQ(list_reported_blocks()[kVolume], expected);
+    for (const NodeId node : std::span(placement).subspan(4, 3)) {
+      find_node(node).process.resume();
+    }
+    run_for(10s);
+  }
+
+  void create_clone() {
+    ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{kVolume, "old"}})));
+    ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {kVolume, "old"}, "clone")));
+  }
+
+ private:
+  simulation::Node& find_node(NodeId id) {
+    const std::string name = cluster->make_context().cluster.find_storage_node(id)->info.name();
+    return *std::ranges::find(cluster->get_nodes(), name, &simulation::Node::get_name);
+  }
+
+  // Finds the bytes on the disk by their content.
+  void damage_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
+    proto::ReadRequest request;
+    append_record(*request.mutable_fragment(), fragment);
+    append_record(*request.mutable_ranges(), ByteRange{offset, 64});
+    const auto bytes =
+        run(cluster->make_context().cluster.call_node(node, methods::kRead, request));
+    SimulatedDisk& disk = *find_node(node).disk;
+    const size_t position = to_string_view(disk.read_directly(0, disk.get_size()).get_bytes())
+                                .find(to_string_view(bytes.value().payload.get_bytes()));
+    ASSERT_NE(position, std::string_view::npos);
+    const uint64_t sector_offset = round_down(position, disk.get_sector_size());
+    original_sectors_.emplace_back(&disk, sector_offset,
+                                   disk.read_directly(sector_offset, disk.get_sector_size()));
+    GetParam() == Damage::kBitFlip ? disk.corrupt_byte(position)
+                                   : disk.make_sector_unreadable(position);
+  }
+
+  nbd::Client* client_ = nullptr;
+  std::string content_ = std::string(kMiB, 0);
+  std::vector<std::tuple<SimulatedDisk*, uint64_t, Buffer>> original_sectors_;
+};
+
+TEST_P(DamageTest, RepairsAChunkWithDamageInEveryFragment) {
+  const Chunk chunk = write_chunk();
+  get_process(NodeRole::kWorker).crash();
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    damage_cell(chunk, index, index % 4);
+  }
+  EXPECT_THAT(find_failing_blocks(), IsEmpty());
+  EXPECT_THAT(list_reported_blocks(/*is_deep=*/true), IsEmpty());
+  EXPECT_EQ(run_check(/*is_deep=*/false).corrupt_fragment_count, kFragmentCount);
+  EXPECT_NE(get_status().health, Health::kOk);
+  EXPECT_THAT(get_status().problems, Not(Contains(HasSubstr("Data is lost"))));
+  get_process(NodeRole::kWorker).restart();
+  expect_full_recovery();
+}
+
+TEST_P(DamageTest, DestagesASegmentWithDamageInEveryFragment) {
+  const Segment segment = write_segment();
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    damage_cell(segment, index, 2 + index % 4 * 3);
+  }
+  EXPECT_THAT(find_failing_blocks(), IsEmpty());
+  expect_full_recovery();
+}
+
+TEST_P(DamageTest, LostRowIsReportedForEachDiskUntilItIsOverwritten) {
+  const Chunk chunk = write_chunk();
+  create_clone();
+  for (const uint32_t index : {0, 1, 8, 9}) {
+    damage_cell(chunk, index, 3);
+  }
+  const BlockSet lost{3, 3 + get_row_count(kBlockCount)};
+  EXPECT_THAT(list_reported_blocks(/*is_deep=*/true),
+              ElementsAre(Pair("clone", lost), Pair("volume", lost), Pair("volume@old", lost)));
+  expect_loss_in_status();
+  EXPECT_EQ(find_failing_blocks(), lost);
+  expect_failing_blocks_without_three_nodes(chunk.placement, lost);
+
+  write_blocks(*lost.begin());
+  discard_block(*lost.rbegin());
+  EXPECT_THAT(list_reported_blocks(), ElementsAre(Pair("clone", lost), Pair("volume@old", lost)));
+  ASSERT_TRUE(run(management::delete_volumes(cluster->make_context(), {"clone"})));
+  ASSERT_TRUE(run(management::delete_snapshots(cluster->make_context(), {{kVolume, "old"}})));
+  expect_full_recovery();
+}
+
+TEST_P(DamageTest, LostRowRecoversWhenItsCellsReturn) {
+  const Chunk chunk = write_chunk();
+  create_clone();
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    damage_cell(chunk, index, 3);
+  }
+  ASSERT_TRUE(run(management::start_flattening(cluster->make_context(), {"clone"})));
+  expect_loss_in_status();
+  undo_damage();
+  expect_full_recovery();
+  ASSERT_TRUE(run(management::wait_until_flattened(cluster->make_context(), {"clone"})));
+  EXPECT_THAT(find_failing_blocks(connect(attach_volume("clone"))), IsEmpty());
+}
+
+TEST_P(DamageTest, LostJournalBlockIsDestagedAndRecoversWhenItsCellsReturn) {
+  const Segment segment = write_segment();
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    damage_cell(segment, index, 5);
+  }
+  // A sector holds parts of two cells.
+  const BlockSet lost = find_failing_blocks();
+  EXPECT_THAT(lost, testing::AllOf(Contains(5), testing::IsSubsetOf({4, 5, 6})));
+  expect_loss_in_status();
+  EXPECT_THAT(load_root().tail(), IsEmpty());
+  restart_metadata_nodes();
+  expect_loss_in_status();
+  expect_failing_blocks_without_three_nodes(segment.placement, lost);
+  undo_damage();
+  expect_full_recovery();
+  EXPECT_THAT(load_root().segments(), IsEmpty());
+}
+
+TEST_P(DamageTest, OverwritingALostJournalBlockReleasesItsSegment) {
+  const Segment segment = write_segment();
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    damage_cell(segment, index, 5);
+  }
+  restart_gateway();
+  expect_loss_in_status();
+  for (const uint64_t block : find_failing_blocks()) {
+    write_blocks(block);
+  }
+  expect_full_recovery();
+}
+
+TEST_P(DamageTest, LostRunPageCostsOnlyTheBlocksThatItMaps) {
+  const Chunk pages = write_run_pages();
+  ASSERT_GE(pages.block_count, 3);
+  for (const uint32_t index : {1, 8, 9, 10}) {
+    damage_cell(pages, index, 0);
+  }
+  const BlockSet lost = find_failing_blocks();
+  ASSERT_THAT(lost, Not(IsEmpty()));
+  EXPECT_GT(*lost.begin(), 0);
+  EXPECT_THAT(list_reported_blocks(), ElementsAre(Pair(kVolume, lost)));
+  expect_loss_in_status();
+
+  for (int count = 0; count < 20; ++count) {
+    write_blocks(0);
+    run_for(2s);
+  }
+  EXPECT_LE(load_range().runs_size(), JobOptions().max_run_count);
+  for (const uint64_t block : lost) {
+    discard_block(block);
+  }
+  expect_full_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(AllKinds, DamageTest,
+                         testing::Values(Damage::kBitFlip, Damage::kUnreadableSector));
+
+}  // namespace
+}  // namespace caldera

@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "protocol/geometry.h"
-#include "wal/extent_io.h"
+#include "wal/salvage.h"
 
 namespace caldera::storage {
 namespace {
@@ -13,8 +13,6 @@ constexpr size_t kMaxConcurrentTransfers = 16;
 
 // A segment read is repeated if the log cleaner has moved its data meanwhile.
 constexpr int kMaxSegmentReadAttempts = 4;
-
-constexpr uint32_t kMinSectorSize = 512;
 
 Status validate_ranges(const FragmentId& id, uint32_t fragment_length,
                        std::span<const ByteRange> ranges) {
@@ -130,13 +128,13 @@ Task<Result<BufferChain>> FragmentReader::read_chunk(FragmentId id, ChunkFragmen
   if (ranges.size() == 1 && priority == IoPriority::kForeground) {
     CO_ASSIGN_OR_RETURN(
         output.emplace_back(),
-        co_await wal::read_extents(disk, chunk.extents, ranges[0].offset, ranges[0].length));
+        co_await get_read_function()(disk, chunk.extents, ranges[0].offset, ranges[0].length));
   } else {
     const std::vector<Range> pieces = split_ranges(ranges);
     CO_RETURN_IF_ERROR(co_await read_ranges(
         pieces, priority,
         [&](Range range) {
-          return wal::read_extents(disk, chunk.extents, range.offset, range.length);
+          return get_read_function()(disk, chunk.extents, range.offset, range.length);
         },
         [&](Buffer data) { output.push_back(std::move(data)); }));
   }
@@ -205,7 +203,10 @@ Task<Result<Buffer>> FragmentReader::read_log_extents(std::span<const LocatedExt
   const Buffer output = Buffer::allocate(total_length);
   MutableByteSpan unused = output.get_bytes();
   CO_RETURN_IF_ERROR(co_await read_ranges(
-      ranges, priority, [&](Range range) { return state_.log->read(range.offset, range.length); },
+      ranges, priority,
+      [&](Range range) {
+        return state_.log->read(range.offset, range.length, get_read_function());
+      },
       [&](const Buffer& data) {
         copy_bytes(data.get_bytes(), unused);
         unused = unused.subspan(data.size());
@@ -265,27 +266,11 @@ FragmentReader::Transfer FragmentReader::plan_transfer(std::span<const Range> ra
 
 Task<Result<Buffer>> FragmentReader::run_transfer(Range range, IoPriority priority,
                                                   const ReadFunction& read) {
-  return state_.pacer.run_transfer(
-      priority, range.length, is_salvaging_ ? read_readable_sectors(range, read) : read(range));
+  return state_.pacer.run_transfer(priority, range.length, read(range));
 }
 
-// Bisects `range` at sector boundaries until it has isolated the unreadable sectors.
-Task<Result<Buffer>> FragmentReader::read_readable_sectors(Range range, const ReadFunction& read) {
-  if (Result<Buffer> data = co_await read(range); !has_error(data, ErrorCode::kIo)) {
-    co_return data;
-  }
-  const uint64_t first_sector = range.offset / kMinSectorSize;
-  const uint64_t end_sector = divide_round_up(range.offset + range.length, kMinSectorSize);
-  if (end_sector - first_sector == 1) {
-    co_return Buffer::allocate_zeroed(range.length);
-  }
-  const uint32_t left_length = (first_sector + end_sector) / 2 * kMinSectorSize - range.offset;
-  BufferChain halves;
-  for (const Range half : {Range{range.offset, left_length},
-                           Range{range.offset + left_length, range.length - left_length}}) {
-    CO_ASSIGN_OR_RETURN(halves.emplace_back(), co_await read_readable_sectors(half, read));
-  }
-  co_return flatten_chain(halves);
+wal::ReadExtentsFunction FragmentReader::get_read_function() const {
+  return is_salvaging_ ? wal::read_readable_sectors : wal::read_extents;
 }
 
 }  // namespace caldera::storage

@@ -60,7 +60,7 @@ class FragmentReader {
                            ConsumeFunction consume);
   Transfer plan_transfer(std::span<const Range> ranges) const;
   Task<Result<Buffer>> run_transfer(Range range, IoPriority priority, const ReadFunction& read);
-  static Task<Result<Buffer>> read_readable_sectors(Range range, const ReadFunction& read);
+  wal::ReadExtentsFunction get_read_function() const;
 
   StoreState& state_;
   bool is_salvaging_ = false;

@@ -84,20 +84,28 @@ uint32_t compute_batch_checksum(const BatchHeader& header, ByteSpan batch) {
   return finish_checksum(header, compute_checksum(batch.subspan(sizeof(header))));
 }
 
-Result<ParsedBatch> parse_batch(LogPosition position, Buffer bytes) {
-  const ByteSpan batch = bytes.get_bytes();
+std::vector<ParsedRecord> split_records(ByteSpan batch) {
   std::vector<ParsedRecord> records;
-  for (size_t offset = sizeof(BatchHeader); offset < batch.size();) {
-    const size_t payload_offset = offset + sizeof(RecordHeader);
-    if (payload_offset > batch.size() ||
-        load_record<RecordHeader>(batch.subspan(offset)).length > batch.size() - payload_offset) {
-      return make_error(ErrorCode::kCorrupt, "record at offset {} exceeds batch length {}", offset,
-                        batch.size());
+  for (size_t offset = kFirstPayloadOffset; offset <= batch.size();) {
+    const auto header = load_record<RecordHeader>(batch.subspan(offset - sizeof(RecordHeader)));
+    if (header.length > batch.size() - offset) {
+      break;
     }
-    const auto header = load_record<RecordHeader>(batch.subspan(offset));
-    records.push_back({header.type, static_cast<uint32_t>(payload_offset),
-                       batch.subspan(payload_offset, header.length)});
-    offset = payload_offset + header.length;
+    records.push_back(
+        {header.type, static_cast<uint32_t>(offset), batch.subspan(offset, header.length)});
+    offset += header.length + sizeof(RecordHeader);
+  }
+  return records;
+}
+
+Result<ParsedBatch> parse_batch(LogPosition position, Buffer bytes) {
+  std::vector<ParsedRecord> records = split_records(bytes.get_bytes());
+  const size_t end = records.empty()
+                         ? sizeof(BatchHeader)
+                         : records.back().payload_offset + records.back().payload.size();
+  if (end != bytes.size()) {
+    return make_error(ErrorCode::kCorrupt, "record at offset {} exceeds batch length {}", end,
+                      bytes.size());
   }
   return ParsedBatch{position, std::move(bytes), std::move(records)};
 }

@@ -61,6 +61,7 @@ struct ParsedBatch {
   LogPosition position = 0;
   Buffer bytes;
   std::vector<ParsedRecord> records;  // They point into `bytes`.
+  bool is_verified = true;            // Otherwise records may be missing, or have zeroed sectors.
 };
 
 uint64_t get_payload_size(std::span<const ByteSpan> parts);
@@ -70,6 +71,9 @@ bool is_batch_header(const BatchHeader& header, uint64_t nonce, LogPosition posi
 
 // Returns the checksum that `batch` would have with `header` instead of its own.
 uint32_t compute_batch_checksum(const BatchHeader& header, ByteSpan batch);
+
+// Returns the records of `batch` up to the first one that exceeds it.
+std::vector<ParsedRecord> split_records(ByteSpan batch);
 
 // Splits an intact batch. Fails with kCorrupt.
 Result<ParsedBatch> parse_batch(LogPosition position, Buffer bytes);

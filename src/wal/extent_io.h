@@ -13,6 +13,8 @@ namespace caldera::wal {
 // sector-aligned read and no copy.
 Task<Result<Buffer>> read_extents(Disk& disk, ExtentList extents, uint64_t offset, uint32_t length);
 
+using ReadExtentsFunction = decltype(&read_extents);
+
 // Writes the page-aligned `pages` at `offset`, in one write for each extent that they touch.
 Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, BufferChain pages,
                            Disk::Durability durability);

@@ -2,7 +2,6 @@
 #include "wal/log.h"
 
 #include "base/duration_histogram.h"
-#include "wal/extent_io.h"
 #include "wal/manifest.h"
 
 namespace caldera::wal {
@@ -163,14 +162,15 @@ void Log::fail_log(Error error) {
   failed_.notify_all();
 }
 
-Task<Result<Buffer>> Log::read(LogPosition position, uint32_t length) const {
+Task<Result<Buffer>> Log::read(LogPosition position, uint32_t length,
+                               ReadExtentsFunction read_function) const {
   CALDERA_ASSERT(position + length <= durable_end_);
   if (!zones_.contains(position, length)) {
     co_return make_error(ErrorCode::kNotFound, "log has no zone for position={} length={}",
                          position, length);
   }
   const ZoneTable::Mapping mapping = zones_.map_range(position, length);
-  co_return co_await read_extents(space_.get_disk(), mapping.extents, mapping.offset, length);
+  co_return co_await read_function(space_.get_disk(), mapping.extents, mapping.offset, length);
 }
 
 }  // namespace caldera::wal

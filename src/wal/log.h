@@ -16,6 +16,7 @@
 #include "runtime/random.h"
 #include "wal/batch_summary.h"
 #include "wal/disk_space.h"
+#include "wal/extent_io.h"
 #include "wal/superblock.h"
 #include "wal/zone_table.h"
 
@@ -36,7 +37,7 @@ struct LogOptions {
   uint64_t growth_reserve = 0;
   // Where the format's redundancy does not suffice, recovery also corrects one inverted bit by the
   // checksum alone, and continues after lost batches. For an owner that verifies its data end to
-  // end, and whose records have a meaning without their predecessors.
+  // end, rejects a record with a zeroed sector, and can apply records without their predecessors.
   bool salvages = false;
 };
 
@@ -103,7 +104,8 @@ class Log {
 
   // Reads bytes before get_durable_end() in place, without verifying them. Fails with kNotFound if
   // their zone has been released.
-  Task<Result<Buffer>> read(LogPosition position, uint32_t length) const;
+  Task<Result<Buffer>> read(LogPosition position, uint32_t length,
+                            ReadExtentsFunction read_function = read_extents) const;
 
   // Ends the current group commit, and returns a position from which a replay yields exactly the
   // records that are appended after this call.
@@ -150,7 +152,8 @@ class Log {
   Task<> write_batches();
   Task<Status> write_batch(SealedBatch batch);
   Task<Result<std::optional<ParsedBatch>>> recover_batch(LogReader& reader, LogPosition position);
-  Status apply_batch(const ParsedBatch& batch, const RecordHandler& handler);
+  Status apply_record(LogPosition position, const ParsedRecord& record,
+                      const RecordHandler& handler);
   Status apply_announcement(ByteSpan payload);
   Task<Status> switch_superblock(Superblock superblock);
 

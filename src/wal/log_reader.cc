@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 #include "wal/batch_summary.h"
-#include "wal/salvage.h"
+#include "wal/extent_io.h"
 
 namespace caldera::wal {
 namespace {
@@ -77,6 +77,31 @@ Task<LogReader::BatchResult> LogReader::correct_batch(LogPosition position, uint
   co_return parsed ? std::optional(*std::move(parsed)) : std::nullopt;
 }
 
+Task<LogReader::BatchResult> LogReader::salvage_batch(LogPosition position) {
+  CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_range(position, kPageSize));
+  CO_ASSIGN_OR_RETURN(const auto bytes, co_await read_batch_bytes(
+                                            position, load_record<BatchHeader>(page.get_bytes())));
+  if (!bytes) {
+    co_return std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(const SalvagedData pages,
+                      co_await read_pages(position, round_up(bytes->size(), kPageSize)));
+  if (!pages.has_unreadable_sectors) {
+    co_return std::nullopt;
+  }
+  const auto is_in_zeroed_sector = [&, size = disk_.get_sector_size()](size_t offset) {
+    return is_zero(pages.data.get_bytes().subspan(round_down(offset, size), size));
+  };
+  const Buffer batch = pages.data.get_slice(0, bytes->size());
+  std::vector<ParsedRecord> records = split_records(batch.get_bytes());
+  const auto first_lost = std::ranges::find_if(records, [&](const ParsedRecord& record) {
+    return is_in_zeroed_sector(record.payload_offset - sizeof(RecordHeader)) ||
+           is_in_zeroed_sector(record.payload_offset - 1);
+  });
+  records.erase(first_lost, records.end());
+  co_return ParsedBatch{position, batch, std::move(records), false};
+}
+
 Task<Result<std::optional<Buffer>>> LogReader::read_batch_bytes(LogPosition position,
                                                                 BatchHeader header) {
   if (!is_batch_header(header, nonce_, position) || !zones_.contains(position, header.length)) {
@@ -90,13 +115,16 @@ Task<Result<Buffer>> LogReader::read_range(LogPosition position, uint32_t length
   if (position < window_position_ || position + length > window_position_ + window_.size()) {
     const uint64_t size = std::max(round_up(length, kPageSize),
                                    std::min(kReadAheadSize, zones_.get_end() - position));
-    const ZoneTable::Mapping mapping = zones_.map_range(position, size);
-    CO_ASSIGN_OR_RETURN(const SalvagedData salvaged,
-                        co_await salvage_extents(disk_, mapping.extents, mapping.offset, size));
+    CO_ASSIGN_OR_RETURN(const SalvagedData salvaged, co_await read_pages(position, size));
     window_ = salvaged.data;
     window_position_ = position;
   }
   co_return window_.get_slice(position - window_position_, length);
+}
+
+Task<Result<SalvagedData>> LogReader::read_pages(LogPosition position, uint32_t length) {
+  const ZoneTable::Mapping mapping = zones_.map_range(position, length);
+  return salvage_extents(disk_, mapping.extents, mapping.offset, length);
 }
 
 }  // namespace caldera::wal

@@ -4,6 +4,7 @@
 
 #include "runtime/disk.h"
 #include "wal/batch.h"
+#include "wal/salvage.h"
 #include "wal/zone_table.h"
 
 namespace caldera::wal {
@@ -30,10 +31,15 @@ class LogReader {
   // Returns the batch at `position` if it has at most `max_length` bytes, and one inverted bit.
   Task<BatchResult> correct_batch(LogPosition position, uint32_t max_length);
 
+  // If unreadable sectors explain the damage of the batch at `position`, returns it unverified,
+  // with the records that precede the first unreadable record header.
+  Task<BatchResult> salvage_batch(LogPosition position);
+
  private:
   // Returns the batch that `header` describes, unverified, or nullopt if `header` is invalid.
   Task<Result<std::optional<Buffer>>> read_batch_bytes(LogPosition position, BatchHeader header);
   Task<Result<Buffer>> read_range(LogPosition position, uint32_t length);
+  Task<Result<SalvagedData>> read_pages(LogPosition position, uint32_t length);
 
   Disk& disk_;
   const ZoneTable& zones_;

@@ -18,8 +18,11 @@ Task<Result<ReplayOutcome>> Log::replay(RecordHandler handler) {
     if (!batch) {
       break;
     }
-    skipped_bytes_ += batch->position - end_;
-    CO_RETURN_IF_ERROR(apply_batch(*batch, handler));
+    skipped_bytes_ += batch->position - end_ + (batch->is_verified ? 0 : batch->bytes.size());
+    for (const ParsedRecord& record : batch->records) {
+      const Status status = apply_record(batch->position + record.payload_offset, record, handler);
+      CO_RETURN_IF_ERROR(batch->is_verified ? status : Status());
+    }
     end_ = batch->position + round_up(batch->bytes.size(), kPageSize);
     last_batch = std::move(batch);
   }
@@ -73,6 +76,9 @@ Task<Result<std::optional<ParsedBatch>>> Log::recover_batch(LogReader& reader,
       co_return std::nullopt;
     }
     if (!batch || batch->position < position) {
+      CO_ASSIGN_OR_RETURN(batch, co_await reader.salvage_batch(position));
+    }
+    if (!batch) {
       CO_ASSIGN_OR_RETURN(batch, co_await reader.read_batch(*next_position));
     }
     if (batch) {
@@ -82,21 +88,20 @@ Task<Result<std::optional<ParsedBatch>>> Log::recover_batch(LogReader& reader,
   }
 }
 
-Status Log::apply_batch(const ParsedBatch& batch, const RecordHandler& handler) {
-  for (const ParsedRecord& record : batch.records) {
-    const LogPosition position = batch.position + record.payload_offset;
-    if (record.type == RecordType::kPayload) {
-      RETURN_IF_ERROR(handler(position, record.payload));
-    } else if (record.type == RecordType::kZone) {
-      RETURN_IF_ERROR(apply_announcement(record.payload));
-    } else if (record.type != RecordType::kSummary) {
-      return make_error(ErrorCode::kUnsupported,
-                        "log record at position {} has the unknown type {}: a newer release may "
-                        "have written it",
-                        position, std::to_underlying(record.type));
-    }
+Status Log::apply_record(LogPosition position, const ParsedRecord& record,
+                         const RecordHandler& handler) {
+  switch (record.type) {
+    case RecordType::kPayload:
+      return handler(position, record.payload);
+    case RecordType::kZone:
+      return apply_announcement(record.payload);
+    case RecordType::kSummary:
+      return {};
   }
-  return {};
+  return make_error(
+      ErrorCode::kUnsupported,
+      "log record at position {} has the unknown type {}: a newer release may have written it",
+      position, std::to_underlying(record.type));
 }
 
 Status Log::apply_announcement(ByteSpan payload) {

@@ -34,6 +34,15 @@ Task<Result<SalvagedData>> salvage_extents(Disk& disk, ExtentList extents, uint6
                          first.has_unreadable_sectors || second.has_unreadable_sectors};
 }
 
+Task<Result<Buffer>> read_readable_sectors(Disk& disk, ExtentList extents, uint64_t offset,
+                                           uint32_t length) {
+  const uint64_t start = round_down(offset, disk.get_sector_size());
+  const uint64_t end = round_up(offset + length, disk.get_sector_size());
+  CO_ASSIGN_OR_RETURN(const auto sectors,
+                      co_await salvage_extents(disk, extents, start, end - start));
+  co_return sectors.data.get_slice(offset - start, length);
+}
+
 // CRC32C is linear: inverting the Nth bit from the end changes it by x^(31 + N) modulo the
 // polynomial, whatever the other bits are.
 bool correct_bit_flip(MutableByteSpan data, uint32_t syndrome, size_t suffix_size) {

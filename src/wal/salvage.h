@@ -18,6 +18,10 @@ struct SalvagedData {
 Task<Result<SalvagedData>> salvage_extents(Disk& disk, ExtentList extents, uint64_t offset,
                                            uint32_t length);
 
+// As salvage_extents(), with any alignment.
+Task<Result<Buffer>> read_readable_sectors(Disk& disk, ExtentList extents, uint64_t offset,
+                                           uint32_t length);
+
 inline constexpr uint32_t kMaxCorrectableSize = kMiB;
 
 // Inverts the one bit of `data` that explains `syndrome`, the XOR of the computed and the expected

@@ -122,6 +122,37 @@ TEST_F(FragmentStoreTest, KeepsTheCellsAroundALostBatch) {
   EXPECT_TRUE(put_rows(second_id, draw_rows(random, 2)));
 }
 
+TEST_F(FragmentStoreTest, KeepsTheReadableRecordsOfAVersion1Batch) {
+  constexpr uint32_t kAppendSize = 8 * kCellSize;
+  const Buffer data = random.draw_buffer(3 * kAppendSize);
+  int completed_count = 0;
+  for (uint32_t offset = 0; offset < data.size(); offset += kAppendSize) {
+    const Buffer cells = data.get_slice(offset, kAppendSize);
+    process.spawn(
+        append_and_count(*store, describe_extent(first_id, offset, cells), cells, completed_count));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return completed_count == 3; }));
+  ASSERT_TRUE(put_rows(second_id, draw_rows(random, 1)));
+  make_data_unreadable(data.get_bytes().subspan(data.size() / 2, 16));
+  reopen_store();
+  for (const uint32_t offset : {0U, 2 * kAppendSize}) {
+    EXPECT_TRUE(read_ranges(first_id, {{offset, kAppendSize}}) ==
+                copy_to_string(data.get_slice(offset, kAppendSize)));
+  }
+}
+
+TEST_F(FragmentStoreTest, SalvagesTheReadableSectorsOfAChunk) {
+  const Buffer rows = draw_rows(random, 2);
+  ASSERT_TRUE(put_rows(first_id, rows));
+  make_data_unreadable(rows.get_bytes().first(16));
+  const ByteRange range{4, kRowSize};
+  const std::string expected = copy_to_string(rows).replace(0, 512, 512, '\0').substr(4, kRowSize);
+  for (const IoPriority priority : {IoPriority::kForeground, IoPriority::kBackground}) {
+    const auto data = process.run(store->salvage_fragment(first_id, {&range, 1}, priority));
+    EXPECT_TRUE(copy_to_string(flatten_chain(data.value())) == expected);
+  }
+}
+
 TEST_F(FragmentStoreTest, RefusesAnUnknownRecordTypeWithoutWriting) {
   ASSERT_TRUE(put_rows(first_id, draw_rows(random, 1)));
   process.restart();

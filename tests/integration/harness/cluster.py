@@ -36,10 +36,10 @@ def is_stopped(pid: int) -> bool:
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|[Aa]ssertion .*failed")
 
 
-def run_caldera(*arguments: object, expected_status: int | None = 0,
+def run_caldera(*arguments: object, expected_status: int | None = 0, binary: Path = BINARY,
                 **options: Any) -> subprocess.CompletedProcess[str]:
     """Runs the CLI without a terminal. An `expected_status` of None accepts any exit status."""
-    result = subprocess.run([BINARY, *map(str, arguments)], stdin=subprocess.DEVNULL, text=True,
+    result = subprocess.run([binary, *map(str, arguments)], stdin=subprocess.DEVNULL, text=True,
                             capture_output=True, timeout=3 * TIMEOUT_SECONDS, **options)
     assert expected_status in (None, result.returncode), (
         f"caldera {' '.join(map(str, arguments))} exited with {result.returncode}, "
@@ -52,19 +52,20 @@ class Cluster:
     """Nodes are identified by their names, such as storage-0."""
 
     directory: Path
+    binary: Path = BINARY
 
     def run(self, *arguments: object,
             expected_status: int | None = 0) -> subprocess.CompletedProcess[str]:
         """Runs a client command."""
         timeout = [] if "--timeout" in arguments else ["--timeout", TIMEOUT_SECONDS]
         return run_caldera("--config", self.directory / "client.toml", *timeout, *arguments,
-                           expected_status=expected_status)
+                           expected_status=expected_status, binary=self.binary)
 
     def run_json(self, *arguments: object, expected_status: int | None = 0) -> Any:
         return json.loads(self.run(*arguments, "--json", expected_status=expected_status).stdout)
 
     def run_dev(self, *arguments: object) -> str:
-        return run_caldera("dev", *arguments, "--dir", self.directory).stdout
+        return run_caldera("dev", *arguments, "--dir", self.directory, binary=self.binary).stdout
 
     def start_all(self, **options: object) -> None:
         """Runs `dev up`. storage_nodes=10 stands for --storage-nodes=10."""
@@ -136,8 +137,8 @@ class Cluster:
 
     def get_status(self) -> dict[str, Any]:
         """Uses the default timeout, which bounds the wait for a group without a leader."""
-        return json.loads(
-            run_caldera("--config", self.directory / "client.toml", "status", "--json").stdout)
+        return json.loads(run_caldera("--config", self.directory / "client.toml", "status",
+                                      "--json", binary=self.binary).stdout)
 
     def wait_until_healthy(self) -> None:
         wait_until(lambda: self.get_status()["health"] == "ok", "health is ok")

@@ -1,0 +1,73 @@
+"""Runs release 0.1.0, from CALDERA_PREVIOUS_BINARY, on the same disks as this release."""
+
+import hashlib
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import DEFAULT_OPTIONS, Cluster, run_caldera
+from harness.load import create_populated_volume
+from harness.waiting import wait_until
+from test_stored_state import NEWEST_FORMAT_VERSION, read_superblock_versions
+
+pytestmark = pytest.mark.previous_release
+
+
+@pytest.fixture
+def old(scratch_directory):
+    cluster = Cluster(scratch_directory, Path(os.environ["CALDERA_PREVIOUS_BINARY"]))
+    cluster.start_all(**DEFAULT_OPTIONS)
+    yield cluster
+    cluster.stop_all()
+    assert not cluster.get_crash_reports()
+    assert not any("formatting" in log for log in cluster.read_logs().values())
+
+
+def test_rolling_restart_stops_at_the_first_node(old):
+    new = Cluster(old.directory)
+    volume = create_populated_volume(old)
+    refusal = new.run("node", "safe-to-stop", "storage-0", "--wait", expected_status=1)
+    assert "cannot be a rolling restart" in refusal.stderr
+
+    for name in ("storage-0", "metadata-0", "worker-0"):
+        old.run("node", "safe-to-stop", name, "--wait")
+        old.kill_nodes(name)
+        run_caldera("dev", "start", name, "--dir", old.directory, "--timeout", 5,
+                    expected_status=None)
+        old.run("node", "wait", name, "--timeout", 8, expected_status=1)
+        volume.modify(20)
+        if name not in old.get_stopped_node_names():
+            old.kill_nodes(name)
+        old.start_nodes(name)
+        old.run("node", "wait", name)
+    volume.verify()
+    old.wait_until_consistent()
+
+
+def test_previous_release_opens_the_disks_until_the_finalization(old):
+    new = Cluster(old.directory)
+    volume = create_populated_volume(old)
+    for index, cluster in enumerate((new, old, new)):
+        old.kill_nodes(*old.get_node_names())
+        cluster.start_all()
+        volume.reconnect()
+        volume.verify()
+        cluster.run("snapshot", "create", "--all", f"snapshot-{index}")
+        create_populated_volume(cluster, f"added-{index}", "1M").verify()
+        volume.modify(1500)  # Enough for checkpoints, destaging and compaction.
+        cluster.wait_until_consistent()
+
+    new.run("cluster", "finalize-upgrade", "--yes")
+    wait_until(lambda: read_superblock_versions(new) == {NEWEST_FORMAT_VERSION},
+               "every superblock is raised")
+    new.stop_all()
+    for role in ("storage", "metadata"):
+        disk_path = old.directory / f"{role}-0/disk"
+        digest = hashlib.sha256(disk_path.read_bytes()).digest()
+        refusal = run_caldera("run", role, "--config", old.directory / f"config/{role}-0.toml",
+                              expected_status=1, binary=old.binary)
+        assert "format version 2" in refusal.stderr
+        assert hashlib.sha256(disk_path.read_bytes()).digest() == digest
+    new.start_all()
+    volume.verify()

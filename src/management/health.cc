@@ -31,10 +31,15 @@ void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status
   status.shard_count = reports.shards.size() + reports.unavailable_shards.size();
   status.is_metadata_available = reports.unavailable_shards.empty();
   if (!status.is_metadata_available) {
-    add_problem(status, Health::kUnavailable,
-                fmt::format("No leader answers for shard {}, so its volumes stall. Start the "
-                            "metadata nodes that are down. If all run, use a longer --timeout.",
-                            fmt::join(reports.unavailable_shards, ", ")));
+    add_problem(
+        status, Health::kUnavailable,
+        fmt::format(
+            "No leader answers for shard {}, so its volumes stall.{}",
+            fmt::join(reports.unavailable_shards, ", "),
+            reports.metadata_problems.empty()
+                ? " Start the metadata nodes that are down. If all run, use a longer --timeout."
+                : ""));
+    std::ranges::copy(reports.metadata_problems, std::back_inserter(status.problems));
     return;
   }
   std::optional<uint32_t> tolerated_count;

@@ -14,6 +14,7 @@ struct ClusterReports {
   std::vector<proto::GroupHealth> groups;
   std::vector<proto::ShardStatistics> shards;
   std::vector<ShardId> unavailable_shards;
+  std::vector<std::string> metadata_problems;  // Why those are unavailable, if that is known.
 };
 
 ClusterStatus assess_health(const ClusterReports& reports);

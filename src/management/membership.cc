@@ -97,10 +97,16 @@ Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shar
 std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                                      std::span<const proto::GroupHealth> groups) {
   std::map<std::string, NodeInfo> metadata_nodes;  // By address.
+  const auto add_replica = [&](const std::string& address, bool is_up) {
+    metadata_nodes.try_emplace(address, make_metadata_node(address, true)).first->second.is_up &=
+        is_up;
+  };
   for (const proto::GroupHealth& group : groups) {
     for (const proto::GroupHealth::Voter& voter : group.voters()) {
-      metadata_nodes.try_emplace(voter.address(), make_metadata_node(voter.address(), true))
-          .first->second.is_up &= is_counted_in_quorums(voter);
+      add_replica(voter.address(), is_counted_in_quorums(voter));
+    }
+    for (const std::string& address : group.learner_addresses()) {
+      add_replica(address, false);
     }
   }
   std::vector<NodeInfo> nodes;

@@ -69,10 +69,6 @@ Result<std::string> find_address(const std::vector<MetadataNode>& nodes, const s
   return node->address;
 }
 
-std::string format_group_name(uint32_t id) {
-  return id == 0 ? "cluster" : fmt::format("shard-{}", id);
-}
-
 Task<std::vector<GroupInfo>> describe_groups(Context context, const proto::Membership& membership) {
   std::map<std::string, std::string> names;  // By address.
   for (const MetadataNode& node : make_metadata_nodes(membership)) {
@@ -131,6 +127,10 @@ Task<Status> change_layouts(Context context, Function plan) {
 }
 
 }  // namespace
+
+std::string format_group_name(uint32_t id) {
+  return id == 0 ? "cluster" : fmt::format("shard-{}", id);
+}
 
 Task<Result<std::vector<GroupInfo>>> list_metadata_groups(Context context) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));

@@ -23,6 +23,8 @@ struct MetadataNodeInfo : MetadataNode {
   uint32_t leader_count = 0;
 };
 
+std::string format_group_name(uint32_t id);
+
 // The cluster group comes first.
 Task<Result<std::vector<GroupInfo>>> list_metadata_groups(Context context);
 

@@ -69,20 +69,22 @@ class Surveyor {
 
 }  // namespace
 
-const ReplicaReport* ReplicaSurvey::find_replica(const std::string& address, uint32_t group) const {
+const raft::proto::HostReport* ReplicaSurvey::find_host(const std::string& address) const {
   const auto host = hosts.find(address);
-  if (host == hosts.end() || !host->second) {
+  return host != hosts.end() && host->second ? &*host->second : nullptr;
+}
+
+const ReplicaReport* ReplicaSurvey::find_replica(const std::string& address, uint32_t group) const {
+  const raft::proto::HostReport* host = find_host(address);
+  if (host == nullptr) {
     return nullptr;
   }
-  const auto& replicas = host->second->replicas();
+  const auto& replicas = host->replicas();
   const auto replica = std::ranges::find(replicas, group, &ReplicaReport::group);
   return replica == replicas.end() ? nullptr : &*replica;
 }
 
 std::map<uint32_t, const ReplicaReport*> ReplicaSurvey::find_newest_replicas() const {
-  const auto get_position = [](const ReplicaReport* replica) {
-    return std::pair(replica->last_term(), replica->last_index());
-  };
   std::map<uint32_t, const ReplicaReport*> replicas;
   for (const auto& [address, host] : hosts) {
     if (!host) {
@@ -91,7 +93,7 @@ std::map<uint32_t, const ReplicaReport*> ReplicaSurvey::find_newest_replicas() c
     for (const ReplicaReport& replica : host->replicas()) {
       if (replica.last_index() != 0) {
         const ReplicaReport*& newest = replicas.emplace(replica.group(), &replica).first->second;
-        newest = std::ranges::max(newest, &replica, {}, get_position);
+        newest = std::ranges::max(newest, &replica, {}, get_log_position);
       }
     }
   }

@@ -9,9 +9,17 @@
 
 namespace caldera::management {
 
+// Orders logs as an election does.
+inline std::pair<uint64_t, uint64_t> get_log_position(const raft::proto::ReplicaReport* replica) {
+  return {replica->last_term(), replica->last_index()};
+}
+
 struct ReplicaSurvey {
   // By address. An error says why the node did not answer.
   std::map<std::string, Result<raft::proto::HostReport>> hosts;
+
+  // Returns nullptr unless the node at `address` has answered.
+  const raft::proto::HostReport* find_host(const std::string& address) const;
 
   // Returns nullptr unless the node at `address` has answered, and has opened `group`.
   const raft::proto::ReplicaReport* find_replica(const std::string& address, uint32_t group) const;

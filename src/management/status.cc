@@ -6,6 +6,7 @@
 #include "management/health.h"
 #include "management/membership.h"
 #include "management/queries.h"
+#include "management/quorum_diagnosis.h"
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
@@ -66,6 +67,13 @@ Task<Result<ClusterReports>> load_reports(Context context) {
   co_return reports;
 }
 
+// Uses the second half of the query timeout, so it costs nothing while the leaders answer.
+Task<std::vector<std::string>> diagnose_after_delay(Context context) {
+  context.query_timeout = std::min(context.query_timeout, context.deadline - get_time()) / 2;
+  co_await sleep_for(context.query_timeout);
+  co_return co_await diagnose_metadata_groups(context);
+}
+
 Status check_ready(const ClusterStatus& status, std::span<const std::string> node_names) {
   if (!status.is_metadata_available) {
     return make_error(ErrorCode::kUnavailable, "the cluster is not ready. {}",
@@ -102,14 +110,24 @@ std::set<std::string> list_releases(const ClusterStatus& status) {
 }
 
 Task<ClusterStatus> get_status(Context context) {
-  const Result<ClusterReports> reports = co_await load_reports(context);
-  if (!reports) {
-    co_return ClusterStatus{
-        .problems = {fmt::format(
-            "The metadata service has no quorum, cannot be reached, or is too slow ({}). "
-            "Start the metadata nodes that are down. If all run, use a longer --timeout.",
-            reports.error())}};
+  std::optional<std::vector<std::string>> causes;
+  TaskScope diagnosis;
+  diagnosis.spawn(store_result(diagnose_after_delay(context), causes));
+  Result<ClusterReports> reports = co_await load_reports(context);
+  if (!reports || !reports->unavailable_shards.empty()) {
+    co_await diagnosis.join();
   }
+  std::vector<std::string> problems = std::move(causes).value_or(std::vector<std::string>());
+  if (!reports) {
+    if (problems.empty()) {
+      problems.push_back(
+          fmt::format("The metadata service has no quorum, cannot be reached, or is too slow ({}). "
+                      "Start the metadata nodes that are down. If all run, use a longer --timeout.",
+                      reports.error()));
+    }
+    co_return ClusterStatus{.problems = std::move(problems)};
+  }
+  reports->metadata_problems = std::move(problems);
   ClusterStatus status = assess_health(*reports);
   status.format_version = reports->membership.format_version();
   if (status.format_version < kNewestFormatVersion) {

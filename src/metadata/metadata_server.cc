@@ -26,7 +26,9 @@ Status validate_options(const MetadataOptions& options) {
 proto::GroupHealth make_group_health(const raft::GroupStatus& status) {
   proto::GroupHealth health;
   for (const raft::MemberStatus& member : status.members) {
-    if (member.is_voter) {
+    if (member.is_learner) {
+      health.add_learner_addresses(format_address(member.address));
+    } else {
       proto::GroupHealth::Voter& voter = *health.add_voters();
       voter.set_address(format_address(member.address));
       voter.set_is_reachable(member.is_reachable || member.address == status.leader);
@@ -73,6 +75,7 @@ class MetadataNode {
              options_.address, is_initial_member());
     TaskScope tasks;
     tasks.spawn(send_heartbeats());
+    tasks.spawn(follow_format_version());
     tasks.spawn(report_exit(supervisor_.run()));
     co_return std::unexpected(co_await host_->wait_for_failure());
   }
@@ -131,6 +134,13 @@ class MetadataNode {
   }
 
   Task<> report_exit(Task<Status> task) { exit_status_.set_value(co_await task); }
+
+  Task<> follow_format_version() {
+    while (true) {
+      host_->raise_format_version(cluster_.get_format_version());
+      co_await cluster_.wait_for_view(Instant::max());
+    }
+  }
 
   Task<> send_heartbeats() {
     proto::ServiceHeartbeatRequest request;

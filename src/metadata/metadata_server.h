@@ -36,8 +36,8 @@ struct MetadataOptions {
 };
 
 // Serves until it is cancelled, or returns the error that stopped it. Once `termination` is set, it
-// transfers the leadership of its groups and returns that value. It formats a blank `disk`, and a
-// damaged one after each of its groups has shown a quorum without it.
+// transfers the leadership of its groups and returns that value. It formats a blank `disk`, and
+// repairs a damaged one after each of its groups has shown a quorum without it.
 Task<Status> run_metadata_node(Runtime runtime, Disk& disk, MetadataOptions options,
                                Future<Status> termination = {});
 

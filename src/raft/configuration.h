@@ -18,6 +18,14 @@ inline size_t get_quorum_size(const proto::Configuration& configuration) {
   return count_voters(configuration) / 2 + 1;
 }
 
+// How many members must hold an entry before it commits: the quorum size that the group has once
+// its replacements vote. Losing voters therefore never makes a commit less durable.
+inline size_t get_min_copy_count(const proto::Configuration& configuration) {
+  const auto& members = configuration.members();
+  const auto learner_count = std::ranges::count(members, proto::ROLE_LEARNER, &proto::Member::role);
+  return (members.size() - learner_count) / 2 + 1;
+}
+
 // Returns nullptr if no member has `address`.
 inline const proto::Member* find_member(const proto::Configuration& configuration,
                                         std::string_view address) {

@@ -4,82 +4,103 @@
 
 namespace caldera::raft {
 
-void Election::start_round(proto::Configuration configuration, Instant now) {
-  configuration_ = std::move(configuration);
-  votes_.clear();
-  if (!is_quorum_answering(now)) {
-    grace_start_.reset();
+const proto::Member* find_unconfirmed_removal(const Log& log) {
+  const proto::Configuration& previous = log.get_previous_configuration();
+  const proto::Configuration& last = log.get_configuration();
+  if (count_voters(previous) <= count_voters(last) ||
+      get_min_copy_count(previous) > get_min_copy_count(last)) {
+    return nullptr;
   }
+  return &*std::ranges::find_if(previous.members(), [&](const proto::Member& member) {
+    const proto::Member* successor = find_member(last, member.address());
+    return is_voter(member) && (successor == nullptr || !is_voter(*successor));
+  });
 }
 
-Election::Outcome Election::add_vote(const std::string& address, const Vote& vote, Instant now) {
-  if (find_member(configuration_, address) == nullptr) {
-    return Outcome::kUndecided;
+std::vector<proto::Member> list_recovery_members(const Log& log) {
+  std::vector<proto::Member> members;
+  std::ranges::copy_if(log.get_configuration().members(), std::back_inserter(members),
+                       [](const proto::Member& member) { return member.replica_id() != 0; });
+  if (const proto::Member* removed = find_unconfirmed_removal(log)) {
+    members.push_back(*removed);
   }
-  votes_[address] = vote;
-  answer_times_[address] = now;
-  if (!grace_start_ && is_quorum_answering(now)) {
-    grace_start_ = now;
+  return members;
+}
+
+void Election::start_round(proto::Configuration configuration,
+                           std::vector<proto::Member> recovery_members) {
+  configuration_ = std::move(configuration);
+  recovery_members_ = std::move(recovery_members);
+  votes_.clear();
+}
+
+std::set<std::string> Election::list_addresses() const {
+  std::set<std::string> addresses;
+  const auto output = std::inserter(addresses, addresses.end());
+  std::ranges::transform(configuration_.members(), output, &proto::Member::address);
+  std::ranges::transform(recovery_members_, output, &proto::Member::address);
+  return addresses;
+}
+
+Election::Outcome Election::add_vote(const std::string& address, Vote vote) {
+  votes_[address] = std::move(vote);
+  return get_outcome();
+}
+
+// A damaged disk, or another replica at the address, such as a blank disk, proves nothing about the
+// log of `member`.
+const Election::Vote* Election::find_vote(const proto::Member& member) const {
+  const auto position = votes_.find(member.address());
+  if (position == votes_.end()) {
+    return nullptr;
   }
-  return get_outcome(now);
+  const Vote& vote = position->second;
+  const bool is_same_replica = member.replica_id() == 0 || member.replica_id() == vote.replica_id;
+  return is_same_replica && !vote.response.is_disk_damaged() ? &vote : nullptr;
 }
 
 const Election::Vote* Election::find_granted_vote(const proto::Member& member) const {
-  const auto found = votes_.find(member.address());
-  if (!is_voter(member) || found == votes_.end()) {
-    return nullptr;
-  }
-  const Vote& vote = found->second;
-  const bool is_same_replica = member.replica_id() == 0 || member.replica_id() == vote.replica_id;
-  return vote.is_granted && is_same_replica ? &vote : nullptr;
+  const Vote* vote = is_voter(member) ? find_vote(member) : nullptr;
+  return vote != nullptr && vote->response.is_granted() ? vote : nullptr;
 }
 
-Election::Outcome Election::get_outcome(Instant now) const {
+Election::Outcome Election::get_outcome() const {
   size_t granted_count = 0;
   size_t admitted_count = 0;
-  bool is_recovery_blocked = false;
   for (const proto::Member& member : configuration_.members()) {
     if (const Vote* vote = find_granted_vote(member)) {
       ++granted_count;
       admitted_count += vote->is_recovering ? 0 : 1;
-    } else if (blocks_recovery(member, now)) {
-      is_recovery_blocked = true;
+    } else if (is_voter(member) && member.replica_id() == 0) {
+      return Outcome::kUndecided;
     }
+  }
+  const size_t writable_count = std::ranges::count_if(
+      votes_, [](const auto& vote) { return !vote.second.response.is_disk_damaged(); });
+  if (writable_count < get_min_copy_count(configuration_)) {
+    return Outcome::kUndecided;  // The winner could commit nothing.
   }
   const size_t quorum_size = get_quorum_size(configuration_);
   if (admitted_count >= quorum_size) {
     return Outcome::kWon;
   }
-  return granted_count >= quorum_size && !is_recovery_blocked ? Outcome::kWonByRecovery
-                                                              : Outcome::kUndecided;
+  return granted_count >= quorum_size && !is_recovery_blocked(granted_count > quorum_size)
+             ? Outcome::kWonByRecovery
+             : Outcome::kUndecided;
 }
 
-// Learners block too: a configuration that the candidate lacks may have promoted them.
-bool Election::blocks_recovery(const proto::Member& member, Instant now) const {
-  if (is_voter(member) && member.replica_id() == 0) {
-    return true;
-  }
-  if (const auto vote = votes_.find(member.address()); vote != votes_.end()) {
-    // Waiting for a newer log that cannot be elected would never end.
-    return !vote->second.is_granted && vote->second.is_eligible;
-  }
-  if (!grace_start_) {
-    return true;
-  }
-  const auto answer = answer_times_.find(member.address());
-  const Instant silence_start =
-      answer == answer_times_.end() ? *grace_start_ : std::max(*grace_start_, answer->second);
-  return now - silence_start < grace_period_;
-}
-
-bool Election::is_quorum_answering(Instant now) const {
-  const size_t answering_count =
-      std::ranges::count_if(configuration_.members(), [&](const proto::Member& member) {
-        const auto answer = answer_times_.find(member.address());
-        return is_voter(member) && answer != answer_times_.end() &&
-               now - answer->second < grace_period_ / 2;
-      });
-  return answering_count >= get_quorum_size(configuration_);
+// What a damaged disk has lost never returns, so waiting for it gains nothing. It is skipped only
+// with a spare vote, which covers for an old disk among the voters.
+bool Election::is_recovery_blocked(bool has_spare_vote) const {
+  const auto is_awaited = [&](const proto::Member& member) {
+    const auto vote = votes_.find(member.address());
+    const bool is_damaged = vote != votes_.end() && vote->second.response.is_disk_damaged();
+    return find_vote(member) == nullptr && !is_declared_lost(member.replica_id()) &&
+           !(is_damaged && has_spare_vote);
+  };
+  return std::ranges::any_of(recovery_members_, is_awaited) ||
+         std::ranges::any_of(
+             votes_, [](const auto& vote) { return vote.second.response.blocks_recovery(); });
 }
 
 }  // namespace caldera::raft

@@ -1,25 +1,32 @@
 #pragma once
 
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
-#include "raft/raft.pb.h"
-#include "runtime/clock.h"
+#include "raft/log.h"
 
 namespace caldera::raft {
 
-// Counts the votes for one candidate, over the rounds that it runs while it knows no leader.
-// journal/raft-restart-rules.md derives the rules.
+// Returns the voter that the last configuration of `log` has dropped, if that change may be
+// uncommitted and the others alone could then hold too few copies of a committed entry.
+const proto::Member* find_unconfirmed_removal(const Log& log);
+
+// Returns the replicas that may hold committed entries that `log` lacks. Learners are among them,
+// because a later configuration may have promoted them.
+std::vector<proto::Member> list_recovery_members(const Log& log);
+
+// Counts the votes for one candidate, over the rounds that it runs while it knows no leader. It has
+// no clock: silence is never evidence. journal/raft-recovery-election.md derives the rules.
 class Election {
  public:
   enum class Outcome {
     kUndecided,
     // A majority of replicas that are not recovering has voted for the candidate.
     kWon,
-    // A majority has voted for it, and so has every other member, except those whose disk is gone,
-    // those that cannot be candidates, and those that were silent for the grace period. The leader
-    // counts these voters at once.
+    // A majority has voted for it, every recovery member has answered or was declared lost, and no
+    // answer blocks it. The leader counts these voters at once.
     kWonByRecovery,
   };
 
@@ -27,35 +34,39 @@ class Election {
     uint64_t replica_id = 0;
     uint64_t boot_nonce = 0;
     bool is_recovering = false;
-    bool is_granted = false;
-    bool is_eligible = false;  // Whether the voter could be elected instead.
+    proto::VoteResponse response;
   };
 
-  explicit Election(Duration grace_period) : grace_period_(grace_period) {}
-
-  // Forgets the votes. Members of `configuration` without a replica id are those of a group that
+  // Forgets the votes. Voters of `configuration` without a replica id are those of a group that
   // has not formed yet: all of them must vote.
-  void start_round(proto::Configuration configuration, Instant now);
+  void start_round(proto::Configuration configuration, std::vector<proto::Member> recovery_members);
 
-  Outcome add_vote(const std::string& address, const Vote& vote, Instant now);
+  // Returns the addresses to ask in this round, the candidate's included.
+  std::set<std::string> list_addresses() const;
+
+  Outcome add_vote(const std::string& address, Vote vote);
+
+  // Records an operator's order not to wait for `replica_id`. Its vote still counts if it arrives.
+  void declare_lost(uint64_t replica_id) { lost_replica_ids_.insert(replica_id); }
+  bool is_declared_lost(uint64_t replica_id) const {
+    return lost_replica_ids_.contains(replica_id);
+  }
 
   const proto::Configuration& get_configuration() const { return configuration_; }
 
-  // Returns nullptr unless the voter `member` has granted its vote in this round.
+  // Returns nullptr unless the voter `member` has an intact disk, and has granted its vote in this
+  // round.
   const Vote* find_granted_vote(const proto::Member& member) const;
 
  private:
-  Outcome get_outcome(Instant now) const;
-  bool blocks_recovery(const proto::Member& member, Instant now) const;
-  bool is_quorum_answering(Instant now) const;
+  const Vote* find_vote(const proto::Member& member) const;
+  Outcome get_outcome() const;
+  bool is_recovery_blocked(bool has_spare_vote) const;
 
-  Duration grace_period_;
   proto::Configuration configuration_;
+  std::vector<proto::Member> recovery_members_;
   std::map<std::string, Vote> votes_;
-  std::map<std::string, Instant> answer_times_;
-  // Since when a majority has been answering. Starting the grace period any earlier would let a
-  // replica that booted long before the others decide as soon as a bare majority is up.
-  std::optional<Instant> grace_start_;
+  std::set<uint64_t> lost_replica_ids_;
 };
 
 }  // namespace caldera::raft

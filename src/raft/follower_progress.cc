@@ -36,6 +36,7 @@ Envelope FollowerProgress::take_append(const ReplicaState& state, Instant now) {
   }
   is_probing = is_probing || needs_checkpoint(state.log);
   is_send_due = false;
+  silence_duration += std::min(now - send_time, state.options.heartbeat_interval);
   send_time = now;
   return envelope;
 }

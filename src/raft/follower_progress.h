@@ -12,6 +12,7 @@ struct FollowerProgress {
   // As the process at the member's address reports them. Zero until it answers.
   uint64_t replica_id = 0;
   uint64_t boot_nonce = 0;
+  bool has_finished_recovery = false;
 
   // Whether its acknowledgements can be trusted: it is not recovering, or voted in the recovery
   // election of this leader.
@@ -29,6 +30,10 @@ struct FollowerProgress {
   uint64_t confirmed_read_round = 0;
   Instant send_time;
   Instant response_time;
+  // For how long heartbeats have gone unanswered. A pause of the leader adds one interval at most.
+  Duration silence_duration{};
+  // Once that exceeds the vacancy timeout: a read round that proves a quorum works without it.
+  uint64_t vacancy_round = 0;
 
   bool counts_in_quorum() const {
     return is_trusted && is_voter(member) && replica_id == member.replica_id();

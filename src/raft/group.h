@@ -17,10 +17,10 @@ using GroupId = uint32_t;
 
 struct MemberStatus {
   Address address;
-  bool is_voter = false;
+  bool is_learner = false;  // It is joining, and quorum sizes do not include it yet.
   // Only the leader knows the remaining fields.
   bool is_reachable = false;
-  bool is_recovering = false;  // Restarted or replaced, and not yet counted in quorums.
+  bool is_recovering = false;  // Not counted in quorums yet, or too far behind to complete one.
 };
 
 struct GroupStatus {
@@ -70,7 +70,8 @@ class Group {
   virtual uint64_t get_applied_index() const = 0;
 
   // Whether the applied state includes everything committed before this process started. It may
-  // still lag the leader. A replica answers no request from its state until this holds.
+  // still lag the leader. A replica answers no request from its state unless this holds. It
+  // turns false if the group halts because its committed entries conflict.
   virtual bool can_answer() const = 0;
 
   virtual GroupStatus get_status() const = 0;

@@ -35,6 +35,9 @@ class SharedLogHost final : public Host {
     });
     server.handle(kWatchPeer, [](proto::Empty) { return Transport::handle_watch(); });
     server.handle(kGetHostReport, [this](proto::Empty) { return make_report(); });
+    server.handle(kDeclareLost, [this](proto::LostReplicas replicas) {
+      return declare_lost(std::move(replicas));
+    });
   }
 
   Result<std::unique_ptr<Group>> open_group(GroupId id, StateMachine& state_machine,
@@ -59,16 +62,30 @@ class SharedLogHost final : public Host {
 
   std::vector<GroupId> list_stored_groups() const override { return store_->list_stored_groups(); }
 
+  void raise_format_version(FormatVersion version) override {
+    store_->raise_format_version(version);
+  }
+
   Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
 
  private:
   Task<Result<proto::HostReport>> make_report() const {
     proto::HostReport report;
     report.set_address(context_.address);
+    if (const std::optional<Error>& damage = store_->get_damage()) {
+      report.set_disk_damage(damage->message);
+    }
     for (const auto& [id, client] : transport_.get_clients()) {
       *report.add_replicas() = client->make_report();
     }
     co_return report;
+  }
+
+  Task<Result<proto::Empty>> declare_lost(proto::LostReplicas replicas) {
+    for (const auto& [id, client] : transport_.get_clients()) {
+      client->declare_lost(replicas);
+    }
+    co_return proto::Empty();
   }
 
   std::unique_ptr<Store> store_;

@@ -24,8 +24,9 @@ struct HostOptions {
 
   StoreOptions store;
 
-  // Called when the disk is damaged. It must resume only once the groups on it work without this
-  // process, because the disk is then formatted. If it is absent, open() fails with kCorrupt.
+  // Called when the disk is damaged. Until it resumes, the disk is read-only, and its replicas only
+  // answer candidates and operators. It must resume only once their groups work without this
+  // process, because the disk is then rewritten. If it is absent, open() fails.
   std::function<Task<>()> wait_until_replicated;
 };
 
@@ -33,9 +34,8 @@ struct HostOptions {
 class Host {
  public:
   // Recovers the groups on `disk`, and registers the Raft methods with `server`. A blank disk is
-  // formatted. So is a damaged one, after `wait_until_replicated`, and its replicas then rejoin
-  // their groups as empty ones. `disk` and `server` must outlive the Host, and `server` must not
-  // dispatch requests after it.
+  // formatted. `disk` and `server` must outlive the Host, and `server` must not dispatch requests
+  // after it.
   static Task<Result<std::unique_ptr<Host>>> open(Runtime runtime, Disk& disk, rpc::Server& server,
                                                   HostOptions options);
 
@@ -55,6 +55,9 @@ class Host {
   // The groups that have entries on the disk and are not open yet. Opening them at once, with no
   // `initial_members`, lets them recover without waiting for the cluster group.
   virtual std::vector<GroupId> list_stored_groups() const = 0;
+
+  // Soon raises the disk to `version`, which a process without replicas learns from no group.
+  virtual void raise_format_version(FormatVersion version) = 0;
 
   // Resumes when the disk has failed or is full. The Host then acknowledges nothing more, and the
   // process must exit with this error.

@@ -24,6 +24,7 @@ HostedGroup::HostedGroup(const HostContext& context, GroupId id, StateMachine& s
       initial_pieces_(std::move(initial_pieces)),
       process_output_([this] { process_output(); }),
       timer_([this] { process_output_.schedule_last(); }) {
+  replica_.set_disk_damaged(context_.store.get_damage().has_value());
   context_.store.attach_client(id_, *this);
   context_.transport.attach_client(id_, *this);
   process_output_.schedule_last();
@@ -46,7 +47,12 @@ void HostedGroup::receive_message(const Envelope& envelope) {
     return entry.get_type() != EntryType::kCommand || prepare_to_store(entry.get_data());
   });
   if (!is_suspended_ && is_storable) {
+    const std::string& conflict = replica_.get_state().conflict;
+    const bool was_halted = !conflict.empty();
     replica_.receive_message(envelope, get_time());
+    if (!was_halted && !conflict.empty()) {
+      log_error("raft_group_halted: group={} conflict={}", id_, conflict);
+    }
     update_leadership();
     process_output_.schedule_last();
   }
@@ -67,12 +73,13 @@ void HostedGroup::process_output() {
     return;
   }
   const Instant now = get_time();
+  replica_.set_disk_damaged(context_.store.get_damage().has_value());
   Output output = replica_.take_output(now);
   for (Envelope& envelope : output.messages) {
     context_.transport.send_message(id_, std::move(envelope));
   }
   if (output.write) {
-    context_.store.append_write(id_, *output.write);
+    context_.store.append_write(id_, *std::move(output.write));
   }
   apply_entries();
   context_.store.raise_format_version(state_machine_.get_format_version());
@@ -192,6 +199,7 @@ void HostedGroup::install_checkpoint(ReceivedCheckpoint checkpoint) {
 bool HostedGroup::may_discard(uint64_t target_version) const {
   const Log& log = replica_.get_state().log;
   return replica_.get_leadership() == nullptr && !log.empty() &&
+         replica_.get_state().conflict.empty() &&
          log.get_configuration().target_version() <= target_version;
 }
 

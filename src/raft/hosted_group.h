@@ -60,6 +60,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Task<Status> receive_checkpoint_piece(proto::CheckpointPiece piece) override;
   void report_unreachable(const std::string& address) override;
   proto::ReplicaReport make_report() const override;
+  void declare_lost(const proto::LostReplicas& replicas) override;
 
   // Returns whether the disk has the format version of `command`, and otherwise starts to raise it.
   bool prepare_to_store(std::string_view command);

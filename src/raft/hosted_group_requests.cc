@@ -1,5 +1,6 @@
 // The methods of Group.
 #include "base/duration_histogram.h"
+#include "base/log.h"
 #include "raft/hosted_group.h"
 
 namespace caldera::raft {
@@ -15,7 +16,9 @@ bool HostedGroup::is_leader() const {
 }
 
 bool HostedGroup::can_answer() const {
-  return !replica_.get_state().is_recovering && applied_index_ >= replica_.get_recovery_index();
+  const ReplicaState& state = replica_.get_state();
+  return !state.is_recovering && state.conflict.empty() &&
+         applied_index_ >= replica_.get_recovery_index();
 }
 
 Error HostedGroup::make_not_leader_error() const {
@@ -106,13 +109,14 @@ GroupStatus HostedGroup::get_status() const {
   const Leadership* leadership = replica_.get_leadership();
   for (const proto::Member& member : state.log.get_configuration().members()) {
     MemberStatus& entry = status.members.emplace_back(
-        parse_address(member.address()).value_or(Address()), is_voter(member));
+        parse_address(member.address()).value_or(Address()), member.role() == proto::ROLE_LEARNER);
     if (leadership == nullptr) {
       continue;
     }
     if (const FollowerProgress* follower = leadership->find_follower(member.address())) {
       entry.is_reachable = follower->is_reachable(state, get_time());
-      entry.is_recovering = follower->admission_index != 0;
+      entry.is_recovering = !follower->has_finished_recovery || !follower->counts_in_quorum() ||
+                            follower->needs_checkpoint(state.log);
     } else {
       entry.is_reachable = true;
       entry.is_recovering = state.is_recovering;
@@ -132,7 +136,19 @@ proto::ReplicaReport HostedGroup::make_report() const {
   report.set_is_recovering(state.is_recovering);
   report.set_leader_address(replica_.get_leader_address());
   *report.mutable_configuration() = state.log.get_configuration();
+  std::ranges::move(list_recovery_members(state.log),
+                    RepeatedFieldBackInserter(report.mutable_recovery_members()));
+  report.set_conflict(state.conflict);
   return report;
+}
+
+void HostedGroup::declare_lost(const proto::LostReplicas& replicas) {
+  for (const proto::Member& member : list_recovery_members(replica_.get_state().log)) {
+    if (std::ranges::count(replicas.replica_ids(), member.replica_id()) != 0) {
+      log_warning("raft_member_declared_lost: group={} member={}", id_, member.address());
+      replica_.declare_lost(member.replica_id());
+    }
+  }
 }
 
 }  // namespace caldera::raft

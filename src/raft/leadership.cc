@@ -27,6 +27,8 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
       first_index_(state.log.get_last_index() + 1),
       is_self_trusted_(!state.is_recovering || outcome == Election::Outcome::kWonByRecovery),
       quorum_time_(now) {
+  CALDERA_ASSERT(state_.log.get_last_term() < state_.hard_state.term() && !state_.is_disk_damaged &&
+                 state_.conflict.empty());
   if (state_.log.empty()) {
     proto::Configuration configuration = election.get_configuration();
     for (proto::Member& member : *configuration.mutable_members()) {
@@ -35,7 +37,7 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
     append_configuration(configuration);
   } else {
     append_entry(EntryType::kNoOp);
-    update_followers();
+    adopt_configuration();
   }
   for (FollowerProgress& follower : followers_) {
     const Election::Vote* vote = election.find_granted_vote(follower.member);
@@ -44,6 +46,8 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
       follower.boot_nonce = vote->boot_nonce;
       follower.is_trusted = true;
       follower.admission_index = first_index_;
+    } else if (election.is_declared_lost(follower.member.replica_id())) {
+      follower.silence_duration = state_.options.vacancy_timeout;
     }
   }
 }
@@ -93,7 +97,10 @@ void Leadership::handle_response(const Envelope& envelope, Instant now) {
     }
     adopt_boot(*follower, envelope.message);
   }
+  follower->has_finished_recovery |= !envelope.message.is_recovering();
   follower->response_time = now;
+  follower->silence_duration = {};
+  follower->vacancy_round = 0;
   follower->record_response(response, state_.log);
   update_quorum_state(now);
 }
@@ -117,18 +124,22 @@ void Leadership::set_durable_index(uint64_t index, Instant now) {
 
 template <typename T>
 T Leadership::get_quorum_value(T FollowerProgress::* field, T own_value) const {
-  boost::container::small_vector<T, kTypicalMemberCount> values;
-  if (is_self_trusted_) {
-    values.push_back(own_value);
-  }
-  for (const FollowerProgress& follower : followers_) {
-    if (follower.counts_in_quorum()) {
-      values.push_back(follower.*field);
+  const auto get_nth_highest = [&](size_t count, bool includes_all_members) {
+    boost::container::small_vector<T, kTypicalMemberCount> values;
+    if (includes_all_members || is_self_trusted_) {
+      values.push_back(own_value);
     }
-  }
-  std::ranges::sort(values, std::greater());
-  const size_t quorum_size = get_quorum_size(state_.log.get_configuration());
-  return values.size() < quorum_size ? T() : values[quorum_size - 1];
+    for (const FollowerProgress& follower : followers_) {
+      if (includes_all_members || follower.counts_in_quorum()) {
+        values.push_back(follower.*field);
+      }
+    }
+    std::ranges::sort(values, std::greater());
+    return values.size() < count ? T() : values[count - 1];
+  };
+  const T value = get_nth_highest(quorum_size_, false);
+  return min_copy_count_ == quorum_size_ ? value
+                                         : std::min(value, get_nth_highest(min_copy_count_, true));
 }
 
 // An entry of an earlier term commits only together with one of this term. No entry commits before
@@ -144,6 +155,7 @@ void Leadership::update_quorum_state(Instant now) {
   const uint64_t round = get_quorum_value(&FollowerProgress::confirmed_read_round, read_round_);
   const bool has_new_commit = index > state_.commit_index && index >= get_min_commit_index();
   if (has_new_commit) {
+    CALDERA_ASSERT(state_.log.has_entry(index, state_.hard_state.term()));
     state_.commit_index = index;
     is_self_trusted_ = true;
   }
@@ -177,8 +189,7 @@ void Leadership::select_eager_followers() {
         std::min(follower->confirmed_read_round, confirmed_read_round_), follower->is_eager);
   });
   const bool is_self_in_quorum = durable_index_ >= state_.commit_index;
-  const size_t eager_count =
-      get_quorum_size(state_.log.get_configuration()) - (is_self_in_quorum ? 1 : 0);
+  const size_t eager_count = min_copy_count_ - (is_self_in_quorum ? 1 : 0);
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
     ranking[rank]->is_eager = rank < eager_count;
   }
@@ -213,9 +224,15 @@ Instant Leadership::get_send_time(const FollowerProgress& follower) const {
 }
 
 void Leadership::advance_replication(Instant now, std::vector<Envelope>& messages) {
+  for (FollowerProgress& follower : followers_) {
+    if (follower.silence_duration >= state_.options.vacancy_timeout &&
+        follower.vacancy_round == 0) {
+      follower.vacancy_round = request_read_round();
+    }
+  }
   read_round_ += std::exchange(is_read_round_requested_, false) ? 1 : 0;
   update_quorum_state(now);
-  replace_lost_members(now);
+  maintain_members(now);
   advance_transfer(now, messages);
   if (!stall_start_ &&
       (state_.commit_index < state_.log.get_last_index() || confirmed_read_round_ < read_round_)) {

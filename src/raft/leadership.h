@@ -70,7 +70,7 @@ class Leadership {
   Instant get_send_time(const FollowerProgress& follower) const;
   Instant get_quorum_deadline() const { return quorum_time_ + 2 * state_.options.election_timeout; }
 
-  // Returns the highest `field` that a quorum has reached.
+  // Returns the highest `field` that a quorum, and `min_copy_count_` members, have reached.
   template <typename T>
   T get_quorum_value(T FollowerProgress::* field, T own_value) const;
 
@@ -79,12 +79,19 @@ class Leadership {
   Result<uint64_t> set_member(const proto::Member& member);
   Status remove_leaving_voter(const std::vector<std::string>& voters, Instant now);
   uint64_t append_configuration(const proto::Configuration& configuration);
-  void update_followers();
-  void replace_lost_members(Instant now);
+  void adopt_configuration();
+  bool may_vacate(const FollowerProgress& follower) const;
+  std::optional<proto::Member> find_member_change(Instant now) const;
+  void maintain_members(Instant now);
   void advance_transfer(Instant now, std::vector<Envelope>& messages);
 
   ReplicaState& state_;
+  // These four follow the last configuration.
   std::vector<FollowerProgress> followers_;
+  size_t quorum_size_ = 0;
+  size_t min_copy_count_ = 0;
+  bool has_unconfirmed_removal_ = false;
+
   uint64_t first_index_;
   uint64_t durable_index_ = 0;
   bool is_self_trusted_;

@@ -85,7 +85,7 @@ Status Leadership::advance_membership(uint64_t target_version,
     return report_pending_change(append_configuration(configuration));
   }
   for (const proto::Member& member : configuration.members()) {
-    if (!is_voter(member) && std::ranges::count(voters, member.address()) == 0) {
+    if (member.role() == proto::ROLE_LEARNER && std::ranges::count(voters, member.address()) == 0) {
       return report_pending_change(remove_member(member.address()));
     }
   }
@@ -95,7 +95,7 @@ Status Leadership::advance_membership(uint64_t target_version,
     if (member == nullptr) {
       return report_pending_change(add_learner(address));
     }
-    if (!is_voter(*member)) {
+    if (member->role() == proto::ROLE_LEARNER) {
       const Result<uint64_t> index = promote_learner(address, now);
       promotion = report_pending_change(index);
       if (index) {
@@ -104,8 +104,7 @@ Status Leadership::advance_membership(uint64_t target_version,
     }
   }
   RETURN_IF_ERROR(promotion);
-  return count_voters(configuration) == voters.size() ? Status()
-                                                      : remove_leaving_voter(voters, now);
+  return followers_.size() + 1 == voters.size() ? Status() : remove_leaving_voter(voters, now);
 }
 
 // Failed voters leave first, and the leader last.
@@ -144,14 +143,18 @@ Result<uint64_t> Leadership::set_member(const proto::Member& member) {
 }
 
 uint64_t Leadership::append_configuration(const proto::Configuration& configuration) {
+  const size_t old_count = count_voters(state_.log.get_configuration());
+  const size_t new_count = count_voters(configuration);
+  CALDERA_ASSERT(state_.log.empty() || (state_.commit_index >= get_min_commit_index() &&
+                                        new_count <= old_count + 1 && old_count <= new_count + 1));
   const uint64_t index = append_entry(EntryType::kConfiguration, configuration.SerializeAsString());
-  update_followers();
+  adopt_configuration();
   return index;
 }
 
 // A removed member gets nothing more, not even the entry that removes it. Holding that entry, it
 // could neither stand for election nor vote for a replica that lacks it.
-void Leadership::update_followers() {
+void Leadership::adopt_configuration() {
   std::vector<FollowerProgress> followers;
   for (const proto::Member& member : state_.log.get_configuration().members()) {
     if (member.address() != state_.address) {
@@ -162,26 +165,56 @@ void Leadership::update_followers() {
     }
   }
   followers_ = std::move(followers);
+  quorum_size_ = get_quorum_size(state_.log.get_configuration());
+  min_copy_count_ = get_min_copy_count(state_.log.get_configuration());
+  has_unconfirmed_removal_ = find_unconfirmed_removal(state_.log) != nullptr;
 }
 
-// A new replica id at a member's address means that the member's disk is gone. One change swaps
-// the member for a learner, and a second one promotes the learner if it replaces a voter.
-void Leadership::replace_lost_members(Instant now) {
+// A replica that holds its own vacancy cannot be a candidate, so a recovery election ignores its
+// entries. The other voters must therefore hold every committed entry first.
+bool Leadership::may_vacate(const FollowerProgress& follower) const {
+  const size_t holder_count = (durable_index_ >= state_.commit_index ? 1 : 0) +
+                              std::ranges::count_if(followers_, [&](const FollowerProgress& other) {
+                                return &other != &follower && other.counts_in_quorum() &&
+                                       other.match_index >= state_.commit_index;
+                              });
+  return !is_voter(follower.member) ||
+         2 * holder_count > count_voters(state_.log.get_configuration()) - 1;
+}
+
+// A member is vacated if it stays silent, or if another replica answers at its address. Whichever
+// replica answers there next fills the vacancy, and gets the member's vote once it has caught up.
+std::optional<proto::Member> Leadership::find_member_change(Instant now) const {
   std::optional<proto::Member> change;
   for (const FollowerProgress& follower : followers_) {
     const proto::Member& member = follower.member;
     if (member.role() == proto::ROLE_REPLACEMENT && follower.is_caught_up(state_, now)) {
-      change = make_member(member.address(), member.replica_id(), proto::ROLE_VOTER);
-      break;
+      return make_member(member.address(), member.replica_id(), proto::ROLE_VOTER);
     }
-    if (follower.boot_nonce != 0 && follower.replica_id != member.replica_id()) {
-      change = make_member(member.address(), follower.replica_id,
+    const bool is_silent =
+        follower.vacancy_round != 0 && confirmed_read_round_ >= follower.vacancy_round;
+    const bool is_replaced = follower.boot_nonce != 0 && follower.replica_id != member.replica_id();
+    if (member.replica_id() == 0 && is_replaced && !is_silent) {
+      return make_member(member.address(), follower.replica_id, member.role());
+    }
+    if (member.replica_id() != 0 && (is_replaced || is_silent) && may_vacate(follower)) {
+      change = make_member(member.address(), 0,
                            is_voter(member) ? proto::ROLE_REPLACEMENT : member.role());
     }
   }
+  return change;
+}
+
+// Repeating a configuration proves to any later candidate that it has committed.
+void Leadership::maintain_members(Instant now) {
+  const std::optional<proto::Member> change = find_member_change(now);
+  if ((!change && !has_unconfirmed_removal_) || !check_configuration_settled()) {
+    return;
+  }
   if (change) {
-    // While another change is uncommitted this fails, and the next call repeats it.
-    (void)set_member(*change);
+    std::ignore = set_member(*change);
+  } else {
+    append_configuration(state_.log.get_configuration());
   }
 }
 

@@ -1,11 +1,17 @@
 #include "raft/log.h"
 
 namespace caldera::raft {
+namespace {
+
+constexpr size_t kMaxDiscardedTermCount = 256;
+
+}  // namespace
 
 Log::Log(const proto::LogPrefix& prefix)
     : prefix_index_(prefix.index()),
       prefix_term_(prefix.term()),
-      configurations_{{prefix.index(), prefix.configuration()}} {}
+      configurations_{{prefix.index(), prefix.configuration()}},
+      discarded_terms_{{prefix.index(), prefix.term()}} {}
 
 const Log::Slot& Log::get_slot(uint64_t index) const {
   CALDERA_ASSERT(index > prefix_index_ && index <= get_last_index());
@@ -14,6 +20,14 @@ const Log::Slot& Log::get_slot(uint64_t index) const {
 
 uint64_t Log::get_term(uint64_t index) const {
   return index == prefix_index_ ? prefix_term_ : get_entry(index).get_term();
+}
+
+bool Log::lacks_entry(uint64_t index, uint64_t term) const {
+  if (index >= prefix_index_) {
+    return !has_entry(index, term);
+  }
+  const auto next = discarded_terms_.upper_bound(index);
+  return next == discarded_terms_.begin() ? term > next->second : term != std::prev(next)->second;
 }
 
 proto::LogPrefix Log::get_prefix(uint64_t index) const {
@@ -54,7 +68,15 @@ void Log::truncate_after(uint64_t index) {
 void Log::discard_first_entry() {
   const Slot& slot = get_slot(prefix_index_ + 1);
   if (slot.entry.get_type() == EntryType::kConfiguration) {
-    configurations_.erase(configurations_.begin());
+    configurations_.erase(configurations_.begin(),
+                          std::prev(configurations_.find(prefix_index_ + 1)));
+  }
+  if (slot.entry.get_term() != prefix_term_) {
+    CALDERA_ASSERT(slot.entry.get_term() > prefix_term_);
+    discarded_terms_.emplace(prefix_index_ + 1, slot.entry.get_term());
+    if (discarded_terms_.size() > kMaxDiscardedTermCount) {
+      discarded_terms_.erase(discarded_terms_.begin());
+    }
   }
   prefix_term_ = slot.entry.get_term();
   prefix_end_offset_ = slot.end_offset;

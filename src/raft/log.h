@@ -28,6 +28,10 @@ class Log {
     return index <= get_last_index() && get_term(index) == term;
   }
 
+  // Whether the log provably lacks an entry with `index` and `term`. The terms of discarded entries
+  // are known back to the prefix that this Log started with, for a bounded number of terms.
+  bool lacks_entry(uint64_t index, uint64_t term) const;
+
   // `index` is in (prefix index, last index].
   const Entry& get_entry(uint64_t index) const { return get_slot(index).entry; }
 
@@ -43,6 +47,13 @@ class Log {
   const proto::Configuration& get_configuration() const { return configurations_.rbegin()->second; }
   uint64_t get_configuration_index() const { return configurations_.rbegin()->first; }
 
+  // The configuration before the last one, or the last one if no other is known. It is committed,
+  // because a leader starts a change only after the previous one has committed.
+  const proto::Configuration& get_previous_configuration() const {
+    return find_previous_configuration()->second;
+  }
+  uint64_t get_previous_configuration_index() const { return find_previous_configuration()->first; }
+
   void append(Entry entry);
   void truncate_after(uint64_t index);
   void discard_first_entry();
@@ -53,6 +64,11 @@ class Log {
     uint64_t end_offset;  // The running total of entry sizes.
   };
 
+  using Configurations = std::map<uint64_t, proto::Configuration>;  // By index.
+
+  Configurations::const_iterator find_previous_configuration() const {
+    return std::ranges::prev(configurations_.end(), 2, configurations_.begin());
+  }
   const Slot& get_slot(uint64_t index) const;
   uint64_t get_end_offset(uint64_t index) const {
     return index <= prefix_index_ ? prefix_end_offset_ : get_slot(index).end_offset;
@@ -62,8 +78,8 @@ class Log {
   uint64_t prefix_term_;
   uint64_t prefix_end_offset_ = 0;
   std::deque<Slot> slots_;
-  // By index. The first one is in effect at the prefix index.
-  std::map<uint64_t, proto::Configuration> configurations_;
+  Configurations configurations_;  // One or two of them are at or before the prefix index.
+  std::map<uint64_t, uint64_t> discarded_terms_;  // By the first index known to have the term.
 };
 
 }  // namespace caldera::raft

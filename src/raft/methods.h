@@ -18,4 +18,7 @@ inline constexpr rpc::Method<proto::Empty, proto::Empty> kWatchPeer{402};
 // For operators. It needs no quorum.
 inline constexpr rpc::Method<proto::Empty, proto::HostReport> kGetHostReport{403};
 
+// For operators. See Replica::declare_lost().
+inline constexpr rpc::Method<proto::LostReplicas, proto::Empty> kDeclareLost{404};
+
 }  // namespace caldera::raft

@@ -7,7 +7,7 @@
 
 namespace caldera::raft {
 
-// The settings of each replica. Only `recovery_grace_period` affects safety.
+// The settings of each replica. None affects safety.
 struct ReplicaOptions {
   Duration heartbeat_interval = 100ms;
 
@@ -15,9 +15,9 @@ struct ReplicaOptions {
   // that hears no quorum for twice this long steps down.
   Duration election_timeout = 600ms;
 
-  // How long a majority that includes restarted replicas waits for the other members, which may
-  // hold newer logs, before it treats them as failed.
-  Duration recovery_grace_period = 5s;
+  // A leader vacates a member that has not answered its heartbeats for this long, so that a later
+  // recovery election does not wait for it.
+  Duration vacancy_timeout = 20s;
 
   // Followers outside the fastest quorum get their entries in batches, this often. Zero sends
   // every entry to every follower at once.

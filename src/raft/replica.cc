@@ -39,7 +39,8 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
       random_(random),
       election_deadline_(now + random.draw_duration(0s, options.heartbeat_interval)),
       written_index_(state_.log.get_last_index()) {
-  state_.commit_index = state_.log.get_prefix_index();
+  state_.commit_index = std::max(state_.log.get_prefix_index(), durable_state.commit_index);
+  CALDERA_ASSERT(state_.commit_index <= state_.log.get_last_index());
   if (state_.hard_state.replica_id() == 0) {
     state_.hard_state.set_replica_id(draw_identifier(random));
     needs_write_ = true;
@@ -51,6 +52,16 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
 
 void Replica::receive_message(const Envelope& envelope, Instant now) {
   const proto::Message& message = envelope.message;
+  if (!state_.conflict.empty()) {
+    if (!message.has_conflict()) {
+      send_conflict(envelope.peer);
+    }
+    return;
+  }
+  if (!message.conflict().empty()) {
+    halt_replica(message.conflict(), envelope.peer, now);
+    return;
+  }
   if (message.term() < state_.hard_state.term()) {
     if (message.has_append_request() || message.has_vote_request()) {
       deferred_messages_.push_back(state_.make_envelope(envelope.peer));
@@ -61,7 +72,9 @@ void Replica::receive_message(const Envelope& envelope, Instant now) {
     set_term(message.term());
     become_follower(now);
   }
-  if (message.has_append_request() && !leadership_) {
+  if (std::string conflict = find_conflict(envelope); !conflict.empty()) {
+    halt_replica(std::move(conflict), envelope.peer, now);
+  } else if (message.has_append_request() && !leadership_ && !state_.is_disk_damaged) {
     handle_append(envelope, now);
   } else if (message.has_append_response() && leadership_) {
     leadership_->handle_response(envelope, now);
@@ -75,6 +88,9 @@ void Replica::receive_message(const Envelope& envelope, Instant now) {
 }
 
 void Replica::set_term(uint64_t term) {
+  CALDERA_ASSERT(term > state_.hard_state.term());
+  const bool has_entry = state_.log.get_last_term() == state_.hard_state.term();
+  empty_term_count_ = has_entry ? 1 : empty_term_count_ + 1;
   state_.hard_state.set_term(term);
   state_.hard_state.clear_voted_for();
   needs_write_ = true;
@@ -118,16 +134,22 @@ void Replica::handle_append(const Envelope& envelope, Instant now) {
   response.set_previous_index(request.previous_index());
   response.set_read_round(request.read_round());
   response.set_follower_nonce(request.follower_nonce());
+  if (request.follower_nonce() != state_.boot_nonce) {
+    response.set_commit_index(state_.commit_index);
+    response.set_commit_term(state_.log.get_term(state_.commit_index));
+  }
 }
 
-// Returns the highest index that is known to match the leader's log. Committed entries always do,
-// and may have been discarded.
+// Returns the highest index that is known to match the leader's log. Committed entries do, or else
+// find_conflict() halts this replica or the leader.
 uint64_t Replica::store_entries(uint64_t previous_index, const std::vector<Entry>& entries) {
   uint64_t index = previous_index;
   for (const Entry& entry : entries) {
     ++index;
     if (index > state_.commit_index && !state_.log.has_entry(index, entry.get_term())) {
       state_.log.truncate_after(index - 1);
+      CALDERA_ASSERT(entry.get_term() >= state_.log.get_last_term() &&
+                     entry.get_term() <= state_.hard_state.term());
       state_.log.append(entry);
       written_index_ = std::min(written_index_, index - 1);
     }
@@ -155,7 +177,8 @@ void Replica::finish_recovery() {
 }
 
 bool Replica::install_checkpoint(uint64_t term, const proto::LogPrefix& prefix) {
-  if (term != state_.hard_state.term() || leadership_ || prefix.index() <= state_.commit_index) {
+  if (term != state_.hard_state.term() || leadership_ || prefix.index() <= state_.commit_index ||
+      !state_.conflict.empty()) {
     return false;
   }
   state_.commit_index = prefix.index();
@@ -169,7 +192,7 @@ bool Replica::install_checkpoint(uint64_t term, const proto::LogPrefix& prefix) 
 }
 
 void Replica::discard_state(uint64_t removal_version) {
-  CALDERA_ASSERT(!leadership_);
+  CALDERA_ASSERT(!leadership_ && state_.conflict.empty());
   state_.boot_nonce = draw_identifier(random_);
   state_.hard_state.set_replica_id(draw_identifier(random_));
   state_.hard_state.set_was_damaged(true);
@@ -230,7 +253,8 @@ std::optional<Write> Replica::take_write() {
                              .last_index = last_index,
                              .byte_count = state_.log.get_bytes_after(first_index - 1)});
   pending_write_bytes_ += pending_writes_.back().byte_count;
-  return Write{state_.hard_state, first_index, state_.log.get_entries(first_index)};
+  return Write{state_.hard_state, first_index, state_.log.get_entries(first_index),
+               state_.commit_index};
 }
 
 // Followers can commit without the leader's disk, so nothing else bounds its write queue.
@@ -239,6 +263,8 @@ bool Replica::is_disk_stalled() const {
 }
 
 Output Replica::take_output(Instant now) {
+  CALDERA_ASSERT(state_.log.get_prefix_index() <= state_.commit_index &&
+                 state_.commit_index <= state_.log.get_last_index());
   if (leadership_) {
     leadership_->advance_replication(now, ready_messages_);
     if (leadership_->has_committed_entry()) {
@@ -248,7 +274,7 @@ Output Replica::take_output(Instant now) {
       become_follower(now);
     }
   } else if (now >= election_deadline_) {
-    start_round(Phase::kPreVote, now);
+    state_.conflict.empty() ? start_round(Phase::kPreVote, now) : broadcast_conflict(now);
   }
   Output output{.write = take_write()};
   if (pending_writes_.empty()) {

@@ -15,6 +15,7 @@ namespace caldera::raft {
 struct DurableState {
   proto::HardState hard_state;
   Log log;
+  uint64_t commit_index = 0;  // A lower bound.
 };
 
 // A change to the DurableState: `entries` replace the log from `first_index` on.
@@ -22,6 +23,7 @@ struct Write {
   proto::HardState hard_state;
   uint64_t first_index = 0;
   std::vector<Entry> entries;
+  uint64_t commit_index = 0;
 };
 
 struct Output {
@@ -33,7 +35,7 @@ struct Output {
 //
 // After any number of inputs, and at get_deadline(), the driver calls take_output(). It stores the
 // writes in order, and applies the entries up to the commit index. Messages may be lost, repeated
-// and reordered. Elections are in replica_election.cc.
+// and reordered. Elections are in replica_election.cc, and conflicts in replica_conflict.cc.
 class Replica {
  public:
   Replica(const ReplicaOptions& options, std::string address,
@@ -61,6 +63,11 @@ class Replica {
 
   // Reports a broken connection. If `address` is the leader, an election starts without a timeout.
   void report_unreachable(const std::string& address, Instant now);
+
+  // Lets the current recovery election end without `replica_id`. It has no effect on a later one.
+  void declare_lost(uint64_t replica_id);
+
+  void set_disk_damaged(bool is_damaged) { state_.is_disk_damaged = is_damaged; }
 
   // Offers a checkpoint that the leader of `term` has sent. Returns true if it has replaced the
   // log: the driver must then restore it, and store it before the next Write.
@@ -96,9 +103,14 @@ class Replica {
   std::optional<Write> take_write();
   bool is_disk_stalled() const;
 
+  std::string find_conflict(const Envelope& envelope) const;
+  void halt_replica(std::string conflict, const std::string& peer, Instant now);
+  void send_conflict(const std::string& address);
+  void broadcast_conflict(Instant now);
+
   const proto::Configuration* find_voting_configuration() const;
   uint64_t get_vote_comparison_index() const;
-  void start_round(Phase phase, Instant now);
+  void start_round(Phase phase, Instant now, uint64_t term_increment = 1);
   void handle_vote_request(const Envelope& envelope, Instant now);
   void handle_vote_response(const Envelope& envelope, Instant now);
   bool has_live_leader(Instant now) const;
@@ -116,6 +128,7 @@ class Replica {
 
   Phase phase_ = Phase::kNone;
   Instant election_deadline_;
+  uint64_t empty_term_count_ = 0;  // The terms that have started since the last entry.
   std::optional<Election> election_;
   std::optional<Leadership> leadership_;
 

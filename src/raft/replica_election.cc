@@ -12,6 +12,10 @@ constexpr int kCandidatesPerHeartbeat = 5;
 
 constexpr uint64_t kMaxElectionBackoff = 4;
 
+// A recovery election raises the term by a random number up to this one. Old copies of all disks
+// would otherwise repeat the terms of the current ones, and hide the conflict between them.
+constexpr uint64_t kMaxRecoveryTermIncrement = 1 << 16;
+
 }  // namespace
 
 void Replica::reset_election_timer(Instant now) {
@@ -22,11 +26,10 @@ void Replica::reset_election_timer(Instant now) {
 // An election takes two disk writes in sequence. Each term that has produced no entry lengthens the
 // timeout, so that it also ends on slow disks.
 void Replica::wait_for_election_result(Instant now) {
-  const uint64_t term_count = state_.hard_state.term() - state_.log.get_last_term();
   reset_election_timer(now);
   election_deadline_ +=
       state_.options.election_timeout *
-      static_cast<int>(std::clamp<uint64_t>(term_count, 1, kMaxElectionBackoff) - 1);
+      static_cast<int>(std::clamp<uint64_t>(empty_term_count_, 1, kMaxElectionBackoff) - 1);
 }
 
 bool Replica::has_live_leader(Instant now) const {
@@ -46,8 +49,17 @@ void Replica::report_unreachable(const std::string& address, Instant now) {
       now + state_.options.heartbeat_interval * (rank + 1) / kCandidatesPerHeartbeat;
 }
 
+void Replica::declare_lost(uint64_t replica_id) {
+  if (election_) {
+    election_->declare_lost(replica_id);
+  }
+}
+
 // Returns the members whose votes this replica needs, or nullptr if it may not be a candidate.
 const proto::Configuration* Replica::find_voting_configuration() const {
+  if (state_.is_disk_damaged) {
+    return nullptr;
+  }
   if (state_.log.empty()) {
     const auto& members = initial_configuration_.members();
     const bool is_first_member = !members.empty() && members[0].address() == state_.address;
@@ -70,7 +82,7 @@ uint64_t Replica::get_vote_comparison_index() const {
              : std::max(state_.log.get_configuration_index(), state_.commit_index);
 }
 
-void Replica::start_round(Phase phase, Instant now) {
+void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
   leader_address_.clear();
   reset_election_timer(now);
   const proto::Configuration* configuration = find_voting_configuration();
@@ -79,15 +91,15 @@ void Replica::start_round(Phase phase, Instant now) {
   }
   phase_ = phase;
   if (phase == Phase::kVote) {
-    set_term(state_.hard_state.term() + 1);
+    set_term(state_.hard_state.term() + term_increment);
   } else {
     const Duration interval = state_.options.heartbeat_interval;
     election_deadline_ = now + random_.draw_duration(interval, 2 * interval);
   }
   if (!election_) {
-    election_.emplace(state_.options.recovery_grace_period);
+    election_.emplace();
   }
-  election_->start_round(*configuration, now);
+  election_->start_round(*configuration, list_recovery_members(state_.log));
 
   Envelope envelope = state_.make_envelope(state_.address);
   proto::VoteRequest& request = *envelope.message.mutable_vote_request();
@@ -95,9 +107,9 @@ void Replica::start_round(Phase phase, Instant now) {
   request.set_last_index(state_.log.get_last_index());
   request.set_last_term(state_.log.get_last_term());
   request.set_target_version(configuration->target_version());
-  for (const proto::Member& member : configuration->members()) {
-    if (member.address() != state_.address) {
-      deferred_messages_.emplace_back(envelope).peer = member.address();
+  for (const std::string& address : election_->list_addresses()) {
+    if (address != state_.address) {
+      deferred_messages_.emplace_back(envelope).peer = address;
     }
   }
   handle_vote_request(envelope, now);
@@ -109,17 +121,18 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   const uint64_t voted_for = state_.hard_state.voted_for();
   const auto candidate_rank =
       std::tuple(request.last_term(), request.last_index(), candidate_nonce);
-  const auto get_own_rank = [this, index = get_vote_comparison_index()](uint64_t nonce) {
+  const auto get_rank = [this](uint64_t index, uint64_t nonce = 0) {
     return std::tuple(state_.log.get_term(index), index, nonce);
   };
-  if (phase_ == Phase::kPreVote && candidate_rank > get_own_rank(state_.boot_nonce)) {
+  const uint64_t comparison_index = get_vote_comparison_index();
+  if (phase_ == Phase::kPreVote && candidate_rank > get_rank(comparison_index, state_.boot_nonce)) {
     phase_ = Phase::kNone;  // Yielding this round avoids a split vote.
   }
   // Old disks and removed members could otherwise revive a configuration that this replica has
   // left.
   const uint64_t removal_version = state_.hard_state.removal_version();
   const bool is_outdated = removal_version != 0 && request.target_version() <= removal_version;
-  const bool is_log_current = !is_outdated && candidate_rank >= get_own_rank(0) &&
+  const bool is_log_current = !is_outdated && candidate_rank >= get_rank(comparison_index) &&
                               (request.last_index() > 0 || !state_.hard_state.was_damaged());
   const bool is_granted =
       is_log_current && (request.is_pre_vote() ? !has_live_leader(now)
@@ -134,7 +147,13 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_nonce(candidate_nonce);
-  response.set_is_eligible(is_outdated || find_voting_configuration() != nullptr);
+  // Waiting for uncommitted entries of a replica that cannot be elected would never end.
+  const bool lacks_committed_entry =
+      candidate_rank <
+      get_rank(std::max(state_.commit_index, state_.log.get_previous_configuration_index()));
+  response.set_blocks_recovery(is_outdated || lacks_committed_entry ||
+                               (!is_granted && find_voting_configuration() != nullptr));
+  response.set_is_disk_damaged(state_.is_disk_damaged);
   if (request.is_pre_vote() && envelope.peer == state_.address) {
     handle_vote_response(reply, now);
   } else {
@@ -149,18 +168,18 @@ void Replica::handle_vote_response(const Envelope& envelope, Instant now) {
       response.candidate_nonce() != state_.boot_nonce) {
     return;
   }
-  const Election::Outcome outcome = election_->add_vote(envelope.peer,
-                                                        {.replica_id = message.replica_id(),
-                                                         .boot_nonce = message.boot_nonce(),
-                                                         .is_recovering = message.is_recovering(),
-                                                         .is_granted = response.is_granted(),
-                                                         .is_eligible = response.is_eligible()},
-                                                        now);
+  const Election::Outcome outcome =
+      election_->add_vote(envelope.peer, {.replica_id = message.replica_id(),
+                                          .boot_nonce = message.boot_nonce(),
+                                          .is_recovering = message.is_recovering(),
+                                          .response = response});
   if (outcome == Election::Outcome::kUndecided) {
     return;
   }
   if (phase_ == Phase::kPreVote) {
-    start_round(Phase::kVote, now);
+    const bool is_recovery = outcome == Election::Outcome::kWonByRecovery;
+    start_round(Phase::kVote, now,
+                1 + (is_recovery ? random_.draw_below(kMaxRecoveryTermIncrement) : 0));
     return;
   }
   leadership_.emplace(state_, *election_, outcome, now);

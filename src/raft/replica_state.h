@@ -28,6 +28,14 @@ struct ReplicaState {
   // forgotten votes and entries, and ordinary quorums must not count it.
   bool is_recovering = true;
 
+  // While true, the disk has lost durable records and stores nothing. The replica takes no entries,
+  // and only tells candidates what it still holds.
+  bool is_disk_damaged = false;
+
+  // If not empty, describes two committed entries that contradict each other. The replica has then
+  // halted, so that neither history overwrites the other or decides what is garbage.
+  std::string conflict;
+
   // Returns a message without a body that identifies this replica.
   Envelope make_envelope(const std::string& recipient) const {
     Envelope envelope{.peer = recipient};

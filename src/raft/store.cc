@@ -1,14 +1,10 @@
 #include "raft/store.h"
 
-#include "base/log.h"
 #include "raft/blob_io.h"
 #include "raft/write_record.h"
 
 namespace caldera::raft {
 namespace {
-
-constexpr GroupId kClusterGroup = 0;
-constexpr size_t kBlobsPerGroup = 2;
 
 // Presents entries as the pieces of a blob.
 class EntrySource final : public Checkpoint {
@@ -35,91 +31,7 @@ GroupCapture capture_stored_group(const DurableState& state) {
           .entries = state.log.get_entries(prefix_index + 1)};
 }
 
-// Returns the checkpoint that replaces a damaged log. Its `was_damaged` keeps the cluster group
-// from forming again, and the cluster group records which shards have formed.
-wal::Checkpoint make_damage_checkpoint() {
-  proto::CheckpointHeader header;
-  header.set_version(kFormatVersion);
-  proto::CheckpointHeader::Group& description = *header.add_groups();
-  description.set_id(kClusterGroup);
-  description.mutable_hard_state()->set_was_damaged(true);
-  return {.header = header.SerializeAsString(), .blobs = std::vector<wal::Blob>(kBlobsPerGroup)};
-}
-
 }  // namespace
-
-Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, StoreOptions options,
-                                                 std::function<Task<>()> wait_until_replicated) {
-  const wal::LogOptions log_options{.owner = wal::Owner::kMetadataServer,
-                                    .zone_size = options.log_zone_size,
-                                    .growth_reserve = options.disk_growth_reserve};
-  auto recovered =
-      co_await recover(co_await wal::Log::open(disk, random, log_options), random, options);
-  if (has_error(recovered, ErrorCode::kCorrupt) && wait_until_replicated) {
-    log_error("raft_log_damaged: action=wait_for_other_replicas error={}", recovered.error());
-    co_await wait_until_replicated();
-    log_warning("raft_log_formatted: action=rejoin_as_empty");
-    recovered = co_await recover(
-        co_await wal::Log::format(disk, random, log_options, make_damage_checkpoint()), random,
-        options);
-  }
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, std::move(recovered));
-  store->tasks_.spawn(store->report_durable_writes());
-  store->tasks_.spawn(store->run_checkpoints());
-  co_return store;
-}
-
-Task<Result<std::unique_ptr<Store>>> Store::recover(Result<std::unique_ptr<wal::Log>> log,
-                                                    Random& random, StoreOptions options) {
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<wal::Log> opened_log, std::move(log));
-  std::unique_ptr<Store> store(new Store(std::move(opened_log), random, options));
-  CO_RETURN_IF_ERROR(co_await store->load_checkpoint());
-  CO_ASSIGN_OR_RETURN(const wal::ReplayOutcome outcome,
-                      co_await store->log_->replay([&](wal::LogPosition, ByteSpan record) {
-                        return store->replay_record(record);
-                      }));
-  if (outcome == wal::ReplayOutcome::kDamaged) {
-    co_return make_error(ErrorCode::kCorrupt, "durable records of the Raft log are lost");
-  }
-  co_return store;
-}
-
-Task<Status> Store::load_checkpoint() {
-  const wal::Checkpoint& checkpoint = log_->get_checkpoint();
-  schedule_checkpoint();
-  if (checkpoint.header.empty()) {
-    co_return Status();
-  }
-  proto::CheckpointHeader header;
-  const bool is_parsed = header.ParseFromString(checkpoint.header);
-  CO_RETURN_IF_ERROR(is_parsed ? check_format_version(header.version()) : Status());
-  if (!is_parsed || checkpoint.blobs.size() != kBlobsPerGroup * header.groups_size()) {
-    co_return make_error(ErrorCode::kCorrupt, "the Raft checkpoint is malformed: blob_count={}",
-                         checkpoint.blobs.size());
-  }
-  auto blob = checkpoint.blobs.begin();
-  for (const proto::CheckpointHeader::Group& description : header.groups()) {
-    GroupRecord& group = groups_[description.id()];
-    group.state_blob = *blob++;
-    group.state_index = description.prefix().index();
-    group.stored.state = {description.hard_state(), Log(description.prefix())};
-    CO_ASSIGN_OR_RETURN(group.stored.pieces,
-                        co_await read_blob(log_->get_space(), group.state_blob));
-    CO_ASSIGN_OR_RETURN(const auto pieces, co_await read_blob(log_->get_space(), *blob++));
-    for (const std::string& piece : pieces) {
-      CO_ASSIGN_OR_RETURN(std::vector<Entry> entries, Entry::parse_all(to_bytes(piece)));
-      for (Entry& entry : entries) {
-        group.stored.state.log.append(std::move(entry));
-      }
-    }
-  }
-  co_return Status();
-}
-
-Status Store::replay_record(ByteSpan record) {
-  ASSIGN_OR_RETURN(const GroupWrite parsed, parse_write_record(record));
-  return apply_write(parsed.write, groups_[parsed.group].stored.state);
-}
 
 std::vector<GroupId> Store::list_stored_groups() const {
   std::vector<GroupId> ids;
@@ -131,7 +43,22 @@ std::vector<GroupId> Store::list_stored_groups() const {
   return ids;
 }
 
-void Store::append_write(GroupId id, const Write& write) {
+void Store::attach_client(GroupId id, StoreClient& client) {
+  groups_[id].client = &client;
+  if (!damage_ && log_->needs_checkpoint()) {
+    request_checkpoint();
+  }
+}
+
+void Store::append_write(GroupId id, Write write) {
+  if (damage_) {
+    CALDERA_ASSERT(write.entries.empty());
+    groups_.at(id).client->complete_write();
+    return;
+  }
+  if (get_format_version() == kFormatVersion1) {
+    write.commit_index = 0;
+  }
   const std::string header = encode_write_header(id, write);
   boost::container::small_vector<ByteSpan, 8> parts{to_bytes(header)};
   for (const Entry& entry : write.entries) {
@@ -207,6 +134,7 @@ Task<> Store::run_checkpoints() {
 
 Task<Status> Store::write_checkpoint() {
   next_checkpoint_position_ = UINT64_MAX;
+  const bool rewrites_all_blobs = log_->needs_checkpoint();
   wal::Checkpoint checkpoint{.replay_position = log_->start_checkpoint()};
   std::map<GroupId, GroupCapture> captures;
   std::vector<StoreClient*> clients;
@@ -226,7 +154,7 @@ Task<Status> Store::write_checkpoint() {
     *description.mutable_hard_state() = capture.hard_state;
     *description.mutable_prefix() = capture.prefix;
     GroupRecord& group = groups_.at(id);
-    if (capture.prefix.index() != group.state_index) {
+    if (capture.prefix.index() != group.state_index || (rewrites_all_blobs && capture.state)) {
       CO_ASSIGN_OR_RETURN(group.state_blob, co_await write_blob(log_->get_space(), *capture.state));
       group.state_index = capture.prefix.index();
     }
@@ -241,6 +169,7 @@ Task<Status> Store::write_checkpoint() {
   CO_RETURN_IF_ERROR(co_await log_->commit_checkpoint(std::move(checkpoint)));
 
   schedule_checkpoint();
+  is_checkpoint_requested_ |= !rewrites_all_blobs && log_->needs_checkpoint();
   for (StoreClient* client : clients) {
     client->complete_checkpoint();
   }

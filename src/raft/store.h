@@ -8,6 +8,7 @@
 #include "raft/group.h"
 #include "raft/replica.h"
 #include "raft/state_machine.h"
+#include "runtime/future.h"
 #include "runtime/task_scope.h"
 #include "wal/log.h"
 
@@ -43,12 +44,16 @@ class StoreClient {
 };
 
 // The durable state of all groups of a Host: one checkpoint, and one log of the Writes after it.
-// Each checkpoint covers every group, so an idle group pins no part of the log.
+// Each checkpoint covers every group, so an idle group pins no part of the log. Opening and
+// repair are in store_recovery.cc.
 class Store {
  public:
-  // Formats `disk` if it is blank, or if it is damaged: see HostOptions::wait_until_replicated.
+  // Formats `disk` if it is blank. For a damaged one, see HostOptions::wait_until_replicated.
   static Task<Result<std::unique_ptr<Store>>> open(Disk& disk, Random& random, StoreOptions options,
                                                    std::function<Task<>()> wait_until_replicated);
+
+  // While it has a value, the disk is read-only, and the groups hold what could be read from it.
+  const std::optional<Error>& get_damage() const { return damage_; }
 
   std::vector<GroupId> list_stored_groups() const;
 
@@ -56,15 +61,18 @@ class Store {
   StoredGroup& get_stored_group(GroupId id) { return groups_[id].stored; }
 
   // Makes `client` the owner of group `id` until stop().
-  void attach_client(GroupId id, StoreClient& client) { groups_[id].client = &client; }
+  void attach_client(GroupId id, StoreClient& client);
 
-  // Adds `write` to the group commit of this loop iteration.
-  void append_write(GroupId id, const Write& write);
+  // Adds `write` to the group commit of this loop iteration. A damaged disk drops it instead, which
+  // is safe for a term and a vote: the replica then behaves like one with an old disk.
+  void append_write(GroupId id, Write write);
 
   // Starts a checkpoint as soon as none is running.
   void request_checkpoint();
 
-  FormatVersion get_format_version() const { return log_->get_format_version(); }
+  FormatVersion get_format_version() const {
+    return log_ ? log_->get_format_version() : kFormatVersion1;
+  }
 
   // Starts a checkpoint that raises the disk to `version`, unless one has. Fails the store if this
   // release does not support `version`.
@@ -73,8 +81,10 @@ class Store {
   // Ends all activity, so that clients can be destroyed.
   void stop() { tasks_.cancel_all(); }
 
-  void fail(Error error) { log_->fail_log(std::move(error)); }
-  Task<Error> wait_for_failure() { return log_->wait_for_failure(); }
+  void fail(Error error) {
+    damage_ ? failure_.set_value(std::move(error)) : log_->fail_log(std::move(error));
+  }
+  Task<Error> wait_for_failure() { return failure_.wait(); }
 
  private:
   struct GroupRecord {
@@ -82,6 +92,7 @@ class Store {
     StoreClient* client = nullptr;
     wal::Blob state_blob;
     uint64_t state_index = 0;  // The prefix index of `state_blob`.
+    bool is_checkpoint_lost = false;
   };
 
   struct PendingWrite {
@@ -89,26 +100,33 @@ class Store {
     StoreClient* client;
   };
 
-  Store(std::unique_ptr<wal::Log> log, Random& random, const StoreOptions& options)
-      : random_(random), options_(options), log_(std::move(log)) {}
+  Store(Disk& disk, Random& random, const StoreOptions& options)
+      : disk_(disk), random_(random), options_(options) {}
 
-  static Task<Result<std::unique_ptr<Store>>> recover(Result<std::unique_ptr<wal::Log>> log,
-                                                      Random& random, StoreOptions options);
+  wal::LogOptions make_log_options() const;
+  Task<Status> recover_groups();
   Task<Status> load_checkpoint();
+  Task<Status> load_group(GroupRecord& group, const proto::LogPrefix& prefix,
+                          const wal::Blob& state_blob, const wal::Blob& entry_blob);
+  Task<Status> repair_disk();
+  Task<> run_store(std::function<Task<>()> wait_until_replicated);
   Status replay_record(ByteSpan record);
   Task<> report_durable_writes();
   void schedule_checkpoint();
   Task<> run_checkpoints();
   Task<Status> write_checkpoint();
 
+  Disk& disk_;
   Random& random_;
   StoreOptions options_;
-  std::unique_ptr<wal::Log> log_;
+  std::unique_ptr<wal::Log> log_;  // Null while the disk is so damaged that it must be formatted.
+  std::optional<Error> damage_;
+  Future<Error> failure_;
   std::map<GroupId, GroupRecord> groups_;
   std::deque<PendingWrite> pending_writes_;
   wal::LogPosition next_checkpoint_position_ = 0;
   bool is_checkpoint_requested_ = false;
-  FormatVersion requested_format_version_ = get_format_version();
+  FormatVersion requested_format_version_ = kFormatVersion1;
   WaitQueue write_appended_;
   WaitQueue checkpoint_requested_;
   TaskScope tasks_;

@@ -19,6 +19,7 @@ class TransportClient {
   virtual Task<Status> receive_checkpoint_piece(proto::CheckpointPiece piece) = 0;
   virtual void report_unreachable(const std::string& address) = 0;
   virtual proto::ReplicaReport make_report() const = 0;
+  virtual void declare_lost(const proto::LostReplicas& replicas) = 0;
 };
 
 // Carries the messages of all groups of a Host: one batch for each peer and loop iteration.

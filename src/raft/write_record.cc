@@ -10,6 +10,7 @@ std::string encode_write_header(GroupId group, const Write& write) {
   header.set_group(group);
   *header.mutable_hard_state() = write.hard_state;
   header.set_first_index(write.first_index);
+  header.set_commit_index(write.commit_index);
   std::string encoded;
   append_record(encoded, static_cast<uint32_t>(header.ByteSizeLong()));
   header.AppendToString(&encoded);
@@ -27,8 +28,9 @@ Result<GroupWrite> parse_write_record(ByteSpan record) {
   }
   RETURN_IF_ERROR(check_format_version(header.version()));
   ASSIGN_OR_RETURN(std::vector<Entry> entries, Entry::parse_all(record.subspan(entries_offset)));
-  return GroupWrite{header.group(),
-                    {header.hard_state(), header.first_index(), std::move(entries)}};
+  return GroupWrite{
+      header.group(),
+      {header.hard_state(), header.first_index(), std::move(entries), header.commit_index()}};
 }
 
 Status check_format_version(uint32_t version) {
@@ -48,6 +50,7 @@ Status apply_write(const Write& write, DurableState& state) {
                       write.first_index, log.get_prefix_index(), log.get_last_index());
   }
   state.hard_state = write.hard_state;
+  state.commit_index = write.commit_index;
   log.truncate_after(write.first_index - 1);
   for (const Entry& entry : write.entries) {
     log.append(entry);

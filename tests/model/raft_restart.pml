@@ -1,15 +1,18 @@
 // Verify: spin -search -O2 -DSAFETY -E -m100000 raft_restart.pml
 //
 // Each of these macros disables one rule, and must produce a counterexample:
-// COUNT_RECOVERING_VOTES, COUNT_RECOVERING_ACKS, ADMIT_WITHOUT_COMMIT, RECOVER_WITH_MAJORITY.
+// COUNT_RECOVERING_VOTES, COUNT_RECOVERING_ACKS, ADMIT_WITHOUT_COMMIT, SKIP_SILENT_MEMBER,
+// TRUST_BLANK_DISK, SKIP_UNCONFIRMED_VACANCY, SKIP_LEARNER, VACATE_LAST_COPY.
 //
-// The restart rules of src/raft for three replicas, of which at most one has lost data at a time.
+// The restart and vacancy rules of src/raft for three replicas, of which at most one has lost data
+// at a time. Any replica may be silent for any number of steps, which covers pauses and partitions.
 //
 // Checked: each term has one leader, each index has one committed entry, and a leader holds every
-// entry that an earlier term committed. An entry is identified by its index and term. An election
-// is one step. A leader keeps the acknowledgements that it has received, so they can outlive the
-// boot that sent them. A restart may roll the disk back to any lower term and any log prefix.
-// A voter that misses the grace period counts as failed, so the model has no grace period.
+// entry that an earlier term committed. An entry consists of its term and of the role that the
+// configuration then gives replica MOVABLE; the other two always vote. An election is one step.
+// A leader keeps the acknowledgements that it has received, so they can outlive the boot that sent
+// them. A restart may roll the disk back to any lower term and any log prefix, and an operator may
+// declare that replica lost.
 
 #define REPLICA_COUNT 3
 #define MAX_TERM 3
@@ -17,8 +20,20 @@
 #define MAX_RESTARTS 2
 #define NOBODY REPLICA_COUNT
 
+#define MOVABLE 2
+
+// The roles of MOVABLE, in the order in which leaders assign them.
+#define VOTER 0
+#define VACATED 1
+#define CONFIRMED_VACANT 2
+#define LEARNER 3
+#define ROLE_COUNT 4
+
 #define ENTRY(node, index) entries[(node) * (MAX_INDEX + 1) + (index)]
-#define LAST_TERM(node) ENTRY(node, last_index[node])
+#define LAST_ENTRY(node) ENTRY(node, last_index[node])
+#define LAST_TERM(node) (LAST_ENTRY(node) / ROLE_COUNT)
+#define ROLE(node) (LAST_ENTRY(node) % ROLE_COUNT)
+#define IS_VOTER(observer, node) ((node) != MOVABLE || ROLE(observer) == VOTER)
 #define PAIR(leader, follower) ((leader) * REPLICA_COUNT + (follower))
 #define NEXT(node) (((node) + 1) % REPLICA_COUNT)
 
@@ -44,7 +59,27 @@
 #define IS_ADMITTED(leader, node) (commit_index[leader] >= admission_index[PAIR(leader, node)])
 #endif
 
-#define HOLDS(leader, node, index) (ACK_COUNTS(leader, node) && \
+// Whether a recovery election may end without an answer from the disk of `node`.
+#if defined(SKIP_SILENT_MEMBER)
+#define MAY_SKIP(candidate, node) true
+#elif defined(TRUST_BLANK_DISK)
+#define MAY_SKIP(candidate, node) is_recovering[node]  // It may run without its disk mounted.
+#elif defined(SKIP_UNCONFIRMED_VACANCY)
+#define MAY_SKIP(candidate, node) ((node) == MOVABLE && ROLE(candidate) == VACATED)
+#elif defined(SKIP_LEARNER)
+#define MAY_SKIP(candidate, node) ((node) == MOVABLE && ROLE(candidate) == LEARNER)
+#else
+#define MAY_SKIP(candidate, node) (damaged_node == (node) || \
+    ((node) == MOVABLE && ROLE(candidate) == CONFIRMED_VACANT))
+#endif
+
+#ifdef VACATE_LAST_COPY
+#define MAY_VACATE(leader, voter) true
+#else
+#define MAY_VACATE(leader, voter) HOLDS(leader, voter, commit_index[leader])
+#endif
+
+#define HOLDS(leader, node, index) (ACK_COUNTS(leader, node) && IS_VOTER(leader, node) && \
     ((node) == (leader) || match_index[PAIR(leader, node)] >= (index)))
 
 byte term[REPLICA_COUNT];
@@ -80,9 +115,9 @@ inline step_down(node) {
   }
 }
 
-inline append_entry(node) {
-  last_index[node]++;
-  ENTRY(node, last_index[node]) = term[node]
+inline append_entry(node, role) {
+  ENTRY(node, last_index[node] + 1) = term[node] * ROLE_COUNT + role;
+  last_index[node]++
 }
 
 inline finish_recovery(node) {
@@ -105,14 +140,24 @@ inline become_leader(node) {
   }
   is_leader[node] = true;
   is_trusted[PAIR(node, node)] = !is_recovering[node];
-  append_entry(node)
+  if
+  :: last_index[node] < MAX_INDEX -> append_entry(node, ROLE(node))
+  :: else  // This leader commits nothing.
+  fi
 }
 
 // The winner of a recovery election counts the boots that voted for it.
 inline trust_voter(leader, voter) {
   is_trusted[PAIR(leader, voter)] = true;
   knows_boot[PAIR(leader, voter)] = true;
-  admission_index[PAIR(leader, voter)] = last_index[leader]
+  admission_index[PAIR(leader, voter)] = last_index[leader] + (LAST_TERM(leader) != term[leader])
+}
+
+inline win_recovery_election(leader, voter) {
+  grant_vote(voter, leader);
+  become_leader(leader);
+  is_trusted[PAIR(leader, leader)] = true;
+  trust_voter(leader, voter)
 }
 
 // One append and its response.
@@ -165,49 +210,49 @@ inline restart_node(node) {
 
 inline roll_back_disk(node) {
   do
-  :: last_index[node] > 0 -> LAST_TERM(node) = 0; last_index[node]--; damaged_node = node
+  :: last_index[node] > 0 -> LAST_ENTRY(node) = 0; last_index[node]--; damaged_node = node
   :: term[node] > LAST_TERM(node) -> term[node]--; damaged_node = node
   :: break
   od
 }
 
-#define CAN_STAND (!is_leader[self] && term[self] < MAX_TERM && last_index[self] < MAX_INDEX)
+// Replicas 0 and 1 are symmetric, so replica 1 need not be the first leader.
+#define CAN_STAND (!is_leader[self] && term[self] < MAX_TERM && IS_VOTER(self, self) && \
+    (self != 1 || has_leader[1]))
+#define CAN_APPEND (is_leader[self] && last_index[self] < MAX_INDEX)
+#define CAN_CHANGE_ROLE (CAN_APPEND && third == MOVABLE && commit_index[self] > 0 && \
+    ENTRY(self, commit_index[self]) == LAST_ENTRY(self))
+#define HAS_MAJORITY (CAN_STAND && GRANTS(peer, self) && IS_VOTER(self, peer))
 
 // The steps of replica `self` with `peer` as its partner and `third` as the remaining replica.
 proctype run_replica(byte self; byte peer; byte third) {
   do
   :: d_step {
-    CAN_STAND && GRANTS(peer, self) && VOTE_COUNTS(self) && VOTE_COUNTS(peer) ->
+    HAS_MAJORITY && VOTE_COUNTS(self) && VOTE_COUNTS(peer) ->
     grant_vote(peer, self);
     become_leader(self)
   }
   :: d_step {
-    CAN_STAND && GRANTS(peer, self) && GRANTS(third, self) ->
-    grant_vote(peer, self);
+    HAS_MAJORITY && GRANTS(third, self) ->
     grant_vote(third, self);
-    become_leader(self);
-    if
-    :: !is_recovering[peer] && (!is_recovering[self] || !is_recovering[third]) -> skip
-    :: else ->
-      is_trusted[PAIR(self, self)] = true;
-      trust_voter(self, peer);
-      trust_voter(self, third)
-    fi
+    win_recovery_election(self, peer);
+    trust_voter(self, third)
   }
-#ifdef RECOVER_WITH_MAJORITY
   :: d_step {
-    CAN_STAND && GRANTS(peer, self) && is_recovering[self] && is_recovering[peer] ->
-    grant_vote(peer, self);
-    become_leader(self);
-    is_trusted[PAIR(self, self)] = true;
-    trust_voter(self, peer)
+    // The refusal of a replica that cannot be a candidate blocks nothing.
+    HAS_MAJORITY &&
+        (MAY_SKIP(self, third) || (!IS_VOTER(third, third) && term[third] <= term[self])) ->
+    win_recovery_election(self, peer)
   }
-#endif
+  :: d_step {
+    CAN_CHANGE_ROLE && (ROLE(self) != VOTER || MAY_VACATE(self, peer)) ->
+    append_entry(self, (ROLE(self) + 1) % ROLE_COUNT)
+  }
   :: d_step { term[peer] > term[self] -> step_down(self); term[self] = term[peer] }
-  :: d_step { is_leader[self] && last_index[self] < MAX_INDEX -> append_entry(self) }
+  :: d_step { CAN_APPEND -> append_entry(self, ROLE(self)) }
   :: d_step { is_leader[self] && term[peer] <= term[self] -> replicate_log(self, peer) }
   :: d_step {
-    is_leader[self] && HOLDS(self, peer, last_index[self]) &&
+    is_leader[self] && LAST_TERM(self) == term[self] && HOLDS(self, peer, last_index[self]) &&
         (HOLDS(self, self, last_index[self]) || HOLDS(self, third, last_index[self])) ->
     commit_log(self)
   }
@@ -224,7 +269,13 @@ proctype run_replica(byte self; byte peer; byte third) {
 
 init {
   atomic {
+    // Starting with a vacancy reaches a promotion within MAX_INDEX entries.
+    if
+    :: ENTRY(0, 0) = VOTER
+    :: ENTRY(0, 0) = CONFIRMED_VACANT
+    fi;
     for (i : 0 .. REPLICA_COUNT - 1) {
+      ENTRY(i, 0) = ENTRY(0, 0);
       run run_replica(i, NEXT(i), NEXT(NEXT(i)));
       run run_replica(i, NEXT(NEXT(i)), NEXT(i))
     }

@@ -4,6 +4,7 @@
 #include "management/metadata_groups.h"
 #include "management/status.h"
 #include "management/upgrade.h"
+#include "simulation/metadata_operator.h"
 #include "simulation/random_choice.h"
 #include "simulation/scenario.h"
 #include "simulation/tolerance_audit.h"
@@ -27,6 +28,7 @@ class Run {
   RunResult execute() {
     Report& report = cluster_.get_report();
     report.record_event("scenario: {}", format_scenario(scenario_));
+    cluster_.get_client().spawn(declare_destroyed_replicas_lost(cluster_));
     bool is_passing = run_step("startup", cluster_.wait_until_ready()) &&
                       run_step("volume creation", workload_.create_initial_volumes());
     for (uint32_t round = 0;

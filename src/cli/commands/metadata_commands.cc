@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "management/metadata_groups.h"
+#include "management/quorum_diagnosis.h"
 
 namespace caldera::cli {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kMoveTimeout = 1h;
 struct Arguments {
   std::string name;
   std::string replacement;
+  std::vector<std::string> addresses;
+  bool is_confirmed = false;
   uint32_t voter_count = 0;
   uint32_t shard_count = 0;
   bool waits_until_settled = false;
@@ -76,6 +79,15 @@ Status run_add_shards(const GlobalOptions& options, const Arguments& arguments) 
   return report_change(options, arguments);
 }
 
+Status run_declare_lost(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(confirm_action(
+      fmt::format("discard any acknowledged write that only the metadata nodes at {} hold",
+                  fmt::join(arguments.addresses, ", ")),
+      arguments.is_confirmed));
+  RETURN_IF_ERROR(run_operation(options, management::declare_replicas_lost, arguments.addresses));
+  return run_groups(options);
+}
+
 }  // namespace
 
 void add_metadata_commands(Command& program) {
@@ -100,6 +112,11 @@ void add_metadata_commands(Command& program) {
   add_change("add-shards", "Add shards for new volumes", run_add_shards)
       .add_count("--total", arguments.shard_count, "The number of shards afterwards", 1,
                  kMaxShardCount, Presence::kRequired);
+  group
+      .add_command("declare-lost", "Stop waiting for nodes that did not survive a power loss",
+                   run_declare_lost, arguments)
+      .add_text_list("ADDRESS", arguments.addresses, "The nodes, as 'caldera status' names them")
+      .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
 }
 
 }  // namespace caldera::cli

@@ -13,8 +13,7 @@ constexpr Duration kCallTimeout = 1s;
 
 bool is_working_voter(const raft::GroupStatus& status, const Address& address) {
   const auto member = std::ranges::find(status.members, address, &raft::MemberStatus::address);
-  return member != status.members.end() && member->is_voter && member->is_reachable &&
-         !member->is_recovering;
+  return member != status.members.end() && member->is_reachable && !member->is_recovering;
 }
 
 // The groups' layouts differ in their order, so their leaders go to different successors.

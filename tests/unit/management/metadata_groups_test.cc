@@ -1,5 +1,6 @@
 #include "management/metadata_groups.h"
 
+#include "management/quorum_diagnosis.h"
 #include "management/status.h"
 #include "management/volumes.h"
 #include "protocol/cluster_management_methods.h"
@@ -193,6 +194,11 @@ TEST_F(MetadataGroupsTest, DamagedDisksAreKeptUntilTheirGroupsHaveAQuorum) {
   get_process(names[0]).crash();
   get_disk(names[0]).restore_image(intact_images[0]);
   get_process(names[0]).restart();
+  EXPECT_EQ(run(get_status).health, Health::kUnavailable);
+  EXPECT_EQ(get_disk(names[1]).get_counters().write_count, write_counts[1]);
+  ASSERT_THAT(run(declare_replicas_lost, {format_address(get_metadata_addresses()[1]),
+                                          format_address(get_metadata_addresses()[2])}),
+              is_success());
   wait_until_nodes_up();
   expect_volumes();
 }

@@ -2,6 +2,7 @@
 
 #include "management/activity.h"
 #include "management/health.h"
+#include "management/quorum_diagnosis.h"
 #include "management/volumes.h"
 #include "unit/management/cluster_fixture.h"
 
@@ -171,6 +172,9 @@ TEST_F(StatusTest, SurvivesPowerLossOfAllMetadataNodes) {
   for (const std::string& name : make_names("metadata-", kMetadataNodeCount)) {
     get_process(name).restart();
   }
+  EXPECT_EQ(run(get_status).health, Health::kUnavailable);
+  ASSERT_THAT(run(declare_replicas_lost, {format_address(get_metadata_addresses()[4])}),
+              is_success());
   wait_until_nodes_up();
   const ClusterStatus status = run(get_status);
   EXPECT_EQ(status.health, Health::kOk);

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "raft/store.h"
 #include "rpc/server.h"
 #include "support/simulator.h"
 
@@ -30,7 +31,10 @@ class CommandList final : public StateMachine {
     return std::make_unique<Restorer>(commands);
   }
 
+  FormatVersion get_format_version() const override { return format_version; }
+
   Commands commands;
+  FormatVersion format_version = kFormatVersion1;
 
  private:
   struct Reader final : Checkpoint {
@@ -194,12 +198,19 @@ class HostCluster {
     }
   }
 
+  void corrupt_superblocks(size_t index) {
+    for (uint64_t offset = 16; offset < 32; ++offset) {
+      disks[index]->corrupt_byte(offset);
+      disks[index]->corrupt_byte(kIoAlignment + offset);
+    }
+  }
+
   size_t count_voters(GroupId id = 1) {
     const size_t leader = wait_for_leader(id);
     const GroupStatus status =
         processes[leader]->execute([&] { return find_group(leader, id)->get_status(); });
     return std::ranges::count_if(status.members, [](const MemberStatus& member) {
-      return member.is_voter && member.is_reachable && !member.is_recovering;
+      return member.is_reachable && !member.is_recovering;
     });
   }
 
@@ -280,6 +291,9 @@ TEST(RaftHost, IsolatedLeaderFailsItsRequests) {
 TEST(RaftHost, ElectionEndsOnSlowDisks) {
   HostCluster cluster(3);
   cluster.commit_commands(1);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.expect_convergence(index);
+  }
   for (SimulatedDisk* disk : cluster.disks) {
     disk->set_latency(450ms, 500ms);
   }
@@ -333,14 +347,48 @@ TEST(RaftHost, EmptyOldAndDamagedDisksRejoin) {
   for (size_t index = 0; index < 7; ++index) {
     index < 4 ? cluster.processes[index]->restart() : cluster.processes[index]->crash();
   }
+  EXPECT_FALSE(
+      cluster.simulator.run_until([&] { return cluster.find_leader().has_value(); }, 1min));
+  for (size_t index = 4; index < 7; ++index) {
+    cluster.processes[index]->restart();
+  }
   cluster.commit_commands(1);
+  cluster.simulator.run_for(1s);
+
+  for (size_t index = 4; index < 7; ++index) {
+    cluster.processes[index]->crash();
+  }
+  cluster.simulator.run_for(ReplicaOptions().vacancy_timeout + 3s);
+  for (size_t index = 0; index < 4; ++index) {
+    cluster.processes[index]->restart();
+  }
+  cluster.commit_commands(1);
+}
+
+TEST(RaftHost, AnyOneUnreadableSectorLosesNothing) {
+  HostCluster cluster(1);
+  cluster.commit_commands(1, 0);
+  cluster.get_node(0).states[0].format_version = kFormatVersion2;
+  cluster.commit_commands(1, 0);
+  cluster.commit_commands(100);
+  cluster.simulator.run_for(1s);
+  cluster.processes[0]->crash();
+  const SimulatedDisk::Image image = cluster.disks[0]->save_image();
+  for (const auto& [page_index, page] : image.pages) {
+    SCOPED_TRACE(page_index);
+    cluster.disks[0]->restore_image(image);
+    cluster.disks[0]->make_sector_unreadable(page_index * kIoAlignment);
+    cluster.processes[0]->restart();
+    cluster.expect_convergence(0);
+    cluster.processes[0]->crash();
+  }
 }
 
 TEST(RaftHost, DamagedOnlyReplicaDoesNotStartEmpty) {
   HostCluster cluster(1);
   cluster.commit_commands(200);
   cluster.processes[0]->crash();
-  cluster.corrupt_disk(0);
+  cluster.corrupt_superblocks(0);
   for (int attempt = 0; attempt < 2; ++attempt) {
     cluster.processes[0]->restart();
     ASSERT_TRUE(
@@ -349,12 +397,26 @@ TEST(RaftHost, DamagedOnlyReplicaDoesNotStartEmpty) {
   }
 }
 
-TEST(RaftHost, PowerLossWhileFormattingADamagedDiskDoesNotEraseTheDamageFlag) {
+TEST(RaftHost, DamagedDiskWithoutOtherReplicasIsNotWritten) {
   HostCluster cluster(1);
   cluster.commit_commands(200);
   Process& process = *cluster.processes[0];
   process.crash();
   cluster.corrupt_disk(0);
+  const uint64_t write_count = cluster.disks[0]->get_counters().write_count;
+  process.start([](Runtime runtime) { return std::make_unique<Runtime>(runtime); });
+  const auto store =
+      process.run(Store::open(*cluster.disks[0], process.get_role<Runtime>().random, {}, nullptr));
+  EXPECT_TRUE(has_error(store, ErrorCode::kCorrupt));
+  EXPECT_EQ(cluster.disks[0]->get_counters().write_count, write_count);
+}
+
+TEST(RaftHost, PowerLossWhileFormattingADamagedDiskDoesNotEraseTheDamageFlag) {
+  HostCluster cluster(1);
+  cluster.commit_commands(200);
+  Process& process = *cluster.processes[0];
+  process.crash();
+  cluster.corrupt_superblocks(0);
   const SimulatedDisk::Image damaged_image = cluster.disks[0]->save_image();
   cluster.disks[0]->set_latency(1ms, 1ms);
   for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {

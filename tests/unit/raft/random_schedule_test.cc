@@ -12,12 +12,11 @@ namespace {
 
 constexpr size_t kStepCount = 4000;
 
-// Old disks are safe only if no voter that holds a newer log misses the grace period. So a run
-// either has old disks, or has a grace period that expires.
-ReplicaOptions make_options(bool has_old_disks) {
+// A short `vacancy_timeout` makes most crashes, pauses and partitions change the configuration.
+ReplicaOptions make_options(bool vacates_early) {
   return {.heartbeat_interval = 20ms,
           .election_timeout = 80ms,
-          .recovery_grace_period = has_old_disks ? Duration(24h) : Duration(300ms),
+          .vacancy_timeout = vacates_early ? 240ms : 1000ms,
           .lazy_replication_interval = 10ms,
           .max_append_bytes = 100,
           .max_in_flight_bytes = 1000,
@@ -29,8 +28,7 @@ class RandomSchedule {
  public:
   explicit RandomSchedule(uint64_t seed)
       : voter_count_(1 + 2 * (seed % 4)),
-        has_old_disks_(seed / 4 % 2 == 0),
-        cluster_(voter_count_, voter_count_ + 2, seed, make_options(has_old_disks_)),
+        cluster_(voter_count_, voter_count_ + 2, seed, make_options(seed / 4 % 2 == 0)),
         random_(cluster_.get_random()),
         loss_probability_(random_.draw_fraction() * 0.2),
         fault_probability_(random_.draw_fraction() * 0.04),
@@ -47,6 +45,9 @@ class RandomSchedule {
         run_node(node);
       }
       forget_repaired_disks();
+      if (random_.draw_bool(0.02)) {
+        declare_erased_replicas_lost();
+      }
     }
   }
 
@@ -55,8 +56,12 @@ class RandomSchedule {
       if (!cluster_.get_node(node).replica) {
         cluster_.start_node(node);
       }
+      cluster_.get_node(node).is_paused = false;
     }
-    cluster_.run_for(2s);
+    for (int interval = 0; interval < 10; ++interval) {
+      declare_erased_replicas_lost();
+      cluster_.run_for(200ms);
+    }
     const std::optional<size_t> leader = cluster_.find_leader();
     ASSERT_TRUE(leader) << cluster_.describe_nodes();
     cluster_.replicate_command(*leader, "last");
@@ -113,6 +118,10 @@ class RandomSchedule {
       }
       return;
     }
+    if (cluster_.get_node(node).is_paused) {
+      cluster_.get_node(node).is_paused = !random_.draw_bool(0.01);
+      return;
+    }
     while (!cluster_.get_node(node).pending_writes.empty() && random_.draw_bool(0.5)) {
       cluster_.complete_write(node);
     }
@@ -164,7 +173,7 @@ class RandomSchedule {
   }
 
   void inject_fault(size_t node) {
-    switch (random_.draw_below(12)) {
+    switch (random_.draw_below(15)) {
       case 0:
         partition_network();
         break;
@@ -193,6 +202,13 @@ class RandomSchedule {
           replica->report_unreachable(replica->get_leader_address(), cluster_.get_time());
         }
         break;
+      case 10:
+      case 11:
+        pause_node(node);
+        break;
+      case 12:
+        hide_newest_entries(node);
+        break;
       default:
         cluster_.crash_node(node);
     }
@@ -209,14 +225,66 @@ class RandomSchedule {
     }
   }
 
-  // At most a minority has lost data and is not yet repaired.
+  void pause_node(size_t node) {
+    cluster_.get_node(node).is_paused = cluster_.get_node(node).replica != nullptr;
+  }
+
+  // Leaves only those replicas connected and running that lack the last committed entry.
+  void hide_newest_entries(size_t node) {
+    replace_disk(node);
+    blocked_links_.clear();
+    for (size_t other = 0; other < cluster_.size(); ++other) {
+      if (cluster_.get_node(other).disk.log.get_last_index() >= cluster_.get_committed_count()) {
+        pause_node(other);
+      }
+    }
+  }
+
+  // Acts as an operator who declares only those replicas lost that no disk holds.
+  void declare_erased_replicas_lost() {
+    for (size_t node = 0; node < cluster_.size(); ++node) {
+      for (const uint64_t replica_id : replaced_ids_[node]) {
+        if (replica_id != cluster_.get_node(node).disk.hard_state.replica_id()) {
+          cluster_.declare_lost(replica_id);
+        }
+      }
+    }
+  }
+
+  // Includes the members that are vacant, or about to be.
+  size_t count_failed_members() {
+    std::set<size_t> nodes = damaged_nodes_;
+    for (size_t node = 0; node < cluster_.size(); ++node) {
+      const ReplicaCluster::Node& source = cluster_.get_node(node);
+      const Log& log = source.replica ? source.replica->get_state().log : source.disk.log;
+      for (const proto::Member& member : log.get_configuration().members()) {
+        const Leadership* leadership = cluster_.get_leadership(node);
+        const FollowerProgress* follower =
+            leadership == nullptr ? nullptr : leadership->find_follower(member.address());
+        if (member.role() == proto::ROLE_REPLACEMENT ||
+            (follower != nullptr && follower->silence_duration > 40ms)) {
+          nodes.insert(std::stoul(member.address()));
+        }
+      }
+    }
+    return nodes.size();
+  }
+
+  // At most a minority has lost data and is not yet repaired, and a majority keeps its identity.
   void replace_disk(size_t node) {
     if (cluster_.get_committed_count() == 0 || damaged_nodes_.size() >= voter_count_ / 2) {
       return;
     }
+    DurableState& disk = cluster_.get_node(node).disk;
+    DurableState new_disk = random_.draw_bool(0.7) ? old_disks_[node] : DurableState();
+    if (new_disk.hard_state.replica_id() != disk.hard_state.replica_id()) {
+      if (count_failed_members() >= voter_count_ / 2) {
+        return;
+      }
+      replaced_ids_[node].insert(disk.hard_state.replica_id());
+    }
     cluster_.crash_node(node);
-    cluster_.get_node(node).disk =
-        has_old_disks_ && random_.draw_bool(0.7) ? old_disks_[node] : DurableState();
+    disk = std::move(new_disk);
     damaged_nodes_.insert(node);
   }
 
@@ -236,12 +304,12 @@ class RandomSchedule {
   }
 
   size_t voter_count_;
-  bool has_old_disks_;
   ReplicaCluster cluster_;
   SeededRandom& random_;
   double loss_probability_;
   double fault_probability_;
   std::vector<DurableState> old_disks_;
+  std::map<size_t, std::set<uint64_t>> replaced_ids_;  // By node.
   std::set<size_t> damaged_nodes_;
   std::set<std::pair<size_t, size_t>> blocked_links_;
   std::vector<Packet> delayed_packets_;

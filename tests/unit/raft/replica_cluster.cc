@@ -30,7 +30,8 @@ bool ReplicaCluster::is_committed(std::string_view command) const {
 std::optional<size_t> ReplicaCluster::find_leader() const {
   for (size_t node = 0; node < size(); ++node) {
     if (get_leadership(node) != nullptr && get_leadership(node)->has_committed_entry() &&
-        get_state(node).hard_state.term() == leader_nonces_.rbegin()->first) {
+        (!checks_invariants_ ||
+         get_state(node).hard_state.term() == leader_nonces_.rbegin()->first)) {
       return node;
     }
   }
@@ -68,12 +69,25 @@ void ReplicaCluster::start_node(size_t node) {
 void ReplicaCluster::crash_node(size_t node) {
   nodes_[node].replica.reset();
   nodes_[node].pending_writes.clear();
+  nodes_[node].queued_messages.clear();
+  nodes_[node].is_paused = false;
+}
+
+void ReplicaCluster::declare_lost(uint64_t replica_id) {
+  for (const Node& node : nodes_) {
+    if (node.replica) {
+      node.replica->declare_lost(replica_id);
+    }
+  }
 }
 
 void ReplicaCluster::process_output(size_t node) {
   Node& source = nodes_[node];
-  if (!source.replica) {
+  if (!source.replica || source.is_paused) {
     return;
+  }
+  for (Envelope& envelope : std::exchange(source.queued_messages, {})) {
+    deliver_packet({.recipient = node, .envelope = std::move(envelope)});
   }
   Output output = source.replica->take_output(now_);
   if (output.write) {
@@ -84,14 +98,20 @@ void ReplicaCluster::process_output(size_t node) {
     packets_.push_back({node, recipient, std::move(envelope)});
   }
   EXPECT_GT(source.replica->get_deadline(), now_);
-  apply_entries(node);
-  check_configuration(node);
+  if (checks_invariants_) {
+    check_committed_entries(node);
+    check_configuration(node);
+  }
+  source.applied_index = get_state(node).commit_index;
   source.replica->discard_entries(source.applied_index, false, now_);
 }
 
 void ReplicaCluster::deliver_packet(const Packet& packet) {
-  if (const auto& replica = nodes_[packet.recipient].replica) {
+  if (nodes_[packet.recipient].is_paused) {
+    nodes_[packet.recipient].queued_messages.push_back(packet.envelope);
+  } else if (const auto& replica = nodes_[packet.recipient].replica) {
     replica->receive_message(packet.envelope, now_);
+    EXPECT_TRUE(!checks_invariants_ || replica->get_state().conflict.empty());
     check_leader(packet.recipient);
   }
 }
@@ -133,9 +153,9 @@ void ReplicaCluster::send_checkpoints(size_t leader, const PacketFilter& filter)
   }
 }
 
-void ReplicaCluster::apply_entries(size_t node) {
+void ReplicaCluster::check_committed_entries(size_t node) {
   const ReplicaState& state = get_state(node);
-  for (uint64_t& index = nodes_[node].applied_index; index < state.commit_index; ++index) {
+  for (uint64_t index = nodes_[node].applied_index; index < state.commit_index; ++index) {
     const Entry& entry = state.log.get_entry(index + 1);
     if (index == committed_.size()) {
       committed_.push_back({entry, state.hard_state.term()});
@@ -154,8 +174,8 @@ void ReplicaCluster::check_leader(size_t node) {
   const uint64_t term = state.hard_state.term();
   const auto [known, is_new] = leader_nonces_.emplace(term, state.boot_nonce);
   ASSERT_EQ(known->second, state.boot_nonce) << "term " << term << " has two leaders";
-  for (uint64_t index = state.log.get_prefix_index() + 1; is_new && index <= committed_.size();
-       ++index) {
+  for (uint64_t index = state.log.get_prefix_index() + 1;
+       checks_invariants_ && is_new && index <= committed_.size(); ++index) {
     const CommittedEntry& committed = committed_[index - 1];
     ASSERT_TRUE(committed.commit_term > term ||
                 state.log.has_entry(index, committed.entry.get_term()))
@@ -187,7 +207,7 @@ void ReplicaCluster::exchange_packets() {
     has_progress = false;
     for (size_t node = 0; node < size(); ++node) {
       process_output(node);
-      while (!nodes_[node].pending_writes.empty()) {
+      while (!nodes_[node].pending_writes.empty() && !nodes_[node].is_paused) {
         complete_write(node);
         has_progress = true;
       }
@@ -219,6 +239,17 @@ bool ReplicaCluster::run_until(const std::function<bool()>& predicate, Duration 
 
 void ReplicaCluster::run_for(Duration duration) {
   run_until([] { return false; }, duration);
+}
+
+bool ReplicaCluster::wait_for_leader(Duration timeout) {
+  return run_until([&] { return find_leader().has_value(); }, timeout);
+}
+
+void ReplicaCluster::expect_commit(Duration timeout) {
+  ASSERT_TRUE(wait_for_leader(timeout)) << describe_nodes();
+  const std::string command = fmt::format("command-{}", get_committed_count());
+  replicate_command(*find_leader(), command);
+  EXPECT_TRUE(is_committed(command));
 }
 
 void ReplicaCluster::elect_leader(size_t node) {

@@ -20,7 +20,8 @@ struct Packet {
 using PacketFilter = std::function<bool(const Packet&)>;
 
 // After each input it checks that there is one leader per term and one value per committed index,
-// that a leader holds every committed entry, and that the configuration is the last in the log.
+// that a leader holds every committed entry, that the configuration is the last in the log, and
+// that no replica halts.
 class ReplicaCluster {
  public:
   struct Node {
@@ -28,6 +29,8 @@ class ReplicaCluster {
     DurableState disk;
     std::deque<Write> pending_writes;
     uint64_t applied_index = 0;
+    std::vector<Envelope> queued_messages;
+    bool is_paused = false;  // Its timers and writes wait, and so do the packets for it.
   };
 
   // The first `voter_count` nodes are the initial members.
@@ -51,6 +54,9 @@ class ReplicaCluster {
   // One line for each running node, for failure messages.
   std::string describe_nodes() const;
 
+  // For scripts with more faults than the group tolerates.
+  void disable_checks() { checks_invariants_ = false; }
+
   // Single steps.
   std::vector<Packet>& get_packets() { return packets_; }
   void advance_time(Duration duration) { now_ += duration; }
@@ -61,6 +67,7 @@ class ReplicaCluster {
   void send_checkpoints(size_t leader, const PacketFilter& filter);
   void crash_node(size_t node);  // Loses the pending writes.
   void start_node(size_t node);
+  void declare_lost(uint64_t replica_id);  // To every running node.
 
   // For scripts: disks and the network are instant. Packets that `filter` rejects are moved to
   // get_dropped_packets().
@@ -71,6 +78,11 @@ class ReplicaCluster {
   void exchange_packets();
   void run_for(Duration duration);
   bool run_until(const std::function<bool()>& predicate, Duration timeout = 30s);
+
+  bool wait_for_leader(Duration timeout);
+
+  // Expects a leader within `timeout`, and that it commits a command.
+  void expect_commit(Duration timeout);
 
   // Drops the vote requests of all other nodes until `node` leads.
   void elect_leader(size_t node);
@@ -86,7 +98,7 @@ class ReplicaCluster {
 
   void check_leader(size_t node);
   void check_configuration(size_t node) const;
-  void apply_entries(size_t node);
+  void check_committed_entries(size_t node);
 
   ReplicaOptions options_;
   SeededRandom random_;
@@ -96,6 +108,7 @@ class ReplicaCluster {
   std::vector<Packet> packets_;
   std::vector<Packet> dropped_packets_;
   PacketFilter filter_;
+  bool checks_invariants_ = true;
   std::vector<CommittedEntry> committed_;
   std::map<uint64_t, uint64_t> leader_nonces_;  // By term.
 };

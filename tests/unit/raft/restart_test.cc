@@ -5,24 +5,12 @@
 namespace caldera::raft {
 namespace {
 
-constexpr Duration kGracePeriod = ReplicaOptions().recovery_grace_period;
-
-bool wait_for_leader(ReplicaCluster& cluster, Duration timeout) {
-  return cluster.run_until([&] { return cluster.find_leader().has_value(); }, timeout);
-}
-
-void expect_commit(ReplicaCluster& cluster, Duration timeout) {
-  ASSERT_TRUE(wait_for_leader(cluster, timeout));
-  cluster.replicate_command(*cluster.find_leader(), "next");
-  EXPECT_TRUE(cluster.is_committed("next"));
-}
-
 TEST(RaftRestart, GroupFormsOnlyWhenEveryInitialMemberAnswers) {
   ReplicaCluster cluster(7, 7);
   cluster.crash_node(6);
-  EXPECT_FALSE(wait_for_leader(cluster, 3 * kGracePeriod));
+  EXPECT_FALSE(cluster.wait_for_leader(1min));
   cluster.start_node(6);
-  expect_commit(cluster, 1s);
+  cluster.expect_commit(1s);
 }
 
 TEST(RaftRestart, EmptyMajorityDoesNotFormTheGroupAgain) {
@@ -32,7 +20,7 @@ TEST(RaftRestart, EmptyMajorityDoesNotFormTheGroupAgain) {
     cluster.get_node(node).disk = {};
     cluster.start_node(node);
   }
-  EXPECT_FALSE(wait_for_leader(cluster, 3 * kGracePeriod));
+  EXPECT_FALSE(cluster.wait_for_leader(1min));
 }
 
 TEST(RaftRestart, WholeGroupRecoversAtOnceWhenAllAnswer) {
@@ -42,12 +30,12 @@ TEST(RaftRestart, WholeGroupRecoversAtOnceWhenAllAnswer) {
     for (size_t node = 0; node < voter_count; ++node) {
       cluster.start_node(node);
     }
-    expect_commit(cluster, 1500ms);
+    cluster.expect_commit(1500ms);
   }
 }
 
 // Every split of 7 replicas into at most 3 dead ones, restarted ones, and running ones.
-TEST(RaftRestart, SevenReplicasRecoverFromEveryMixOfDeadAndRestarted) {
+TEST(RaftRestart, DeadReplicasAreAwaitedExactlyWhenNoMajorityKeptRunning) {
   for (size_t dead_count = 0; dead_count <= 3; ++dead_count) {
     for (size_t restart_count = 0; dead_count + restart_count <= 7; ++restart_count) {
       for (const bool is_leader_first : {false, true}) {
@@ -59,9 +47,13 @@ TEST(RaftRestart, SevenReplicasRecoverFromEveryMixOfDeadAndRestarted) {
           rank < dead_count ? cluster.crash_node(node) : cluster.start_node(node);
         }
         cluster.run_for(1500ms);
-        const bool needs_grace_period = dead_count > 0 && dead_count + restart_count > 3;
-        EXPECT_TRUE(!needs_grace_period || !cluster.find_leader());
-        expect_commit(cluster, needs_grace_period ? kGracePeriod + 2s : 2s);
+        if (dead_count > 0 && dead_count + restart_count > 3) {
+          for (size_t rank = 0; rank < dead_count; ++rank) {
+            EXPECT_FALSE(cluster.wait_for_leader(10s));
+            cluster.start_node(is_leader_first ? rank : 6 - rank);
+          }
+        }
+        cluster.expect_commit(2s);
       }
     }
   }
@@ -78,23 +70,11 @@ TEST(RaftRestart, OldDiskDoesNotElectAStaleReplica) {
   cluster.get_node(1).disk = old_disk;
   cluster.start_node(1);
   cluster.connect_all();
-  EXPECT_FALSE(wait_for_leader(cluster, kGracePeriod - 1s));
+  EXPECT_FALSE(cluster.wait_for_leader(1min));
 
   cluster.start_node(0);
-  ASSERT_TRUE(wait_for_leader(cluster, 2s));
+  ASSERT_TRUE(cluster.wait_for_leader(2s));
   EXPECT_EQ(cluster.find_leader(), 0);
-}
-
-TEST(RaftRestart, GracePeriodStartsWhenAMajorityIsUp) {
-  ReplicaCluster cluster(3, 3);
-  cluster.elect_leader(0);
-  cluster.crash_node(0);
-  cluster.crash_node(1);
-  cluster.start_node(2);
-  cluster.run_for(3 * kGracePeriod);
-  cluster.start_node(1);
-  EXPECT_FALSE(wait_for_leader(cluster, kGracePeriod - 1s));
-  expect_commit(cluster, 3s);
 }
 
 TEST(RaftRestart, RestartedReplicaDoesNotCountTowardItsOwnAdmission) {
@@ -119,14 +99,16 @@ TEST(RaftRestart, NewReplicaWithTheNewestLogDoesNotBlockRecovery) {
   cluster.elect_leader(0);
   const DurableState old_disk = cluster.get_node(0).disk;
   cluster.connect_only({0, 1});
-  cluster.get_node(1).disk = {};
+  const DurableState erased_disk = std::exchange(cluster.get_node(1).disk, {});
   cluster.start_node(1);
   cluster.run_for(300ms);
   ASSERT_GT(cluster.get_state(1).log.get_last_index(), old_disk.log.get_last_index());
   cluster.get_node(0).disk = old_disk;  // As if the leader's parallel writes had been lost.
   cluster.start_node(0);
   cluster.connect_all();
-  expect_commit(cluster, 2s);
+  EXPECT_FALSE(cluster.wait_for_leader(1min));
+  cluster.declare_lost(erased_disk.hard_state.replica_id());
+  cluster.expect_commit(2s);
 }
 
 TEST(RaftRestart, RecoveryConsultsALearnerThatMayHaveBeenPromoted) {
@@ -145,9 +127,9 @@ TEST(RaftRestart, RecoveryConsultsALearnerThatMayHaveBeenPromoted) {
     cluster.start_node(node);
   }
   cluster.connect_only({0, 1});
-  EXPECT_FALSE(wait_for_leader(cluster, kGracePeriod - 1s));
+  EXPECT_FALSE(cluster.wait_for_leader(1min));
   cluster.connect_all();
-  expect_commit(cluster, 2s);
+  cluster.expect_commit(2s);
 }
 
 // Until the promoted replica holds its promotion it cannot be a candidate, so its refusal does not
@@ -177,7 +159,7 @@ TEST(RaftRestart, PromotedReplicaCommitsNothingBeforeItHoldsItsPromotion) {
     cluster.start_node(node);
   }
   cluster.connect_all();
-  expect_commit(cluster, 2s);
+  cluster.expect_commit(2s);
 }
 
 // Node 0 needs the learner's vote, and refuses node 2. The learner cannot be a candidate.
@@ -197,24 +179,7 @@ TEST(RaftRestart, LearnerWithTheNewestLogVotesForTheHolderOfItsUncommittedPromot
 
   cluster.crash_node(1);
   cluster.connect_all();
-  expect_commit(cluster, 3s);
-}
-
-TEST(RaftRestart, ThreeEmptyDisksAfterAPowerLossAreReplaced) {
-  ReplicaCluster cluster(7, 7);
-  cluster.elect_leader(0);
-  cluster.run_for(1s);
-  for (size_t node = 0; node < 7; ++node) {
-    if (node < 3) {
-      cluster.get_node(node).disk = {};
-    }
-    cluster.start_node(node);
-  }
-  expect_commit(cluster, 1500ms);
-  cluster.run_for(1s);
-  const proto::Configuration& configuration = cluster.get_state(0).log.get_configuration();
-  EXPECT_EQ(count_voters(configuration), 7);
-  EXPECT_EQ(configuration.members(0).replica_id(), cluster.get_state(0).hard_state.replica_id());
+  cluster.expect_commit(3s);
 }
 
 }  // namespace

@@ -1,0 +1,280 @@
+#include "management/quorum_diagnosis.h"
+
+#include <set>
+
+#include "management/metadata_groups.h"
+#include "management/queries.h"
+#include "management/replica_survey.h"
+#include "protocol/group_layout.h"
+#include "raft/configuration.h"
+#include "raft/methods.h"
+
+namespace caldera::management {
+namespace {
+
+using Addresses = std::set<std::string>;
+using raft::proto::ReplicaReport;
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kPollTimeout = 1s;
+
+// The replicas of one group without a leader, as its best candidate sees them.
+struct GroupCondition {
+  std::string conflict;
+  size_t member_count = 0;
+  Addresses silent;
+  Addresses blank;  // Or holding another replica than the member.
+  Addresses damaged;
+  Addresses outdated;  // Only if every intact voter lacks a committed entry.
+  std::multimap<std::string, uint64_t> awaited_ids;  // By address.
+  bool is_empty = false;                             // No replica that answers has an entry.
+  bool has_intact_quorum = false;
+  bool has_admitted_quorum = false;
+
+  bool is_waiting() const {
+    return conflict.empty() && has_intact_quorum && !has_admitted_quorum && !awaited_ids.empty();
+  }
+};
+
+bool has_leader(const ReplicaSurvey& survey, uint32_t group) {
+  return std::ranges::any_of(survey.hosts, [&](const auto& host) {
+    const ReplicaReport* replica = survey.find_replica(host.first, group);
+    return replica != nullptr && replica->leader_address() == host.first &&
+           !replica->is_recovering();
+  });
+}
+
+// Returns nullptr unless the node at the address of `member` has answered with that replica.
+const ReplicaReport* find_member_replica(const ReplicaSurvey& survey, uint32_t group,
+                                         const raft::proto::Member& member) {
+  const ReplicaReport* replica = survey.find_replica(member.address(), group);
+  return replica != nullptr && replica->hard_state().replica_id() == member.replica_id() ? replica
+                                                                                         : nullptr;
+}
+
+bool is_writable(const ReplicaSurvey& survey, const raft::proto::Member& member) {
+  const raft::proto::HostReport* host = survey.find_host(member.address());
+  return host != nullptr && host->disk_damage().empty();
+}
+
+// Returns the voters in the configuration of `source` that have answered from an intact disk.
+std::vector<const ReplicaReport*> list_intact_voters(const ReplicaSurvey& survey,
+                                                     const ReplicaReport& source) {
+  std::vector<const ReplicaReport*> voters;
+  for (const raft::proto::Member& member : source.configuration().members()) {
+    const ReplicaReport* replica = find_member_replica(survey, source.group(), member);
+    if (replica != nullptr && raft::is_voter(member) && is_writable(survey, member)) {
+      voters.push_back(replica);
+    }
+  }
+  return voters;
+}
+
+// The newest log may be that of a learner or of a damaged disk, which cannot be elected.
+const ReplicaReport& find_candidate(const ReplicaSurvey& survey, const ReplicaReport& newest) {
+  const std::vector<const ReplicaReport*> voters = list_intact_voters(survey, newest);
+  const auto candidate = std::ranges::max_element(voters, {}, get_log_position);
+  return candidate == voters.end() || (*candidate)->last_index() == 0 ? newest : **candidate;
+}
+
+// Follows the rules of raft::Election.
+GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& candidate) {
+  const raft::proto::Configuration& configuration = candidate.configuration();
+  const size_t quorum_size = raft::get_quorum_size(configuration);
+  const std::vector<const ReplicaReport*> voters = list_intact_voters(survey, candidate);
+  GroupCondition condition;
+  condition.member_count = configuration.members_size();
+  uint64_t commit_index = 0;
+  for (const auto& [address, host] : survey.hosts) {
+    if (const ReplicaReport* replica = survey.find_replica(address, candidate.group())) {
+      condition.conflict = std::max(condition.conflict, replica->conflict());
+      commit_index = std::max(commit_index, replica->commit_index());
+    } else if (!host && raft::find_member(configuration, address) != nullptr) {
+      condition.silent.insert(address);
+    }
+  }
+  for (const raft::proto::Member& member : candidate.recovery_members()) {
+    const raft::proto::HostReport* host = survey.find_host(member.address());
+    bool is_awaited = find_member_replica(survey, candidate.group(), member) == nullptr;
+    if (host != nullptr && !host->disk_damage().empty()) {
+      condition.damaged.insert(member.address());
+      is_awaited = voters.size() <= quorum_size;
+    } else if (is_awaited) {
+      (host == nullptr ? condition.silent : condition.blank).insert(member.address());
+    } else if (candidate.last_index() < commit_index && raft::is_voter(member)) {
+      condition.outdated.insert(member.address());
+    }
+    if (is_awaited) {
+      condition.awaited_ids.emplace(member.address(), member.replica_id());
+    }
+  }
+  const size_t admitted_count = std::ranges::count(voters, false, &ReplicaReport::is_recovering);
+  const size_t writable_count = std::ranges::count_if(
+      configuration.members(), std::bind_front(is_writable, std::cref(survey)));
+  condition.has_admitted_quorum = admitted_count >= quorum_size;
+  condition.has_intact_quorum = voters.size() >= quorum_size && condition.outdated.empty() &&
+                                writable_count >= raft::get_min_copy_count(configuration);
+  return condition;
+}
+
+// Returns the open groups that have no leader.
+std::map<uint32_t, GroupCondition> assess_groups(const ReplicaSurvey& survey) {
+  const auto newest_replicas = survey.find_newest_replicas();
+  std::map<uint32_t, GroupCondition> conditions;
+  for (const auto& [group, newest] : newest_replicas) {
+    if (!has_leader(survey, group)) {
+      conditions.emplace(group, assess_group(survey, find_candidate(survey, *newest)));
+    }
+  }
+  const auto add_if_empty = [&](uint32_t group, Addresses GroupCondition::* cause,
+                                const std::string& address) {
+    if (!newest_replicas.contains(group)) {
+      (conditions[group].*cause).insert(address);
+      ++conditions[group].member_count;
+      conditions[group].is_empty = true;
+    }
+  };
+  for (const auto& [address, host] : survey.hosts) {
+    if (!host) {
+      add_if_empty(0, &GroupCondition::silent, address);
+      continue;
+    }
+    for (const ReplicaReport& replica : host->replicas()) {
+      add_if_empty(replica.group(),
+                   host->disk_damage().empty() ? &GroupCondition::blank : &GroupCondition::damaged,
+                   address);
+    }
+  }
+  return conditions;
+}
+
+std::string describe_causes(const GroupCondition& condition) {
+  std::vector<std::string> causes;
+  for (const auto& [addresses, cause] :
+       {std::pair(&condition.blank, "have a blank or replaced disk"),
+        std::pair(&condition.damaged, "have a damaged disk"),
+        std::pair(&condition.outdated, "lack committed entries"),
+        std::pair(&condition.silent, "do not answer")}) {
+    if (!addresses->empty()) {
+      causes.push_back(fmt::format("{} of {} replicas {} ({})", addresses->size(),
+                                   condition.member_count, cause, fmt::join(*addresses, ", ")));
+    }
+  }
+  return fmt::format("{}. Start these metadata nodes on their original disks.",
+                     fmt::join(causes, ", and "));
+}
+
+// `awaited` has the addresses that any group waits for, so that one command serves all groups.
+std::optional<std::string> describe_condition(const GroupCondition& condition,
+                                              const Addresses& awaited) {
+  if (!condition.conflict.empty()) {
+    return fmt::format(
+        "halted, because committed entries conflict: {}. Nothing is served or reclaimed. Stop all "
+        "metadata nodes, put the current disks back or move the disks of one history aside, and "
+        "start them.",
+        condition.conflict);
+  }
+  if (condition.silent.size() == condition.member_count) {
+    return std::nullopt;  // The cause may be this client's network or credentials.
+  }
+  if (condition.is_empty) {
+    return fmt::format("no quorum, because {} A new group forms once all of them run.",
+                       describe_causes(condition));
+  }
+  if (!condition.has_intact_quorum) {
+    return fmt::format(
+        "no quorum, because {} If these are lost for good, 'caldera metadata force-quorum' shows "
+        "what the other replicas can recover.",
+        describe_causes(condition));
+  }
+  if (condition.is_waiting()) {
+    return fmt::format(
+        "waiting for all replicas after a restart, because {} If these are lost for good, and no "
+        "other one runs on an old copy of its disk, run 'caldera metadata declare-lost {} --yes'.",
+        describe_causes(condition), fmt::join(awaited, " "));
+  }
+  return std::nullopt;
+}
+
+// A replica that misses the declaration gets it again.
+Task<> send_declaration(Context context, const ReplicaSurvey& survey,
+                        const raft::proto::LostReplicas& request) {
+  std::vector<Task<Result<raft::proto::Empty>>> calls;
+  for (const auto& [address, host] : survey.hosts) {
+    if (const Result<Address> parsed = parse_address(address); parsed && host) {
+      calls.push_back(query_node(context.cluster.get_rpc(), *parsed, raft::kDeclareLost, request,
+                                 get_time() + kPollTimeout));
+    }
+  }
+  co_await wait_for_all(std::move(calls));
+}
+
+}  // namespace
+
+Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
+  const ReplicaSurvey survey = co_await survey_replicas(context);
+  const std::map<uint32_t, GroupCondition> conditions = assess_groups(survey);
+  Addresses awaited;
+  for (const auto& [group, condition] : conditions) {
+    for (const auto& [address, replica_id] : condition.awaited_ids) {
+      if (condition.is_waiting()) {
+        awaited.insert(address);
+      }
+    }
+  }
+  std::map<std::optional<std::string>, std::vector<std::string>> names_by_description;
+  for (const auto& [group, condition] : conditions) {
+    names_by_description[describe_condition(condition, awaited)].push_back(
+        format_group_name(group));
+  }
+  std::vector<std::string> problems;
+  for (const auto& [description, names] : names_by_description) {
+    if (description) {
+      problems.push_back(
+          fmt::format("Metadata group {}: {}", fmt::join(names, ", "), *description));
+    }
+  }
+  co_return problems;
+}
+
+Task<Status> declare_replicas_lost(Context context, std::vector<std::string> addresses) {
+  CO_RETURN_IF_ERROR(parse_addresses(addresses));
+  context.query_timeout = std::min(kDefaultQueryTimeout, (context.deadline - get_time()) / 2);
+  const ReplicaSurvey survey = co_await survey_replicas(context);
+  const auto is_declared = [&](const auto& awaited) {
+    return std::ranges::count(addresses, awaited.first) != 0;
+  };
+  Addresses unused(addresses.begin(), addresses.end());
+  raft::proto::LostReplicas request;
+  std::vector<uint32_t> groups;
+  for (const auto& [group, condition] : assess_groups(survey)) {
+    if (condition.is_waiting() && std::ranges::all_of(condition.awaited_ids, is_declared)) {
+      groups.push_back(group);
+      for (const auto& [address, replica_id] : condition.awaited_ids) {
+        unused.erase(address);
+        request.add_replica_ids(replica_id);
+      }
+    }
+  }
+  if (!unused.empty()) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "declaring {} lost lets no metadata group elect a leader; 'caldera status' "
+        "names what the groups wait for",
+        fmt::join(unused, ", "));
+  }
+  context.query_timeout = kPollTimeout;
+  while (!groups.empty()) {
+    if (get_time() + kPollInterval >= context.deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "metadata group {} has no leader yet",
+                           format_group_name(groups.front()));
+    }
+    co_await send_declaration(context, survey, request);
+    co_await sleep_for(kPollInterval);
+    const ReplicaSurvey progress = co_await survey_replicas(context);
+    std::erase_if(groups, std::bind_front(has_leader, std::cref(progress)));
+  }
+  co_return Status();
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,20 @@
+// Why metadata groups have no leader, and the operator's order that ends a wait for lost replicas.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "management/context.h"
+
+namespace caldera::management {
+
+// Asks every replica, and returns sentences that name each cause and the next command. They omit
+// the groups that have a leader or can elect one, and are empty if no metadata node answers.
+Task<std::vector<std::string>> diagnose_metadata_groups(Context context);
+
+// Lets the groups that wait only for the metadata nodes at `addresses` elect a leader without them,
+// and returns once they have. An entry that only those nodes hold is lost. kConflict: no such group
+// waits for one of `addresses`.
+Task<Status> declare_replicas_lost(Context context, std::vector<std::string> addresses);
+
+}  // namespace caldera::management

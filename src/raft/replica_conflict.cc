@@ -1,0 +1,59 @@
+// Detects that two histories of the group have committed different entries, and halts the group.
+// That takes more old disks than the group tolerates, or a member wrongly declared lost.
+#include "raft/replica.h"
+
+namespace caldera::raft {
+
+// Requires that the message has this replica's term, whose leader holds every committed entry.
+// Returns an empty string if there is no conflict.
+std::string Replica::find_conflict(const Envelope& envelope) const {
+  const auto describe_conflict = [&](const std::string& follower, const std::string& leader,
+                                     uint64_t index) {
+    return fmt::format(
+        "{} has committed an entry at index {} that {}, the leader of term {}, lacks", follower,
+        index, leader, state_.hard_state.term());
+  };
+  if (envelope.message.has_append_response() && leadership_) {
+    const proto::AppendResponse& response = envelope.message.append_response();
+    if (response.commit_index() != 0 &&
+        state_.log.lacks_entry(response.commit_index(), response.commit_term())) {
+      return describe_conflict(envelope.peer, state_.address, response.commit_index());
+    }
+  } else if (envelope.message.has_append_request()) {
+    const proto::AppendRequest& request = envelope.message.append_request();
+    const uint64_t last_index =
+        std::min(state_.commit_index, request.previous_index() + envelope.entries.size());
+    for (uint64_t index = request.previous_index(); index <= last_index; ++index) {
+      const uint64_t term = index == request.previous_index()
+                                ? request.previous_term()
+                                : envelope.entries[index - request.previous_index() - 1].get_term();
+      if (state_.log.lacks_entry(index, term)) {
+        return describe_conflict(state_.address, envelope.peer, index);
+      }
+    }
+  }
+  return {};
+}
+
+void Replica::halt_replica(std::string conflict, const std::string& peer, Instant now) {
+  state_.conflict = std::move(conflict);
+  become_follower(now);
+  send_conflict(peer);
+  broadcast_conflict(now);
+}
+
+void Replica::send_conflict(const std::string& address) {
+  ready_messages_.emplace_back(state_.make_envelope(address)).message.set_conflict(state_.conflict);
+}
+
+// Repeated at each election timeout, so that a replica that restarts halts again.
+void Replica::broadcast_conflict(Instant now) {
+  reset_election_timer(now);
+  for (const proto::Member& member : state_.log.get_configuration().members()) {
+    if (member.address() != state_.address) {
+      send_conflict(member.address());
+    }
+  }
+}
+
+}  // namespace caldera::raft

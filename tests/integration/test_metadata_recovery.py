@@ -1,0 +1,62 @@
+"""A metadata group waits for the replicas that may hold its newest entries, and only for those."""
+
+import re
+import shutil
+import time
+
+import pytest
+
+from harness.firewall import CAN_PARTITION, drop_packets
+from harness.load import create_populated_volume
+from harness.waiting import wait_until
+
+NAMES = [f"metadata-{index}" for index in range(7)]
+
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="nft needs root")
+def test_old_disk_and_stale_replicas_wait_for_paused_replicas(cluster, scratch_directory):
+    stale_names, old_name, paused_names = NAMES[:3], NAMES[3], NAMES[4:]
+    volume = create_populated_volume(cluster, size="4M")
+    cluster.pause_nodes(old_name)
+    shutil.copytree(cluster.directory / old_name, scratch_directory / old_name)
+    cluster.resume_nodes(old_name)
+    cluster.wait_until_healthy()
+
+    # The outer rule keeps the kernel from delivering what the paused nodes have already sent.
+    with drop_packets(cluster, paused_names, stale_names):
+        with (drop_packets(cluster, stale_names, NAMES[3:]),
+              drop_packets(cluster, [old_name], stale_names)):
+            volume.modify(200)
+            cluster.kill_nodes(old_name, "gateway-0")
+            cluster.pause_nodes(*paused_names)
+            shutil.rmtree(cluster.directory / old_name)
+            (scratch_directory / old_name).rename(cluster.directory / old_name)
+            cluster.start_nodes(old_name, "gateway-0")
+        time.sleep(8)
+        status = cluster.get_status()
+    cluster.resume_nodes(*paused_names)
+
+    volume.verify()
+    assert status["health"] == "unavailable"
+    assert "3 of 7 replicas do not answer" in status["problems"][0]
+    cluster.wait_until_healthy()
+
+
+def test_printed_command_recovers_from_a_power_loss_that_destroyed_two_nodes(cluster):
+    volume = create_populated_volume(cluster, size="4M")
+    cluster.kill_nodes(*NAMES)
+    shutil.rmtree(cluster.directory / NAMES[1])
+    cluster.start_nodes(*NAMES[1:])
+
+    def find_command():
+        problems = " ".join(cluster.get_status()["problems"])
+        return re.search(r"1 of 7 replicas have a blank.*'caldera (\S+ \S+ \S+ \S+) --yes'",
+                         problems)
+
+    arguments = wait_until(find_command, "status prints the command")[1].split()
+    assert "--yes" in cluster.run(*arguments, expected_status=2).stderr
+    cluster.run(*arguments, "--yes")
+
+    volume.verify()
+    cluster.start_nodes(NAMES[0])
+    cluster.wait_until_healthy()

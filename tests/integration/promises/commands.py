@@ -1,11 +1,13 @@
 """CLI commands that are repeated until they have taken effect, because a fault may fail them."""
 
+import re
 from collections.abc import Callable
 
 from harness.cluster import Cluster
 from harness.waiting import wait_until
 
 COMMAND_TIMEOUT_SECONDS = 20
+RECOVERY_COMMAND_PATTERN = re.compile(r"'caldera (metadata declare-lost [^']*)'")
 
 
 def run_until_success(cluster: Cluster, *arguments: object,
@@ -21,6 +23,18 @@ def run_until_success(cluster: Cluster, *arguments: object,
         return [result.stdout.strip()] if result.returncode == 0 or is_done() else []
 
     return wait_until(run_command, f"{command_line} succeeds")[0]
+
+
+def run_recovery_commands(cluster: Cluster) -> None:
+    """Runs what `status` prints for erased metadata disks. All faults must have ended."""
+    def is_available() -> bool:
+        status = cluster.get_status()
+        for command in RECOVERY_COMMAND_PATTERN.findall(" ".join(status["problems"])):
+            print(f"running caldera {command}", flush=True)
+            cluster.run(*command.split(), expected_status=None)
+        return bool(status["health"] != "unavailable")
+
+    wait_until(is_available, "the cluster is available")
 
 
 def list_volume_names(cluster: Cluster) -> list[str]:

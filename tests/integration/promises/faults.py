@@ -1,6 +1,7 @@
 """Faults of a local cluster. Each lasts for a `with` block, and ends with all nodes running."""
 
 import contextlib
+import os
 import random
 import re
 import shutil
@@ -73,43 +74,61 @@ def partition_nodes(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
         yield
 
 
+def refuse_data_loss(cluster: Cluster, names: Sequence[str]) -> None:
+    """The nodes next start with the default `accept_data_loss`, not with that of `dev up`."""
+    for name in set(names) & set(cluster.get_node_names("storage")):
+        cluster.set_config_value(name, "accept_data_loss", "no")
+
+
 @contextlib.contextmanager
 def erase_disks(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
-    """The nodes return with the default `accept_data_loss`, not with that of `dev up`."""
     with kill_nodes(cluster, names):
-        for name in set(names) & set(cluster.get_node_names("storage")):
-            cluster.set_config_value(name, "accept_data_loss", "no")
+        refuse_data_loss(cluster, names)
         for directory in get_data_directories(cluster, names):
             shutil.rmtree(directory, ignore_errors=True)
         yield
 
 
-@contextlib.contextmanager
-def roll_back_disks(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
-    """Copies the disks, lets the nodes acknowledge more writes, and then restores the copies."""
+def back_up_disks(cluster: Cluster, names: Sequence[str]) -> list[Path]:
+    """Copies each returned directory to DIRECTORY.backup, and lets the nodes acknowledge more."""
     directories = [path for path in get_data_directories(cluster, names) if path.exists()]
     with pause_nodes(cluster, names):
         for directory in directories:
             shutil.copytree(directory, directory.with_suffix(".backup"))
     time.sleep(BACKUP_AGE_SECONDS)
+    return directories
+
+
+@contextlib.contextmanager
+def roll_back_disks(cluster: Cluster, names: Sequence[str]) -> Iterator[None]:
+    directories = back_up_disks(cluster, names)
     with erase_disks(cluster, names):
         for directory in directories:
             directory.with_suffix(".backup").rename(directory)
         yield
 
 
+def list_nonzero_pages(path: Path) -> list[int]:
+    """Returns their offsets, in ascending order."""
+    with path.open("rb") as disk:
+        return [offset for offset in range(0, path.stat().st_size, PAGE_SIZE)
+                if disk.read(PAGE_SIZE) != bytes(PAGE_SIZE)]
+
+
+def flip_bit(path: Path, page_offset: int) -> None:
+    offset = page_offset + random.randrange(PAGE_SIZE)
+    with path.open("r+b") as disk:
+        [value] = os.pread(disk.fileno(), 1, offset)
+        os.pwrite(disk.fileno(), bytes([value ^ 1 << random.randrange(8)]), offset)
+
+
 def flip_bits(cluster: Cluster, names: Sequence[str]) -> None:
     """Flips one bit in a random sample of the nonzero pages of each disk."""
     for directory in get_data_directories(cluster, names):
         for path in directory.glob("disk"):
-            with path.open("r+b", buffering=0) as disk:
-                for offset in range(0, path.stat().st_size, PAGE_SIZE):
-                    if random.random() < CORRUPT_PAGE_PROBABILITY:
-                        disk.seek(offset)
-                        if any(page := disk.read(PAGE_SIZE)):
-                            index = random.randrange(PAGE_SIZE)
-                            disk.seek(offset + index)
-                            disk.write(bytes([page[index] ^ 1 << random.randrange(8)]))
+            for offset in list_nonzero_pages(path):
+                if random.random() < CORRUPT_PAGE_PROBABILITY:
+                    flip_bit(path, offset)
 
 
 @contextlib.contextmanager

@@ -114,19 +114,16 @@ Task<Status> VolumeOperator::verify_content() {
   co_return snapshots_.empty() ? Status() : co_await verify_differences();
 }
 
-Task<Status> VolumeOperator::verify_surviving_content() {
+Task<Status> VolumeOperator::verify_surviving_content(const management::CheckReport& check) {
   CO_RETURN_IF_ERROR(co_await ensure_attachment());
   CO_RETURN_IF_ERROR(
-      co_await verify_surviving_blocks(context_, load_->get_target().uri, model_->get_cell_count(),
-                                       std::bind_front(&VolumeModel::check_possible_read, model_)));
+      co_await verify_surviving_blocks(context_, name_, load_->get_target().uri, *model_, check));
   const management::Context context = context_.cluster.make_context();
   for (const auto& [snapshot, content] : snapshots_) {
     CO_ASSIGN_OR_RETURN(const nbd::Uri uri, co_await attach_snapshot(snapshot));
     VolumeModel model(content);
-    CO_RETURN_IF_ERROR(add_context(co_await verify_surviving_blocks(
-                                       context_, uri, content.size(),
-                                       std::bind_front(&VolumeModel::check_possible_read, &model)),
-                                   snapshot));
+    CO_RETURN_IF_ERROR(co_await verify_surviving_blocks(
+        context_, fmt::format("{}@{}", name_, snapshot), uri, model, check));
     CO_RETURN_IF_ERROR(co_await management::detach_snapshots(context, {{name_, snapshot}}));
   }
   co_return Status();

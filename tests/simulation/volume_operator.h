@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "management/check.h"
 #include "simulation/attachment_load.h"
 
 namespace caldera::simulation {
@@ -37,7 +38,7 @@ class VolumeOperator {
   Task<Status> verify_content();
 
   // Like verify_content(), after the faults have destroyed rows.
-  Task<Status> verify_surviving_content();
+  Task<Status> verify_surviving_content(const management::CheckReport& check);
 
   Task<Status> delete_volume();
 

@@ -81,7 +81,10 @@ Task<Status> Workload::verify_progress() { return visit_volumes(&VolumeOperator:
 Task<Status> Workload::verify_content() { return visit_volumes(&VolumeOperator::verify_content); }
 
 Task<Status> Workload::verify_surviving_content() {
-  return visit_volumes(&VolumeOperator::verify_surviving_content);
+  CO_ASSIGN_OR_RETURN(const auto check,
+                      co_await check_cluster(context_.cluster.make_context(), {.is_deep = true}));
+  co_return co_await visit_volumes(
+      [&](VolumeOperator& volume) { return volume.verify_surviving_content(check); });
 }
 
 Task<Status> Workload::delete_volumes() { return visit_volumes(&VolumeOperator::delete_volume); }
@@ -166,9 +169,9 @@ Task<Status> Workload::drain_node() {
   co_return co_await operate_storage_node(context_);
 }
 
-Task<Status> Workload::visit_volumes(Task<Status> (VolumeOperator::*method)()) {
+Task<Status> Workload::visit_volumes(std::function<Task<Status>(VolumeOperator&)> visit) {
   for (VolumeOperator& volume : volumes_) {
-    spawn_checked(volume.get_name(), (volume.*method)());
+    spawn_checked(volume.get_name(), visit(volume));
   }
   co_await tasks_.join();
   co_return Status();

@@ -43,7 +43,7 @@ class Workload {
   Task<Status> operate_disk_pair();
   Task<Status> fill_cluster();
   Task<Status> drain_node();
-  Task<Status> visit_volumes(Task<Status> (VolumeOperator::*method)());
+  Task<Status> visit_volumes(std::function<Task<Status>(VolumeOperator&)> visit);
   std::string make_volume_name();
 
   // Sleeps for a random time. Returns false, possibly earlier, once the workload is stopping.

@@ -85,11 +85,11 @@ void FaultInjector::reduce_redundancy() {
   for (Node* worker : cluster_.get_nodes(NodeRole::kWorker)) {
     pause_process(*worker, 1h);
   }
-  const auto inject =
-      draw_one_of(random_, {&FaultInjector::restore_old_storage_disks_in_partition,
-                            &FaultInjector::restore_old_storage_disks_in_partition,
-                            &FaultInjector::mount_old_disks, &FaultInjector::erase_disk,
-                            &FaultInjector::cut_gateway_and_storage_power});
+  const auto inject = draw_one_of(
+      random_, {&FaultInjector::restore_old_storage_disks_in_partition,
+                &FaultInjector::restore_old_storage_disks_in_partition,
+                &FaultInjector::mount_old_disks, &FaultInjector::erase_disk,
+                &FaultInjector::damage_stripe, &FaultInjector::cut_gateway_and_storage_power});
   (this->*inject)();
   run_actions_until(cluster_.get_simulator().get_time() + 3s);
 }

@@ -48,14 +48,9 @@ class Run {
     cluster_.get_client().execute([&] { workload_.start(); });
     FaultInjector injector(cluster_, scenario_.faults);
     injector.run_for(scenario_.round_duration);
-    std::optional<NodeList> failures;
-    if (scenario_.audits_status_under_faults) {
-      if (random_.draw_bool(0.5)) {
-        injector.reduce_redundancy();
-      }
-      run_for(draw_one_of<Duration>(random_, {0s, 6s, 6s}));
-      failures = ledger_.has_lost_rows() ? std::nullopt : choose_failures();
-    }
+    const auto failures = scenario_.audits_status_under_faults
+                              ? choose_failures_under_faults(injector)
+                              : std::nullopt;
     injector.end_faults();
     if (failures && !verify_content_without(*failures)) {
       return false;
@@ -95,11 +90,25 @@ class Run {
 
   // The deep check reads only fragments. Bit rot elsewhere stays latent until a scrub pass ends.
   bool wait_for_scrub() {
-    run_for(scenario_.cluster.storage.scrub.pass_interval + kMaxScrubDuration);
+    run_scrub_pass();
     return wait_for_redundancy();
   }
 
-  std::optional<NodeList> choose_failures() {
+  // The active faults last for no time, a node's detection period, or also a scrub pass.
+  std::optional<NodeList> choose_failures_under_faults(FaultInjector& injector) {
+    if (random_.draw_bool(0.6)) {
+      injector.reduce_redundancy();
+    }
+    Instant scrub_start_time = Instant::min();
+    if (random_.draw_bool(0.3) && !scenario_.faults.weights.contains("slow_disk")) {
+      scrub_start_time = cluster_.get_simulator().get_time();
+      run_scrub_pass();
+    }
+    run_for(draw_one_of<Duration>(random_, {0s, 6s, 6s}));
+    return ledger_.has_lost_rows() ? std::nullopt : choose_failures(scrub_start_time);
+  }
+
+  std::optional<NodeList> choose_failures(Instant scrub_start_time = Instant::min()) {
     const Instant request_time = cluster_.get_simulator().get_time();
     const management::ClusterStatus status =
         cluster_.get_client().run(get_status(cluster_.make_context()));
@@ -107,7 +116,7 @@ class Run {
         "status: tolerated_data_failure_count={} tolerated_metadata_failure_count={} {}",
         status.tolerated_data_failure_count, status.tolerated_metadata_failure_count,
         fmt::join(status.problems, " "));
-    return choose_tolerated_failures(cluster_, status, request_time);
+    return choose_tolerated_failures(cluster_, status, request_time, scrub_start_time);
   }
 
   // Reads everything while `failed_nodes` have no power.
@@ -132,6 +141,10 @@ class Run {
     for (Node* gateway : cluster_.get_nodes(NodeRole::kGateway)) {
       gateway->process.restart();
     }
+  }
+
+  void run_scrub_pass() {
+    run_for(scenario_.cluster.storage.scrub.pass_interval + kMaxScrubDuration);
   }
 
   void run_for(Duration duration) {

@@ -171,8 +171,7 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.faults.limit = FaultLimit::kFaultModel;
   scenario.audits_status_under_faults = false;
   for (const std::string_view name :
-       {"damaged_sectors", "damaged_stripe", "temporary_blank_metadata_disks",
-        "temporary_old_metadata_disks"}) {
+       {"temporary_blank_metadata_disks", "temporary_old_metadata_disks"}) {
     scenario.faults.weights.erase(name);
   }
   return scenario;

@@ -16,11 +16,13 @@ constexpr Duration kDetectionPeriod = 5500ms;
 
 class ToleranceAudit {
  public:
-  ToleranceAudit(Cluster& cluster, const management::ClusterStatus& status, Instant request_time)
+  ToleranceAudit(Cluster& cluster, const management::ClusterStatus& status, Instant request_time,
+                 Instant scrub_start_time)
       : cluster_(cluster),
         random_(cluster.get_simulator().get_random()),
         status_(status),
-        request_time_(request_time) {
+        request_time_(request_time),
+        scrub_start_time_(scrub_start_time) {
     for (const CellLedger::Stripe& stripe : cluster.get_ledger().list_stripes()) {
       rows_.insert(rows_.end(), stripe.rows.begin(), stripe.rows.end());
     }
@@ -57,7 +59,8 @@ class ToleranceAudit {
 
   // A node that lost a cell before a shard referenced it finds that only in a later comparison.
   bool is_detectably_absent(const Cell& cell) const {
-    const Instant time = cell.is_damage_latent ? cell.unmount_time : cell.get_removal_time();
+    const bool is_latent = cell.is_damage_latent && cell.destruction_time >= scrub_start_time_;
+    const Instant time = is_latent ? cell.unmount_time : cell.get_removal_time();
     return down_hosts_.contains(cell.host) || (is_detectable(time) && cell.reference_time < time);
   }
 
@@ -159,6 +162,7 @@ class ToleranceAudit {
   SeededRandom& random_;
   const management::ClusterStatus& status_;
   Instant request_time_;
+  Instant scrub_start_time_;
   std::vector<Row> rows_;
   HostSet down_hosts_;
 };
@@ -167,8 +171,8 @@ class ToleranceAudit {
 
 std::optional<NodeList> choose_tolerated_failures(Cluster& cluster,
                                                   const management::ClusterStatus& status,
-                                                  Instant request_time) {
-  return ToleranceAudit(cluster, status, request_time).choose_failures();
+                                                  Instant request_time, Instant scrub_start_time) {
+  return ToleranceAudit(cluster, status, request_time, scrub_start_time).choose_failures();
 }
 
 }  // namespace caldera::simulation

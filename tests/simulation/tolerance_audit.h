@@ -9,10 +9,11 @@ namespace caldera::simulation {
 // should have found to be down. `status` was requested at `request_time`, and has just arrived. All
 // data must be readable without these nodes, once the other processes run and the network is whole.
 //
-// A fault within its detection period counts as one of the tolerated failures. Returns nullopt if
-// such faults alone exceed the claim, or if nothing is claimed.
+// A fault within its detection period counts as one of the tolerated failures. For damage that only
+// a read detects, that period is over if it precedes `scrub_start_time`. Returns nullopt if such
+// faults alone exceed the claim, or if nothing is claimed.
 std::optional<NodeList> choose_tolerated_failures(Cluster& cluster,
                                                   const management::ClusterStatus& status,
-                                                  Instant request_time);
+                                                  Instant request_time, Instant scrub_start_time);
 
 }  // namespace caldera::simulation

@@ -77,6 +77,7 @@ def test_upgrade_keeps_every_volume_and_snapshot(scratch_directory, release):
                    "every superblock is raised")
         modify_regions(Client(manifest["uris"]["old-clone"]), writer.contents["old-clone"],
                        writer.random, 50)
+        cluster.run("snapshot", "detach", "old-flattened@first")
         writer.delete_snapshot("old-flattened@first")
         writer.overwrite_until_compacted("old-flattened")
 

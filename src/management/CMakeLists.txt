@@ -1,1 +1,1 @@
-add_caldera_module(management caldera_blockmap caldera_nbd caldera_raft)
+add_caldera_module(management caldera_blockmap caldera_metadata caldera_nbd)

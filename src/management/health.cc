@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "management/history_status.h"
 #include "management/membership.h"
 #include "protocol/geometry.h"
 
@@ -13,19 +14,6 @@ namespace {
 
 constexpr size_t kMaxListedNameCount = 12;
 constexpr uint64_t kLowSpacePercent = 80;
-
-void add_problem(ClusterStatus& status, Health health, std::string problem) {
-  status.health = std::max(status.health, health);
-  status.problems.push_back(std::move(problem));
-}
-
-std::string format_name_list(std::span<const std::string> names) {
-  const size_t listed_count = std::min(names.size(), kMaxListedNameCount);
-  std::string text = fmt::to_string(fmt::join(names.first(listed_count), ", "));
-  return listed_count == names.size()
-             ? text
-             : fmt::format("{} and {} more", text, names.size() - listed_count);
-}
 
 void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status) {
   status.shard_count = reports.shards.size() + reports.unavailable_shards.size();
@@ -224,10 +212,24 @@ void add_warnings(ClusterStatus& status) {
 
 }  // namespace
 
+void add_problem(ClusterStatus& status, Health health, std::string problem) {
+  status.health = std::max(status.health, health);
+  status.problems.push_back(std::move(problem));
+}
+
+std::string format_name_list(std::span<const std::string> names) {
+  const size_t listed_count = std::min(names.size(), kMaxListedNameCount);
+  std::string text = fmt::to_string(fmt::join(names.first(listed_count), ", "));
+  return listed_count == names.size()
+             ? text
+             : fmt::format("{} and {} more", text, names.size() - listed_count);
+}
+
 ClusterStatus assess_health(const ClusterReports& reports) {
   ClusterStatus status{.health = Health::kOk,
                        .volume_count = reports.membership.volume_count(),
                        .nodes = make_node_list(reports.membership, reports.groups)};
+  assess_histories(reports.histories, status);
   assess_metadata_groups(reports, status);
   assess_storage(status);
   assess_redundancy(reports, status);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "management/health.h"
+#include "management/history_status.h"
 #include "management/membership.h"
 #include "management/queries.h"
 #include "management/quorum_diagnosis.h"
@@ -40,6 +41,8 @@ Task<Status> load_group_reports(Context context, const proto::GroupLayout& layou
         co_await query_group(context, replicas, methods::kGetShardStatistics, request));
     reports.shards.push_back(std::move(statistics));
   }
+  CO_ASSIGN_OR_RETURN(auto history, co_await load_history_status(context, layout));
+  reports.histories.push_back(std::move(history));
   reports.groups.push_back(std::move(health));
   co_return Status();
 }

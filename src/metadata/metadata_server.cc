@@ -8,6 +8,7 @@
 #include "metadata/cluster/replica_supervisor.h"
 #include "metadata/shard_server.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/history_methods.h"
 #include "rpc/server.h"
 
 namespace caldera {
@@ -67,6 +68,9 @@ class MetadataNode {
     server_.handle(methods::kGetGroupHealth, [this](proto::GetGroupHealthRequest request) {
       return get_group_health(ShardId(request.shard()));
     });
+    server_.handle(methods::kGetHistoryStatus, [this](proto::GetHistoryStatusRequest request) {
+      return get_history_status(ShardId(request.shard()));
+    });
     server_.handle(methods::kAnnounceLeader, [this](proto::AnnounceLeaderRequest request) {
       return record_leader(std::move(request));
     });
@@ -100,20 +104,12 @@ class MetadataNode {
     cluster_service_.emplace(
         ClusterContext{*cluster_group_, cluster_machine_, cluster_, options_.cluster}, server_,
         options_.initial_shard_count);
-    shard_server_.emplace(
-        server_, *host_, cluster_, [this] { return get_cluster_uuid(); }, options_.shard,
-        options_.jobs);
+    shard_server_.emplace(server_, *host_, cluster_, options_.shard, options_.jobs);
     // These recover without waiting for the cluster group.
     for (const raft::GroupId group : host_->list_stored_groups()) {
       CO_RETURN_IF_ERROR(shard_server_->open_shard(ShardId(group), {}));
     }
     co_return Status();
-  }
-
-  // A node outside the cluster group has only the view.
-  const std::string& get_cluster_uuid() const {
-    const ClusterState& state = cluster_machine_.get_state();
-    return state.is_bootstrapped() ? state.cluster_uuid : cluster_.get_cluster_uuid();
   }
 
   raft::Group* find_group(ShardId id) {
@@ -159,13 +155,23 @@ class MetadataNode {
     co_return proto::Empty();
   }
 
-  Task<Result<proto::GroupHealth>> get_group_health(ShardId shard) {
+  Task<Status> confirm_leadership(ShardId shard) {
     raft::Group* const group = find_group(shard);
     if (group == nullptr) {
       co_return make_error(ErrorCode::kNotLeader, "shard {} is not open", shard);
     }
-    CO_RETURN_IF_ERROR(co_await group->read_barrier());
-    co_return make_group_health(group->get_status());
+    co_return co_await group->read_barrier();
+  }
+
+  Task<Result<proto::GroupHealth>> get_group_health(ShardId shard) {
+    CO_RETURN_IF_ERROR(co_await confirm_leadership(shard));
+    co_return make_group_health(find_group(shard)->get_status());
+  }
+
+  Task<Result<proto::HistoryStatus>> get_history_status(ShardId shard) {
+    CO_RETURN_IF_ERROR(co_await confirm_leadership(shard));
+    co_return shard.value == kClusterGroupId ? cluster_service_->get_history_status()
+                                             : shard_server_->get_history_status(shard);
   }
 
   Runtime runtime_;

@@ -14,10 +14,16 @@
 namespace caldera {
 namespace {
 
-// The client then tries another replica.
+// These serve no data and acknowledge no change to a volume, so they work on a history that is
+// rolled back or unconfirmed. Shard::find_garbage() has its own check.
+constexpr std::array kInspectionMethods{
+    methods::kFindGarbage.id, methods::kGetShardStatistics.id, methods::kGetSnapshots.id,
+    methods::kGetVolumes.id,  methods::kListReferences.id,     methods::kListSnapshots.id,
+    methods::kListVolumes.id, methods::kReportMissing.id};
+
 template <typename Response>
-Task<Result<Response>> reject_unknown_shard(ShardId shard) {
-  co_return make_error(ErrorCode::kNotLeader, "shard {} is not open on this metadata node", shard);
+Task<Result<Response>> reject_request(std::unexpected<Error> error) {
+  co_return error;
 }
 
 template <typename Response, typename Request, typename Query>
@@ -34,12 +40,10 @@ Task<Result<Response>> run_query(ShardReplica& replica, Request request, Query q
 }  // namespace
 
 ShardServer::ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster,
-                         std::function<std::string()> get_cluster_uuid, ShardOptions options,
-                         JobOptions job_options)
+                         ShardOptions options, JobOptions job_options)
     : server_(server),
       host_(host),
       cluster_(cluster),
-      get_cluster_uuid_(std::move(get_cluster_uuid)),
       options_(options),
       job_options_(job_options) {
   register_data_methods();
@@ -68,13 +72,22 @@ raft::Group* ShardServer::find_group(ShardId shard) {
   return position == shards_.end() ? nullptr : &position->second->get_replica().get_group();
 }
 
+Result<proto::HistoryStatus> ShardServer::get_history_status(ShardId shard) {
+  return shards_.at(shard)->get_history_status();
+}
+
 template <typename Request, typename Response, typename Handler>
 void ShardServer::route_method(rpc::Method<Request, Response> method, Handler handler) {
-  server_.handle(method, [this, handler](Request request) -> Task<Result<Response>> {
+  const bool is_inspection = std::ranges::count(kInspectionMethods, method.id) != 0;
+  server_.handle(method, [this, handler, is_inspection](Request request) -> Task<Result<Response>> {
     const ShardId id(request.shard());
     const auto position = shards_.find(id);
     if (position == shards_.end()) {
-      return reject_unknown_shard<Response>(id);
+      return reject_request<Response>(
+          make_error(ErrorCode::kNotLeader, "shard {} is not open on this metadata node", id));
+    }
+    if (Status status = position->second->check_serving(!is_inspection); !status) {
+      return reject_request<Response>(std::unexpected(std::move(status).error()));
     }
     return std::invoke(handler, *position->second, std::move(request));
   });
@@ -108,21 +121,13 @@ void ShardServer::register_data_methods() {
   route_command(methods::kCompact, commands::kCompact);
   route_command(methods::kFlatten, commands::kFlatten);
   route_command(methods::kRepair, commands::kRepair);
-  route_method(methods::kFindGarbage, std::bind_front(&ShardServer::find_garbage, this));
+  route_method(methods::kFindGarbage, &Shard::find_garbage);
   route_method(methods::kListReferences, &Shard::list_references);
   route_command(methods::kReportMissing, commands::kMarkMissing);
   route_method(methods::kPollJob, [this](Shard&, proto::PollJobRequest request) {
     JobService& service = job_services_.at(ShardId(request.shard()));
     return service.poll_job(std::move(request));
   });
-}
-
-Task<Result<proto::FindGarbageResponse>> ShardServer::find_garbage(
-    Shard& shard, proto::FindGarbageRequest request) {
-  CO_ASSIGN_OR_RETURN(proto::FindGarbageResponse response,
-                      co_await shard.find_garbage(std::move(request)));
-  response.set_cluster_uuid(get_cluster_uuid_());
-  co_return response;
 }
 
 void ShardServer::register_management_methods() {

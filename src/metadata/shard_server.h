@@ -27,8 +27,7 @@ class ShardServer {
  public:
   // `host` and `cluster` must outlive this object. `server` must be destroyed before it, which
   // cancels the running handlers. `cluster` must track storage nodes.
-  ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster,
-              std::function<std::string()> get_cluster_uuid, ShardOptions options,
+  ShardServer(rpc::Server& server, raft::Host& host, ClusterClient& cluster, ShardOptions options,
               JobOptions job_options);
   ~ShardServer();
 
@@ -41,11 +40,12 @@ class ShardServer {
   ShardView* find_shard(ShardId shard);
   raft::Group* find_group(ShardId shard);
 
+  // `shard` must be open. Fails with kNotLeader.
+  Result<proto::HistoryStatus> get_history_status(ShardId shard);
+
  private:
   void register_data_methods();
   void register_management_methods();
-  Task<Result<proto::FindGarbageResponse>> find_garbage(Shard& shard,
-                                                        proto::FindGarbageRequest request);
 
   // Registers `handler(Shard&, Request)`, which returns a Task.
   template <typename Request, typename Response, typename Handler>
@@ -62,7 +62,6 @@ class ShardServer {
   rpc::Server& server_;
   raft::Host& host_;
   ClusterClient& cluster_;
-  std::function<std::string()> get_cluster_uuid_;
   ShardOptions options_;
   JobOptions job_options_;
   std::map<ShardId, std::unique_ptr<Shard>> shards_;

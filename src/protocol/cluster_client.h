@@ -84,6 +84,16 @@ class ClusterClient {
     co_return co_await group->call(method, request, options);
   }
 
+  // As call_shard(), but `group` 0 is the cluster group.
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_group(ShardId group, rpc::Method<Request, Response> method,
+                                    Request request, RetryOptions options = {}) {
+    if (group == ShardId()) {
+      co_return co_await cluster_group_.call(method, request, options);
+    }
+    co_return co_await call_shard(group, method, std::move(request), options);
+  }
+
   // Sets the `node` field of `request`, and calls the node once.
   template <typename Request, typename Response>
   Task<Result<rpc::Received<Response>>> call_node(NodeId node,

@@ -11,7 +11,7 @@ namespace caldera {
 using ShardId = StrongId<struct ShardTag, uint32_t>;
 inline constexpr uint32_t kMaxShardCount = 1024;
 
-// The index of the log entry that opened the session in its shard.
+// The position, in its shard's history, of the command that opened the session.
 using SessionId = StrongId<struct SessionTag, uint64_t>;
 
 // Assigned by the cluster group; never 0 and never reused.

@@ -32,7 +32,7 @@ namespace methods {
 inline constexpr rpc::Method<proto::AppendRequest, proto::WriteResponse> kAppend{100};
 inline constexpr rpc::Method<proto::PutRequest, proto::WriteResponse> kPut{101};
 inline constexpr rpc::Method<proto::ReadRequest, proto::Empty> kRead{102};
-inline constexpr rpc::Method<proto::DeleteRequest, proto::Empty> kDelete{103};
+inline constexpr rpc::Method<proto::DeleteRequest, proto::ClaimResponse> kDelete{103};
 inline constexpr rpc::Method<proto::VerifyRequest, proto::VerifyResponse> kVerify{104};
 inline constexpr rpc::Method<proto::ListFragmentsRequest, proto::ListFragmentsResponse>
     kListFragments{105};

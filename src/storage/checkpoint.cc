@@ -3,6 +3,16 @@
 namespace caldera::storage {
 namespace {
 
+std::string encode_history_records(const StoreState& state, FormatVersion version) {
+  std::string records;
+  if (std::max(version, state.log->get_format_version()) >= kFormatVersion2) {
+    for (const auto& [group, position] : state.index.get_history_positions()) {
+      records += encode_history_record(group, position);
+    }
+  }
+  return records;
+}
+
 // The first part starts with `records`.
 template <typename Fragment>
 Task<Status> write_fragment_records(StoreState& state,
@@ -33,8 +43,9 @@ Task<Status> write_checkpoint(StoreState& state) {
                              .replay_position = state.log->start_checkpoint(),
                              .format_version = state.cluster_format_version};
   wal::Blob& blob = checkpoint.blobs.emplace_back();
-  CO_RETURN_IF_ERROR(co_await write_fragment_records(state, state.index.get_chunks(), blob,
-                                                     state.encode_scrub_progress()));
+  CO_RETURN_IF_ERROR(co_await write_fragment_records(
+      state, state.index.get_chunks(), blob,
+      state.encode_scrub_progress() + encode_history_records(state, checkpoint.format_version)));
   CO_RETURN_IF_ERROR(co_await write_fragment_records(state, state.index.get_segments(), blob));
   std::vector<uint64_t> retained_zones;
   for (const auto& [zone_index, allocation] : state.log->get_zones().get_allocations()) {

@@ -111,6 +111,27 @@ wal::ExtentList FragmentIndex::erase_fragment(const FragmentId& id) {
   return {};
 }
 
+uint64_t FragmentIndex::get_history_position(ShardId group) const {
+  const auto entry = history_positions_.find(group);
+  return entry == history_positions_.end() ? 0 : entry->second;
+}
+
+void FragmentIndex::raise_history_position(ShardId group, uint64_t position) {
+  history_positions_[group] = std::max(get_history_position(group), position);
+}
+
+void FragmentIndex::infer_history_positions() {
+  const auto infer_positions = [this, stored = history_positions_](const auto& fragments) {
+    for (const auto& [id, fragment] : fragments) {
+      if (!stored.contains(id.shard)) {
+        raise_history_position(id.shard, id.object.session.value);
+      }
+    }
+  };
+  infer_positions(chunks_);
+  infer_positions(segments_);
+}
+
 uint64_t FragmentIndex::get_live_bytes(uint64_t zone_index) const {
   const auto position = live_bytes_by_zone_.find(zone_index);
   return position == live_bytes_by_zone_.end() ? 0 : position->second;

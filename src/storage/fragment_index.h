@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -72,6 +73,14 @@ class FragmentIndex {
 
   size_t get_fragment_count() const { return chunks_.size() + segments_.size(); }
 
+  // The newest position of each metadata group that the node has accepted.
+  const std::map<ShardId, uint64_t>& get_history_positions() const { return history_positions_; }
+  uint64_t get_history_position(ShardId group) const;
+  void raise_history_position(ShardId group, uint64_t position);
+
+  // Gives each shard without a position, as in format version 1, that of its newest session here.
+  void infer_history_positions();
+
   // The bytes that fragments occupy.
   uint64_t get_used_bytes() const { return used_bytes_; }
 
@@ -91,6 +100,7 @@ class FragmentIndex {
   // The results of find_segment() since the last insertion into or removal from `segments_`.
   mutable HashMap<FragmentId, const SegmentFragment*> segment_cache_;
   HashMap<uint64_t, uint64_t> live_bytes_by_zone_;
+  std::map<ShardId, uint64_t> history_positions_;
   uint64_t used_bytes_ = 0;
   uint64_t extent_count_ = 0;
 };

@@ -43,7 +43,9 @@ Task<Result<std::unique_ptr<FragmentStore>>> FragmentStore::open(Disk& disk, Ran
 FragmentStore::FragmentStore(std::unique_ptr<StoreState> state)
     : state_(std::move(state)),
       reader_(*state_),
-      cleaner_(*state_, std::bind_front(&FragmentStore::check_for_damage, this)) {}
+      cleaner_(*state_, std::bind_front(&FragmentStore::check_for_damage, this)) {
+  state_->index.infer_history_positions();
+}
 
 Task<Status> FragmentStore::append_extents(std::span<const AppendExtent> extents, Buffer data) {
   CO_RETURN_IF_ERROR(accept_extents(extents, data.get_bytes()));
@@ -261,6 +263,15 @@ proto::NodeSpace FragmentStore::get_space() const {
   space.set_used_bytes(state_->index.get_used_bytes());
   space.set_user_available_bytes(state.get_available_bytes(proto::SPACE_CLASS_USER));
   return space;
+}
+
+Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position) {
+  if (state_->log->get_format_version() >= kFormatVersion2) {
+    CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_history_record(group, position))));
+    cleaner_.notify_change();
+  }
+  state_->index.raise_history_position(group, position);
+  co_return co_await state_->log->wait_until_durable(state_->log->get_end());
 }
 
 Task<Status> FragmentStore::store_identity(NodeIdentity identity) {

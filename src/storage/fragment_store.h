@@ -81,6 +81,9 @@ class FragmentStore {
   Task<Status> raise_format_version(FormatVersion version);
   FormatVersion get_format_version() const { return state_->log->get_format_version(); }
 
+  // Raises FragmentIndex::get_history_position() at once, and durably from format version 2 on.
+  Task<Status> store_history_position(ShardId group, uint64_t position);
+
   void set_observers(Observers observers) { observers_ = std::move(observers); }
   Task<Error> wait_for_failure() { return state_->log->wait_for_failure(); }
 

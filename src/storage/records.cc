@@ -9,7 +9,14 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 
-enum class RecordType : uint32_t { kAppend = 1, kDelete = 2, kChunk = 3, kSegment = 4, kScrub = 5 };
+enum class RecordType : uint32_t {
+  kAppend = 1,
+  kDelete = 2,
+  kChunk = 3,
+  kSegment = 4,
+  kScrub = 5,
+  kHistory = 6
+};
 
 // Followed by a FragmentHeader for kChunk and kSegment or a ScrubHeader for kScrub, and by `count`
 // array elements.
@@ -135,6 +142,12 @@ Status apply_scrub(ReplayState& state, ByteSpan& input, uint32_t count) {
   return {};
 }
 
+Status apply_history(FragmentIndex& index, ByteSpan& input, ShardId group) {
+  ASSIGN_OR_RETURN(const auto position, consume_record<uint64_t>(input));
+  index.raise_history_position(group, position);
+  return {};
+}
+
 Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_position) {
   ASSIGN_OR_RETURN(const auto header, consume_record<RecordHeader>(input));
   switch (header.type) {
@@ -148,6 +161,8 @@ Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_po
       return apply_segment(state.index, input, header.count);
     case RecordType::kScrub:
       return apply_scrub(state, input, header.count);
+    case RecordType::kHistory:
+      return apply_history(state.index, input, ShardId(header.count));
   }
   return make_error(ErrorCode::kUnsupported,
                     "storage record has the unknown type {}: a newer release may have written it",
@@ -184,6 +199,13 @@ std::string encode_delete_record(std::span<const FragmentId> fragments) {
   return encode_array_record(RecordType::kDelete, fragments);
 }
 
+std::string encode_history_record(ShardId group, uint64_t position) {
+  std::string output;
+  append_record(output, RecordHeader{RecordType::kHistory, group.value});
+  append_record(output, position);
+  return output;
+}
+
 void append_fragment_record(std::string& output, const FragmentId& id, const ChunkFragment& chunk) {
   append_record(output,
                 RecordHeader{RecordType::kChunk, static_cast<uint32_t>(chunk.extents.size())});
@@ -201,7 +223,8 @@ void append_fragment_record(std::string& output, const FragmentId& id,
 uint64_t get_checkpoint_size(const FragmentIndex& index) {
   static_assert(sizeof(wal::Extent) == sizeof(SegmentExtent));
   return index.get_fragment_count() * (sizeof(RecordHeader) + sizeof(FragmentHeader)) +
-         index.get_extent_count() * sizeof(SegmentExtent);
+         index.get_extent_count() * sizeof(SegmentExtent) +
+         index.get_history_positions().size() * (sizeof(RecordHeader) + sizeof(uint64_t));
 }
 
 Status validate_extent_lengths(std::span<const AppendExtent> extents, uint64_t data_size) {

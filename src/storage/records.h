@@ -24,6 +24,8 @@ std::string encode_append_prefix(std::span<const AppendExtent> extents);
 
 std::string encode_delete_record(std::span<const FragmentId> fragments);
 
+std::string encode_history_record(ShardId group, uint64_t position);
+
 // Add the record that describes a whole fragment to `output`.
 void append_fragment_record(std::string& output, const FragmentId& id, const ChunkFragment& chunk);
 void append_fragment_record(std::string& output, const FragmentId& id,

@@ -47,6 +47,8 @@ class ClusterMembership {
   proto::RegisterStorageNodeRequest describe_node() const {
     proto::RegisterStorageNodeRequest request;
     request.set_disk_uuid(std::string(to_string_view(store_.get_disk_uuid())));
+    request.set_stored_node(store_.get_identity().node.value);
+    request.set_stored_cluster_uuid(store_.get_identity().cluster_uuid);
     request.set_name(options_.name);
     request.set_host(options_.host);
     request.set_rack(options_.rack);

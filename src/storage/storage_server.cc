@@ -4,6 +4,8 @@
 
 #include "base/counters.h"
 #include "base/duration_histogram.h"
+#include "protocol/history_methods.h"
+#include "storage/history_witness.h"
 
 namespace caldera::storage {
 namespace {
@@ -68,6 +70,7 @@ StorageServer::StorageServer(Runtime runtime, FragmentStore& store)
   server_.handle(methods::kPut, std::bind_front(&StorageServer::handle_put, this));
   server_.handle(methods::kRead, std::bind_front(&StorageServer::handle_read, this));
   server_.handle(methods::kDelete, std::bind_front(&StorageServer::handle_delete, this));
+  server_.handle(methods::kClaimHistory, std::bind_front(&StorageServer::handle_claim, this));
   server_.handle(methods::kVerify, std::bind_front(&StorageServer::handle_verify, this));
   server_.handle(methods::kListFragments, std::bind_front(&StorageServer::handle_list, this));
 }
@@ -115,13 +118,28 @@ StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
   co_return reply;
 }
 
-Task<Result<proto::Empty>> StorageServer::handle_delete(proto::DeleteRequest request) {
+Task<Result<proto::ClaimResponse>> StorageServer::handle_delete(proto::DeleteRequest request) {
   CO_RETURN_IF_ERROR(check_node(request.node()));
   CO_ASSIGN_OR_RETURN(auto fragments, parse_request_records<FragmentId>(request.fragments()));
+  if (std::ranges::any_of(fragments, [&](const FragmentId& id) {
+        return id.shard.value != request.claim().group();
+      })) {
+    co_return make_error(ErrorCode::kInvalidArgument, "group {} may delete only its own fragments",
+                         request.claim().group());
+  }
+  auto response = co_await evaluate_claim(store_, request.claim());
+  if (!response || !response->is_accepted()) {
+    co_return response;
+  }
   kRedundantDeletions.add(std::ranges::count_if(
       fragments, [&](const FragmentId& id) { return store_.get_index().get_length(id) == 0; }));
   CO_RETURN_IF_ERROR(co_await store_.delete_fragments(std::move(fragments)));
-  co_return proto::Empty();
+  co_return response;
+}
+
+Task<Result<proto::ClaimResponse>> StorageServer::handle_claim(proto::ClaimHistoryRequest request) {
+  CO_RETURN_IF_ERROR(check_node(request.node()));
+  co_return co_await evaluate_claim(store_, request.claim());
 }
 
 Task<Result<proto::VerifyResponse>> StorageServer::handle_verify(proto::VerifyRequest request) {

@@ -21,7 +21,8 @@ class StorageServer {
   ReplyTask<proto::WriteResponse> handle_append(rpc::Received<proto::AppendRequest> request);
   ReplyTask<proto::WriteResponse> handle_put(rpc::Received<proto::PutRequest> request);
   ReplyTask<proto::Empty> handle_read(rpc::Received<proto::ReadRequest> request);
-  Task<Result<proto::Empty>> handle_delete(proto::DeleteRequest request);
+  Task<Result<proto::ClaimResponse>> handle_delete(proto::DeleteRequest request);
+  Task<Result<proto::ClaimResponse>> handle_claim(proto::ClaimHistoryRequest request);
   Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
   Task<Result<proto::ListFragmentsResponse>> handle_list(proto::ListFragmentsRequest request);
 

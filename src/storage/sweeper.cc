@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "protocol/shard_methods.h"
+#include "storage/history_witness.h"
 
 namespace caldera::storage {
 namespace {
@@ -113,6 +114,8 @@ Task<Sweeper::Totals> Sweeper::sweep_fragments(std::vector<FragmentId> fragments
 Task<size_t> Sweeper::sweep_shard(ShardId shard, std::vector<FragmentId> fragments) {
   proto::FindGarbageRequest request;
   request.set_fragments(encode_records(fragments));
+  request.set_node(store_.get_identity().node.value);
+  request.set_known_position(store_.get_index().get_history_position(shard));
   const auto response =
       co_await cluster_.call_shard(shard, methods::kFindGarbage, std::move(request),
                                    {.deadline = get_time() + options_.request_timeout});
@@ -123,8 +126,9 @@ Task<size_t> Sweeper::sweep_shard(ShardId shard, std::vector<FragmentId> fragmen
     backoff_[shard] = get_time() + options_.pass_interval;
     co_return 0;
   }
-  // A shard has authority over its own fragments only, in its own cluster.
-  if (response->cluster_uuid() != store_.get_identity().cluster_uuid) {
+  // A shard has authority over its own fragments only, in the history that this node follows.
+  const auto outcome = co_await evaluate_claim(store_, response->claim());
+  if (!outcome || !outcome->is_accepted()) {
     co_return 0;
   }
   // A pushed deletion may have arrived since the request.

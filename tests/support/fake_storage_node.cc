@@ -42,7 +42,6 @@ std::unique_ptr<rpc::Server> FakeStorageNode::create_server(Runtime runtime) {
   server->handle(methods::kAppend, std::bind_front(&FakeStorageNode::handle_append, this));
   server->handle(methods::kPut, std::bind_front(&FakeStorageNode::handle_put, this));
   server->handle(methods::kRead, std::bind_front(&FakeStorageNode::handle_read, this));
-  server->handle(methods::kDelete, std::bind_front(&FakeStorageNode::handle_delete, this));
   server->handle(methods::kVerify, std::bind_front(&FakeStorageNode::handle_verify, this));
   CALDERA_ASSERT(server->listen(process.get_address()).has_value());
   return server;
@@ -121,14 +120,6 @@ Task<Result<rpc::Reply<proto::Empty>>> FakeStorageNode::handle_read(
     reply.payload.push_back(Buffer::copy_from(to_bytes(data)));
   }
   co_return reply;
-}
-
-Task<Result<proto::Empty>> FakeStorageNode::handle_delete(proto::DeleteRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto names, parse_records<FragmentId>(request.fragments()));
-  for (const FragmentId& fragment : names) {
-    fragments.erase(fragment);
-  }
-  co_return proto::Empty();
 }
 
 Task<Result<proto::VerifyResponse>> FakeStorageNode::handle_verify(proto::VerifyRequest request) {

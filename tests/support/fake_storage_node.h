@@ -35,7 +35,6 @@ class FakeStorageNode {
   Task<Result<rpc::Reply<proto::WriteResponse>>> handle_put(
       rpc::Received<proto::PutRequest> request);
   Task<Result<rpc::Reply<proto::Empty>>> handle_read(rpc::Received<proto::ReadRequest> request);
-  Task<Result<proto::Empty>> handle_delete(proto::DeleteRequest request);
   Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
 
   std::map<FragmentId, uint32_t> fragment_seeds_;  // Of the chunk fragments.

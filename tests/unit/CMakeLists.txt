@@ -14,7 +14,7 @@ foreach(entry IN LISTS entries)
 endforeach()
 
 # The management operations are tested against real nodes.
-target_link_libraries(management_test PRIVATE caldera_metadata caldera_storage)
+target_link_libraries(management_test PRIVATE caldera_storage)
 
 # The gateway is tested in the simulated cluster.
 target_link_libraries(gateway_test PRIVATE caldera_simulation)

@@ -104,7 +104,11 @@ Task<> ClusterService::lead_term() {
       co_await sleep_for(context_.options.liveness_interval);
     }
   }
-  const ScopeExit reset_monitor([this] { monitor_.reset(); });
+  const ScopeExit reset_monitor([this] {
+    monitor_.reset();
+    history_.reset();
+  });
+  history_.emplace(context_);
   monitor_.emplace(context_.options, term);
   monitor_term_ = term;
   for (const auto& [id, node] : context_.cluster.get_storage_nodes()) {
@@ -190,6 +194,7 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
                       take_version(request, context_.get_state()));
   // A new leader may not have applied the previous disk's registration yet.
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  CO_RETURN_IF_ERROR(history_->admit_disk(request));
   Semaphore::Permit replacement_permit;
   if (const auto* const previous = context_.get_state().nodes.find_storage_node(request.name());
       previous != nullptr && previous->registration().disk_uuid() != request.disk_uuid() &&
@@ -270,6 +275,11 @@ Task<Result<proto::Empty>> ClusterService::activate_format(proto::ActivateFormat
   co_return co_await propose_command(std::move(command));
 }
 
+Result<proto::HistoryStatus> ClusterService::get_history_status() {
+  RETURN_IF_ERROR(get_monitor());
+  return history_->get_status();
+}
+
 Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenanceRequest request) {
   Command command;
   *command.mutable_set_maintenance()->mutable_request() = std::move(request);
@@ -341,6 +351,8 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
   const std::string request_id = request.request_id();
   const Instant deadline = get_time() + kOperationWaitTimeout;
   if (!context_.get_state().directory.get_operations().contains(request_id)) {
+    CO_RETURN_IF_ERROR(get_monitor());
+    CO_RETURN_IF_ERROR(history_->check_accepts_changes());
     Command command;
     *command.mutable_begin_operation()->mutable_request() = std::move(request);
     command.mutable_begin_operation()->set_max_shard_imbalance(

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "metadata/cluster/cluster_context.h"
+#include "metadata/cluster/cluster_history.h"
 #include "metadata/cluster/membership_monitor.h"
 #include "rpc/server.h"
 #include "runtime/semaphore.h"
@@ -15,6 +16,9 @@ class ClusterService {
   // Registers the handlers with `server`, which must not dispatch requests after this object is
   // destroyed. `initial_shard_count` is used if this replica bootstraps the cluster.
   ClusterService(ClusterContext context, rpc::Server& server, uint32_t initial_shard_count);
+
+  // Fails with kNotLeader.
+  Result<proto::HistoryStatus> get_history_status();
 
  private:
   Task<> follow_leadership();
@@ -48,6 +52,7 @@ class ClusterService {
   ClusterContext context_;
   uint32_t initial_shard_count_;
   std::optional<MembershipMonitor> monitor_;  // Present while lead_term() serves.
+  std::optional<ClusterHistory> history_;     // Likewise.
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
   size_t view_reload_count_ = 0;            // In the current liveness interval.

@@ -31,6 +31,9 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
   if (!is_bootstrapped() && !command.has_bootstrap()) {
     return make_error(ErrorCode::kUnavailable, "the cluster is not bootstrapped yet");
   }
+  if (format_version >= kFormatVersion2) {
+    history.advance_to_index(index);
+  }
   switch (command.command_case()) {
     case Command::kBootstrap:
       return bootstrap_cluster(*this, command.bootstrap());
@@ -39,6 +42,9 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
       return {};
     case Command::kSetGroupLayouts:
       return set_group_layouts(*this, command.set_group_layouts());
+    case Command::kChangeHistory:
+      history.apply_change(command.change_history());
+      return {};
     case Command::kSettleGroup:
       settle_group(*this, command.settle_group());
       return {};

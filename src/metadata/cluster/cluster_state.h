@@ -8,6 +8,7 @@
 #include "metadata/cluster/node_registry.h"
 #include "metadata/cluster/schedule_table.h"
 #include "metadata/cluster/volume_directory.h"
+#include "metadata/recovery/history.h"
 
 namespace caldera {
 
@@ -19,6 +20,7 @@ struct ClusterState {
   std::vector<proto::GroupLayout> shards;  // Element I is shard I + 1.
   proto::GroupLayout cluster_group;
   FormatVersion format_version = kFormatVersion1;
+  History history;  // Empty in format version 1.
   NodeRegistry nodes;
   ScheduleTable schedules;
   VolumeDirectory directory;

@@ -50,6 +50,9 @@ class ClusterCheckpoint final : public raft::Checkpoint {
     for (const auto& [name, schedule] : state_->schedules.get_schedules()) {
       *header.add_schedules() = schedule;
     }
+    if (state_->format_version >= kFormatVersion2) {
+      *header.mutable_history() = state_->history.get_record();
+    }
     state_->directory.save_header(header);
   }
 
@@ -130,6 +133,7 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     state_->format_version = header.format_version();
     state_->cluster_uuid = header.cluster_uuid();
     state_->shards.assign(header.shards().begin(), header.shards().end());
+    state_->history = History(header.history());
     state_->cluster_group = header.cluster_group();
     for (const proto::SnapshotSchedule& schedule : header.schedules()) {
       state_->schedules.restore_schedule(schedule);

@@ -30,6 +30,10 @@ class NodeRegistry {
   // Returns the node that has `name` now, or nullptr.
   const proto::StorageNodeRecord* find_storage_node(const std::string& name) const;
 
+  bool has_disk(const std::string& disk_uuid) const {
+    return newest_nodes_by_disk_.contains(disk_uuid);
+  }
+
   // Follows the contract of RegisterStorageNodeRequest.
   Status register_storage_node(const proto::RegisterStorageNodeRequest& request);
 

@@ -31,7 +31,7 @@ Status JobService::refresh_scheduler(SessionId session) {
   const ShardState& state = shard_.get_state();
   const uint64_t term = shard_.get_leader_term();
   // A deposed leader may not know a new session.
-  if (term == 0 || session.value > state.applied_index) {
+  if (term == 0 || !state.history.includes_position(session.value)) {
     return make_error(ErrorCode::kNotLeader, "this replica does not lead shard {}", state.shard);
   }
   RETURN_IF_ERROR(state.get_session(session));

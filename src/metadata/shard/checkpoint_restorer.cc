@@ -13,6 +13,10 @@ void restore_globals(ShardState& state, const records::Globals& record) {
     state.schedule_runs[run.schedule()] = run.run();
   }
   state.applied_index = record.applied_index();
+  state.history = History(record.history());
+  if (!record.has_history()) {
+    state.history.advance_to_index(record.applied_index());
+  }
   state.last_identifier = record.last_identifier();
   state.creation_watermark = VolumeId(record.creation_watermark());
   for (const uint64_t volume : record.volume_tombstones()) {

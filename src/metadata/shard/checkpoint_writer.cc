@@ -19,6 +19,9 @@ CheckpointRecord make_globals_record(const ShardTables& tables) {
     element.set_schedule(schedule);
     element.set_run(run);
   }
+  if (tables.format_version >= kFormatVersion2) {
+    *output.mutable_history() = tables.history.get_record();
+  }
   output.set_applied_index(tables.applied_index);
   output.set_last_identifier(tables.last_identifier);
   output.set_creation_watermark(tables.creation_watermark.value);

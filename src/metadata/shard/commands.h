@@ -17,6 +17,9 @@ namespace caldera::commands {
 Result<proto::Empty> activate_format(ShardState& state,
                                      const proto::ActivateFormatRequest& request);
 
+// recovery_commands.cc
+Result<proto::Empty> change_history(ShardState& state, const proto::ChangeHistoryRequest& request);
+
 // session_commands.cc
 Result<proto::OpenSessionResponse> open_session(ShardState& state,
                                                 const proto::OpenSessionRequest& request);
@@ -134,12 +137,14 @@ inline constexpr Command kMoveAttachments{28, move_attachments};
 inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
 inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
+inline constexpr Command kChangeHistory{50, change_history, kFormatVersion2};
 
 // clang-format off
 inline constexpr std::tuple kAllCommands{
     kActivateFormat,
     kAdvanceWatermark,
     kAttach,
+    kChangeHistory,
     kCloseSession,
     kCommit,
     kCompact,

@@ -25,9 +25,9 @@ constexpr Duration kNewConnectionInterval = 10ms;
 
 }  // namespace
 
-DeletionPusher::DeletionPusher(const ShardState& state, ClusterClient& cluster,
+DeletionPusher::DeletionPusher(const ShardState& state, ClusterClient& cluster, HistoryGuard& guard,
                                const ShardOptions& options)
-    : state_(state), cluster_(cluster), options_(options) {
+    : state_(state), cluster_(cluster), guard_(guard), options_(options) {
   tasks_.spawn(run_dispatch_loop());
 }
 
@@ -101,15 +101,15 @@ Task<> DeletionPusher::pace_new_connection(NodeId node) {
 Task<> DeletionPusher::send_deletions(NodeId node) {
   co_await pace_new_connection(node);
   std::deque<FragmentId>& queue = queues_.at(node);
-  while (!queue.empty()) {
+  while (!queue.empty() && !state_.history.is_reclamation_suspended()) {
     proto::DeleteRequest request;
     for (size_t count = 0; count < kMaxBatchSize && !queue.empty(); ++count) {
       append_record(*request.mutable_fragments(), queue.front());
       queue.pop_front();
       --fragment_count_;
     }
-    const auto response = co_await cluster_.call_node(node, methods::kDelete, std::move(request),
-                                                      {}, {.lane = rpc::Lane::kBulk});
+    const auto response =
+        co_await guard_.call_with_claim(node, methods::kDelete, std::move(request));
     if (!response) {
       log_debug("deletions not pushed: shard={} node={}: {}", state_.shard, node, response.error());
       break;

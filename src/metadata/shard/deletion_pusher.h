@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/recovery/history_guard.h"
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/cluster_client.h"
@@ -16,7 +17,8 @@ namespace caldera {
 // the sweep of a node finds whatever a full queue, a failed call or a leader change loses.
 class DeletionPusher {
  public:
-  DeletionPusher(const ShardState& state, ClusterClient& cluster, const ShardOptions& options);
+  DeletionPusher(const ShardState& state, ClusterClient& cluster, HistoryGuard& guard,
+                 const ShardOptions& options);
 
   // Does not read the state, so it may be called while a command is applied.
   void add_fragment(NodeId node, const FragmentId& fragment);
@@ -36,6 +38,7 @@ class DeletionPusher {
 
   const ShardState& state_;
   ClusterClient& cluster_;
+  HistoryGuard& guard_;
   const ShardOptions& options_;
   // Objects that wait for their session's watermark to pass them.
   std::map<ObjectId, std::vector<Candidate>> candidates_;

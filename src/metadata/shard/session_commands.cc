@@ -5,9 +5,10 @@ namespace caldera::commands {
 
 Result<proto::OpenSessionResponse> open_session(ShardState& state,
                                                 const proto::OpenSessionRequest& request) {
-  state.sessions.insert(SessionId(state.applied_index), {.owner = request.owner()});
+  const SessionId id(state.history.get_position());
+  state.sessions.insert(id, {.owner = request.owner()});
   proto::OpenSessionResponse response;
-  response.set_session(state.applied_index);
+  response.set_session(id.value);
   return response;
 }
 

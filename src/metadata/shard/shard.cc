@@ -34,6 +34,7 @@ Shard::Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options)
 
 Status Shard::start_replica(raft::Host& host, std::vector<Address> members) {
   RETURN_IF_ERROR(replica_.open_group(host, std::move(members)));
+  tasks_.spawn(detect_other_leader());
   tasks_.spawn(follow_leadership());
   return {};
 }
@@ -44,6 +45,16 @@ uint64_t Shard::get_leader_term() const {
 
 std::vector<MapId> Shard::take_changed_maps() {
   return leader_ ? leader_->take_changed_maps() : std::vector<MapId>();
+}
+
+Status Shard::check_serving(bool needs_current_history) {
+  ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  return needs_current_history ? leader->get_history_guard().check_current() : Status();
+}
+
+Result<proto::HistoryStatus> Shard::get_history_status() {
+  ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  return leader->get_history_guard().get_status();
 }
 
 Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessionRequest request) {
@@ -71,6 +82,12 @@ Task<Status> Shard::confirm_renewal(const proto::RenewSessionRequest& request) {
     CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kAdvanceWatermark, request));
   } else if (session == nullptr || !request.omits_lease()) {
     CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  }
+  // The holder then waits for its own metadata to return, and does not fail its clients' requests.
+  if (!get_state().history.includes_position(id.value)) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "session {} belongs to another history of shard {}", id,
+                         get_state().shard);
   }
   CO_RETURN_IF_ERROR(get_state().get_session(id));
   CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
@@ -143,10 +160,20 @@ Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest r
 }
 
 Task<Result<proto::FindGarbageResponse>> Shard::find_garbage(proto::FindGarbageRequest request) {
-  if (!replica_.get_group().can_answer()) {
-    co_return std::unexpected(replica_.get_group().make_not_leader_error());
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  CO_ASSIGN_OR_RETURN(auto response, queries::find_garbage(get_state(), request));
+  if (request.node() != 0) {
+    HistoryGuard& guard = leader->get_history_guard();
+    const auto claim = guard.make_claim(NodeId(request.node()), request.known_position());
+    if (const Status status = guard.check_current(); !status) {
+      co_return make_error(ErrorCode::kBusy, "{}", status.error());
+    }
+    CO_ASSIGN_OR_RETURN(*response.mutable_claim(), claim);
+    if (get_state().history.is_reclamation_suspended()) {
+      response.clear_garbage_fragments();
+    }
   }
-  co_return queries::find_garbage(get_state(), request);
+  co_return response;
 }
 
 // Each storage node scans the whole chunk table, and all of them do so after a power loss. One page
@@ -217,12 +244,19 @@ Task<Status> Shard::wait_until_drained(AttachmentTarget target) {
   co_return Status();
 }
 
+Task<> Shard::detect_other_leader() {
+  while (!replica_.get_group().can_answer()) {
+    co_await sleep_for(options_.maintenance_interval);
+  }
+  has_followed_leader_ = !replica_.get_group().is_leader();
+}
+
 Task<> Shard::follow_leadership() {
   while (true) {
     if (get_leader_term() == 0) {
       leader_.reset();
       if (replica_.get_leader_term() != 0) {
-        leader_.emplace(replica_, cluster_, options_, holds_changed_);
+        leader_.emplace(replica_, cluster_, options_, holds_changed_, !has_followed_leader_);
       }
       holds_changed_.notify_all();
     }

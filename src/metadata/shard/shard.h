@@ -23,6 +23,10 @@ class Shard final : public ShardView {
   uint64_t get_leader_term() const override;
   std::vector<MapId> take_changed_maps() override;
 
+  // Fails unless this replica leads, and, if `needs_current_history`, is not rolled back.
+  Status check_serving(bool needs_current_history);
+
+  Result<proto::HistoryStatus> get_history_status();
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
   Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
   Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
@@ -46,12 +50,14 @@ class Shard final : public ShardView {
   // replica stops leading first.
   Task<Status> wait_until_drained(AttachmentTarget target);
 
+  Task<> detect_other_leader();
   Task<> follow_leadership();
 
   ClusterClient& cluster_;
   const ShardOptions& options_;
   ShardReplica replica_;
   WaitQueue holds_changed_;  // Also notified when leadership changes.
+  bool has_followed_leader_ = false;
   Semaphore reference_scans_{1};
   std::optional<ShardLeader> leader_;
   TaskScope tasks_;

@@ -10,17 +10,30 @@ namespace {
 
 constexpr Duration kUnpinTimeout = 5s;
 
+Task<Status> propose_history_change(ShardReplica* replica, proto::ChangeHistoryRequest change) {
+  CO_RETURN_IF_ERROR(co_await replica->propose(commands::kChangeHistory, change));
+  co_return Status();
+}
+
+HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica) {
+  return {.id = replica.get_state().shard,
+          .replica = replica.get_group(),
+          .get_history = [&replica]() -> const History& { return replica.get_state().history; },
+          .propose_change = std::bind_front(propose_history_change, &replica)};
+}
+
 }  // namespace
 
 ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
-                         WaitQueue& holds_changed)
+                         WaitQueue& holds_changed, bool is_cold_start)
     : replica_(replica),
       cluster_(cluster),
       options_(options),
       holds_changed_(holds_changed),
       term_(replica.get_leader_term()),
+      history_guard_(make_guarded_group(replica), cluster, is_cold_start),
       leases_(replica, options),
-      deletions_(replica.get_state(), cluster, options),
+      deletions_(replica.get_state(), cluster, history_guard_, options),
       destage_advisor_(replica.get_state(), cluster, options) {
   replica_.set_observer(this);
   tasks_.spawn(follow_format_version());
@@ -38,7 +51,10 @@ std::vector<MapId> ShardLeader::take_changed_maps() {
   return maps;
 }
 
-void ShardLeader::record_map_change(MapId map) { changed_maps_.insert(map); }
+void ShardLeader::record_map_change(MapId map) {
+  changed_maps_.insert(map);
+  history_guard_.notify_change();
+}
 
 void ShardLeader::record_unreferenced_fragment(NodeId node, const FragmentId& fragment) {
   deletions_.add_fragment(node, fragment);

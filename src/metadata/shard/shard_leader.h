@@ -9,12 +9,14 @@ namespace caldera {
 // The volatile state and the background work of a replica during one term as leader.
 class ShardLeader final : private ShardObserver {
  public:
-  // Notifies `holds_changed` whenever a hold is revoked, released or expired.
+  // Notifies `holds_changed` whenever a hold is revoked, released or expired. HistoryGuard
+  // defines `is_cold_start`.
   ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
-              WaitQueue& holds_changed);
+              WaitQueue& holds_changed, bool is_cold_start);
   ~ShardLeader() override;
 
   uint64_t get_term() const { return term_; }
+  HistoryGuard& get_history_guard() { return history_guard_; }
   LeaseTracker& get_leases() { return leases_; }
   const DestageAdvisor& get_destage_advisor() const { return destage_advisor_; }
 
@@ -39,6 +41,7 @@ class ShardLeader final : private ShardObserver {
   WaitQueue& holds_changed_;
   uint64_t term_;
   HashSet<MapId> changed_maps_;
+  HistoryGuard history_guard_;
   LeaseTracker leases_;
   DeletionPusher deletions_;
   DestageAdvisor destage_advisor_;

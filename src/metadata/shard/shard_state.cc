@@ -17,7 +17,7 @@ bool ShardState::is_garbage(const FragmentId& fragment) const {
 bool ShardState::is_settled(ObjectId object) const {
   const SessionState* const session = sessions.find(object.session);
   return session != nullptr ? object.sequence < session->watermark
-                            : object.session.value <= applied_index;
+                            : history.includes_position(object.session.value);
 }
 
 std::optional<Chunk> ShardState::find_chunk(ObjectId id) const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/format_version.h"
+#include "metadata/recovery/history.h"
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
 #include "protocol/shard.pb.h"
@@ -94,6 +95,7 @@ struct CachedResponse {
 struct ShardTables {
   FormatVersion format_version = kFormatVersion1;
   uint64_t applied_index = 0;
+  History history;
   uint64_t last_identifier = 0;  // Of maps and attachments.
   CopyOnWriteTable<SessionId, SessionState> sessions;
   CopyOnWriteTable<MapId, MapState> maps;

@@ -14,6 +14,15 @@ constexpr size_t kCommandHeaderSize = 2;
 constexpr size_t kMaxCachedResponseCount = 4096;
 constexpr size_t kMaxCachedResponseBytes = 16 * kMiB;
 
+// Format version 1 has no timelines, so these commands must not let a shard that was rolled back
+// reach the positions that it has lost.
+bool is_proposed_while_halted(uint8_t type) {
+  using namespace commands;
+  constexpr std::array kTypes{kCloseSession.type, kConfirmUnpins.type, kDropUnusedRanges.type,
+                              kExpireHolds.type, kMarkMissing.type};
+  return std::ranges::count(kTypes, type) != 0;
+}
+
 std::string encode_error(const Error& error) {
   return static_cast<char>(error.code) + error.message;
 }
@@ -80,6 +89,9 @@ std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
   Handler& handler = handlers_[static_cast<uint8_t>(command[1])];
   CALDERA_ASSERT(handler != nullptr);
   state_.applied_index = index;
+  if (state_.format_version >= kFormatVersion2 || !is_proposed_while_halted(command[1])) {
+    state_.history.advance_to_index(index);
+  }
   return handler(command.substr(kCommandHeaderSize));
 }
 

@@ -8,6 +8,7 @@
 #include "management/status.h"
 #include "management/volumes.h"
 #include "protocol/export_name.h"
+#include "protocol/history_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/storage_methods.h"
 #include "unit/management/cluster_fixture.h"
@@ -106,6 +107,12 @@ class CheckTest : public ClusterFixture {
 
   void delete_fragment(uint32_t index) {
     proto::DeleteRequest request;
+    request.mutable_claim()->set_cluster_uuid(get_client().get_cluster_uuid());
+    request.mutable_claim()->set_group(kShard.value);
+    request.mutable_claim()->set_position(
+        get_client_process()
+            .run(get_client().call_shard(kShard, methods::kGetHistoryStatus, {}))
+            ->position());
     append_record(*request.mutable_fragments(), chunk.get_fragment_id(kShard, index));
     ASSERT_THAT(get_client_process().run(
                     get_client().call_node(chunk.placement[index], methods::kDelete, request)),

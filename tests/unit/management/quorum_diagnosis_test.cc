@@ -173,7 +173,7 @@ TEST_F(QuorumDiagnosisTest, ConflictHaltsTheGroupsAndTheirGarbageVerdicts) {
                                          request, {}, {.timeout = 1s}))
         .has_value();
   };
-  EXPECT_TRUE(std::ranges::all_of(all_nodes, gives_verdicts));
+  EXPECT_EQ(std::ranges::count_if(all_nodes, gives_verdicts), 1);
   cut_power(all_nodes);
   for (const int index : all_nodes) {
     images.push_back(get_disk(get_name(index)).save_image());

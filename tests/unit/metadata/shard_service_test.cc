@@ -1,6 +1,7 @@
 // Two shards with three replicas each, on the simulated runtime.
 #include "metadata/shard_server.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/history_methods.h"
 #include "protocol/session.h"
 #include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
@@ -37,6 +38,7 @@ class FakeCluster {
     }
     server_.handle(methods::kGetClusterView, std::bind_front(&FakeCluster::get_view, this));
     server_.handle(methods::kDelete, std::bind_front(&FakeCluster::delete_fragments, this));
+    server_.handle(methods::kClaimHistory, &FakeCluster::accept_claim);
     EXPECT_TRUE(server_.listen(address));
   }
 
@@ -48,11 +50,17 @@ class FakeCluster {
     co_return view;
   }
 
-  Task<Result<proto::Empty>> delete_fragments(proto::DeleteRequest request) {
+  Task<Result<proto::ClaimResponse>> delete_fragments(proto::DeleteRequest request) {
     for (const FragmentId& fragment : parse_records<FragmentId>(request.fragments()).value()) {
       deleted_fragments.emplace(fragment, request.node());
     }
-    co_return proto::Empty();
+    return accept_claim({});
+  }
+
+  static Task<Result<proto::ClaimResponse>> accept_claim(proto::ClaimHistoryRequest /*request*/) {
+    proto::ClaimResponse response;
+    response.set_is_accepted(true);
+    co_return response;
   }
 
   rpc::Server server_;
@@ -71,7 +79,7 @@ class ShardProcess {
  private:
   Task<> open_shards(Disk& disk, Address address, std::vector<Address> members) {
     host_ = (co_await raft::Host::open(cluster_.get_runtime(), disk, server_, {address})).value();
-    shards_.emplace(server_, *host_, cluster_, [] { return "cluster"; }, kOptions, JobOptions());
+    shards_.emplace(server_, *host_, cluster_, kOptions, JobOptions());
     for (const ShardId shard : {kShard, kOtherShard}) {
       shards_->open_shard(shard, members).value();
     }
@@ -273,11 +281,25 @@ TEST_P(ShardServiceTest, DeletionsWaitForTheWatermark) {
 }
 
 TEST_P(ShardServiceTest, DeletionsConnectToOneNodeAtATime) {
-  commit_blocks(holder.session->reserve_object().get_id().sequence, 1);
+  // These nodes are no witnesses, because they are listed as down. So the leader has no connection.
+  const Address address = user.get_address(Process::kDefaultPort + 1);
+  const auto& nodes = user.create<FakeCluster>(user.get_runtime(), address, std::vector<Address>());
+  auto request =
+      make_commit_request(holder.writer, holder.session->reserve_object().get_id().sequence,
+                          {make_journal_entry(0, 0)});
+  for (uint32_t host = kFragmentCount;
+       uint32_t& node : *request.mutable_placements(0)->mutable_nodes()) {
+    proto::StorageNodeInfo& info = *fake_cluster->view.add_storage_nodes();
+    info.set_id(node = get_node(++host).value);
+    info.set_address(format_address(address));
+  }
+  ASSERT_EQ(call_shard(methods::kCommit, request).outcomes(0), kApplied);
+  holder.writer.version = holder.writer.version + 1;
+  simulator.run_for(2s);
   call_shard(methods::kDestage, make_destage_request(holder.writer, 0, {}));
-  ASSERT_TRUE(simulator.run_until([&] { return !fake_cluster->deleted_fragments.empty(); }));
+  ASSERT_TRUE(simulator.run_until([&] { return !nodes.deleted_fragments.empty(); }));
   simulator.run_for(5ms);
-  EXPECT_EQ(fake_cluster->deleted_fragments.size(), 1);
+  EXPECT_EQ(nodes.deleted_fragments.size(), 1);
 }
 
 TEST_P(ShardServiceTest, DeletionRequestsHaveABoundedRate) {

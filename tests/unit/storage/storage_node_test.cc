@@ -23,6 +23,8 @@ constexpr uint32_t kNode = 42;
 struct MetadataState {
   uint32_t node = kNode;
   std::string cluster_uuid = "first";
+  uint64_t timeline_start = 0;
+  uint64_t position = 100;
   std::set<FragmentId> garbage;
   std::vector<FragmentLength> references;
   std::set<FragmentId> missing;
@@ -30,6 +32,16 @@ struct MetadataState {
   uint32_t shard_count = 2;
   std::set<uint32_t> listed_shards;
 };
+
+proto::HistoryClaim make_claim(uint64_t timeline_start, uint64_t position,
+                               const std::string& cluster_uuid = "first") {
+  proto::HistoryClaim claim;
+  claim.set_cluster_uuid(cluster_uuid);
+  claim.set_group(1);
+  claim.set_timeline_start(timeline_start);
+  claim.set_position(position);
+  return claim;
+}
 
 template <typename T>
 Task<Result<T>> return_response(T response) {
@@ -72,6 +84,7 @@ class FakeMetadata {
     EXPECT_EQ(request.address(), "node:7000");
     proto::RegisterStorageNodeResponse response;
     response.set_node(state_.node);
+    response.set_format_version(kNewestFormatVersion);
     response.set_cluster_uuid(state_.cluster_uuid);
     return response;
   }
@@ -85,7 +98,8 @@ class FakeMetadata {
     auto fragments = parse_records<FragmentId>(request.fragments()).value();
     std::erase_if(fragments, [&](const FragmentId& id) { return !state_.garbage.contains(id); });
     proto::FindGarbageResponse response;
-    response.set_cluster_uuid(state_.cluster_uuid);
+    *response.mutable_claim() =
+        make_claim(state_.timeline_start, state_.position, state_.cluster_uuid);
     response.set_garbage_fragments(encode_records(fragments));
     return response;
   }
@@ -187,6 +201,7 @@ TEST_F(StorageNodeTest, ServesWithItsStoredIdentityWhileMetadataIsDown) {
   EXPECT_EQ(copy_to_string(call_node(methods::kRead, read).value().payload), copy_to_string(rows));
 
   proto::DeleteRequest deletion;
+  *deletion.mutable_claim() = make_claim(0, state.position);
   append_record(*deletion.mutable_fragments(), make_fragment_id(2));
   ASSERT_TRUE(call_node(methods::kDelete, deletion));
   EXPECT_TRUE(has_error(call_node(methods::kRead, read), ErrorCode::kNotFound));
@@ -265,6 +280,30 @@ TEST_F(StorageNodeTest, RunningNodeIgnoresTheGarbageVerdictOfAnotherCluster) {
   state.garbage = {make_fragment_id(1)};
   simulator.run_for(30s);
   EXPECT_THAT(list_sequences(), ElementsAre(1));
+}
+
+TEST_F(StorageNodeTest, RefusesTheVerdictsOfOlderAndForkedHistoriesAcrossRestarts) {
+  ASSERT_TRUE(append_cell(make_fragment_id(1)));
+  simulator.run_for(30s);  // The node has seen position 100.
+  state.garbage = {make_fragment_id(1)};
+  proto::DeleteRequest deletion;
+  append_record(*deletion.mutable_fragments(), make_fragment_id(1));
+  for (const auto& [timeline_start, position] : {std::pair(0, 99), std::pair(5000, 9000)}) {
+    state.timeline_start = timeline_start;
+    state.position = position;
+    *deletion.mutable_claim() = make_claim(timeline_start, position);
+    restart_node();
+    EXPECT_FALSE(call_node(methods::kDelete, deletion).value().body.is_accepted());
+    simulator.run_for(30s);
+    EXPECT_THAT(list_sequences(), ElementsAre(1));
+  }
+  *deletion.mutable_claim() = make_claim(0, 9000, "second");
+  EXPECT_TRUE(has_error(call_node(methods::kDelete, deletion), ErrorCode::kPermissionDenied));
+
+  *deletion.mutable_claim() = make_claim(5000, 9000);
+  deletion.mutable_claim()->set_verified_position(100);
+  EXPECT_TRUE(call_node(methods::kDelete, deletion).value().body.is_accepted());
+  EXPECT_THAT(list_sequences(), IsEmpty());
 }
 
 TEST_F(StorageNodeTest, ReportsAbsentAndShortFragmentsAfterARestart) {

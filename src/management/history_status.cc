@@ -1,0 +1,94 @@
+#include "management/history_status.h"
+
+#include "management/health.h"
+#include "management/queries.h"
+#include "metadata/recovery/witnesses.h"
+#include "protocol/group_layout.h"
+#include "protocol/history_methods.h"
+
+namespace caldera::management {
+namespace {
+
+using HistoryStatus = proto::HistoryStatus;
+
+constexpr Duration kConfirmationTimeout = 1s;
+constexpr Duration kPollInterval = 50ms;
+
+std::string describe_rollback(const HistoryStatus& history, const ClusterStatus& status) {
+  const auto node = std::ranges::find(status.nodes, NodeId(history.witness()), &NodeInfo::id);
+  return fmt::format(
+      "The metadata was rolled back: storage node {} has seen a state that the metadata disks lack "
+      "(group {}, position {}). Volumes stall, and nothing is deleted. Start the metadata nodes on "
+      "their "
+      "current disks. Only if those are lost, accept the rollback with 'caldera metadata "
+      "force-quorum'.",
+      node != status.nodes.end() ? node->name : std::to_string(history.witness()), history.group(),
+      history.witness_position());
+}
+
+void assess_states(const std::vector<HistoryStatus>& histories, ClusterStatus& status) {
+  const auto rolled_back =
+      std::ranges::find(histories, HistoryStatus::STATE_ROLLED_BACK, &HistoryStatus::state);
+  if (rolled_back != histories.end()) {
+    add_problem(status, Health::kUnavailable, describe_rollback(*rolled_back, status));
+  } else if (std::ranges::any_of(histories, [](const HistoryStatus& history) {
+               return history.group() != 0 && history.state() != HistoryStatus::STATE_CURRENT;
+             })) {
+    add_problem(status, Health::kUnavailable,
+                fmt::format("Volumes stall until {} storage hosts confirm that the restarted "
+                            "metadata is current. Start the storage nodes that are down.",
+                            kWitnessQuorumSize));
+  }
+}
+
+void assess_foreign_nodes(const HistoryStatus& history, ClusterStatus& status) {
+  const std::vector names(history.foreign_nodes().begin(), history.foreign_nodes().end());
+  if (!names.empty()) {
+    add_problem(
+        status, Health::kDegraded,
+        fmt::format("These storage nodes belong to another cluster, and keep their data: {}. If "
+                    "the metadata nodes started on blank disks, start them on their own disks, or "
+                    "restore a backup with 'caldera metadata restore FILE'. Otherwise stop these "
+                    "storage nodes.",
+                    format_name_list(names)));
+  }
+}
+
+}  // namespace
+
+Task<Result<HistoryStatus>> load_history_status(Context context, proto::GroupLayout layout) {
+  CO_ASSIGN_OR_RETURN(const auto replicas, parse_addresses(layout.replica_addresses()));
+  proto::GetHistoryStatusRequest request;
+  request.set_shard(layout.id());
+  const Instant deadline =
+      std::min(get_time() + kConfirmationTimeout, context.deadline - kConfirmationTimeout);
+  while (true) {
+    auto history = co_await query_group(context, replicas, methods::kGetHistoryStatus, request);
+    if (!history || history->state() >= HistoryStatus::STATE_CURRENT || get_time() >= deadline) {
+      co_return history;
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+void assess_histories(const std::vector<HistoryStatus>& histories, ClusterStatus& status) {
+  assess_states(histories, status);
+  for (const HistoryStatus& history : histories) {
+    assess_foreign_nodes(history, status);
+  }
+  const auto has_phase = [&](proto::RecoveryPhase phase) {
+    return std::ranges::count(histories, phase, &HistoryStatus::phase) != 0;
+  };
+  if (has_phase(proto::RECOVERY_PHASE_RECONCILING)) {
+    add_problem(status, Health::kUnavailable,
+                "A recovery of the metadata is unfinished. If its command has failed, repeat the "
+                "restore, or 'caldera metadata force-quorum'.");
+  } else if (has_phase(proto::RECOVERY_PHASE_SUSPENDED)) {
+    add_problem(status, Health::kDegraded,
+                "Reclamation is suspended after a recovery of the metadata, so no space is freed. "
+                "Look for lost data with 'caldera check', and then run 'caldera metadata "
+                "resume-reclamation'.");
+  }
+}
+
+}  // namespace caldera::management

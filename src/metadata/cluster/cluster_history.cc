@@ -1,0 +1,77 @@
+#include "metadata/cluster/cluster_history.h"
+
+namespace caldera {
+namespace {
+
+constexpr size_t kMaxForeignNodeCount = 1024;
+constexpr Duration kForeignNodeTimeout = 10s;
+
+HistoryGuard::GuardedGroup make_guarded_group(const ClusterContext& context) {
+  return {.replica = context.group,
+          .get_history = [&context]() -> const History& { return context.get_state().history; },
+          .propose_change =
+              [&context](proto::ChangeHistoryRequest change) {
+                proto::ClusterCommand command;
+                *command.mutable_change_history() = std::move(change);
+                return propose_cluster_command(context.group, std::move(command));
+              }};
+}
+
+}  // namespace
+
+// No request waits for this group's confirmation, so each term can count as a cold start.
+ClusterHistory::ClusterHistory(const ClusterContext& context)
+    : context_(context), guard_(make_guarded_group(context), context.cluster, true) {}
+
+proto::HistoryStatus ClusterHistory::get_status() {
+  forget_stopped_nodes();
+  proto::HistoryStatus status = guard_.get_status();
+  for (const auto& [name, time] : foreign_nodes_) {
+    status.add_foreign_nodes(name);
+  }
+  return status;
+}
+
+Status ClusterHistory::check_accepts_changes() {
+  forget_stopped_nodes();
+  if (!foreign_nodes_.empty() && context_.get_state().nodes.get_storage_nodes().empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "all storage nodes belong to another cluster: see 'caldera status'");
+  }
+  return guard_.check_not_rolled_back();
+}
+
+Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
+  const ClusterState& state = context_.get_state();
+  if (request.stored_node() != 0 && request.stored_cluster_uuid() != state.cluster_uuid) {
+    forget_stopped_nodes();
+    if (foreign_nodes_.size() < kMaxForeignNodeCount) {
+      foreign_nodes_[request.name()] = get_time();
+    }
+    return make_error(ErrorCode::kConflict,
+                      "the disk of storage node '{}' belongs to cluster {:02x}, but the metadata "
+                      "nodes hold cluster {:02x}: see 'caldera status'",
+                      request.name(), fmt::join(to_bytes(request.stored_cluster_uuid()), ""),
+                      fmt::join(to_bytes(state.cluster_uuid), ""));
+  }
+  request.clear_stored_cluster_uuid();
+  if (state.nodes.has_disk(request.disk_uuid())) {
+    request.clear_stored_node();
+    return {};
+  }
+  const bool is_recovered = get_generation(state.history.get_position()) != 0;
+  if (!guard_.check_not_rolled_back() || (request.stored_node() != 0 && !is_recovered)) {
+    return make_error(ErrorCode::kConflict,
+                      "storage node '{}' cannot join, because the metadata was rolled back: see "
+                      "'caldera status'",
+                      request.name());
+  }
+  return {};
+}
+
+void ClusterHistory::forget_stopped_nodes() {
+  std::erase_if(foreign_nodes_,
+                [](const auto& entry) { return get_time() - entry.second > kForeignNodeTimeout; });
+}
+
+}  // namespace caldera

@@ -1,0 +1,49 @@
+#include "metadata/recovery/history.h"
+
+#include <algorithm>
+
+namespace caldera {
+namespace {
+
+// Older gaps count as included. The limit is part of the log format.
+constexpr int kMaxGapCount = 1024;
+
+}  // namespace
+
+uint64_t History::get_timeline_start() const {
+  return record_.gap_bounds().empty() ? 0 : *record_.gap_bounds().rbegin();
+}
+
+bool History::includes_position(uint64_t position) const {
+  const auto& bounds = record_.gap_bounds();
+  const auto bound = std::ranges::lower_bound(bounds, position);
+  const bool is_in_gap = (bound - bounds.begin()) % 2 == 1 && *bound != position;
+  return position <= get_position() && !is_in_gap;
+}
+
+void History::apply_change(const proto::ChangeHistoryRequest& change) {
+  if (change.gap_length() != 0) {
+    record_.set_offset(record_.offset() + change.gap_length());
+    record_.set_position(get_position() + change.gap_length());
+    auto& bounds = *record_.mutable_gap_bounds();
+    if (bounds.size() == 2 * kMaxGapCount) {
+      bounds.erase(bounds.begin(), bounds.begin() + 2);
+    }
+    bounds.Add(previous_position_);
+    bounds.Add(get_position());
+  }
+  if (change.has_needs_confirmation()) {
+    record_.set_needs_confirmation(change.needs_confirmation());
+  }
+  if (change.has_phase_change() && change.phase_change().expected() == get_phase()) {
+    record_.set_phase(change.phase_change().next());
+  }
+}
+
+void History::start_generation(uint32_t generation) {
+  record_.Clear();
+  record_.set_position(get_generation_start(generation));
+  record_.set_phase(proto::RECOVERY_PHASE_RECONCILING);
+}
+
+}  // namespace caldera

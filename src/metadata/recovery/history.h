@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+
+#include "metadata/recovery/history_log.pb.h"
+
+namespace caldera {
+
+// A restore or a forced quorum starts a generation. Its log indexes, terms and positions start
+// above all that an earlier generation can reach.
+inline constexpr uint32_t kGenerationShift = 52;
+inline constexpr uint32_t kMaxGeneration = 2047;
+
+constexpr uint64_t get_generation_start(uint32_t generation) {
+  return uint64_t{generation} << kGenerationShift;
+}
+
+constexpr uint32_t get_generation(uint64_t position) { return position >> kGenerationShift; }
+
+// The same for counters that users see, which must remain exact as JSON numbers.
+constexpr uint64_t get_first_identifier(uint32_t generation) { return uint64_t{generation} << 40; }
+
+// The states that a group has passed through, as a part of its replicated state.
+//
+// The position of a command is its log index plus an offset. Each leader starts a timeline by
+// adding a random amount to the offset. Two histories that continue from the same disks therefore
+// have disjoint positions from then on. In format version 1 the offset stays 0.
+class History {
+ public:
+  History() = default;
+  explicit History(proto::HistoryRecord record) : record_(std::move(record)) {}
+
+  const proto::HistoryRecord& get_record() const { return record_; }
+
+  // Of the last command.
+  uint64_t get_position() const { return record_.position(); }
+  uint64_t get_timeline_start() const;
+  bool includes_position(uint64_t position) const;
+
+  // Whether all replicas may have started on old disks, and no storage node has ruled that out.
+  bool needs_confirmation() const { return record_.needs_confirmation(); }
+
+  proto::RecoveryPhase get_phase() const { return record_.phase(); }
+  bool is_reconciling() const { return get_phase() == proto::RECOVERY_PHASE_RECONCILING; }
+  bool is_reclamation_suspended() const { return get_phase() != proto::RECOVERY_PHASE_NONE; }
+
+  // Precedes each command.
+  void advance_to_index(uint64_t index) {
+    previous_position_ = get_position();
+    record_.set_position(index + record_.offset());
+  }
+
+  void apply_change(const proto::ChangeHistoryRequest& change);
+
+  // Continues at the first index of `generation`, and includes all lower positions: the operator
+  // has given up the states that they identify.
+  void start_generation(uint32_t generation);
+
+ private:
+  proto::HistoryRecord record_;
+  uint64_t previous_position_ = 0;  // Valid while a command is applied.
+};
+
+}  // namespace caldera

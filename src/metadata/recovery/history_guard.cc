@@ -1,0 +1,251 @@
+#include "metadata/recovery/history_guard.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/scope_exit.h"
+#include "metadata/recovery/witnesses.h"
+#include "protocol/history_methods.h"
+
+namespace caldera {
+namespace {
+
+using HistoryStatus = proto::HistoryStatus;
+
+// The first change after a pause is published at once, and later ones this often.
+constexpr Duration kPublishInterval = 100ms;
+// Also bounds the delay of a change that notify_change() has not announced.
+constexpr Duration kWitnessSelectionInterval = 1s;
+constexpr Duration kRetryInterval = 50ms;
+// A group without a leader must not keep the others from serving.
+constexpr Duration kOtherGroupTimeout = 3s;
+
+}  // namespace
+
+HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster, bool is_cold_start)
+    : group_(std::move(group)), cluster_(cluster) {
+  tasks_.spawn(guard_history(is_cold_start));
+}
+
+HistoryStatus HistoryGuard::get_status() const {
+  HistoryStatus status = status_;
+  status.set_group(group_.id.value);
+  status.set_position(group_.get_history().get_position());
+  status.set_phase(group_.get_history().get_phase());
+  return status;
+}
+
+Status HistoryGuard::check_current() const {
+  if (status_.state() == HistoryStatus::STATE_CURRENT) {
+    return {};
+  }
+  RETURN_IF_ERROR(check_not_rolled_back());
+  return make_error(ErrorCode::kOverloaded,
+                    "the storage nodes have not confirmed that metadata group {} is current: see "
+                    "'caldera status'",
+                    group_.id);
+}
+
+Status HistoryGuard::check_not_rolled_back() const {
+  if (status_.state() == HistoryStatus::STATE_ROLLED_BACK) {
+    return make_error(ErrorCode::kOverloaded,
+                      "metadata group {} was rolled back, and has halted: see 'caldera status'",
+                      group_.id);
+  }
+  return {};
+}
+
+Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known_position) {
+  const History& history = group_.get_history();
+  if (!history.includes_position(known_position)) {
+    rollback_checks_.spawn(halt_if_rolled_back(node, known_position));
+    return make_error(ErrorCode::kNotLeader,
+                      "this replica of group {} lacks position {} of node {}", group_.id,
+                      known_position, node);
+  }
+  proto::HistoryClaim claim;
+  claim.set_cluster_uuid(cluster_.get_cluster_uuid());
+  claim.set_group(group_.id.value);
+  claim.set_timeline_start(history.get_timeline_start());
+  claim.set_position(history.get_position());
+  claim.set_verified_position(known_position);
+  return claim;
+}
+
+Task<> HistoryGuard::guard_history(bool is_cold_start) {
+  // Format version 1 cannot record that an earlier leader had a confirmation.
+  const bool needs_confirmation = is_cold_start || group_.get_history().needs_confirmation() ||
+                                  group_.replica.get_format_version() < kFormatVersion2;
+  if (!needs_confirmation) {
+    advance_state(HistoryStatus::STATE_CURRENT);
+  }
+  proto::ChangeHistoryRequest timeline;
+  timeline.set_gap_length(1 + cluster_.get_runtime().random.draw_below(UINT32_MAX));
+  timeline.set_needs_confirmation(needs_confirmation);
+  co_await commit_change(timeline);
+  if (needs_confirmation) {
+    co_await wait_for_witnesses();
+    co_await rollback_checks_.join();
+    advance_state(HistoryStatus::STATE_AWAITING_GROUPS);
+    co_await wait_for_other_groups();
+  }
+  advance_state(HistoryStatus::STATE_CURRENT);
+  if (check_current()) {
+    co_await set_needs_confirmation(false);
+    co_await publish_positions();
+  }
+}
+
+void HistoryGuard::advance_state(HistoryStatus::State state) {
+  status_.set_state(std::max(status_.state(), state));
+}
+
+Task<> HistoryGuard::commit_change(proto::ChangeHistoryRequest change) {
+  while (group_.replica.get_format_version() >= kFormatVersion2 &&
+         !co_await group_.propose_change(change)) {
+    co_await sleep_for(kRetryInterval);
+  }
+}
+
+Task<> HistoryGuard::set_needs_confirmation(bool needs_confirmation) {
+  if (group_.get_history().needs_confirmation() != needs_confirmation) {
+    proto::ChangeHistoryRequest change;
+    change.set_needs_confirmation(needs_confirmation);
+    co_await commit_change(change);
+  }
+}
+
+// Only the barrier tells a rollback from a successor of this leader that has advanced the group.
+Task<> HistoryGuard::halt_if_rolled_back(NodeId node, uint64_t known_position) {
+  if (!co_await group_.replica.read_barrier() ||
+      group_.get_history().includes_position(known_position) ||
+      known_position <= status_.witness_position()) {
+    co_return;
+  }
+  log_error("metadata rolled back, group halted: group={} position={} node={} node_position={}",
+            group_.id, group_.get_history().get_position(), node, known_position);
+  const bool was_halted = !check_not_rolled_back();
+  advance_state(HistoryStatus::STATE_ROLLED_BACK);
+  status_.set_witness(node.value);
+  status_.set_witness_position(known_position);
+  if (!was_halted) {
+    tasks_.spawn(keep_group_halted());
+  }
+}
+
+// Makes the next leader halt too. In format version 1, a witness that restarts forgets its
+// position.
+Task<> HistoryGuard::keep_group_halted() {
+  while (group_.replica.get_format_version() < kFormatVersion2) {
+    std::vector<Task<Result<uint64_t>>> calls;
+    for (const NodeId node : select_witnesses(group_.id, cluster_.get_storage_nodes())) {
+      calls.push_back(raise_position(node, status_.witness_position()));
+    }
+    co_await wait_for_all(std::move(calls));
+    co_await sleep_for(kPublishInterval);
+  }
+  co_await set_needs_confirmation(true);
+}
+
+Task<Result<uint64_t>> HistoryGuard::raise_position(NodeId node, uint64_t position) {
+  proto::ClaimHistoryRequest request;
+  request.mutable_claim()->set_cluster_uuid(cluster_.get_cluster_uuid());
+  request.mutable_claim()->set_group(group_.id.value);
+  request.mutable_claim()->set_position(position);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await cluster_.call_node(node, methods::kClaimHistory, request, {},
+                                                  {.lane = rpc::Lane::kBulk}));
+  co_return response.body.known_position();
+}
+
+Task<> HistoryGuard::wait_for_witnesses() {
+  while (cluster_.get_view_count() == 0) {
+    co_await cluster_.wait_for_view(Instant::max());
+  }
+  std::set<NodeId> confirming_nodes;
+  TaskScope queries;
+  while (check_not_rolled_back()) {
+    const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
+    if (witnesses.size() < kWitnessCount) {
+      co_return;  // The cluster has too few hosts to have stored anything.
+    }
+    for (const NodeId node : witnesses) {
+      if (!confirming_nodes.contains(node) && called_nodes_.insert(node).second) {
+        queries.spawn(query_witness(node, confirming_nodes));
+      }
+    }
+    const auto has_confirmed = [&](NodeId node) { return confirming_nodes.contains(node); };
+    for (const Instant retry_time = get_time() + kRetryInterval; get_time() < retry_time;) {
+      co_await queries.wait_for_next(retry_time);
+      if (std::cmp_greater_equal(std::ranges::count_if(witnesses, has_confirmed),
+                                 kWitnessQuorumSize)) {
+        co_return;
+      }
+    }
+  }
+}
+
+Task<> HistoryGuard::query_witness(NodeId node, std::set<NodeId>& confirming_nodes) {
+  const ScopeExit end_call([&] { called_nodes_.erase(node); });
+  if (const auto known_position = co_await raise_position(node, 0);
+      known_position && make_claim(node, *known_position)) {
+    confirming_nodes.insert(node);
+  }
+}
+
+// The groups share their disks. One that has been idle since a copy was made passes its own check
+// on that copy. If it then served, the return of the current disks would roll it back.
+Task<> HistoryGuard::wait_for_other_groups() {
+  while (true) {
+    std::vector<Task<Result<HistoryStatus>>> calls;
+    for (const proto::GroupLayout& layout : cluster_.get_group_layouts()) {
+      if (layout.id() != group_.id.value) {
+        calls.push_back(cluster_.call_group(ShardId(layout.id()), methods::kGetHistoryStatus, {},
+                                            {.deadline = get_time() + kOtherGroupTimeout}));
+      }
+    }
+    const auto statuses = co_await wait_for_all(std::move(calls));
+    if (!check_not_rolled_back() || std::ranges::none_of(statuses, [](const auto& status) {
+          return status && (status->state() == HistoryStatus::STATE_AWAITING_WITNESSES ||
+                            status->state() == HistoryStatus::STATE_ROLLED_BACK);
+        })) {
+      co_return;
+    }
+    co_await sleep_for(kRetryInterval * statuses.size());
+  }
+}
+
+Task<> HistoryGuard::publish_positions() {
+  std::vector<NodeId> witnesses;
+  const auto is_informed = [this](NodeId node) {
+    return published_positions_[node] == group_.get_history().get_position();
+  };
+  for (Instant selection_time = Instant::min();;) {
+    const bool is_published =
+        witnesses.size() == kWitnessCount && std::ranges::all_of(witnesses, is_informed);
+    if (is_published) {
+      co_await position_changed_.wait_for(kWitnessSelectionInterval);
+      continue;
+    }
+    if (get_time() >= selection_time || witnesses.size() < kWitnessCount) {
+      selection_time = get_time() + kWitnessSelectionInterval;
+      witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
+    }
+    for (const NodeId node : witnesses) {
+      if (!is_informed(node) && called_nodes_.insert(node).second) {
+        tasks_.spawn(publish_position(node));
+      }
+    }
+    co_await sleep_for(kPublishInterval);
+  }
+}
+
+Task<> HistoryGuard::publish_position(NodeId node) {
+  const uint64_t position = group_.get_history().get_position();
+  if (co_await call_with_claim(node, methods::kClaimHistory, {})) {
+    published_positions_[node] = position;
+  }
+  called_nodes_.erase(node);
+}
+
+}  // namespace caldera

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "metadata/recovery/history.h"
+#include "protocol/cluster_client.h"
+#include "raft/group.h"
+
+namespace caldera {
+
+// Compares a group's History with the positions on the storage nodes, for one term of its leader.
+//
+// Replicas that all start on old disks cannot tell, but the group's witnesses can. The guard sends
+// them each new position, and asks them after a cold start. A group that turns out to be rolled
+// back halts: it would serve stale data, and acknowledge writes that its current disks do not have.
+class HistoryGuard {
+ public:
+  struct GuardedGroup {
+    ShardId id;  // 0 for the cluster group.
+    raft::Group& replica;
+    std::function<const History&()> get_history;
+    std::function<Task<Status>(proto::ChangeHistoryRequest)> propose_change;
+  };
+
+  // Proposes the start of a timeline, which should be the first command of the term.
+  // `is_cold_start`: this replica has followed no other leader since its process started.
+  HistoryGuard(GuardedGroup group, ClusterClient& cluster, bool is_cold_start);
+
+  proto::HistoryStatus get_status() const;
+
+  // Both fail with kOverloaded, on which a GroupClient waits for this leader.
+  Status check_current() const;
+  Status check_not_rolled_back() const;
+
+  // Sends the new position to the witnesses soon. May be called while a command is applied.
+  void notify_change() { position_changed_.notify_all(); }
+
+  // Returns a claim that covers `known_position`, which `node` has stored. Halts the group if its
+  // history lacks that position.
+  Result<proto::HistoryClaim> make_claim(NodeId node, uint64_t known_position);
+
+  // Sends `request` with a claim, and succeeds if `node` has accepted it.
+  template <typename Request>
+  Task<Status> call_with_claim(NodeId node, rpc::Method<Request, proto::ClaimResponse> method,
+                               Request request) {
+    uint64_t known_position = 0;
+    for (int attempt = 0; attempt < kMaxClaimAttemptCount; ++attempt) {
+      CO_ASSIGN_OR_RETURN(*request.mutable_claim(), make_claim(node, known_position));
+      CO_RETURN_IF_ERROR(check_current());
+      CO_ASSIGN_OR_RETURN(
+          const auto response,
+          co_await cluster_.call_node(node, method, request, {}, {.lane = rpc::Lane::kBulk}));
+      if (response.body.is_accepted()) {
+        co_return Status();
+      }
+      known_position = response.body.known_position();
+    }
+    co_return make_error(ErrorCode::kBusy, "newer claims have overtaken the request to node {}",
+                         node);
+  }
+
+ private:
+  static constexpr int kMaxClaimAttemptCount = 4;
+
+  Task<> guard_history(bool is_cold_start);
+  Task<> commit_change(proto::ChangeHistoryRequest change);
+  Task<> set_needs_confirmation(bool needs_confirmation);
+  Task<> halt_if_rolled_back(NodeId node, uint64_t known_position);
+  Task<> keep_group_halted();
+  // Returns the position that `node` had before.
+  Task<Result<uint64_t>> raise_position(NodeId node, uint64_t position);
+  Task<> wait_for_witnesses();
+  Task<> query_witness(NodeId node, std::set<NodeId>& confirming_nodes);
+  Task<> wait_for_other_groups();
+  Task<> publish_positions();
+  Task<> publish_position(NodeId node);
+  void advance_state(proto::HistoryStatus::State state);
+
+  GuardedGroup group_;
+  ClusterClient& cluster_;
+  proto::HistoryStatus status_;                     // The state, and the witness of a rollback.
+  std::map<NodeId, uint64_t> published_positions_;  // What each witness has accepted.
+  std::set<NodeId> called_nodes_;                   // Witnesses with a call in flight.
+  WaitQueue position_changed_;
+  TaskScope rollback_checks_;
+  TaskScope tasks_;
+};
+
+}  // namespace caldera

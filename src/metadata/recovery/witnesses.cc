@@ -1,0 +1,37 @@
+#include "metadata/recovery/witnesses.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/checksum.h"
+
+namespace caldera {
+namespace {
+
+// The multiplication breaks the linearity of the checksum, so that groups rank nodes independently.
+uint32_t compute_rank(ShardId group, NodeId node) {
+  const uint64_t key = (uint64_t{group.value} << 32 | node.value) * 0x9e3779b97f4a7c15;
+  return compute_checksum(std::as_bytes(std::span(&key, 1)));
+}
+
+}  // namespace
+
+std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes) {
+  std::vector<std::tuple<bool, uint32_t, NodeId>> candidates;
+  for (const auto& [id, node] : nodes) {
+    if (node.info.state() != proto::NODE_STATE_RETIRED) {
+      candidates.emplace_back(!node.info.is_up(), compute_rank(group, id), id);
+    }
+  }
+  std::ranges::sort(candidates);
+  std::vector<NodeId> witnesses;
+  for (const auto& [is_down, rank, id] : candidates) {
+    if (witnesses.size() < kWitnessCount &&
+        std::ranges::count(witnesses, get_host_id(id), get_host_id) == 0) {
+      witnesses.push_back(id);
+    }
+  }
+  return witnesses;
+}
+
+}  // namespace caldera

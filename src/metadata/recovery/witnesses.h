@@ -1,0 +1,19 @@
+// The witnesses of a group are the storage nodes that learn each of its positions at once.
+#pragma once
+
+#include <vector>
+
+#include "protocol/cluster_client.h"
+#include "protocol/geometry.h"
+
+namespace caldera {
+
+// A write needs as many hosts, and a read as many as must confirm a history.
+inline constexpr size_t kWitnessCount = kFragmentCount;
+inline constexpr size_t kWitnessQuorumSize = kDataFragmentCount;
+
+// Returns up to kWitnessCount of `nodes`, on distinct hosts. It prefers nodes that are up, and
+// otherwise depends only on the identifiers, so an outdated node list yields mostly the same ones.
+std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes);
+
+}  // namespace caldera

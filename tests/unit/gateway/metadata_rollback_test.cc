@@ -1,0 +1,98 @@
+// All metadata nodes start on old or blank disks, and later on their current ones.
+#include "management/volumes.h"
+#include "unit/gateway/metadata_loss_fixture.h"
+
+namespace caldera {
+namespace {
+
+using management::Health;
+
+class MetadataRollbackTest : public MetadataLossFixture {
+ protected:
+  void expect_block_after_return(const Images& current_images, char value) {
+    restart_nodes(NodeRole::kMetadata, current_images);
+    run_for(60s);
+    EXPECT_EQ(read_block(connect(volume_uri), 0), make_block(value));
+    expect_healthy();
+  }
+};
+
+// The lost write is in a session that the old disks know, and the other shard is idle.
+TEST_F(MetadataRollbackTest, RollbackOfOneWriteIsReportedAndDeletesNothing) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  run_for(3s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(20ms);
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  restart_nodes(NodeRole::kStorage);
+  const Reply& stalled = start_request(client, nbd::Command::kWrite, kBlockSize, kBlockSize, 'c');
+  run_for(60s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  EXPECT_FALSE(stalled);
+
+  expect_block_after_return(current_images, 'b');
+  EXPECT_TRUE(wait_for_reply(stalled));
+}
+
+TEST_F(MetadataRollbackTest, OldDisksServeNothingUntilStorageNodesAnswer) {
+  start_cluster();
+  const Images old_images = save_images();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(1s);
+  const Images current_images = save_images();
+
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.crash();
+  }
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(10s);
+  const Reply& stalled = start_request(client, nbd::Command::kRead, 0, kBlockSize);
+  for (size_t index = 0; index < kMetadataNodeCount; ++index) {
+    get_process(NodeRole::kMetadata, index).restart();
+    run_for(5s);
+  }
+  expect_problem(Health::kUnavailable, "confirm that the restarted metadata is current");
+  EXPECT_FALSE(stalled);
+
+  restart_nodes(NodeRole::kStorage);
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  expect_block_after_return(current_images, 'b');
+}
+
+TEST_F(MetadataRollbackTest, FormatVersion1DetectsTheRollbackFromFragmentNames) {
+  start_cluster(kFormatVersion1);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  restart_nodes(NodeRole::kStorage);
+  run_for(60s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  expect_block_after_return(current_images, 'b');
+}
+
+TEST_F(MetadataRollbackTest, BlankDisksFormNoClusterOverExistingStorageNodes) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, make_blank_images());
+  run_for(60s);
+  expect_problem(Health::kUnavailable, "caldera metadata restore");
+  EXPECT_TRUE(has_error(run(management::create_volumes(cluster->make_context(), {"new"}, kMiB)),
+                        ErrorCode::kConflict));
+
+  expect_block_after_return(current_images, 'b');
+  EXPECT_TRUE(write_block(client, 0, 'c'));
+}
+
+}  // namespace
+}  // namespace caldera

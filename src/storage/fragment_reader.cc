@@ -125,7 +125,7 @@ Task<Result<BufferChain>> FragmentReader::read_chunk(FragmentId id, ChunkFragmen
   CO_RETURN_IF_ERROR(validate_ranges(id, chunk.length, ranges));
   Disk& disk = state_.log->get_space().get_disk();
   BufferChain output;
-  if (ranges.size() == 1 && priority == IoPriority::kForeground) {
+  if (ranges.size() == 1 && priority == IoPriority::kForeground && !is_salvaging_) {
     CO_ASSIGN_OR_RETURN(
         output.emplace_back(),
         co_await get_read_function()(disk, chunk.extents, ranges[0].offset, ranges[0].length));

@@ -145,6 +145,10 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
         blocks.insert(block);
       }
     }
+    if (blocks.empty()) {
+      const auto data = run(client.call(nbd::Command::kRead, 0, content_.size(), {}));
+      EXPECT_TRUE(data && to_string_view(data->get_bytes()) == content_);
+    }
     return blocks;
   }
 

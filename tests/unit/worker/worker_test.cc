@@ -41,6 +41,7 @@ class WorkerTest : public testing::Test {
 
   Task<Result<proto::Empty>> handle_repair(proto::RepairRequest request) {
     repaired = from_proto(request.repaired()).value();
+    CO_RETURN_IF_ERROR(repair_status);
     co_return proto::Empty();
   }
 
@@ -50,6 +51,7 @@ class WorkerTest : public testing::Test {
   std::optional<proto::Job> next_job;
   proto::PollJobRequest last_poll;
   std::optional<Chunk> repaired;
+  Status repair_status;
 };
 
 TEST_F(WorkerTest, RepairsAChunkAfterLosingItsSession) {
@@ -73,6 +75,24 @@ TEST_F(WorkerTest, RepairsAChunkAfterLosingItsSession) {
   EXPECT_EQ(cluster.get_node(repaired->placement[2])
                 .fragments.at(repaired->get_fragment_id(FakeCluster::kShard, 2)),
             fragment);
+}
+
+TEST_F(WorkerTest, LogsLostFragmentsOnlyIfTheChunkStillExists) {
+  std::string log;
+  set_log_sink([&](LogLevel /*level*/, std::string_view line) { log += line; });
+  const ScopeExit restore_sink([] { set_log_sink({}); });
+  Chunk chunk{.id = {SessionId(1), 1}, .block_count = 1};
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    chunk.placement[index] = cluster.nodes[index].id;
+  }
+  for (const bool is_deleted : {true, false}) {
+    repair_status = is_deleted ? make_error(ErrorCode::kConflict, "no such chunk") : Status();
+    *next_job.emplace().mutable_repair()->mutable_chunk() = to_proto(chunk);
+    next_job->mutable_repair()->set_fragments(1);
+    cluster.simulator.run_for(5s);
+    EXPECT_FALSE(next_job);
+    EXPECT_EQ(log.contains("lost_fragments"), !is_deleted) << log;
+  }
 }
 
 TEST_F(WorkerTest, ReportsAFailedJobOnce) {

@@ -3,14 +3,12 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "chunk/hedging.h"
 #include "protocol/storage_methods.h"
 
 namespace caldera {
 namespace {
 
-constexpr Duration kMinProbeDelay = 10ms;
-constexpr Duration kMaxProbeDelay = 5s;
-constexpr int kProbeDelayFactor = 8;
 constexpr Duration kProbeRetryInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
 // Covers the time until a journal placement uses the recovered node again.
@@ -29,9 +27,8 @@ void FailureDetector::record_failure(NodeId node) {
   if (std::exchange(history.is_suspect, true)) {
     return;
   }
-  history.probe_delay = get_time() < history.probation_end
-                            ? std::min(history.probe_delay * kProbeDelayFactor, kMaxProbeDelay)
-                            : kMinProbeDelay;
+  history.probe_delay =
+      compute_probe_delay(history.probe_delay, /*is_flapping=*/get_time() < history.probation_end);
   log_debug("storage node suspected: node={}", node);
   probed_nodes_.push_back(node);
   probes_.spawn(probe_until_recovered(node));

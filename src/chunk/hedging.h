@@ -7,6 +7,15 @@
 
 namespace caldera {
 
+inline constexpr Duration kMinProbeDelay = 10ms;
+
+// Returns how long a failed or late node is avoided before it is probed.
+constexpr Duration compute_probe_delay(Duration previous_delay, bool is_flapping) {
+  constexpr int kFactor = 8;
+  constexpr Duration kMaxProbeDelay = 5s;
+  return is_flapping ? std::min(previous_delay * kFactor, kMaxProbeDelay) : kMinProbeDelay;
+}
+
 // A token bucket that keeps hedges to a fraction of the requests, so overload is not amplified.
 class HedgeBudget {
  public:
@@ -44,6 +53,7 @@ class LatencyEstimator {
   }
 
   Duration get_hedge_delay() const { return std::max(min_delay_, 2 * mean_ + 4 * deviation_); }
+  bool is_congested() const { return get_hedge_delay() > min_delay_; }
 
  private:
   Duration min_delay_;

@@ -6,6 +6,7 @@
 
 #include "chunk/erasure_code.h"
 #include "protocol/storage_methods.h"
+#include "runtime/clock.h"
 
 namespace caldera {
 
@@ -44,6 +45,7 @@ struct StripeData {
   FragmentMask intact = 0;
   FragmentMask damaged = 0;  // Absent, or not intact in all ranges.
   FragmentMask unreachable = 0;
+  Duration max_latency{};  // Of the fragments that answered.
 
   FragmentMask get_received_fragments() const;
 

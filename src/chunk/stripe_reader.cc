@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kForegroundTimeout = 5s;
 constexpr Duration kBackgroundTimeout = 15s;
+constexpr int kOutlierFactor = 2;
 constexpr size_t kMaxConcurrentReports = 16;
 
 // The part of a latency that a large transfer explains: 100 MB/s.
@@ -31,27 +32,39 @@ rpc::CallOptions get_call_options(ReadPriority priority) {
              : rpc::CallOptions{kBackgroundTimeout, rpc::Lane::kBulk};
 }
 
+bool indicates_damage(ErrorCode code) {
+  return code == ErrorCode::kNotFound || code == ErrorCode::kCorrupt || code == ErrorCode::kIo;
+}
+
+bool indicates_node_failure(ErrorCode code) {
+  return !indicates_damage(code) && code != ErrorCode::kOverloaded;
+}
+
 }  // namespace
 
 Task<StripeData> StripeReader::read_sufficient(const StripeRequest& request,
                                                FragmentMask required) {
-  HedgePolicy& policy = get_policy(request);
+  HedgePolicy& policy = get_policy(request.priority);
   policy.budget.record_request();
-  const Duration hedge_delay = policy.latency.get_hedge_delay() + get_transfer_allowance(request);
   StripeData data;
   FragmentMask unread = kAllFragmentsMask;
   FragmentMask late = 0;
-  Instant hedge_time;
+  Instant wait_start_time;
+  std::array<Instant, kFragmentCount> start_times;
   TaskScope reads;
   const auto get_pending = [&]() -> FragmentMask {
     return kAllFragmentsMask & ~(unread | data.intact | data.damaged | data.unreachable);
+  };
+  // It recedes while queues grow, because a hedge would only join them.
+  const auto get_hedge_time = [&] {
+    return wait_start_time + policy.latency.get_hedge_delay() + get_transfer_allowance(request);
   };
 
   while (!is_sufficient(data.intact, required)) {
     while (unread != 0 && !is_sufficient(data.intact | (get_pending() & ~late), required)) {
       const uint32_t index = choose_next_fragment(request, unread, required);
       unread &= ~to_fragment_mask(index);
-      hedge_time = get_time() + hedge_delay;
+      wait_start_time = start_times[index] = get_time();
       reads.spawn(read_fragment(request, index, /*is_salvage=*/false, data));
     }
     if (reads.empty() || !is_sufficient(kAllFragmentsMask & ~data.damaged, required)) {
@@ -59,17 +72,20 @@ Task<StripeData> StripeReader::read_sufficient(const StripeRequest& request,
       co_await salvage_fragments(request, required, data);
       co_return data;
     }
-    co_await reads.wait_for_next(unread != 0 ? hedge_time : Instant::max());
+    co_await reads.wait_for_next(unread != 0 ? get_hedge_time() : Instant::max());
     const FragmentMask timely = get_pending() & ~late;
-    if (timely != 0 && unread != 0 && get_time() >= hedge_time) {
+    if (timely != 0 && unread != 0 && get_time() >= get_hedge_time()) {
       if (find_avoided_fragments(request, timely) == timely || policy.budget.try_acquire()) {
         late |= timely;
       }
-      hedge_time = get_time() + hedge_delay;
+      wait_start_time = get_time();
     }
   }
   for (const uint32_t index : list_fragments(late & get_pending())) {
-    nodes_.record_failure(request.get_node(index));
+    // Among equally congested nodes, some are always the last to answer.
+    if (get_time() - start_times[index] > kOutlierFactor * data.max_latency) {
+      record_late_fragment(request, index);
+    }
   }
   co_return data;
 }
@@ -99,18 +115,43 @@ Task<> StripeReader::salvage_fragments(const StripeRequest& request, FragmentMas
   }
 }
 
-StripeReader::HedgePolicy& StripeReader::get_policy(const StripeRequest& request) {
-  if (request.priority == ReadPriority::kRepair) {
+void StripeReader::record_late_fragment(const StripeRequest& request, uint32_t index) {
+  const NodeId node = request.get_node(index);
+  get_policy(request.priority)
+      .late_nodes.add_node(node,
+                           std::bind_front(&StripeReader::is_read_late, this, node,
+                                           make_read_message(request, index, /*is_salvage=*/false),
+                                           request.priority, get_transfer_allowance(request)));
+}
+
+// A node that does not answer at all becomes suspect, so that writes avoid it too.
+Task<bool> StripeReader::is_read_late(NodeId node, proto::ReadRequest message,
+                                      ReadPriority priority, Duration transfer_allowance) {
+  const Instant start_time = get_time();
+  const auto response = co_await cluster_.call_node(node, methods::kRead, std::move(message), {},
+                                                    get_call_options(priority));
+  if (!response && indicates_node_failure(response.error().code)) {
+    nodes_.record_failure(node);
+    co_return false;
+  }
+  co_return get_time() - start_time >
+      get_policy(priority).latency.get_hedge_delay() + transfer_allowance;
+}
+
+StripeReader::HedgePolicy& StripeReader::get_policy(ReadPriority priority) {
+  if (priority == ReadPriority::kRepair) {
     return repair_;
   }
-  return request.priority == ReadPriority::kForeground ? foreground_ : background_;
+  return priority == ReadPriority::kForeground ? foreground_ : background_;
 }
 
 FragmentMask StripeReader::find_avoided_fragments(const StripeRequest& request,
-                                                  FragmentMask fragments) const {
+                                                  FragmentMask fragments) {
   FragmentMask avoided = fragments & request.get_missing_fragments();
   for (const uint32_t index : list_fragments(fragments)) {
-    if (nodes_.is_suspect(request.get_node(index))) {
+    if (const NodeId node = request.get_node(index);
+        nodes_.is_suspect(node) || foreground_.late_nodes.contains(node) ||
+        get_policy(request.priority).late_nodes.contains(node)) {
       avoided |= to_fragment_mask(index);
     }
   }
@@ -119,7 +160,7 @@ FragmentMask StripeReader::find_avoided_fragments(const StripeRequest& request,
 
 // Prefers healthy fragments to suspect ones, those to missing ones, and required ones within each.
 uint32_t StripeReader::choose_next_fragment(const StripeRequest& request, FragmentMask unread,
-                                            FragmentMask required) const {
+                                            FragmentMask required) {
   for (const FragmentMask group : {FragmentMask(unread & required), FragmentMask(unread)}) {
     for (const uint32_t index : list_fragments(group)) {
       if (find_avoided_fragments(request, to_fragment_mask(index)) == 0) {
@@ -145,8 +186,9 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
                                               make_read_message(request, index, is_salvage), {},
                                               get_call_options(request.priority));
   if (response) {
-    get_policy(request).latency.record_latency(get_time() - start_time -
-                                               get_transfer_allowance(request));
+    const Duration latency = get_time() - start_time;
+    data.max_latency = std::max(data.max_latency, latency);
+    get_policy(request.priority).latency.record_latency(latency - get_transfer_allowance(request));
     Buffer& payload = response->payload;
     const bool is_intact = is_payload_intact(request, index, payload.get_bytes());
     if (!is_intact) {
@@ -161,11 +203,11 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
     co_return;
   }
   const ErrorCode code = response.error().code;
-  if (code == ErrorCode::kNotFound || code == ErrorCode::kCorrupt || code == ErrorCode::kIo) {
+  if (indicates_damage(code)) {
     data.damaged |= fragment;
     co_return;
   }
-  if (code != ErrorCode::kOverloaded) {
+  if (indicates_node_failure(code)) {
     nodes_.record_failure(node);
   }
   const StorageNode* storage_node = cluster_.find_storage_node(node);

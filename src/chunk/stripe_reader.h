@@ -1,6 +1,7 @@
 #pragma once
 
 #include "chunk/hedging.h"
+#include "chunk/late_nodes.h"
 #include "chunk/node_selector.h"
 #include "chunk/stripe_data.h"
 
@@ -12,9 +13,9 @@ class StripeReader {
  public:
   StripeReader(ClusterClient& cluster, NodeSelector& nodes) : cluster_(cluster), nodes_(nodes) {}
 
-  // Returns the `required` fragments, or else any 8. It avoids suspect nodes and fragments that are
-  // known to be missing, and hedges late reads. If too few fragments are intact, it returns what is
-  // left of the damaged ones too.
+  // Returns the `required` fragments, or else any 8. It avoids late or suspect nodes and fragments
+  // that are known to be missing, and hedges late reads. If too few fragments are intact, it
+  // returns what is left of the damaged ones too.
   Task<StripeData> read_sufficient(const StripeRequest& request, FragmentMask required);
 
   // Waits for the outcome of all 11 fragments, with what is left of the damaged ones.
@@ -27,12 +28,16 @@ class StripeReader {
   struct HedgePolicy {
     LatencyEstimator latency;
     HedgeBudget budget;
+    LateNodes late_nodes{latency};
   };
 
-  HedgePolicy& get_policy(const StripeRequest& request);
-  FragmentMask find_avoided_fragments(const StripeRequest& request, FragmentMask fragments) const;
+  HedgePolicy& get_policy(ReadPriority priority);
+  FragmentMask find_avoided_fragments(const StripeRequest& request, FragmentMask fragments);
   uint32_t choose_next_fragment(const StripeRequest& request, FragmentMask unread,
-                                FragmentMask required) const;
+                                FragmentMask required);
+  void record_late_fragment(const StripeRequest& request, uint32_t index);
+  Task<bool> is_read_late(NodeId node, proto::ReadRequest message, ReadPriority priority,
+                          Duration transfer_allowance);
   Task<> salvage_fragments(const StripeRequest& request, FragmentMask required, StripeData& data);
   Task<> read_fragment(const StripeRequest& request, uint32_t index, bool is_salvage,
                        StripeData& data);
@@ -43,7 +48,8 @@ class StripeReader {
   NodeSelector& nodes_;
   HedgePolicy foreground_{LatencyEstimator(10ms), HedgeBudget(0.02, 256)};
   HedgePolicy background_{LatencyEstimator(200ms), HedgeBudget(0.02, 64)};
-  HedgePolicy repair_ = background_;  // Its reads have their own queue in each node.
+  // Its reads have their own queue in each node.
+  HedgePolicy repair_{LatencyEstimator(200ms), HedgeBudget(0.02, 64)};
   HashSet<NodeId> excluded_nodes_;
   HashSet<FragmentId> reported_fragments_;  // Those whose report is in flight.
   TaskScope reports_;

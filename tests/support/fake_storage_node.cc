@@ -104,7 +104,8 @@ Task<Result<rpc::Reply<proto::WriteResponse>>> FakeStorageNode::handle_put(
 Task<Result<rpc::Reply<proto::Empty>>> FakeStorageNode::handle_read(
     rpc::Received<proto::ReadRequest> request) {
   ++read_count;
-  co_await sleep_for(delay);
+  last_read_end_time_ = std::max(last_read_end_time_, get_time()) + read_service_time;
+  co_await sleep_until(last_read_end_time_ + delay);
   const auto fragment = load_record<FragmentId>(to_bytes(request.body.fragment()));
   CO_ASSIGN_OR_RETURN(const auto ranges, parse_records<ByteRange>(request.body.ranges()));
   const auto stored = fragments.find(fragment);

@@ -20,7 +20,8 @@ class FakeStorageNode {
   const NodeId id;
   uint64_t capacity_bytes;
   std::map<FragmentId, std::string> fragments;
-  Duration delay{};  // Added to each read, put and append.
+  Duration delay{};              // Added to each read, put and append.
+  Duration read_service_time{};  // Reads wait for each other, and each takes this long.
   uint64_t read_count = 0;
   uint64_t write_count = 0;
   std::vector<FragmentId> verified_fragments;  // Every fragment that a Verify has named.
@@ -37,6 +38,7 @@ class FakeStorageNode {
   Task<Result<rpc::Reply<proto::Empty>>> handle_read(rpc::Received<proto::ReadRequest> request);
   Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
 
+  Instant last_read_end_time_ = Instant::min();
   std::map<FragmentId, uint32_t> fragment_seeds_;  // Of the chunk fragments.
 };
 

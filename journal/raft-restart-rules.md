@@ -1,5 +1,7 @@
 # Restart rules
 
+The grace period of rules 3 and 4 lost data. [raft-recovery-election.md](raft-recovery-election.md) replaces it.
+
 ## Problem
 
 Raft assumes that a disk never forgets. Ours may be emptied or replaced by an older copy, and the

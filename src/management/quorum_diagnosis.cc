@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "management/health.h"
 #include "management/metadata_groups.h"
 #include "management/queries.h"
 #include "management/replica_survey.h"
@@ -231,7 +232,7 @@ Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
   for (const auto& [description, names] : names_by_description) {
     if (description) {
       problems.push_back(
-          fmt::format("Metadata group {}: {}", fmt::join(names, ", "), *description));
+          fmt::format("Metadata group {}: {}", format_name_list(names), *description));
     }
   }
   co_return problems;

@@ -84,7 +84,8 @@ class Group {
   // Succeeds if exactly the voters of `target` are the committed members. Otherwise it starts the
   // next change that is possible, if any, and fails with kBusy: call it again, on whichever replica
   // leads. New members join as learners, and their processes must open the group too. A voter
-  // leaves only after all new ones vote. Fails with kConflict if `target` is superseded.
+  // leaves only after all new ones vote. Fails with kConflict if `target` is superseded. A vacant
+  // member, or one that is being replaced, counts as a voter here.
   virtual Status advance_membership(const MembershipTarget& target) = 0;
 
   // Soon empties this replica and its state machine, unless it leads or knows a target above

@@ -68,8 +68,8 @@ bool FaultInjector::cut_rack_power() {
   return cut_power(draw_rack({NodeRole::kStorage, NodeRole::kMetadata}));
 }
 
-// All nodes return within a second, so none counts as impaired, and some metadata
-// nodes may have lost data.
+// All nodes return within a second, so none counts as impaired, and some metadata nodes may have
+// lost data.
 bool FaultInjector::cut_all_power() {
   if (!controlled_processes_.empty()) {
     return false;

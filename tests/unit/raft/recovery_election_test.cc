@@ -1,4 +1,4 @@
-// What counts as evidence in a recovery election, and how a group avoids depending on the dead.
+// What counts as evidence in a recovery election, and how vacancies keep failed voters out of it.
 #include <gtest/gtest.h>
 
 #include "unit/raft/replica_cluster.h"

@@ -1,6 +1,7 @@
 #include "cli/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
@@ -100,6 +101,14 @@ Status ensure_directory(const std::filesystem::path& path, FileSync sync) {
     return make_system_error(error.value(), "cannot create the directory " + path.string());
   }
   return sync == FileSync::kImmediate ? sync_parent_directory(path) : Status();
+}
+
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(FileDescriptor lock, open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get_value(), LOCK_EX) != 0) {
+    return make_system_error(errno, "cannot lock " + directory.string());
+  }
+  return lock;
 }
 
 }  // namespace caldera::cli

@@ -36,4 +36,7 @@ Status sync_file_system(const std::filesystem::path& directory);
 // Creates `path` and its missing parents.
 Status ensure_directory(const std::filesystem::path& path, FileSync sync = FileSync::kImmediate);
 
+// Waits until no other process has locked `directory`, and locks it for the lifetime of the result.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory);
+
 }  // namespace caldera::cli

@@ -145,7 +145,7 @@ Status run_gateway_process(GatewayProcessOptions options) {
   if (options.requires_nbd_tls) {
     ASSIGN_OR_RETURN(start_tls, rpc::create_server_tls_starter(options.credentials));
     ASSIGN_OR_RETURN(options.gateway.start_forwarding_tls,
-                     rpc::create_client_tls_starter(options.credentials));
+                     rpc::create_client_tls_starter(options.credentials.authority_certificate));
   }
   ASSIGN_OR_RETURN(const NodeLoop node, NodeLoop::create(options));
   std::vector<std::unique_ptr<Listener>> listeners;

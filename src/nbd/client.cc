@@ -24,8 +24,12 @@ Task<Result<ExportDescriptor>> negotiate(Stream& stream, const std::string& expo
     const Buffer body = Buffer::allocate(header.length);
     CO_RETURN_IF_ERROR(co_await stream.read_exactly(body.get_bytes()));
     if ((header.type & kOptionErrorBit) != 0) {
-      co_return make_error(ErrorCode::kNotFound, "the server refused the export: {:?}",
-                           to_string_view(body.get_bytes()));
+      auto refusal = make_error(ErrorCode::kNotFound, "the server refused the export: {:?}",
+                                to_string_view(body.get_bytes()));
+      if (header.type == std::to_underlying(OptionReply::kErrorPolicy)) {
+        refusal.error().detail = kRefusedByPolicy;
+      }
+      co_return refusal;
     }
     if (header.type == std::to_underlying(OptionReply::kAck)) {
       co_return descriptor;
@@ -60,8 +64,12 @@ Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri,
   CO_ASSIGN_OR_RETURN(auto stream,
                       co_await connect_to_server(network, uri.address, kHandshakeFixedNewstyle,
                                                  uri.uses_tls ? std::move(start_tls) : nullptr));
-  CO_ASSIGN_OR_RETURN(const ExportDescriptor descriptor,
-                      co_await negotiate(*stream, uri.export_name));
+  co_return co_await open_export(std::move(stream), std::move(uri.export_name));
+}
+
+Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream> stream,
+                                                          std::string export_name) {
+  CO_ASSIGN_OR_RETURN(const ExportDescriptor descriptor, co_await negotiate(*stream, export_name));
   co_return std::make_unique<Client>(std::move(stream), descriptor);
 }
 
@@ -97,12 +105,27 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
   co_return std::move(*call.result);
 }
 
+Client::Progress Client::get_progress() const {
+  return {.has_unanswered_requests = !sent_requests_.empty(),
+          .reply_count = next_cookie_ - 1 - sent_requests_.size(),
+          .queued_bytes = stream_->get_queued_bytes()};
+}
+
+void Client::abort(std::string message) {
+  receiver_.cancel_all();
+  fail_calls(std::move(message));
+}
+
 Task<> Client::receive_replies() {
   Status status;
   while (status) {
     status = co_await receive_reply();
   }
-  failure_ = Error{ErrorCode::kUnavailable, std::move(status.error().message)};
+  fail_calls(std::move(status.error().message));
+}
+
+void Client::fail_calls(std::string message) {
+  failure_ = Error{ErrorCode::kUnavailable, std::move(message)};
   for (const auto& [cookie, request] : std::exchange(sent_requests_, {})) {
     if (request.call != nullptr) {
       request.call->result = std::unexpected(*failure_);

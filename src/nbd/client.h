@@ -11,16 +11,30 @@
 
 namespace caldera::nbd {
 
+// The Error::detail of an export that the server has refused with ERR_POLICY.
+inline constexpr std::string_view kRefusedByPolicy = "ERR_POLICY";
+
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.
 class Client {
  public:
+  struct Progress {
+    bool has_unanswered_requests = false;
+    uint64_t reply_count = 0;
+    size_t queued_bytes = 0;
+  };
+
   // Fails with kNotFound and the server's message if it refuses the export. `start_tls` is
   // required for a `uri` that uses TLS, and is otherwise ignored.
   static Task<Result<std::unique_ptr<Client>>> connect(Network& network, Uri uri,
                                                        TlsStarter start_tls = {});
 
+  // The same, on a result of connect_to_server().
+  static Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream,
+                                                           std::string export_name);
+
   Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor);
 
+  const ExportDescriptor& get_descriptor() const { return descriptor_; }
   uint64_t get_size() const { return descriptor_.size; }
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
 
@@ -28,6 +42,11 @@ class Client {
   // kPermissionDenied, kNoSpace, kInvalidArgument or kIo. Once the connection has failed, the error
   // is kUnavailable.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
+
+  Progress get_progress() const;
+
+  // Makes all current and later calls fail with kUnavailable and `message`.
+  void abort(std::string message);
 
  private:
   struct Call {
@@ -40,6 +59,7 @@ class Client {
     uint32_t reply_length;
   };
 
+  void fail_calls(std::string message);
   Task<> receive_replies();
   Task<Status> receive_reply();
 

@@ -10,10 +10,6 @@ BioPointer open_text(const std::string& text) {
   return BioPointer(BIO_new_mem_buf(text.c_str(), -1));
 }
 
-CertificatePointer parse_certificate(const std::string& text) {
-  return CertificatePointer(PEM_read_bio_X509(open_text(text).get(), nullptr, nullptr, nullptr));
-}
-
 KeyPointer parse_private_key(const std::string& text) {
   // The default callback would prompt on the terminal for the password of an encrypted key.
   pem_password_cb* const refuse_password = [](char*, int, int, void*) { return -1; };
@@ -27,6 +23,10 @@ std::unexpected<Error> take_openssl_error(ErrorCode code, std::string_view opera
   const char* reason = ERR_reason_error_string(ERR_peek_last_error());
   ERR_clear_error();
   return make_error(code, "{}: {}", operation, reason != nullptr ? reason : "no reason reported");
+}
+
+CertificatePointer parse_certificate(const std::string& text) {
+  return CertificatePointer(PEM_read_bio_X509(open_text(text).get(), nullptr, nullptr, nullptr));
 }
 
 Result<ParsedCredentials> parse_credentials(const Credentials& credentials) {

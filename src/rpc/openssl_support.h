@@ -24,6 +24,9 @@ using KeyPointer = std::unique_ptr<EVP_PKEY, OpensslDeleter<EVP_PKEY_free>>;
 // Returns an Error with the latest reason in the thread's OpenSSL error queue, and empties it.
 std::unexpected<Error> take_openssl_error(ErrorCode code, std::string_view operation);
 
+// Returns null unless `text` has a certificate in PEM format.
+CertificatePointer parse_certificate(const std::string& text);
+
 struct ParsedCredentials {
   KeyPointer private_key;
   CertificatePointer certificate;

@@ -65,18 +65,18 @@ bool configure_context(SSL_CTX* context, const ParsedCredentials& credentials) {
          SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1 &&
          SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1 &&
          SSL_CTX_set_num_tickets(context, 0) == 1 &&
-         SSL_CTX_use_certificate(context, credentials.certificate.get()) == 1 &&
-         SSL_CTX_use_PrivateKey(context, credentials.private_key.get()) == 1 &&
+         (!credentials.certificate ||
+          (SSL_CTX_use_certificate(context, credentials.certificate.get()) == 1 &&
+           SSL_CTX_use_PrivateKey(context, credentials.private_key.get()) == 1)) &&
          X509_STORE_add_cert(SSL_CTX_get_cert_store(context),
                              credentials.authority_certificate.get()) == 1;
 }
 
-Result<std::shared_ptr<SSL_CTX>> create_context(const Credentials& credentials,
+Result<std::shared_ptr<SSL_CTX>> create_context(const ParsedCredentials& credentials,
                                                 ClientCertificates client_certificates) {
-  ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()),
                                    SSL_CTX_free);
-  if (!context || !configure_context(context.get(), parsed)) {
+  if (!context || !configure_context(context.get(), credentials)) {
     return take_openssl_error(ErrorCode::kInvalidArgument, "configure TLS");
   }
   if (client_certificates == ClientCertificates::kNotRequested) {
@@ -100,7 +100,8 @@ TlsStarter make_starter(std::shared_ptr<SSL_CTX> context, TlsStream::Side side) 
 }  // namespace
 
 Result<TlsStarter> create_server_tls_starter(const Credentials& credentials) {
-  ASSIGN_OR_RETURN(auto context, create_context(credentials, ClientCertificates::kNotRequested));
+  ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
+  ASSIGN_OR_RETURN(auto context, create_context(parsed, ClientCertificates::kNotRequested));
   SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   if (SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1 ||
       SSL_CTX_set_cipher_list(context.get(), kTls12CipherSuites) != 1) {
@@ -109,15 +110,20 @@ Result<TlsStarter> create_server_tls_starter(const Credentials& credentials) {
   return make_starter(std::move(context), TlsStream::Side::kServer);
 }
 
-Result<TlsStarter> create_client_tls_starter(const Credentials& credentials) {
-  ASSIGN_OR_RETURN(auto context, create_context(credentials, ClientCertificates::kRequired));
+Result<TlsStarter> create_client_tls_starter(const std::string& authority_certificate) {
+  const ParsedCredentials parsed{.authority_certificate = parse_certificate(authority_certificate)};
+  if (!parsed.authority_certificate) {
+    return take_openssl_error(ErrorCode::kInvalidArgument, "parse authority_certificate");
+  }
+  ASSIGN_OR_RETURN(auto context, create_context(parsed, ClientCertificates::kRequired));
   return make_starter(std::move(context), TlsStream::Side::kClient);
 }
 
 Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
                                                        const Credentials& credentials,
                                                        ClientCertificates client_certificates) {
-  ASSIGN_OR_RETURN(auto context, create_context(credentials, client_certificates));
+  ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
+  ASSIGN_OR_RETURN(auto context, create_context(parsed, client_certificates));
   return std::unique_ptr<TlsNetwork>(new TlsNetwork(transport, std::move(context)));
 }
 

@@ -37,9 +37,9 @@ class TlsNetwork final : public Network {
 };
 
 // For protocols that start TLS inside a connection. The server requests no certificate, and also
-// accepts TLS 1.2, as NBD requires. The client accepts any server that the authority of
-// `credentials` signed. Both fail with kInvalidArgument for unusable `credentials`.
+// accepts TLS 1.2, as NBD requires. The client accepts any server that the authority signed. Both
+// fail with kInvalidArgument for unusable PEM text.
 Result<TlsStarter> create_server_tls_starter(const Credentials& credentials);
-Result<TlsStarter> create_client_tls_starter(const Credentials& credentials);
+Result<TlsStarter> create_client_tls_starter(const std::string& authority_certificate);
 
 }  // namespace caldera::rpc

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import DEFAULT_OPTIONS, REPOSITORY_DIRECTORY, Cluster
+from harness.cluster import DEFAULT_OPTIONS, REPOSITORY_DIRECTORY, Cluster, run_caldera
 
 LOG_TAIL_LINE_COUNT = 15
 
@@ -40,6 +40,17 @@ def run_cluster(**options: object) -> Iterator[Cluster]:
             cluster.stop_all()
         reports = cluster.get_crash_reports()
         assert not reports, "\n".join(reports)
+
+
+@pytest.fixture(autouse=True)
+def relay_directory(monkeypatch: pytest.MonkeyPatch) -> Iterator[Path]:
+    """Keeps a test's relays apart from the host's, under a path short enough for sockets."""
+    with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o711)
+        monkeypatch.setenv("CALDERA_RELAY_DIRECTORY", directory)
+        yield Path(directory)
+        for path in Path(directory).glob("*.json"):  # A relay may also remove itself.
+            run_caldera("relay", "remove", path.stem, "--force", expected_status=None)
 
 
 @pytest.fixture

@@ -1,10 +1,13 @@
 """Clones, import, export, incremental backup, usage, limits and hypervisor settings."""
 
+import bz2
 import gzip
 import json
 import lzma
 import os
+import signal
 import subprocess
+import zipfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -54,61 +57,111 @@ def test_import_and_export_skip_zeros(cluster: Cluster, scratch_directory: Path)
     assert "stdout" in cluster.run("volume", "export", "vm", "-", expected_status=2).stderr
 
     cluster.kill_nodes(*cluster.get_node_names("gateway"))
-    cluster.run("volume", "import", source, "incomplete", expected_status=1)
+    cluster.run("volume", "import", source, "incomplete", "--timeout", 20, expected_status=1)
     assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["vm"]
 
 
-def test_import_refuses_other_formats(scratch_directory: Path) -> None:
-    for image_format in ("qcow2", "vmdk", "vhdx", "vpc", "vdi"):
-        run_tool("qemu-img", "create", "-f", image_format, scratch_directory / image_format, "8M")
-    (scratch_directory / "gz").write_bytes(gzip.compress(bytes(MIB)))
-    (scratch_directory / "xz").write_bytes(lzma.compress(bytes(MIB)))
+def test_import_refuses_other_formats(scratch_directory: Path, tmp_path: Path) -> None:
+    variants = {"vmdk": ["monolithicSparse", "streamOptimized"], "vpc": ["dynamic", "fixed"]}
+    for name in ("qcow", "qcow2", "qed", "parallels", "vmdk", "vhdx", "vpc", "vdi"):
+        for variant in variants.get(name, [None]):
+            run_tool("qemu-img", "create", "-f", name,
+                     *(["-o", f"subformat={variant}"] if variant else []),
+                     scratch_directory / f"{name}-{variant}", "8M")
+    disk = tmp_path / "disk"
+    run_tool("/sbin/mke2fs", disk, "1M")
+    data = disk.read_bytes()
+    files = {"gz": gzip.compress(data), "xz": lzma.compress(data), "bz2": bz2.compress(data),
+             "lzma": lzma.compress(data, lzma.FORMAT_ALONE), "ovf": b'<?xml version="1.0"?>',
+             "lzo": run_tool("busybox", "lzop", "-c", disk),
+             "cpio": run_tool("busybox", "cpio", "-o", "-H", "newc", input=bytes(disk))}
+    for variant in ("v7", "gnu", "ustar", "posix"):
+        files[variant] = run_tool("tar", "-c", f"--format={variant}", "-C", tmp_path, "disk")
+    for name, contents in files.items():
+        (scratch_directory / name).write_bytes(contents)
+    with zipfile.ZipFile(scratch_directory / "zip", "w") as archive:
+        archive.write(disk)
+
+    def is_refused(*arguments: object) -> bool:
+        """Without a cluster, a file that is accepted causes another usage error."""
+        return "not a raw image" in run_caldera("volume", "import", *arguments, "vm",
+                                                expected_status=2).stderr
+
     for path in scratch_directory.iterdir():
-        result = run_caldera("volume", "import", path, "vm", expected_status=2)
-        assert "not a raw image" in result.stderr
+        assert is_refused(path) and not is_refused(path, "--raw"), path
+    assert not is_refused(disk)
 
 
-def test_killed_transfer_leaves_nothing_under_its_name(cluster: Cluster,
-                                                       scratch_directory: Path) -> None:
+def test_interrupted_transfer_leaves_nothing_under_its_name(cluster: Cluster,
+                                                            scratch_directory: Path) -> None:
+    source, copy, backup = (scratch_directory / name for name in ("source", "copy", "backup"))
+    source.write_bytes(os.urandom(MIB))
+    cluster.run("volume", "import", source, "vm")
+    cluster.run("snapshot", "create", "vm@nightly")
+    cluster.pause_nodes(*cluster.get_node_names("storage"))
+
+    def list_names(noun: str) -> list[str]:
+        return [item["name"] for item in cluster.run_json(noun, "list")]
+
+    def interrupt_transfers(signal_number: int) -> None:
+        transfers: list[tuple[list[object], Callable[[], object]]] = [
+            (["volume", "export", "vm", copy], lambda: len(list_names("snapshot")) == 2),
+            (["backup", "create", "vm@nightly", backup], backup.with_suffix(".partial").exists),
+            (["volume", "import", source, "other"], lambda: len(list_names("volume")) == 2)]
+        for arguments, has_started in transfers:
+            config = cluster.directory / "client.toml"
+            with subprocess.Popen([BINARY, "--config", config, *arguments]) as process:
+                try:
+                    wait_until(has_started, "the transfer has started")
+                finally:
+                    process.send_signal(signal_number)
+            assert process.returncode != 0
+
+    interrupt_transfers(signal.SIGTERM)
+    assert list(scratch_directory.iterdir()) == [source]
+    assert (list_names("volume"), list_names("snapshot")) == (["vm"], ["nightly"])
+
+    interrupt_transfers(signal.SIGKILL)
+    assert not copy.exists() and not backup.exists() and "other" not in list_names("volume")
+    run_caldera("backup", "verify", backup.with_suffix(".partial"), expected_status=1)
+    cluster.resume_nodes(*cluster.get_node_names("storage"))
+    cluster.run("backup", "create", "vm@nightly", backup)
+    cluster.run("backup", "restore", backup, "other")
+    assert list_names("volume") == ["other", "vm"]
+
+
+def test_import_continues_after_a_gateway_restart(cluster: Cluster,
+                                                  scratch_directory: Path) -> None:
     source, copy = scratch_directory / "source.raw", scratch_directory / "copy.raw"
     source.write_bytes(os.urandom(MIB))
-    cluster.run("volume", "import", source, "vm")
-    cluster.pause_nodes(*cluster.get_node_names("storage"))
 
-    def kill_transfer(has_started: Callable[[], object], *arguments: object) -> None:
-        config = cluster.directory / "client.toml"
-        with subprocess.Popen([BINARY, "--config", config, "volume", *arguments]) as process:
-            try:
-                wait_until(has_started, "the transfer has started")
-            finally:
-                process.kill()
-
-    kill_transfer(lambda: cluster.run_json("snapshot", "list"), "export", "vm", copy)
-    assert not copy.exists()
-    kill_transfer(lambda: len(cluster.run_json("volume", "list")) == 2, "import", source, "other")
-    cluster.run("volume", "info", "other", expected_status=1)
-    cluster.resume_nodes(*cluster.get_node_names("storage"))
-
-
-def test_import_reports_a_lost_gateway(cluster: Cluster, scratch_directory: Path) -> None:
-    source = scratch_directory / "source.raw"
-    source.write_bytes(os.urandom(MIB))
-    cluster.pause_nodes(*cluster.get_node_names("storage"))
-    with ThreadPoolExecutor() as executor:
-        transfer = executor.submit(cluster.run, "volume", "import", source, "vm", expected_status=1)
-        wait_until(lambda: any(volume["holder"] for volume in cluster.run_json("volume", "list")),
-                   "a gateway has opened the volume")
-        gateway = cluster.run_json("volume", "list")[0]["gateway"]
+    def kill_holder() -> str:
+        gateway = wait_until(
+            lambda: next((volume["holder"] for volume in cluster.run_json("volume", "list")), None),
+            "a gateway has opened the volume")
         cluster.kill_nodes(gateway)
-    cluster.resume_nodes(*cluster.get_node_names("storage"))
-    assert f"the NBD connection to gateway '{gateway}' failed" in transfer.result().stderr
-    assert cluster.run_json("volume", "list") == []
-    cluster.start_nodes(gateway)
-    cluster.run("volume", "import", source, "vm")
+        cluster.resume_nodes(*cluster.get_node_names("storage"))
+        return gateway
+
+    with ThreadPoolExecutor() as executor:
+        cluster.pause_nodes(*cluster.get_node_names("storage"))
+        transfer = executor.submit(cluster.run, "volume", "import", source, "vm", "--timeout", 20,
+                                   expected_status=1)
+        gateway = kill_holder()
+        assert f"the transfer to gateway '{gateway}' failed" in transfer.result().stderr
+        assert cluster.run_json("volume", "list") == []
+        cluster.start_nodes(gateway)
+
+        cluster.pause_nodes(*cluster.get_node_names("storage"))
+        transfer = executor.submit(cluster.run, "volume", "import", source, "vm")
+        cluster.start_nodes(kill_holder())
+        transfer.result()
+    cluster.run("volume", "export", "vm", copy)
+    assert_same_data(copy.read_bytes(), source.read_bytes())
 
 
-def test_incremental_backup_restores_the_snapshot(cluster: Cluster,
-                                                  scratch_directory: Path) -> None:
+def test_dirty_bitmap_turns_one_snapshot_into_another(cluster: Cluster,
+                                                      scratch_directory: Path) -> None:
     full, increment = scratch_directory / "full.qcow2", scratch_directory / "increment.qcow2"
     uri = cluster.create_attached_volume("vm", 10 * GIB)
     run_qemu_io(uri, "write -P 1 0 16M", "write -P 2 9G 1M")
@@ -219,6 +272,6 @@ def test_limits_atomic_snapshots_and_libvirt_settings(cluster: Cluster) -> None:
     settings = cluster.run("volume", "attach", "root", "data", "--format", "libvirt").stdout
     disks = ElementTree.fromstring(f"<devices>{settings}</devices>")
     assert [disk.find("target").get("dev") for disk in disks] == ["vda", "vdb"]
-    source = disks[0].find("source")
-    assert uri == "nbd://{name}:{port}/".format(**source.find("host").attrib) + source.get("name")
+    socket_path = disks[0].find("source/host").get("socket")
+    run_qemu_io(f"nbd+unix:///?socket={socket_path}", "read -P 1 0 1M")
     cluster.run("volume", "attach", "root", "--format", "xen", expected_status=2)

@@ -14,7 +14,7 @@ import nbd
 import pytest
 
 from harness.client import assert_same_data, generate_data
-from harness.cluster import MIB, Cluster
+from harness.cluster import BINARY, MIB, Cluster
 from harness.disconnect import assert_disconnect_answers_reads
 from harness.gateway_group import GROUP_NAME, run_gateway_group
 from harness.load import run_bench, run_tool
@@ -75,12 +75,18 @@ def test_clients_use_tls(cluster: Cluster, certificates: Path) -> None:
                      (certificates / "source.raw").read_bytes())
     run_bench([uri], "--config", cluster.directory / "client.toml", "--writes=0.5", "--duration=1")
 
-    arguments = cluster.attach("vm", "--format=qemu").replace("/etc/pki/qemu", str(certificates))
-    monitor_output = run_tool("qemu-system-x86_64", "-S", "-nodefaults", "-display", "none",
-                              "-monitor", "stdio", *shlex.split(arguments),
-                              input="info block\nquit\n")
-    assert "disk0" in monitor_output
-    assert "tls='yes'" in cluster.attach("vm", "--format=libvirt")
+    cluster.run("snapshot", "create", "vm@nightly")
+    cluster.run("volume", "export", "vm@nightly", certificates / "nightly.raw")
+    cluster.run("backup", "create", "vm@nightly", certificates / "backup")
+    cluster.run("backup", "restore", certificates / "backup", "restored")
+
+    # The second relay is that of a hypervisor without credentials.
+    command = [BINARY, "relay", "add", "--format=qemu"]
+    assert subprocess.run(command, input=uri, text=True).returncode == 2
+    for arguments in (cluster.attach("restored", "--format=qemu"),
+                      run_tool(*command, "--authority", certificates / "ca-cert.pem", input=uri)):
+        run_tool("qemu-img", "compare", "--image-opts", shlex.split(arguments)[1],
+                 f"driver=file,filename={certificates / 'nightly.raw'}")
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])

@@ -44,6 +44,16 @@ def test_units_run_as_an_unprivileged_user(root: Path) -> None:
         assert "\nUser=caldera\n" in unit and f"=/usr/bin/caldera run {role} " in unit
 
 
+def test_guests_have_their_disks_from_boot_to_shutdown(root: Path) -> None:
+    units = root / "lib/systemd/system"
+    for name in ("gateway@", "relay@", "relays"):
+        unit = (units / f"caldera-{name}.service").read_text()
+        assert "\nBefore=libvirtd.service libvirt-guests.service\n" in unit
+    assert (units / "multi-user.target.wants/caldera-relays.service").exists()
+    profile = (root / "etc/apparmor.d/local/abstractions/libvirt-qemu").read_text()
+    assert profile.count("/var/lib/caldera-relay/*.sock rw,") == 1
+
+
 def test_executable_is_stripped_and_runs(root: Path) -> None:
     assert ".symtab" not in run_program("readelf", "--sections", root / "usr/bin/caldera")
     assert run_program(root / "usr/bin/caldera", "--version") == run_program(BINARY, "--version")

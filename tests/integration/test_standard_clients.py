@@ -60,7 +60,7 @@ def test_gateway_serves_a_unix_socket(cluster, tmp_path):
     volume = create_populated_volume(cluster)
 
     assert volume.uri.startswith("nbd+unix://")
-    assert (tmp_path / "nbd").stat().st_mode & 0o777 == 0o666  # QEMU runs as another user.
+    assert (tmp_path / "nbd").stat().st_mode & 0o707 == 0o600  # Other users have no access.
     assert json.loads(run_tool("qemu-img", "info", "--output=json", volume.uri))[
         "virtual-size"] == len(volume.contents)
     cluster.kill_nodes("gateway-0")  # Leaves the socket file behind.

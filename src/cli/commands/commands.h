@@ -9,6 +9,9 @@ void add_snapshot_commands(Command& program);
 void add_schedule_commands(Command& program);
 void add_volume_content_commands(Command& group);
 void add_snapshot_content_commands(Command& group);
+void add_volume_transfer_commands(Command& group);
+void add_backup_commands(Command& program);
+void add_guest_commands(Command& program);
 void add_health_commands(Command& program);
 void add_top_command(Command& program);
 void add_node_commands(Command& program);
@@ -24,6 +27,8 @@ inline void add_all_commands(Command& program) {
   add_volume_commands(program);
   add_snapshot_commands(program);
   add_schedule_commands(program);
+  add_backup_commands(program);
+  add_guest_commands(program);
   add_health_commands(program);
   add_top_command(program);
   add_node_commands(program);

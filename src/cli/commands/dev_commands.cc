@@ -4,6 +4,8 @@
 #include "cli/config/node_config.h"
 #include "cli/dev/cluster_startup.h"
 #include "cli/dev/node_control.h"
+#include "cli/files.h"
+#include "cli/guest/relay_control.h"
 #include "cli/size.h"
 #include "rpc/builtin_methods.h"
 #include "runtime/semaphore.h"
@@ -73,6 +75,16 @@ Status check_minimum_size(std::string_view option, uint64_t size, uint64_t minim
   return {};
 }
 
+std::vector<Relay> list_cluster_relays(const LocalCluster& cluster) {
+  std::vector<Relay> relays = Relay::list_all();
+  std::erase_if(relays, [&](const Relay& relay) {
+    const Result<Address> address = relay.load_gateway_address();
+    return !address ||
+           std::ranges::count(cluster.get_nodes(), address->host, &LocalNode::host) == 0;
+  });
+  return relays;
+}
+
 Status run_up(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(check_minimum_size("--disk-size", arguments.cluster.disk_size, kMinDiskSize));
   if (const uint64_t size = arguments.cluster.write_buffer_size; size != 0) {
@@ -82,6 +94,10 @@ Status run_up(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(
       const LocalCluster cluster,
       bring_up_cluster(directory, arguments.cluster, options.get_timeout(kClusterStartTimeout)));
+  if (const std::vector<Relay> relays = list_cluster_relays(cluster); !relays.empty()) {
+    ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
+    RETURN_IF_ERROR(start_relays(relays));
+  }
   if (options.prints_json) {
     print_json(make_cluster_json(cluster));
   } else {
@@ -105,7 +121,7 @@ Status run_status(const GlobalOptions& options, const Arguments& arguments) {
 Status run_start(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const LocalCluster cluster, load_cluster(arguments));
   ASSIGN_OR_RETURN(const LocalNode node, cluster.find_node(arguments.node_name));
-  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(cluster.get_directory()));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(cluster.get_directory()));
   RETURN_IF_ERROR(check_free_space(cluster, {&node, 1}));
   ASSIGN_OR_RETURN(const std::vector<StartedNode> started,
                    start_nodes({&node, 1}, options.get_timeout(kNodeStartTimeout)));
@@ -119,8 +135,11 @@ Status run_start(const GlobalOptions& options, const Arguments& arguments) {
 
 Status run_down(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const LocalCluster cluster, load_cluster(arguments));
-  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(cluster.get_directory()));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(cluster.get_directory()));
   ASSIGN_OR_RETURN(const size_t stopped_count, stop_nodes(cluster));
+  for (const Relay& relay : list_cluster_relays(cluster)) {
+    std::ignore = stop_relay(relay, /*is_forced=*/false);  // One with a guest waits for `dev up`.
+  }
   if (options.prints_json) {
     print_json(make_cluster_json(cluster));
   } else {

@@ -1,7 +1,8 @@
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
-#include "cli/hypervisor_settings.h"
+#include "cli/guest/hypervisor_settings.h"
+#include "cli/nbd_tls.h"
 #include "cli/size.h"
 #include "management/attachments.h"
 #include "management/flatten.h"
@@ -24,7 +25,7 @@ struct Arguments {
   std::optional<std::string> paired_gateway;
   uint64_t size_bytes = 0;
   management::AttachOptions attach;
-  std::optional<std::string> format;
+  HypervisorArguments hypervisor;
   std::optional<std::string> neighbor;
   management::VolumeLimits limits;
   bool is_confirmed = false;
@@ -79,23 +80,23 @@ Status run_create(const GlobalOptions& options, const Arguments& arguments) {
   return {};
 }
 
+Status attach_for_hypervisor(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto settings, HypervisorSettings::create(options, arguments.hypervisor));
+  ASSIGN_OR_RETURN(const std::string authority_certificate, load_authority_certificate(options));
+  ASSIGN_OR_RETURN(const auto attachments, run_operation(options, management::attach_volumes,
+                                                         arguments.names, arguments.attach));
+  std::vector<std::string> uris;
+  std::ranges::transform(attachments, std::back_inserter(uris), &management::Attachment::uri);
+  return settings.start_relays_and_print(uris, authority_certificate);
+}
+
 Status run_attach(const GlobalOptions& options, const Arguments& arguments) {
-  const std::string format = arguments.format.value_or("uri");
-  if (format != "uri" && (options.prints_json || (format != "qemu" && format != "libvirt"))) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid --format {:?}: expected uri, or qemu or libvirt without --json",
-                      format);
+  if (arguments.hypervisor.format.value_or("uri") != "uri" || arguments.hypervisor.user) {
+    return attach_for_hypervisor(options, arguments);
   }
   ASSIGN_OR_RETURN(const auto attachments, run_operation(options, management::attach_volumes,
                                                          arguments.names, arguments.attach));
-  if (format == "uri") {
-    print_attachments(options, attachments);
-    return {};
-  }
-  ASSIGN_OR_RETURN(const std::string settings, format == "qemu"
-                                                   ? format_qemu_arguments(attachments)
-                                                   : format_libvirt_disks(attachments));
-  print_line(settings);
+  print_attachments(options, attachments);
   return {};
 }
 
@@ -207,7 +208,9 @@ void add_volume_commands(Command& program) {
       .add_text_list("NAME", arguments.names, "The volumes")
       .add_optional_text("--gateway", arguments.attach.gateway,
                          "The gateway or gateway group (default: any gateway)")
-      .add_optional_text("--format", arguments.format, "What to print: uri, qemu or libvirt")
+      .add_optional_text("--format", arguments.hypervisor.format,
+                         "What to print: uri, or qemu or libvirt for a guest on this host")
+      .add_optional_text("--user", arguments.hypervisor.user, kQemuUserDescription)
       .add_flag("--force", arguments.attach.is_forced, "Fence the holder and revoke its URI")
       .add_flag("--shared", arguments.attach.is_shared, "Let all connections write");
   group.add_command("detach", "Detach volumes, and revoke their URIs", run_detach, arguments)
@@ -243,6 +246,7 @@ void add_volume_commands(Command& program) {
   group.add_command("delete", "Delete volumes with their snapshots", run_delete, arguments)
       .add_text_list("NAME", arguments.names, "The volumes, which must be detached")
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
+  add_volume_transfer_commands(group);
   add_volume_content_commands(group);
 }
 

@@ -62,7 +62,7 @@ Status start_cluster(const LocalCluster& cluster, FileDescriptor lock, Duration 
 Result<LocalCluster> bring_up_cluster(const std::filesystem::path& directory,
                                       const LocalClusterOptions& options, Duration timeout) {
   RETURN_IF_ERROR(ensure_directory(directory));
-  ASSIGN_OR_RETURN(FileDescriptor lock, lock_cluster_directory(directory));
+  ASSIGN_OR_RETURN(FileDescriptor lock, lock_directory(directory));
   if (LocalCluster::is_created(directory)) {
     ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::load(directory));
     if (options != LocalClusterOptions() && options != cluster.get_options()) {
@@ -80,7 +80,7 @@ Result<LocalCluster> bring_up_cluster(const std::filesystem::path& directory,
   print_notice(
       fmt::format("Starting {} nodes in {}", cluster.get_nodes().size(), directory.string()));
   if (Status status = start_cluster(cluster, std::move(lock), timeout); !status) {
-    ASSIGN_OR_RETURN(const FileDescriptor stop_lock, lock_cluster_directory(directory));
+    ASSIGN_OR_RETURN(const FileDescriptor stop_lock, lock_directory(directory));
     RETURN_IF_ERROR(stop_nodes(cluster));
     return std::unexpected(std::move(status).error());
   }

@@ -63,11 +63,7 @@ Result<ProcessHandle> spawn_node(const LocalNode& node) {
        {node.data_dir, node.log_path.parent_path(), node.pid_path.parent_path()}) {
     RETURN_IF_ERROR(ensure_directory(directory));
   }
-  std::error_code error;
-  const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error) {
-    return make_system_error(error.value(), "cannot read /proc/self/exe");
-  }
+  ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
   const std::string role(management::format_node_role(node.role));
   return ProcessHandle::spawn({executable, "run", role, "--config", node.config_path},
                               node.log_path);
@@ -93,14 +89,6 @@ Status terminate_processes(const std::vector<ProcessHandle>& processes) {
 }
 
 }  // namespace
-
-Result<FileDescriptor> lock_cluster_directory(const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(FileDescriptor lock, open_file(directory, O_RDONLY | O_DIRECTORY));
-  if (flock(lock.get_value(), LOCK_EX) != 0) {
-    return make_system_error(errno, "cannot lock " + directory.string());
-  }
-  return lock;
-}
 
 std::optional<pid_t> find_node_pid(const LocalNode& node) {
   const std::optional<ProcessHandle> process = ProcessHandle::find_by_pid_file(node.pid_path);

@@ -1,4 +1,4 @@
-// Starts and stops the processes of a local cluster. The caller holds lock_cluster_directory().
+// Starts and stops the processes of a local cluster. The caller has locked its directory.
 #pragma once
 
 #include <optional>
@@ -14,10 +14,6 @@ struct StartedNode {
   LocalNode node;
   ProcessHandle process;
 };
-
-// Waits until no other command starts or stops nodes in `directory`, and excludes such commands for
-// the lifetime of the result.
-Result<FileDescriptor> lock_cluster_directory(const std::filesystem::path& directory);
 
 // Returns nullopt if the node is not running. A stopped process (SIGSTOP) counts as running.
 std::optional<pid_t> find_node_pid(const LocalNode& node);

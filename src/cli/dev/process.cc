@@ -14,6 +14,15 @@
 
 namespace caldera::cli {
 
+Result<std::string> get_executable_path() {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) {
+    return make_system_error(error.value(), "cannot read /proc/self/exe");
+  }
+  return path;
+}
+
 Result<ProcessHandle> ProcessHandle::open(pid_t pid) {
   const int descriptor = syscall(SYS_pidfd_open, pid, 0);
   if (descriptor < 0) {

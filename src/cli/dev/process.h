@@ -13,6 +13,9 @@
 
 namespace caldera::cli {
 
+// Returns the path of the running program.
+Result<std::string> get_executable_path();
+
 // A handle to a process, which stays bound to it even if its pid is reused.
 class ProcessHandle {
  public:

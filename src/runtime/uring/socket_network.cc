@@ -115,9 +115,9 @@ Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address) 
   if (address.is_unix_socket()) {
     remove_stale_socket(address.host, local);
   }
-  // As on TCP, any local user may connect and authenticate. The directory's mode can restrict that.
-  if (::bind(socket.get_value(), local.get_pointer(), local.length) != 0 ||
-      (address.is_unix_socket() && ::chmod(address.host.c_str(), 0666) != 0) ||
+  // bind() gives the file of a Unix socket the mode of the descriptor, without the umask.
+  if ((address.is_unix_socket() && ::fchmod(socket.get_value(), 0660) != 0) ||
+      ::bind(socket.get_value(), local.get_pointer(), local.length) != 0 ||
       ::listen(socket.get_value(), kListenBacklog) != 0 ||
       ::getsockname(socket.get_value(), local.get_pointer(), &local.length) != 0) {
     const int error_number = errno;

@@ -12,21 +12,31 @@ CAN_PARTITION = os.geteuid() == 0
 
 
 @contextlib.contextmanager
-def drop_packets(cluster: Cluster, senders: Iterable[str],
-                 receivers: Iterable[str]) -> Iterator[None]:
-    """Drops one direction. Clients connect from 127.0.0.1, so they still reach every node."""
-    nodes = cluster.get_nodes()
-    sources, destinations = (", ".join(nodes[name]["host"] for name in names)
-                             for names in (senders, receivers))
+def drop_matching_packets(*conditions: str) -> Iterator[None]:
     table = f"caldera_test_{uuid.uuid4().hex}"
     subprocess.run(["nft", "-f", "-"], check=True, text=True, input=f"""
         table ip {table} {{
             chain input {{
                 type filter hook input priority 0;
-                ip saddr {{ {sources} }} ip daddr {{ {destinations} }} drop
+                {"; ".join(f"{condition} drop" for condition in conditions)}
             }}
         }}""")
     try:
         yield
     finally:
         subprocess.run(["nft", "delete", "table", "ip", table], check=True)
+
+
+def drop_packets(cluster: Cluster, senders: Iterable[str],
+                 receivers: Iterable[str]) -> contextlib.AbstractContextManager[None]:
+    """Drops one direction. Clients connect from 127.0.0.1, so they still reach every node."""
+    nodes = cluster.get_nodes()
+    sources, destinations = (", ".join(nodes[name]["host"] for name in names)
+                             for names in (senders, receivers))
+    return drop_matching_packets(f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }}")
+
+
+def isolate_host(cluster: Cluster, name: str) -> contextlib.AbstractContextManager[None]:
+    """Drops every packet from and to a node, including those of clients."""
+    host = cluster.get_nodes()[name]["host"]
+    return drop_matching_packets(f"ip saddr {host}", f"ip daddr {host}")

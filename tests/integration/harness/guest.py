@@ -17,6 +17,8 @@ from harness.waiting import TIMEOUT_SECONDS, Value, wait_until
 # See journal/virtual-machine-features.md.
 MEMORY_SIZE_KIB = 192 * 1024 - 8
 
+KERNEL_ARGUMENTS = "console=ttyS0 quiet panic=-1 no_timer_check"
+
 MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
            "virtio_blk", "failover", "net_failover", "virtio_net", "nbd"]
 
@@ -55,6 +57,17 @@ reconnect-delay=86400
 /busybox mount -t ext4 -o errors=panic /dev/nbd0 /mnt
 /busybox mount --bind /mnt/data /data
 """
+
+# Grows the mounted file system when its disk has grown.
+ONLINE_RESIZE_SCRIPT = """
+/busybox mount -t proc proc /proc
+for size in 2147483648 3221225472; do
+  until [ "$(/busybox blockdev --getsize64 /dev/vda)" = $size ]; do /busybox sleep 1; done
+  /usr/sbin/resize2fs /dev/vda >/dev/null
+  echo "block_count $(/busybox stat -f -c %b /);"
+done &
+"""
+
 NETWORK_ARGUMENTS = "-netdev user,id=network -device virtio-net-pci,netdev=network,romfile="
 
 
@@ -91,10 +104,10 @@ def build_disk_image(path: Path, setup_script: str = "") -> None:
     root = path.with_suffix(".root")
     script = "#!/busybox sh\nset -e\n" + setup_script + WORKLOAD_SCRIPT
     create_root_directory(root, "workload", script)
-    for program in re.findall(r"/usr/bin/\S+", script):
+    for program in re.findall(r"/usr/s?bin/\S+", script):
         libraries = re.findall(r"/\S+", run_tool("ldd", program).decode())
         run_tool("cp", "--parents", "--dereference", program, *libraries, root)
-    for name in ("data", "dev", "mnt"):
+    for name in ("data", "dev", "mnt", "proc"):
         (root / name).mkdir()
     run_tool("/sbin/mke2fs", "-t", "ext4", "-b", 4096, "-d", root, path, "1G")
 
@@ -123,8 +136,7 @@ class Guest:
         self.process = subprocess.Popen(
             ["qemu-system-x86_64", "-accel", "tcg", "-m", f"{MEMORY_SIZE_KIB}K", "-nodefaults",
              "-no-reboot", "-display", "none", "-qmp", "stdio", "-serial", f"file:{console_path}",
-             "-kernel", find_kernel(), "-initrd", initramfs,
-             "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+             "-kernel", find_kernel(), "-initrd", initramfs, "-append", KERNEL_ARGUMENTS,
              *shlex.split(disk_arguments), *extra_arguments],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.run_monitor_command("qmp_capabilities")
@@ -136,13 +148,16 @@ class Guest:
         self.process.kill()
         self.process.communicate()
 
+    def is_alive(self) -> bool:
+        return self.process.poll() is None
+
     def read_console(self) -> str:
         return self.console_path.read_text(errors="replace")
 
     def describe_state(self) -> str:
         """In a virtqueue, `inuse` counts the requests that wait for the disk."""
         sections = [f"{self.console_path.name} ends with:", self.read_console()[-4000:]]
-        if self.process.poll() is None:
+        if self.is_alive():
             commands = ["info status", "info blockstats", "info registers"]
             commands += [f"info virtio-queue-status {device['path']} 0"
                          for device in self.run_monitor_command("x-query-virtio")]
@@ -162,7 +177,7 @@ class Guest:
     def get_count(self, event: str) -> int:
         """Returns the last transaction that the console has reported with `event`, or 0."""
         console = self.read_console()
-        assert self.process.poll() is None and "error" not in console, console[-4000:]
+        assert self.is_alive() and "error" not in console, console[-4000:]
         return max(map(int, re.findall(rf"{event} (\d+);", console)), default=0)
 
     def wait_for_commits(self) -> int:

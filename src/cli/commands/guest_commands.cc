@@ -1,0 +1,136 @@
+// The commands for a hypervisor. They need no cluster credentials.
+#include <iostream>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/reports.h"
+#include "cli/files.h"
+#include "cli/guest/hypervisor_settings.h"
+#include "cli/guest/online_resize.h"
+#include "cli/guest/relay_control.h"
+#include "cli/guest/relay_process.h"
+#include "cli/pid_file.h"
+#include "cli/size.h"
+
+namespace caldera::cli {
+namespace {
+
+struct Arguments {
+  Relay relay;
+  HypervisorArguments hypervisor;
+  std::optional<std::string> authority_path;
+  std::optional<std::string> qmp_socket_path;
+  std::optional<std::string> domain;
+  bool is_forced = false;
+};
+
+struct RelayInfo {
+  Relay relay;
+  std::string gateway_address;
+  std::optional<pid_t> pid;
+};
+
+Status run_add(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto settings, HypervisorSettings::create(options, arguments.hypervisor));
+  std::string authority_certificate;
+  if (arguments.authority_path) {
+    ASSIGN_OR_RETURN(authority_certificate, read_file(*arguments.authority_path));
+  }
+  const std::vector<std::string> uris(std::istream_iterator<std::string>(std::cin), {});
+  if (uris.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "expected NBD URIs on stdin");
+  }
+  return settings.start_relays_and_print(uris, authority_certificate);
+}
+
+TableRow make_relay_row(const RelayInfo& info) {
+  return {info.relay.name, info.gateway_address,
+          info.pid ? std::to_string(*info.pid) : "not running", info.relay.get_socket_path()};
+}
+
+Json make_relay_json(const RelayInfo& info) {
+  return {{"name", info.relay.name},
+          {"gateway_address", info.gateway_address},
+          {"pid", management::to_json_or_null(info.pid)},
+          {"socket", info.relay.get_socket_path().string()}};
+}
+
+Status run_list(const GlobalOptions& options) {
+  std::vector<RelayInfo> relays;
+  for (const Relay& relay : Relay::list_all()) {
+    ASSIGN_OR_RETURN(const Address address, relay.load_gateway_address());
+    relays.push_back({relay, format_address(address), find_pid_file_holder(relay.get_pid_path())});
+  }
+  print_list(options, relays, {"NAME", "GATEWAY", "PID", "SOCKET"}, make_relay_row,
+             make_relay_json);
+  return {};
+}
+
+Status run_start(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
+  RETURN_IF_ERROR(start_relays(Relay::list_all()));
+  return run_list(options);
+}
+
+Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
+  RETURN_IF_ERROR(arguments.relay.load_config());
+  RETURN_IF_ERROR(stop_relay(arguments.relay, arguments.is_forced));
+  arguments.relay.remove_files();
+  print_change(options, "Removed", "relay", {arguments.relay.name});
+  return {};
+}
+
+Status run_in_foreground(const GlobalOptions& /*options*/, const Arguments& arguments) {
+  return run_relay(arguments.relay);
+}
+
+TableRow make_disk_row(const GuestDisk& disk) {
+  return {disk.node_name, format_size(disk.previous_size_bytes), format_size(disk.size_bytes)};
+}
+
+Json make_disk_json(const GuestDisk& disk) {
+  return {{"node_name", disk.node_name},
+          {"previous_size_bytes", disk.previous_size_bytes},
+          {"size_bytes", disk.size_bytes}};
+}
+
+Status run_resize(const GlobalOptions& options, const Arguments& arguments) {
+  QemuMonitor monitor;
+  if (arguments.domain && !arguments.qmp_socket_path) {
+    monitor = make_libvirt_monitor(*arguments.domain);
+  } else if (arguments.qmp_socket_path && !arguments.domain) {
+    ASSIGN_OR_RETURN(monitor,
+                     connect_to_qmp_socket(*arguments.qmp_socket_path, options.get_timeout(2min)));
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "expected either --domain or --qmp");
+  }
+  ASSIGN_OR_RETURN(const auto disks, resize_guest_disks(monitor));
+  print_list(options, disks, {"NODE", "PREVIOUS SIZE", "SIZE"}, make_disk_row, make_disk_json);
+  return {};
+}
+
+}  // namespace
+
+void add_guest_commands(Command& program) {
+  Arguments& arguments = program.make_arguments<Arguments>();
+  program.add_group("guest", "Act on a virtual machine that runs on this host")
+      .add_command("resize", "Show a guest the current sizes of its volumes", run_resize, arguments)
+      .add_optional_text("--domain", arguments.domain, "The libvirt domain")
+      .add_optional_text("--qmp", arguments.qmp_socket_path, "The Unix socket of a QMP monitor");
+
+  Command group = program.add_group("relay", "Connect the guests of this host to gateways");
+  group.add_command("add", "Start relays for the URIs on stdin", run_add, arguments)
+      .add_optional_text("--format", arguments.hypervisor.format, "What to print: qemu or libvirt")
+      .add_optional_text("--user", arguments.hypervisor.user, kQemuUserDescription)
+      .add_optional_text("--authority", arguments.authority_path,
+                         "The cluster's authority.crt, for nbds:// URIs");
+  group.add_command("list", "List the relays of this host", run_list);
+  group.add_command("start", "Start the relays that are not running", run_start);
+  group.add_command("remove", "Stop a relay, and delete its files", run_remove, arguments)
+      .add_text("NAME", arguments.relay.name, "The relay")
+      .add_flag("--force", arguments.is_forced, "Even if a guest is connected");
+  group.add_command("run", "Run a relay in the foreground", run_in_foreground, arguments)
+      .add_text("NAME", arguments.relay.name, "The relay");
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,98 @@
+#include "cli/guest/relay_control.h"
+
+#include <csignal>
+#include <thread>
+
+#include "cli/dev/process.h"
+#include "cli/files.h"
+#include "cli/guest/host.h"
+
+namespace caldera::cli {
+namespace {
+
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStopTimeout = 5s;
+constexpr Duration kPollInterval = 5ms;
+
+// systemd restarts a relay that fails, and keeps it out of the caller's control group, whose
+// processes end with a session or a service.
+bool uses_systemd() {
+  return get_relay_directory() == kSystemRelayDirectory && is_present("/run/systemd/system") &&
+         is_present("/lib/systemd/system/caldera-relay@.service");
+}
+
+Status start_relay(const Relay& relay) {
+  std::optional<ProcessHandle> process = ProcessHandle::find_by_pid_file(relay.get_pid_path());
+  if (process && process->is_terminating() && process->wait_for_exit(kStartTimeout)) {
+    process.reset();
+  }
+  if (!process && uses_systemd()) {
+    RETURN_IF_ERROR(run_program({"systemctl", "start", "caldera-relay@" + relay.name}));
+  } else if (!process) {
+    ASSIGN_OR_RETURN(const std::string program, get_executable_path());
+    ASSIGN_OR_RETURN(
+        process, ProcessHandle::spawn({program, "relay", "run", relay.name}, relay.get_log_path()));
+  }
+  for (Duration elapsed{}; elapsed < kStartTimeout; elapsed += kPollInterval) {
+    if (connect_unix_socket(relay.get_socket_path(), kStartTimeout)) {
+      return {};
+    }
+    if (process && process->wait_for_exit({})) {
+      break;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(ErrorCode::kUnavailable, "relay {} does not listen: {}", relay.name,
+                    read_last_lines(relay.get_log_path(), 1).value_or("see the system's journal"));
+}
+
+}  // namespace
+
+Result<RelayEndpoint> add_relay_uri(const std::string& uri,
+                                    const std::string& authority_certificate,
+                                    std::optional<uid_t> socket_owner) {
+  ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
+  ASSIGN_OR_RETURN(const Relay relay, Relay::from_uri(parsed_uri));
+  const std::filesystem::path socket_path = relay.get_socket_path();
+  if (const Status status = validate_socket_path(socket_path); !status) {
+    return make_error(status.error().code, "{}: set CALDERA_RELAY_DIRECTORY", status.error());
+  }
+  RelayConfig config;
+  if (is_present(relay.get_config_path())) {
+    ASSIGN_OR_RETURN(config, relay.load_config());
+  }
+  const size_t index = std::ranges::find(config.uris, uri) - config.uris.begin();
+  if (index == config.uris.size()) {
+    config.uris.push_back(uri);
+  }
+  config.authority_certificate = authority_certificate;
+  config.socket_owner = socket_owner.value_or(config.socket_owner);
+  RETURN_IF_ERROR(relay.store_config(config));
+  RETURN_IF_ERROR(start_relay(relay));
+  RETURN_IF_ERROR(relay.set_socket_owner(config.socket_owner));
+  return RelayEndpoint{socket_path, std::to_string(index + 1)};
+}
+
+Status start_relays(const std::vector<Relay>& relays) {
+  Status first_failure;
+  for (const Relay& relay : relays) {
+    if (Status status = start_relay(relay); first_failure) {
+      first_failure = std::move(status);
+    }
+  }
+  return first_failure;
+}
+
+Status stop_relay(const Relay& relay, bool is_forced) {
+  if (const auto process = ProcessHandle::find_by_pid_file(relay.get_pid_path())) {
+    RETURN_IF_ERROR(process->send_signal(is_forced ? SIGKILL : SIGTERM));
+    if (!process->wait_for_exit(kStopTimeout)) {
+      return make_error(ErrorCode::kConflict,
+                        "relay {} has not exited: stop its guest first, or pass --force",
+                        relay.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,129 @@
+#include "cli/guest/relay_process.h"
+
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "cli/pid_file.h"
+#include "nbd/relay.h"
+#include "rpc/tls_network.h"
+#include "runtime/uring/event_loop.h"
+
+namespace caldera::cli {
+namespace {
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kSignalPollInterval = 500ms;
+
+// A check makes the gateway open the volume, so checks become rare for a guest that stays off.
+constexpr Duration kMinRevocationCheckInterval = 5s;
+constexpr Duration kMaxRevocationCheckInterval = 1h;
+
+// The file is read for each connection, because a later attach adds a URI to it.
+Result<nbd::RelayTarget> load_target(const Relay& relay, const std::string& export_name) {
+  ASSIGN_OR_RETURN(const RelayConfig config, relay.load_config());
+  nbd::RelayTarget target;
+  ASSIGN_OR_RETURN(target.uri, config.find_uri(export_name));
+  if (target.uri.uses_tls) {
+    ASSIGN_OR_RETURN(target.start_tls,
+                     rpc::create_client_tls_starter(config.authority_certificate));
+  }
+  return target;
+}
+
+class RelayServer {
+ public:
+  RelayServer(const Relay& relay, Network& network) : relay_(relay), network_(network) {}
+
+  // `signals` must be blocked.
+  Task<> serve_until_idle_exit(Listener& listener, sigset_t signals) {
+    TaskScope tasks;
+    tasks.spawn(accept_clients(listener));
+    tasks.spawn(wait_for_signal_while_idle(signals));
+    tasks.spawn(remove_files_once_revoked());
+    co_await tasks.wait_for_next();
+  }
+
+ private:
+  Task<> accept_clients(Listener& listener) {
+    while (true) {
+      if (auto stream = co_await listener.accept()) {
+        clients_.spawn(serve_client(*std::move(stream)));
+      } else {
+        log_warning("client not accepted: {}", stream.error());
+        co_await sleep_for(kAcceptRetryDelay);
+      }
+    }
+  }
+
+  Task<> serve_client(std::unique_ptr<Stream> stream) {
+    const Status status =
+        co_await nbd::relay_client(network_, *stream, std::bind_front(load_target, relay_));
+    if (!status && !has_error(status, ErrorCode::kUnavailable)) {
+      log_warning("client disconnected: {}", status.error());
+    }
+  }
+
+  // A guest loses its disk with the relay, so a signal is dropped while one is connected.
+  Task<> wait_for_signal_while_idle(sigset_t signals) {
+    for (const timespec no_wait{};;) {
+      co_await sleep_for(kSignalPollInterval);
+      if (sigtimedwait(&signals, nullptr, &no_wait) > 0) {
+        if (clients_.empty()) {
+          co_return;
+        }
+        log_warning("termination signal ignored: client_count={}", clients_.size());
+      }
+    }
+  }
+
+  Task<> remove_files_once_revoked() {
+    for (Duration interval = kMinRevocationCheckInterval;;) {
+      const Instant check_time = get_time() + interval;
+      co_await clients_.wait_for_next(check_time);
+      if (get_time() < check_time || !clients_.empty()) {
+        interval = kMinRevocationCheckInterval;
+        continue;
+      }
+      const Result<nbd::RelayTarget> target = load_target(relay_, {});
+      if (target && co_await nbd::is_target_revoked(network_, *target) && clients_.empty()) {
+        log_info("relay removed, because its attachment is revoked: name={}", relay_.name);
+        relay_.remove_files();
+        co_return;
+      }
+      if (has_error(target, ErrorCode::kNotFound)) {  // Its files have been deleted.
+        co_return;
+      }
+      interval = std::min(2 * interval, kMaxRevocationCheckInterval);
+    }
+  }
+
+  const Relay& relay_;
+  Network& network_;
+  TaskScope clients_;
+};
+
+}  // namespace
+
+Status run_relay(const Relay& relay) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  umask(S_IRWXG | S_IRWXO);  // Access to the socket is access to the volume.
+
+  ASSIGN_OR_RETURN(const RelayConfig config, relay.load_config());
+  ASSIGN_OR_RETURN(const FileDescriptor pid_file, acquire_pid_file(relay.get_pid_path()));
+  ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  ASSIGN_OR_RETURN(const auto listener,
+                   loop->get_network().listen({.host = relay.get_socket_path()}));
+  RETURN_IF_ERROR(relay.set_socket_owner(config.socket_owner));
+  log_info("relay starting: name={} pid={}", relay.name, getpid());
+  RelayServer server(relay, loop->get_network());
+  loop->run(server.serve_until_idle_exit(*listener, signals));
+  return {};
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,135 @@
+#include "management/image_import.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "management/attachments.h"
+#include "management/volumes.h"
+#include "nbd/reconnecting_client.h"
+#include "protocol/geometry.h"
+
+namespace caldera::management {
+namespace {
+
+// Returns the offset of the first block of `data` from `offset` on that is all zeros if `is_zero`,
+// and otherwise of the first that is not. Returns the size if there is none.
+size_t find_block(ByteSpan data, size_t offset, bool is_zero) {
+  static constexpr std::array<std::byte, kBlockSize> kZeros{};
+  for (; offset < data.size(); offset += kBlockSize) {
+    const size_t length = std::min<size_t>(kBlockSize, data.size() - offset);
+    if ((std::memcmp(&data[offset], kZeros.data(), length) == 0) == is_zero) {
+      return offset;
+    }
+  }
+  return data.size();
+}
+
+// Writes the blocks of `data` that are not zero.
+Task<Status> upload_data(nbd::ReconnectingClient& client, uint64_t offset, Buffer data,
+                         uint64_t& byte_count) {
+  std::vector<Task<Result<Buffer>>> writes;
+  for (size_t start = find_block(data.get_bytes(), 0, false); start < data.size();) {
+    const size_t end = find_block(data.get_bytes(), start, true);
+    writes.push_back(client.call(nbd::Command::kWrite, offset + start, end - start,
+                                 data.get_slice(start, end - start)));
+    byte_count += end - start;
+    start = find_block(data.get_bytes(), end, false);
+  }
+  for (const Result<Buffer>& result : co_await wait_for_all(std::move(writes))) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  co_return Status();
+}
+
+Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarter start_tls,
+                                    ImageSource& image, std::string uri_text) {
+  const Duration timeout = context.deadline - get_time();
+  CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(uri_text));
+  CO_ASSIGN_OR_RETURN(const auto client, co_await nbd::ReconnectingClient::connect(
+                                             network, uri, start_tls, {timeout, timeout}));
+  uint64_t byte_count = 0;
+  TransferWindow window;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const ImageSource::Extent extent, image.read_next_extent());
+    if (extent.data.empty()) {
+      CO_RETURN_IF_ERROR(co_await window.finish_transfers());
+      co_return byte_count;
+    }
+    CO_RETURN_IF_ERROR(co_await window.start_transfer(
+        extent.data.size(), upload_data(*client, extent.offset, extent.data, byte_count)));
+    co_await yield_to_loop();  // An extent of zeros never waits.
+  }
+}
+
+Task<Result<uint64_t>> fill_volume(RenewableContext steps, Network& network, TlsStarter start_tls,
+                                   ImageSource& image, std::string name,
+                                   Interruption interruption) {
+  CO_ASSIGN_OR_RETURN(const auto attachments,
+                      co_await attach_volumes(steps.renew_deadline(), {name}, {}));
+  const auto byte_count = co_await run_until_interrupted(
+      upload_image(steps.renew_deadline(), network, start_tls, image, attachments.front().uri),
+      interruption);
+  if (has_error(byte_count, ErrorCode::kUnavailable)) {
+    co_return make_error(ErrorCode::kUnavailable, "the transfer to gateway '{}' failed: {}",
+                         attachments.front().gateway, byte_count.error());
+  }
+  co_return byte_count;
+}
+
+Task<Status> detach_partial_volume(RenewableContext steps, std::string name) {
+  return detach_volumes(steps.renew_deadline(), {std::move(name)});
+}
+
+Task<Status> delete_partial_volume(RenewableContext steps, std::string name) {
+  CO_RETURN_IF_ERROR(co_await detach_partial_volume(steps, name));
+  co_return co_await delete_volumes(steps.renew_deadline(), {name});
+}
+
+Task<Status> publish_volume(RenewableContext steps, std::string partial_name, std::string name) {
+  CO_RETURN_IF_ERROR(co_await detach_partial_volume(steps, partial_name));
+  co_return co_await rename_volume(steps.renew_deadline(), partial_name, name);
+}
+
+// Fails if the volume `name` exists, and deletes what earlier imports of it have left. One that is
+// still running then fails.
+Task<Status> prepare_import(RenewableContext steps, std::string name, std::string partial_prefix) {
+  CO_RETURN_IF_ERROR(validate_name("volume", name));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await list_volumes(steps.renew_deadline()));
+  if (std::ranges::count(volumes, name, &VolumeInfo::name) > 0) {
+    co_return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
+  }
+  for (const VolumeInfo& volume : volumes) {
+    if (volume.name.starts_with(partial_prefix) && volume.snapshot_count == 0) {
+      CO_RETURN_IF_ERROR(co_await delete_partial_volume(steps, volume.name));
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
+                                    ImageSource& image, std::string name,
+                                    Interruption interruption) {
+  const RenewableContext steps(context);
+  const std::string partial_prefix =
+      fmt::format("import-{:08x}-", compute_checksum(to_bytes(name)));
+  CO_RETURN_IF_ERROR(co_await prepare_import(steps, name, partial_prefix));
+  const std::string partial_name = make_temporary_name(context, partial_prefix);
+  CO_RETURN_IF_ERROR(co_await create_volumes(steps.renew_deadline(), {partial_name},
+                                             round_up(image.get_size(), kVolumeSizeAlignment)));
+  Result<uint64_t> byte_count =
+      co_await fill_volume(steps, nbd_network, start_tls, image, partial_name, interruption);
+  if (byte_count) {
+    if (const Status status = co_await publish_volume(steps, partial_name, name); !status) {
+      co_return make_error(status.error().code,
+                           "{}; the image was copied to volume '{}', which may need a rename",
+                           status.error(), partial_name);
+    }
+  } else if (!co_await delete_partial_volume(steps, partial_name)) {
+    byte_count.error().message += fmt::format("; delete the incomplete volume '{}'", partial_name);
+  }
+  co_return byte_count;
+}
+
+}  // namespace caldera::management

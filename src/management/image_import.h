@@ -1,0 +1,36 @@
+// Creates a volume from an image. The deadline of the Context limits each metadata step and each
+// outage of the gateway, and not the transfer.
+#pragma once
+
+#include "management/transfer.h"
+#include "runtime/tls_starter.h"
+
+namespace caldera::management {
+
+class ImageSource {
+ public:
+  struct Extent {
+    uint64_t offset = 0;
+    Buffer data;  // At most kMaxTransferSize bytes.
+  };
+
+  virtual ~ImageSource() = default;
+
+  virtual uint64_t get_size() const = 0;
+
+  // Returns disjoint extents in any order, and then one without data. All other bytes are zero. An
+  // extent may pad the image with zeros to kVolumeSizeAlignment. An error invalidates all of them.
+  virtual Result<Extent> read_next_extent() = 0;
+};
+
+// Creates the volume `name` from `image`, through a gateway that `nbd_network` reaches, with
+// `start_tls` if it requires TLS. Blocks of zeros use no space. The size is rounded up to
+// kVolumeSizeAlignment. Returns the bytes written.
+//
+// The volume is called import-* until it is complete, and a failed transfer deletes it. If that is
+// impossible, the next import of `name` does.
+Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
+                                    ImageSource& image, std::string name,
+                                    Interruption interruption);
+
+}  // namespace caldera::management

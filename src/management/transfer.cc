@@ -1,0 +1,57 @@
+#include "management/transfer.h"
+
+#include <boost/algorithm/hex.hpp>
+
+#include "management/requests.h"
+
+namespace caldera::management {
+namespace {
+
+constexpr uint64_t kWindowSize = 8 * kMaxTransferSize;
+constexpr size_t kMaxTransferCount = 256;
+
+}  // namespace
+
+Task<Result<uint64_t>> run_until_interrupted(Task<Result<uint64_t>> task,
+                                             Interruption interruption) {
+  std::optional<Result<uint64_t>> result;
+  std::optional<Error> error;
+  TaskScope scope;
+  scope.spawn(store_result(interruption.wait(), error));
+  if (!error) {
+    scope.spawn(store_result(std::move(task), result));
+  }
+  if (scope.size() == 2) {
+    co_await scope.wait_for_next();
+  }
+  co_return result ? *std::move(result) : std::unexpected(*std::move(error));
+}
+
+std::string make_temporary_name(const Context& context, std::string_view prefix) {
+  return fmt::format("{}{}", prefix, boost::algorithm::hex_lower(generate_request_id(context)));
+}
+
+Task<Status> TransferWindow::start_transfer(uint64_t size, Task<Status> transfer) {
+  while (transfers_.size() >= kMaxTransferCount || total_size_ + size > kWindowSize) {
+    co_await transfers_.wait_for_next();
+  }
+  if (status_) {
+    total_size_ += size;
+    transfers_.spawn(run_transfer(size, std::move(transfer)));
+  }
+  co_return status_;
+}
+
+Task<Status> TransferWindow::finish_transfers() {
+  co_await transfers_.join();
+  co_return status_;
+}
+
+Task<> TransferWindow::run_transfer(uint64_t size, Task<Status> transfer) {
+  if (Status status = co_await transfer; status_) {
+    status_ = std::move(status);
+  }
+  total_size_ -= size;
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,40 @@
+// What the import and the export of an image have in common.
+#pragma once
+
+#include <functional>
+
+#include "base/units.h"
+#include "management/context.h"
+#include "runtime/future.h"
+
+namespace caldera::management {
+
+inline constexpr uint64_t kMaxTransferSize = 8 * kMiB;
+
+// Once it is set, an operation stops, removes what it has created, and fails with that error.
+using Interruption = Future<Error>;
+
+// Returns the result of `task`, or cancels it and returns the error of `interruption`.
+Task<Result<uint64_t>> run_until_interrupted(Task<Result<uint64_t>> task,
+                                             Interruption interruption);
+
+// Returns `prefix` with a random suffix.
+std::string make_temporary_name(const Context& context, std::string_view prefix);
+
+// Bounds the number and the total size of the transfers in progress, and keeps the first error.
+class TransferWindow {
+ public:
+  // Fails without starting `transfer` once an earlier one has failed.
+  Task<Status> start_transfer(uint64_t size, Task<Status> transfer);
+
+  Task<Status> finish_transfers();
+
+ private:
+  Task<> run_transfer(uint64_t size, Task<Status> transfer);
+
+  Status status_;
+  uint64_t total_size_ = 0;
+  TaskScope transfers_;
+};
+
+}  // namespace caldera::management

@@ -1,0 +1,139 @@
+#include "nbd/reconnecting_client.h"
+
+#include "base/log.h"
+#include "nbd/client_negotiation.h"
+
+namespace caldera::nbd {
+namespace {
+
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kGreetingTimeout = 5s;
+constexpr Duration kProbeInterval = 1s;
+
+// A gateway does not read probes while a rate limit delays a request, for up to 32 s. So each
+// expiry doubles the silence timeout, until none has occurred for kSilenceTimeoutResetPeriod.
+constexpr Duration kMinSilenceTimeout = 10s;
+constexpr Duration kMaxSilenceTimeout = 40s;
+constexpr Duration kSilenceTimeoutResetPeriod = 10min;
+
+template <typename T>
+Task<Result<T>> run_handshake_step(Task<Result<T>> step, Duration timeout) {
+  auto result = co_await run_until_deadline(std::move(step), get_time() + timeout);
+  if (!result) {
+    co_return make_error(ErrorCode::kTimeout, "no reply in the handshake for {} s", timeout / 1s);
+  }
+  co_return *std::move(result);
+}
+
+// A gateway answers a flush at once, even while other requests wait for the cluster.
+Task<> send_probe(std::shared_ptr<Client> connection) {
+  std::ignore = co_await connection->call(Command::kFlush, 0, 0);
+}
+
+}  // namespace
+
+ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls,
+                                       ConnectTimeouts timeouts)
+    : network_(network),
+      uri_(std::move(uri)),
+      start_tls_(uri_.uses_tls ? std::move(start_tls) : nullptr),
+      reconnection_timeout_(timeouts.reconnection),
+      connect_deadline_(get_time() + timeouts.first_connection) {
+  CALDERA_ASSERT(!uri_.uses_tls || start_tls_);
+  detector_.spawn(detect_silence());
+}
+
+Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
+    Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts) {
+  std::unique_ptr<ReconnectingClient> client(
+      new ReconnectingClient(network, std::move(uri), std::move(start_tls), timeouts));
+  CO_RETURN_IF_ERROR(co_await client->ensure_connection());
+  client->descriptor_ = client->connection_->get_descriptor();
+  co_return client;
+}
+
+Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, uint32_t length,
+                                              Buffer data) {
+  while (true) {
+    if (!connection_) {
+      CO_RETURN_IF_ERROR(co_await ensure_connection());
+    }
+    const std::shared_ptr<Client> connection = connection_;
+    Result<Buffer> result = co_await connection->call(command, offset, length, data);
+    if (!has_error(result, ErrorCode::kUnavailable)) {
+      co_return result;
+    }
+    if (connection == connection_) {
+      drop_connection(result.error());
+    }
+  }
+}
+
+Task<Status> ReconnectingClient::ensure_connection() {
+  const Semaphore::Permit lock = co_await connect_lock_.acquire();
+  for (Duration delay = kMinRetryDelay; !connection_; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    if (get_time() >= connect_deadline_) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", uri_.address,
+                           last_error_);
+    }
+    co_await sleep_until(next_attempt_time_);
+    next_attempt_time_ = get_time() + delay;
+    if (auto connection = co_await attempt_connection()) {
+      connection_ = *std::move(connection);
+    } else if (connection.error().detail == kRefusedByPolicy) {
+      co_return make_error(ErrorCode::kPermissionDenied, "{}", connection.error());
+    } else {
+      last_error_ = connection.error().message;
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection() {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await run_handshake_step(
+                                       connect_to_server(network_, uri_.address,
+                                                         kHandshakeFixedNewstyle, start_tls_),
+                                       kGreetingTimeout));
+  // A write that the kernel retransmitted later could replace newer data of a shared attachment.
+  stream->enable_abortive_close();
+  co_return co_await run_handshake_step(Client::open_export(std::move(stream), uri_.export_name),
+                                        kMaxSilenceTimeout);
+}
+
+void ReconnectingClient::drop_connection(const Error& error) {
+  log_warning("NBD connection lost, reconnecting: server={}: {}", uri_.address, error);
+  last_error_ = error.message;
+  connect_deadline_ = reconnection_timeout_ ? get_time() + *reconnection_timeout_ : Instant::max();
+  std::exchange(connection_, nullptr)->abort(error.message);
+}
+
+// It counts intervals instead of reading the clock, so that a pause of this process is not silence.
+Task<> ReconnectingClient::detect_silence() {
+  TaskScope probes;
+  Duration timeout = kMinSilenceTimeout;
+  Duration silence{};
+  Instant reset_time;
+  for (Client::Progress previous;;) {
+    co_await sleep_for(kProbeInterval);
+    const Client::Progress current = connection_ ? connection_->get_progress() : Client::Progress();
+    const bool is_silent = current.has_unanswered_requests &&
+                           current.reply_count == previous.reply_count &&
+                           current.queued_bytes >= previous.queued_bytes;
+    previous = current;
+    silence = is_silent ? silence + kProbeInterval : Duration();
+    if (get_time() >= reset_time) {
+      timeout = kMinSilenceTimeout;
+    }
+    if (silence >= timeout) {
+      drop_connection(make_error(ErrorCode::kTimeout, "no reply for {} s", timeout / 1s).error());
+      silence = {};
+      timeout = std::min(2 * timeout, kMaxSilenceTimeout);
+      reset_time = get_time() + kSilenceTimeoutResetPeriod;
+    } else if (is_silent && probes.empty()) {
+      probes.spawn(send_probe(connection_));
+    }
+  }
+}
+
+}  // namespace caldera::nbd

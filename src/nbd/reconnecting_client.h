@@ -1,0 +1,52 @@
+#pragma once
+
+#include "nbd/client.h"
+#include "runtime/semaphore.h"
+
+namespace caldera::nbd {
+
+struct ConnectTimeouts {
+  Duration first_connection;
+  std::optional<Duration> reconnection;  // Absent: unlimited.
+};
+
+// An NBD client that replaces a connection that has failed or fallen silent, and resends the
+// unanswered requests. The server must acknowledge only durable writes, and must fence a connection
+// once a newer one has written, as a gateway does.
+class ReconnectingClient {
+ public:
+  // Fails with kPermissionDenied if the server has revoked the export, and otherwise retries until
+  // the timeout, after which the error is kUnavailable.
+  static Task<Result<std::unique_ptr<ReconnectingClient>>> connect(Network& network, Uri uri,
+                                                                   TlsStarter start_tls,
+                                                                   ConnectTimeouts timeouts);
+
+  // Both describe the export as it was at the first connection.
+  uint64_t get_size() const { return descriptor_.size; }
+  bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
+
+  // Like Client::call(). If it has to reconnect, it can also fail like connect().
+  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
+
+ private:
+  ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
+
+  Task<Status> ensure_connection();
+  Task<Result<std::unique_ptr<Client>>> attempt_connection();
+  void drop_connection(const Error& error);
+  Task<> detect_silence();
+
+  Network& network_;
+  Uri uri_;
+  TlsStarter start_tls_;
+  std::optional<Duration> reconnection_timeout_;
+  ExportDescriptor descriptor_{};
+  std::shared_ptr<Client> connection_;  // Null while disconnected.
+  Semaphore connect_lock_{1};
+  Instant connect_deadline_;
+  Instant next_attempt_time_;
+  std::string last_error_;
+  TaskScope detector_;
+};
+
+}  // namespace caldera::nbd

@@ -5,12 +5,13 @@
 namespace caldera {
 
 BlockLocks::Lock::Lock(BlockLocks& locks, uint64_t first_block, uint64_t end_block, Mode mode,
-                       uint64_t writer_serial)
+                       uint64_t writer_term)
     : locks_(locks),
       first_block_(first_block),
       end_block_(end_block),
       mode_(mode),
-      writer_serial_(writer_serial) {
+      writer_term_(writer_term) {
+  CALDERA_ASSERT(locks_.locks_.empty() || locks_.locks_.back().writer_term_ <= writer_term_);
   locks_.locks_.push_back(*this);
   locks_.exclusive_count_ += mode_ == Mode::kExclusive ? 1 : 0;
 }
@@ -22,7 +23,7 @@ BlockLocks::Lock::~Lock() {
 
 bool BlockLocks::Lock::is_granted() const {
   const IntrusiveList<Lock>& order = locks_.locks_;
-  if (order.front().writer_serial_ != writer_serial_) {
+  if (order.front().writer_term_ != writer_term_) {
     return false;
   }
   return locks_.exclusive_count_ == 0 ||

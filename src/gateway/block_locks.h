@@ -8,8 +8,8 @@
 namespace caldera {
 
 // Orders the modifications of one volume. Writes of whole blocks run concurrently, even if they
-// overlap. A read-modify-write is exclusive. A modification from a newer connection follows all of
-// those from older ones.
+// overlap. A read-modify-write is exclusive. A modification of a later writer follows all of
+// those of earlier ones.
 class BlockLocks {
  public:
   enum class Mode { kShared, kExclusive };
@@ -17,9 +17,9 @@ class BlockLocks {
   // Takes its place in the order on construction, and leaves it on destruction.
   class Lock : public ListHook {
    public:
-    // `writer_serial` must not be below that of an existing Lock.
+    // `writer_term` must not be below that of an existing Lock.
     Lock(BlockLocks& locks, uint64_t first_block, uint64_t end_block, Mode mode,
-         uint64_t writer_serial);
+         uint64_t writer_term);
     Lock(const Lock&) = delete;
     Lock& operator=(const Lock&) = delete;
     ~Lock();
@@ -32,7 +32,7 @@ class BlockLocks {
     uint64_t first_block_;
     uint64_t end_block_;
     Mode mode_;
-    uint64_t writer_serial_;
+    uint64_t writer_term_;
   };
 
  private:

@@ -86,6 +86,7 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
   if (get_owner_thread(export_name, thread_count_) != thread_index_) {
     co_return make_error(ErrorCode::kUnsupported, "use a new connection for each export");
   }
+  const ClientId client = std::exchange(name.client, ClientId());
   const std::string key = format_export_name(name);
   std::shared_ptr<OpenVolume> open_volume = volumes_[key].lock();
   if (!open_volume) {
@@ -94,7 +95,7 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
     volume_tasks_.spawn(run_volume(key, open_volume));
   }
   CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.refresh_description());
-  co_return std::make_unique<VolumeDevice>(std::move(open_volume), description);
+  co_return std::make_unique<VolumeDevice>(std::move(open_volume), client, description);
 }
 
 Task<> Gateway::run_volume(std::string key, std::shared_ptr<OpenVolume> open_volume) {

@@ -54,7 +54,7 @@ class Gateway {
   std::optional<CommitPipeline> own_pipeline_;
   WritePath write_path_;
   Semaphore request_memory_;
-  HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By canonical export name.
+  HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By the export name of client 0.
   TaskScope volume_tasks_;
   TaskScope connections_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/shard_methods.h"
 
 namespace caldera {
 namespace {
@@ -65,6 +66,29 @@ Task<Result<proto::OpenAttachmentResponse>> Volume::refresh_description() {
   co_return description_;
 }
 
+Task<Status> Volume::claim_attachment(ClientId client, std::set<ClientId> displaced_clients) {
+  proto::ClaimAttachmentRequest request;
+  request.set_client(client.value);
+  for (const ClientId displaced_client : displaced_clients) {
+    request.add_displaced_clients(displaced_client.value);
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<Hold> hold, co_await wait_for_hold());
+    request.mutable_hold()->set_attachment(hold->attachment.value);
+    request.mutable_hold()->set_epoch(hold->epoch.value);
+    const auto response = co_await hold->session->get_session().call(
+        methods::kClaimAttachment, request, {.hedge_delay = kDataPathHedgeDelay});
+    if (response) {
+      writing_client_ = client;
+      co_return Status();
+    }
+    if (!has_error(response, ErrorCode::kFenced) && !has_error(response, ErrorCode::kSessionClosed)) {
+      co_return make_error(ErrorCode::kPermissionDenied, "{}", response.error().message);
+    }
+    hold->end();
+  }
+}
+
 Task<Result<BufferChain>> Volume::read_blocks(uint64_t first_block, uint64_t end_block) {
   return read_view(&MapView::read_blocks, first_block, end_block);
 }
@@ -74,6 +98,7 @@ Task<Result<LocationList>> Volume::find_locations(uint64_t first_block, uint64_t
 }
 
 Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buffer data) {
+  CALDERA_ASSERT(data.empty() || data.size() == (end_block - first_block) * kBlockSize);
   for (uint64_t block = first_block; block < end_block;) {
     Result<std::shared_ptr<Hold>> hold = co_await wait_for_hold();
     if (!hold) {
@@ -138,6 +163,12 @@ Task<Status> Volume::open_hold() {
   }
   if (hold_) {
     hold_->final_version = opened.hold->pipeline_state.sent_version;
+  } else {
+    // From here on, only this object changes the writing client: a resume fails after another holder.
+    is_first_holder_ = opened.description.is_first_hold();
+    if (opened.description.has_writing_client()) {
+      writing_client_ = ClientId(opened.description.writing_client());
+    }
   }
   hold_ = std::move(opened.hold);
   description_ = std::move(opened.description);

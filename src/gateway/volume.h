@@ -37,6 +37,15 @@ class Volume {
   MapContext& get_map_context() const { return context_.maps; }
   ShardId get_shard() const { return export_name_.shard; }
 
+  // Whether no other process has ever served the attachment. It may be false in error.
+  bool is_first_holder() const { return is_first_holder_; }
+
+  // Lags behind the shard only while claim_attachment() runs.
+  std::optional<ClientId> get_writing_client() const { return writing_client_; }
+
+  // See proto::ClaimAttachmentRequest. Calls must not overlap.
+  Task<Status> claim_attachment(ClientId client, std::set<ClientId> displaced_clients);
+
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
 
@@ -59,6 +68,8 @@ class Volume {
   std::optional<Error> failure_;
 
   proto::OpenAttachmentResponse description_;
+  bool is_first_holder_ = false;
+  std::optional<ClientId> writing_client_;
   uint64_t started_open_count_ = 0;
   uint64_t finished_open_count_ = 0;
   uint64_t required_open_count_ = 0;

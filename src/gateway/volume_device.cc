@@ -17,7 +17,7 @@ const RequestCounters kZeroWrites("nbd_zero");
 
 }  // namespace
 
-VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
+VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId client,
                            const proto::OpenAttachmentResponse& description)
     : open_volume_(std::move(open_volume)),
       info_{.description = description.name(),
@@ -25,7 +25,7 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
             .is_read_only = description.has_snapshot_version(),
             .allows_multiple_connections =
                 description.is_shared() || description.has_snapshot_version()},
-      writer_serial_(description.is_shared() ? 0 : ++open_volume_->opened_connection_count) {
+      connection_{.client = client} {
   open_volume_->activity.set_name(description.name());
 }
 
@@ -63,11 +63,22 @@ Task<Status> VolumeDevice::write_zeroes(uint64_t offset, uint64_t length) {
   return write_range(offset, length, {});
 }
 
+bool VolumeDevice::may_write() const {
+  return info_.allows_multiple_connections || open_volume_->arbiter.is_writer(connection_);
+}
+
 Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer data) {
   const size_t payload_size = data.size();
   const Instant start_time = get_time();
-  Status status =
-      co_await open_volume_->writer.write(writer_serial_, offset, length, std::move(data));
+  WriterArbiter& arbiter = open_volume_->arbiter;
+  Status status;
+  if (!may_write()) {
+    status = co_await arbiter.elect_writer(connection_);
+  }
+  if (status) {
+    CALDERA_ASSERT(may_write());
+    status = co_await open_volume_->writer.write(arbiter.get_term(), offset, length, std::move(data));
+  }
   const Duration duration = get_time() - start_time;
   (payload_size == 0 ? kZeroWrites : kWrites).add(duration, length, status.has_value());
   open_volume_->activity.writes.add_request(duration, payload_size);

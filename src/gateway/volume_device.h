@@ -6,6 +6,7 @@
 #include "gateway/rate_limiter.h"
 #include "gateway/volume_activity.h"
 #include "gateway/volume_writer.h"
+#include "gateway/writer_arbiter.h"
 #include "nbd/block_device.h"
 
 namespace caldera {
@@ -13,22 +14,24 @@ namespace caldera {
 // The state that all connections to one attachment share.
 struct OpenVolume {
   OpenVolume(VolumeContext context, ExportName export_name)
-      : volume(context, std::move(export_name)), writer(volume) {}
+      : volume(context, std::move(export_name)), arbiter(volume), writer(volume) {}
 
   Volume volume;
+  WriterArbiter arbiter;
   VolumeWriter writer;
   RateLimiter limiter;
   VolumeActivity activity;
-  uint64_t opened_connection_count = 0;
 };
 
 // Presents an OpenVolume to one NBD connection.
 class VolumeDevice final : public nbd::BlockDevice {
  public:
-  VolumeDevice(std::shared_ptr<OpenVolume> open_volume,
+  VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId client,
                const proto::OpenAttachmentResponse& description);
 
   const nbd::DeviceInfo& get_info() const override { return info_; }
+  void begin_transmission() override { open_volume_->arbiter.add_connection(connection_); }
+  void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Duration admit_request(uint32_t payload_size) override;
   Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) override;
   Task<Status> write(uint64_t offset, Buffer data) override;
@@ -40,12 +43,14 @@ class VolumeDevice final : public nbd::BlockDevice {
                                                                 uint64_t length) override;
 
  private:
+  bool may_write() const;
+
   // Writes `data`, or zeros if it is empty, and records the request.
   Task<Status> write_range(uint64_t offset, uint64_t length, Buffer data);
 
   std::shared_ptr<OpenVolume> open_volume_;
   nbd::DeviceInfo info_;
-  uint64_t writer_serial_;  // Equal for all connections of a shared attachment.
+  WriterArbiter::Connection connection_;
   DirtyBitmap dirty_bitmap_;
 };
 

@@ -15,12 +15,10 @@ Status combine_parts(const Status& first, const Status& second) {
 
 }  // namespace
 
-Task<Status> VolumeWriter::write(uint64_t writer_serial, uint64_t offset, uint64_t length,
+Task<Status> VolumeWriter::write(uint64_t writer_term, uint64_t offset, uint64_t length,
                                  Buffer data) {
-  if (writer_serial < writer_serial_) {
-    co_return make_error(ErrorCode::kPermissionDenied, "a newer connection has written the volume");
-  }
-  if (std::exchange(writer_serial_, writer_serial) != writer_serial) {
+  CALDERA_ASSERT(writer_term >= writer_term_);
+  if (std::exchange(writer_term_, writer_term) != writer_term) {
     open_patch_groups_.clear();
   }
 
@@ -64,7 +62,7 @@ Future<Status> VolumeWriter::start_patch(uint64_t block, Patch patch) {
 }
 
 Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> group) {
-  BlockLocks::Lock lock(locks_, block, block + 1, BlockLocks::Mode::kExclusive, writer_serial_);
+  BlockLocks::Lock lock(locks_, block, block + 1, BlockLocks::Mode::kExclusive, writer_term_);
   // Patches that arrived together join the group during this yield, which ends before the journal
   // starts the batch with the same request's whole blocks.
   co_await yield_to_ready_tasks();
@@ -95,7 +93,7 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
 
 Task<> VolumeWriter::run_block_write(uint64_t first_block, uint64_t end_block, Buffer data,
                                      Future<Status> result) {
-  BlockLocks::Lock lock(locks_, first_block, end_block, BlockLocks::Mode::kShared, writer_serial_);
+  BlockLocks::Lock lock(locks_, first_block, end_block, BlockLocks::Mode::kShared, writer_term_);
   if (!lock.is_granted()) {
     co_await lock.wait_until_granted();
   }

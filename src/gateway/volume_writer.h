@@ -15,9 +15,9 @@ class VolumeWriter {
  public:
   explicit VolumeWriter(Volume& volume) : volume_(volume) {}
 
-  // Writes `data` at `offset`, or `length` zeros if `data` is empty. Fails with kPermissionDenied
-  // if a connection with a higher `writer_serial` has written.
-  Task<Status> write(uint64_t writer_serial, uint64_t offset, uint64_t length, Buffer data);
+  // Writes `data` at `offset`, or `length` zeros if `data` is empty. `writer_term` is the current
+  // WriterArbiter::get_term().
+  Task<Status> write(uint64_t writer_term, uint64_t offset, uint64_t length, Buffer data);
 
   bool is_idle() const { return modifications_.empty(); }
   Task<> wait_until_idle() { return modifications_.join(); }
@@ -42,7 +42,7 @@ class VolumeWriter {
                          Future<Status> result);
 
   Volume& volume_;
-  uint64_t writer_serial_ = 0;
+  uint64_t writer_term_ = 0;
   BlockLocks locks_;
   HashMap<uint64_t, std::shared_ptr<PatchGroup>> open_patch_groups_;
   TaskScope modifications_;

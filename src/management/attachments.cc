@@ -174,7 +174,8 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         attachments[index].gateway = result.gateway();
         attachments[index].uri =
             format_uri(gateways.endpoints.at(result.gateway()),
-                       {targets[index].shard, AttachmentId(result.attachment()), result.secret()});
+                       {targets[index].shard, AttachmentId(result.attachment()), result.secret(),
+                        ClientId(result.client())});
         return {};
       }));
   co_return attachments;

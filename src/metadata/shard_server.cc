@@ -112,6 +112,7 @@ void ShardServer::register_data_methods() {
   route_method(methods::kRenewSession, &Shard::renew_session);
   route_command(methods::kCloseSession, commands::kCloseSession);
   route_method(methods::kOpenAttachment, &Shard::open_attachment);
+  route_command(methods::kClaimAttachment, commands::kClaimAttachment);
   route_command(methods::kReleaseHold, commands::kReleaseHold);
   route_command(methods::kCommit, commands::kCommit);
   route_query(methods::kLoadMap, queries::load_map);

@@ -43,6 +43,12 @@ class BlockDevice {
 
   virtual const DeviceInfo& get_info() const = 0;
 
+  // Called before the first request. A device that only answers a negotiation gets no call.
+  virtual void begin_transmission() {}
+
+  // Called when the client has sent DISC.
+  virtual void record_disconnect() {}
+
   // Counts a request with `payload_size` bytes against the disk's rate limits, and returns how long
   // it must wait. The server does not read from the connection in the meantime.
   virtual Duration admit_request(uint32_t /*payload_size*/) { return {}; }

@@ -54,6 +54,7 @@ Transmission::Transmission(Stream& stream, BlockDevice& device, Extensions exten
       connection_memory_(limits.max_in_flight_bytes) {}
 
 Task<Status> Transmission::serve_requests() {
+  device_.begin_transmission();
   TaskScope receiver;
   receiver.spawn([](Transmission& self) -> Task<> {
     self.end_connection(co_await self.receive_requests());
@@ -80,6 +81,7 @@ Task<Status> Transmission::receive_requests() {
     }
     CO_RETURN_IF_ERROR(check_framing(request.header));
     if (request.header.get_command() == Command::kDisconnect) {
+      device_.record_disconnect();
       co_return co_await finish_requests();
     }
     request.error = validate_request(request.header, device_.get_info(), extensions_);

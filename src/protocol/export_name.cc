@@ -22,13 +22,15 @@ bool consume_number(std::string_view& text, Integer& number) {
 }  // namespace
 
 std::string format_export_name(const ExportName& name) {
-  return fmt::format("{}-{}-{}", name.shard, name.attachment,
+  const std::string client = name.client == ClientId() ? "" : fmt::format("{}-", name.client);
+  return fmt::format("{}-{}-{}{}", name.shard, name.attachment, client,
                      boost::algorithm::hex_lower(name.secret));
 }
 
 Result<ExportName> parse_export_name(std::string_view text) {
   ExportName name;
   if (!consume_number(text, name.shard.value) || !consume_number(text, name.attachment.value) ||
+      (text.contains('-') && !consume_number(text, name.client.value)) ||
       text.size() != 2 * kAttachmentSecretSize ||
       !std::ranges::all_of(text, [](unsigned char digit) { return std::isxdigit(digit) != 0; })) {
     return make_error(ErrorCode::kNotFound,

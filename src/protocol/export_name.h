@@ -10,14 +10,18 @@ namespace caldera {
 
 inline constexpr size_t kAttachmentSecretSize = 16;
 
+// Tells apart those who attached a volume separately. Unique within an attachment, from 0.
+using ClientId = StrongId<struct ClientTag, uint64_t>;
+
 // What the path of an NBD URI holds. It must not appear in logs or listings.
 struct ExportName {
   ShardId shard;
   AttachmentId attachment;
   std::string secret;  // kAttachmentSecretSize bytes.
+  ClientId client;
 };
 
-// Returns "SHARD-ATTACHMENT-SECRET", with the secret in hexadecimal.
+// Returns "SHARD-ATTACHMENT-CLIENT-SECRET", with the secret in hexadecimal. Client 0 is omitted.
 std::string format_export_name(const ExportName& name);
 
 // Fails with kNotFound. The message does not repeat `text`.

@@ -29,6 +29,7 @@ inline constexpr rpc::Method<proto::ListReferencesRequest, proto::ListReferences
 // The leader scans for one listing at a time, so a repeated request would only lengthen its queue.
 inline constexpr Duration kListReferencesTimeout = 10s;
 inline constexpr rpc::Method<proto::ReportMissingRequest, proto::Empty> kReportMissing{214};
+inline constexpr rpc::Method<proto::ClaimAttachmentRequest, proto::Empty> kClaimAttachment{215};
 inline constexpr rpc::Method<proto::FlattenRequest, proto::Empty> kFlatten{230};
 
 }  // namespace caldera::methods

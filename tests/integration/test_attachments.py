@@ -39,6 +39,23 @@ def test_newest_connection_that_has_written_is_the_only_writer(cluster):
     assert_same_data(old_client.read_all(), volume.contents)
 
 
+def test_displaced_client_stays_displaced_across_a_gateway_restart(cluster):
+    volume = create_populated_volume(cluster)
+    old_uri = volume.uri
+    volume.reconnect(cluster.attach("vm"))
+    volume.modify(1)
+
+    cluster.kill_nodes("gateway-0")
+    cluster.start_nodes("gateway-0")
+
+    volume.reconnect()
+    old_client = Client(old_uri)
+    with expect_nbd_error("EPERM"):
+        old_client.write(0, bytes(BLOCK_SIZE))
+    volume.modify(1)
+    assert_same_data(old_client.read_all(), volume.contents)
+
+
 def test_every_connection_of_a_shared_attachment_writes(cluster):
     uri = cluster.create_attached_volume("vm", "1M", "--shared")
     clients = [Client(uri) for _ in range(4)]

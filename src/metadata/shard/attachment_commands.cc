@@ -66,6 +66,30 @@ void remove_attachment(ShardState& state, AttachmentId& field) {
   }
 }
 
+bool has_distinct_clients(const ShardState& state, const AttachmentState& attachment) {
+  return state.format_version >= kFormatVersion2 && !attachment.is_shared &&
+         attachment.target.snapshot.empty();
+}
+
+bool is_displaced(const AttachmentState& attachment, ClientId client) {
+  const std::set<ClientId>& displaced = attachment.displaced_clients;
+  return displaced.contains(client) ||
+         (displaced.size() == kMaxDisplacedClientCount && client < *displaced.begin());
+}
+
+void displace_client(AttachmentState& attachment, ClientId client) {
+  std::set<ClientId>& displaced = attachment.displaced_clients;
+  displaced.insert(client);
+  if (displaced.size() > kMaxDisplacedClientCount) {
+    displaced.erase(displaced.begin());
+  }
+}
+
+bool is_hold_current(const ShardState& state, SessionId session, HoldId hold) {
+  return state.current_holds.contains({session, hold.attachment}) &&
+         state.attachments.get(hold.attachment).epoch == hold.epoch;
+}
+
 Status attach_target(ShardState& state, const proto::AttachRequest& request,
                      const proto::AttachRequest::Item& item,
                      proto::AttachResponse::Attachment& result) {
@@ -76,8 +100,9 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
         kAttachmentSecretSize, item.gateway(), item.secret().size());
   }
   ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, item.target()));
-  const AttachmentState* attachment = state.attachments.find(*field);
-  if (attachment == nullptr || (request.force() && attachment->secret != item.secret())) {
+  AttachmentState* attachment = state.attachments.find_mutable(*field);
+  const bool is_new = attachment == nullptr || (request.force() && attachment->secret != item.secret());
+  if (is_new) {
     remove_attachment(state, *field);
     *field = AttachmentId(++state.last_identifier);
     attachment = &state.attachments.insert(*field, {.target = from_proto(item.target()),
@@ -88,6 +113,13 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
   result.set_gateway(attachment->gateway);
   if (attachment->gateway != item.gateway()) {
     return state.check_detached(*field);
+  }
+  if (has_distinct_clients(state, *attachment)) {
+    if (is_new) {
+      attachment->writing_client.reset();
+    } else if (attachment->secret != item.secret()) {
+      result.set_client(++attachment->last_client.value);
+    }
   }
   result.set_attachment(field->value);
   result.set_secret(attachment->secret);
@@ -127,6 +159,9 @@ proto::OpenAttachmentResponse describe_hold(const ShardState& state,
   response.set_name(state.format_target(attachment.target));
   response.set_is_shared(attachment.is_shared);
   response.set_volume(attachment.target.volume.value);
+  if (attachment.writing_client) {
+    response.set_writing_client(attachment.writing_client->value);
+  }
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
     response.set_size_bytes(snapshot->size_bytes);
     response.set_map(snapshot->map.value);
@@ -213,6 +248,7 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
         attachment->gateway == request.group() ? ErrorCode::kConflict : ErrorCode::kFenced,
         "another process has opened attachment {} of shard {}", id, state.shard);
   }
+  const bool is_first_hold = attachment->epoch == Epoch();
   if (!attachment->is_held || attachment->session != session || !is_last_holder) {
     const AttachmentTarget target = attachment->target;
     if (attachment->is_held) {
@@ -224,7 +260,36 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
     }
     begin_hold(state, id, request);
   }
-  return describe_hold(state, state.attachments.get(id));
+  proto::OpenAttachmentResponse response = describe_hold(state, state.attachments.get(id));
+  response.set_is_first_hold(is_first_hold);
+  return response;
+}
+
+Result<proto::Empty> claim_attachment(ShardState& state, const proto::ClaimAttachmentRequest& request) {
+  const SessionId session(request.session());
+  const HoldId hold = from_proto(request.hold());
+  const ClientId client(request.client());
+  RETURN_IF_ERROR(state.get_session(session));
+  if (!is_hold_current(state, session, hold)) {
+    return make_error(ErrorCode::kFenced, "session {} does not hold attachment {} under epoch {}",
+                      session, hold.attachment, hold.epoch);
+  }
+  AttachmentState& attachment = state.attachments.get_mutable(hold.attachment);
+  if (client == attachment.writing_client) {
+    return proto::Empty();
+  }
+  if (client > attachment.last_client || is_displaced(attachment, client)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "client {} of {} is displaced or unknown: 'caldera volume attach' prints a URI that may write",
+                      client, state.format_target(attachment.target));
+  }
+  if (const auto previous_client = std::exchange(attachment.writing_client, client)) {
+    displace_client(attachment, *previous_client);
+  }
+  for (const uint64_t displaced_client : request.displaced_clients()) {
+    displace_client(attachment, ClientId(displaced_client));
+  }
+  return proto::Empty();
 }
 
 Result<proto::BatchResponse> move_attachments(ShardState& state,
@@ -252,8 +317,7 @@ Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldReq
   const SessionId id(request.session());
   const HoldId hold = from_proto(request.hold());
   RETURN_IF_ERROR(state.get_session(id));
-  if (state.current_holds.contains({id, hold.attachment}) &&
-      state.attachments.get(hold.attachment).epoch == hold.epoch) {
+  if (is_hold_current(state, id, hold)) {
     end_hold(state, hold.attachment);
   }
   SessionState& session = state.sessions.get_mutable(id);

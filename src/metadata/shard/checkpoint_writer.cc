@@ -131,6 +131,12 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_holder_token(attachment.holder_token);
   output.set_holder_address(attachment.holder_address);
   output.set_destination_address(attachment.destination_address);
+  output.set_last_client(attachment.last_client.value);
+  output.set_is_unclaimed(!attachment.writing_client);
+  output.set_writing_client(attachment.writing_client.value_or(ClientId()).value);
+  for (const ClientId client : attachment.displaced_clients) {
+    output.add_displaced_clients(client.value);
+  }
   return record;
 }
 

@@ -42,6 +42,7 @@ bool is_reserved_for_other_member(const AttachmentState& attachment,
                                   const proto::OpenAttachmentRequest& request);
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request);
+Result<proto::Empty> claim_attachment(ShardState& state, const proto::ClaimAttachmentRequest& request);
 Result<proto::BatchResponse> move_attachments(ShardState& state,
                                               const proto::MoveAttachmentsRequest& request);
 Result<proto::Empty> set_volume_limits(ShardState& state,
@@ -134,6 +135,7 @@ inline constexpr Command kSetVolumeLimits{25, set_volume_limits};
 inline constexpr Command kFlattenVolumes{26, flatten_volumes};
 inline constexpr Command kFlatten{27, advance_flattening};
 inline constexpr Command kMoveAttachments{28, move_attachments};
+inline constexpr Command kClaimAttachment{29, claim_attachment, kFormatVersion2};
 inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
 inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
@@ -145,6 +147,7 @@ inline constexpr std::tuple kAllCommands{
     kAdvanceWatermark,
     kAttach,
     kChangeHistory,
+    kClaimAttachment,
     kCloseSession,
     kCommit,
     kCompact,

@@ -13,6 +13,7 @@
 #include "metadata/recovery/history.h"
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
+#include "protocol/export_name.h"
 #include "protocol/shard.pb.h"
 #include "protocol/volume.pb.h"
 
@@ -47,6 +48,8 @@ struct AttachmentTarget {
   friend auto operator<=>(const AttachmentTarget&, const AttachmentTarget&) = default;
 };
 
+inline constexpr size_t kMaxDisplacedClientCount = 16;
+
 struct AttachmentState {
   AttachmentTarget target;
   std::string gateway;
@@ -59,6 +62,12 @@ struct AttachmentState {
   std::string holder_token;
   std::string holder_address;       // Where the other members of a gateway group reach the holder.
   std::string destination_address;  // The member that a move has reserved the next hold for.
+
+  ClientId last_client;
+  // Absent until the first claim. Format version 1 has no claims, and only client 0.
+  std::optional<ClientId> writing_client = ClientId();
+  // The highest kMaxDisplacedClientCount. Once it is full, all lower clients count as displaced.
+  std::set<ClientId> displaced_clients;
 };
 
 struct HoldId {

@@ -57,6 +57,18 @@ TEST_F(GatewayGroupTest, TakesOverFromAHolderThatLostPower) {
   EXPECT_EQ(read_block(connect_to_member(1), 0), make_block('c'));
 }
 
+TEST_F(GatewayGroupTest, ADisplacedClientStaysDisplacedAfterAFailover) {
+  ASSERT_TRUE(write_block(connect_to_member(0), 0, 'a'));
+  const auto attachments = run(management::attach_volumes(cluster->make_context(), {kVolume}, {}));
+  nbd::Uri second_uri = nbd::parse_uri(attachments.value().front().uri).value();
+  second_uri.address = get_member(1).get_address(nbd::kDefaultPort);
+  ASSERT_TRUE(write_block(connect(second_uri), 0, 'b'));
+  get_member(0).lose_power();
+  nbd::Client& second = connect(second_uri);
+  EXPECT_TRUE(has_error(write_block(connect_to_member(2), 0, 'c'), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(write_block(second, 0, 'd'));
+}
+
 TEST_F(GatewayGroupTest, AReplacedHolderClosesItsConnectionsWithoutAnErrorReply) {
   nbd::Client& writer = connect_to_member(0);
   nbd::Client& reader = connect_to_member(0);

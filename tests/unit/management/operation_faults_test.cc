@@ -208,7 +208,9 @@ TEST_P(OperationFaultsTest, ForcedAttachReturnsCurrentUri) {
     if (const auto result =
             run_with_fault(attach_volumes(make_context(), {"base"}, {.is_forced = true}))) {
       ASSERT_THAT(*result, is_success());
-      EXPECT_EQ(run(attach_volumes, {"base"}, {}).value().front().uri, result->value().front().uri);
+      std::string second_client_uri = result->value().front().uri;
+      second_client_uri.insert(second_client_uri.rfind('-'), "-1");
+      EXPECT_EQ(run(attach_volumes, {"base"}, {}).value().front().uri, second_client_uri);
     }
   });
 }

@@ -61,10 +61,11 @@ TEST_F(OperationsTest, OneWrongArgumentChangesNothing) {
   EXPECT_EQ(run(get_volume_info, "a").value().gateway, std::nullopt);
 }
 
-TEST_F(OperationsTest, AttachKeepsUriUntilForcedOrDetached) {
+TEST_F(OperationsTest, AttachKeepsTheAttachmentUntilForcedOrDetached) {
   const Attachment first = run(attach_volumes, {"a"}, {.gateway = "gateway-0"}).value().front();
   EXPECT_THAT(first.uri, testing::StartsWith("nbd://gateway-0:10809/"));
-  EXPECT_EQ(run(attach_volumes, {"a"}, {}).value().front().uri, first.uri);
+  EXPECT_EQ(run(attach_volumes, {"a"}, {}).value().front().uri,
+ std::string(first.uri).insert(first.uri.rfind('-'), "-1"));
   EXPECT_THAT(run(attach_volumes, {"b", "a"}, {.gateway = "gateway-1"}),
               is_error(ErrorCode::kConflict, "gateway-0"));
   EXPECT_THAT(run(attach_volumes, {"a"}, {.is_shared = true}),

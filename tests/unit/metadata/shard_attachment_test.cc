@@ -17,6 +17,20 @@ class ShardAttachmentTest : public ShardMachineTest {
     return apply_command(commands::kOpenAttachment, make_open_request(session, attached));
   }
 
+  uint64_t add_client() {
+    auto request = make_attach_request(1, "gateway-0");
+    request.mutable_items(0)->mutable_secret()->front() = 'x';
+    return apply_command(commands::kAttach, request)->attachments(0).client();
+  }
+
+  Result<proto::Empty> claim_attachment(uint64_t client) {
+    proto::ClaimAttachmentRequest request;
+    request.set_session(writer.session.value);
+    *request.mutable_hold() = to_proto(writer.hold);
+    request.set_client(client);
+    return apply_command(commands::kClaimAttachment, request);
+  }
+
   Writer writer = open_volume(1);
   proto::AttachResponse original = attach_volume("gateway-0");
 };
@@ -24,12 +38,36 @@ class ShardAttachmentTest : public ShardMachineTest {
 TEST_F(ShardAttachmentTest, SameGatewayKeepsItsAttachmentAndAnotherIsRefused) {
   auto request = make_attach_request(1, "gateway-0");
   request.mutable_items(0)->mutable_secret()->front() = 'x';
+  proto::AttachResponse expected = original;
+  expected.mutable_attachments(0)->set_client(1);
   EXPECT_EQ(apply_command(commands::kAttach, request)->SerializeAsString(),
-            original.SerializeAsString());
+            expected.SerializeAsString());
   const auto refused = attach_volume("gateway-1").attachments(0);
   EXPECT_EQ(get_error_code(refused.status()), ErrorCode::kConflict);
   EXPECT_EQ(refused.status().message(), "vm1 is attached at gateway-0");
   EXPECT_EQ(refused.secret(), "");
+}
+
+TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckpoints) {
+  ASSERT_TRUE(claim_attachment(0));
+  for (size_t count = 0; count < 3 * kMaxDisplacedClientCount; ++count) {
+    const uint64_t client = add_client();
+    ASSERT_TRUE(claim_attachment(client));
+    ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
+    for (uint64_t other = 0; other <= client + 1; ++other) {
+      EXPECT_EQ(has_error(claim_attachment(other), ErrorCode::kPermissionDenied), other != client);
+    }
+  }
+  EXPECT_EQ(get_state().attachments.get(writer.hold.attachment).displaced_clients.size(),
+            kMaxDisplacedClientCount);
+}
+
+TEST_F(ShardAttachmentTest, AClaimOfAnEndedHoldDisplacesNobody) {
+  ASSERT_TRUE(claim_attachment(0));
+  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  EXPECT_TRUE(has_error(claim_attachment(add_client()), ErrorCode::kFenced));
+  writer = open_volume(1);
+  EXPECT_TRUE(claim_attachment(0));
 }
 
 TEST_F(ShardAttachmentTest, OpenNeedsTheSecretAndTheGateway) {

@@ -97,10 +97,17 @@ TEST(ExportNameTest, RoundTrips) {
   EXPECT_EQ(format_export_name(parse_export_name(text).value()), text);
 }
 
+TEST(ExportNameTest, NamesEveryClientButTheFirst) {
+  const std::string text = "3-42-7-" + std::string(2 * kAttachmentSecretSize, '1');
+  const ExportName name = parse_export_name(text).value();
+  EXPECT_EQ(name.client, ClientId(7));
+  EXPECT_EQ(format_export_name(name), text);
+}
+
 TEST(ExportNameTest, RejectsMalformedNamesWithoutRepeatingThem) {
   const std::string secret(2 * kAttachmentSecretSize, 'a');
   for (const std::string& text :
-       {std::string(), "3-" + secret, "3-4-" + secret + "a", "-3-4-" + secret,
+       {std::string(), "3-" + secret, "3-4-" + secret + "a", "-3-4-" + secret, "3-4--" + secret, "3-4-5-6-" + secret,
         "3-4-" + secret.substr(1) + "g", "99999999999-4-" + secret}) {
     const Result<ExportName> name = parse_export_name(text);
     ASSERT_TRUE(has_error(name, ErrorCode::kNotFound)) << text;

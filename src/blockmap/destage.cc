@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxConcurrentRanges = 8;
 constexpr uint32_t kDetachedBlockCount = 2048;
 constexpr size_t kDetachedEntryCount = 64 * 1024;
+// Each range adds a run and its chunks to the edit, which must fit in a log entry.
+constexpr size_t kMaxRangeCount = 1024;
 
 // One attempt to destage a prefix of a tail.
 class Destage {
@@ -212,20 +214,27 @@ class Destage {
 
 }  // namespace
 
-Version choose_destage_prefix(const Tail& tail, size_t max_entry_count, uint32_t max_block_count) {
+Version choose_destage_prefix(const Tail& tail, uint64_t range_block_count, size_t max_entry_count,
+                              uint32_t max_block_count) {
   CALDERA_ASSERT(max_block_count <= kMaxChunkBlockCount);
   const MapEntry* last = nullptr;
   size_t entry_count = 0;
   uint32_t block_count = 0;
+  HashSet<uint64_t> range_indexes;
   for (const Tail::Item& item : tail.get_items()) {
     // The entries of a chunk are committed together, so they are consecutive.
     const bool continues_chunk =
         last != nullptr && last->kind == EntryKind::kChunk && last->object == item.entry.object;
-    if (!continues_chunk && (entry_count >= max_entry_count || block_count >= max_block_count)) {
+    if (!continues_chunk && (entry_count >= max_entry_count || block_count >= max_block_count ||
+                             range_indexes.size() >= kMaxRangeCount)) {
       break;
     }
     last = &item.entry;
     ++entry_count;
+    for (uint64_t index = last->first_block / range_block_count;
+         index * range_block_count < last->get_end_block(); ++index) {
+      range_indexes.insert(index);
+    }
     block_count += item.entry.kind == EntryKind::kJournal && !item.is_dead ? 1 : 0;
   }
   return tail.get_base_version() + entry_count;
@@ -250,8 +259,8 @@ Task<Status> destage_detached_map(ObjectIo& io, Session& session, MapId map) {
   CO_ASSIGN_OR_RETURN(const auto view,
                       co_await MapView::load_head(context, session.get_shard(), map));
   while (!view->get_tail().get_items().empty()) {
-    const Version last_version =
-        choose_destage_prefix(view->get_tail(), kDetachedEntryCount, kDetachedBlockCount);
+    const Version last_version = choose_destage_prefix(
+        view->get_tail(), view->get_range_block_count(), kDetachedEntryCount, kDetachedBlockCount);
     CO_RETURN_IF_ERROR(co_await destage_prefix(*view, session, last_version));
   }
   co_return Status();

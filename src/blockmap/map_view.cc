@@ -5,6 +5,7 @@
 
 #include "base/scope_exit.h"
 #include "blockmap/overlay.h"
+#include "protocol/map_loader.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera {
@@ -139,8 +140,8 @@ Status MapView::check_version_retained(const proto::MapHeader& header) const {
 Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
   proto::LoadMapRequest request;
   request.set_map(reference_.map.value);
-  CO_ASSIGN_OR_RETURN(const proto::MapRoot root, co_await context_.io.cluster.call_shard(
-                                                     reference_.shard, methods::kLoadMap, request));
+  CO_ASSIGN_OR_RETURN(const proto::MapRoot root,
+                      co_await load_map_root(context_.io.cluster, reference_.shard, request));
   const proto::MapHeader& header = root.header();
   if (!is_head() || !is_first_load) {
     CO_RETURN_IF_ERROR(check_version_retained(header));
@@ -244,9 +245,9 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
     request.set_map(reference_.map.value);
     request.set_range_index(range_index);
     request.set_known_edit_count(range ? range->edit_count : 0);
-    CO_ASSIGN_OR_RETURN(const auto response, co_await context_.io.cluster.call_shard(
-                                                 reference_.shard, methods::kLoadRange, request,
-                                                 {.hedge_delay = kDataPathHedgeDelay}));
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await load_map_range(context_.io.cluster, reference_.shard, request,
+                                                {.hedge_delay = kDataPathHedgeDelay}));
     CO_RETURN_IF_ERROR(check_version_retained(response.header()));
     if (response.header().has_parent() != parent_reference_.has_value()) {
       CO_RETURN_IF_ERROR(co_await load_root(false));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace caldera {
 
 BlockLocks::Lock::Lock(BlockLocks& locks, uint64_t first_block, uint64_t end_block, Mode mode,

@@ -15,12 +15,24 @@ const StageHistogram kCommitStage("commit");
 // Further writes wait, and share the next commit.
 constexpr uint64_t kMaxCommitsInFlight = 2;
 
+// Further writes wait for the next commit, so that each fits in a log entry.
+constexpr size_t kMaxCommitSize = 2 * kMiB;
+
+size_t estimate_commit_size(const StoredWrites& stored) {
+  size_t size = 512;  // The identifiers, and a placement or a chunk.
+  for (const PendingWrite* write : stored.writes) {
+    size += write->entry_count * sizeof(CommitEntry);
+  }
+  return size;
+}
+
 // Assigns versions to the writes, and returns the request that commits them.
 proto::CommitRequest build_request(const std::vector<StoredWrites>& items) {
   proto::CommitRequest request;
   std::vector<const Placement*> placements;
   for (const StoredWrites& stored : items) {
     Hold& hold = stored.get_hold();
+    CALDERA_ASSERT(hold.session == items.front().get_hold().session);
     Version& sent_version = hold.pipeline_state.sent_version;
     proto::MapCommit& commit = *request.add_commits();
     commit.set_map(hold.view->get_map().value);
@@ -80,6 +92,8 @@ Task<Result<proto::CommitResponse>> send_commit(ClusterClient& cluster, const Se
 }  // namespace
 
 void Committer::submit(StoredWrites stored) {
+  CALDERA_ASSERT(!stored.writes.empty() && !(stored.segment && stored.chunk));
+  CALDERA_ASSERT(stored.writes.front()->data.empty() == (!stored.segment && !stored.chunk));
   const Session& session = stored.get_hold().session->get_session();
   queues_[{session.get_shard(), session.get_id()}].waiting.push_back(std::move(stored));
   send_callback_.schedule_last();
@@ -92,15 +106,18 @@ void Committer::send_waiting_commits() {
     }
     std::vector<StoredWrites> items;
     items.reserve(queue.waiting.size());
-    for (StoredWrites& stored : queue.waiting) {
+    auto position = queue.waiting.begin();
+    for (size_t size = 0; position != queue.waiting.end() && size < kMaxCommitSize; ++position) {
+      StoredWrites& stored = *position;
       if (stored.get_hold().is_ended) {
         stored.open_segment = nullptr;
         post_outcome(std::move(stored.writes), PendingWrite::Outcome::kNotApplied);
       } else {
+        size += estimate_commit_size(stored);
         items.push_back(std::move(stored));
       }
     }
-    queue.waiting.clear();
+    queue.waiting.erase(queue.waiting.begin(), position);
     if (!items.empty()) {
       commits_.spawn(run_commit(queue, std::move(items)));
     }

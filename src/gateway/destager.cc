@@ -37,6 +37,10 @@ constexpr size_t kEntriesPerExtraDestage = 256;
 
 const Tail& get_tail(const Hold& hold) { return hold.view->get_tail(); }
 
+uint64_t get_admitted_entry_count(const Hold& hold) {
+  return get_tail(hold).get_usage().entry_count + hold.pending_entry_count;
+}
+
 }  // namespace
 
 Destager::Destager(MapContext& context, CommitPipeline& pipeline, const GatewayOptions& options)
@@ -52,10 +56,18 @@ void Destager::add_hold(std::shared_ptr<Hold> hold) { entries_.push_back({std::m
 
 bool Destager::has_capacity(const Hold& hold) const {
   const TailUsage& usage = get_tail(hold).get_usage();
-  return usage.entry_count < options_.max_tail_entry_count &&
+  return get_admitted_entry_count(hold) < options_.max_tail_entry_count &&
          (get_pressure(context_.head_usage, max_entry_count_) < 1 ||
           get_pressure(usage, max_entry_count_) * static_cast<double>(entries_.size()) <
               1 - kStartPressure);
+}
+
+bool Destager::has_reserve_for_zeros(const Hold& hold) const {
+  const uint64_t reserve = options_.max_tail_entry_count;
+  return is_out_of_space_ &&
+         get_admitted_entry_count(hold) < options_.max_tail_entry_count + reserve &&
+         context_.head_usage.entry_count <
+             buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
 }
 
 WaitQueue::Awaiter Destager::wait_for_capacity(const std::shared_ptr<Hold>& hold) {
@@ -194,11 +206,14 @@ size_t Destager::choose_prefix_entry_count(const Hold& hold) const {
 }
 
 Task<> Destager::run_destage(Entry& entry) {
+  CALDERA_ASSERT(!entry.is_running);
   entry.is_running = true;
   const Instant start_time = get_time();
   Hold& hold = *entry.hold;
-  const Version last_version = choose_destage_prefix(
-      get_tail(hold), choose_prefix_entry_count(hold), options_.max_block_count);
+  const Version last_version =
+      choose_destage_prefix(get_tail(hold), hold.view->get_range_block_count(),
+                            choose_prefix_entry_count(hold), options_.max_block_count);
+  CALDERA_ASSERT(last_version > get_tail(hold).get_base_version());
   co_await pipeline_.seal_segments(hold);
   const Status status =
       co_await destage_prefix(*hold.view, hold.session->get_session(), last_version);

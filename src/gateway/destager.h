@@ -23,6 +23,10 @@ class Destager {
   // cannot starve it.
   bool has_capacity(const Hold& hold) const;
 
+  // Whether `hold` may write zeros without capacity. They need no buffer, and shrink the destage
+  // that has failed for lack of space.
+  bool has_reserve_for_zeros(const Hold& hold) const;
+
   // Resumes when has_capacity() or is_out_of_space() may have changed.
   WaitQueue::Awaiter wait_for_capacity(const std::shared_ptr<Hold>& hold);
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr uint64_t kRequestMemorySize = 256 * kMiB;
 constexpr size_t kMaxConnectionCount = 65536;
+// Bounds the lists of holds that a session exchanges with its shard.
+constexpr size_t kMaxOpenVolumeCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;
 
@@ -88,6 +90,11 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
   }
   const ClientId client = std::exchange(name.client, ClientId());
   const std::string key = format_export_name(name);
+  if (volumes_.size() >= kMaxOpenVolumeCount && !volumes_.contains(key)) {
+    co_return make_error(ErrorCode::kBusy,
+                         "the gateway thread has reached its limit of {} open volumes",
+                         kMaxOpenVolumeCount);
+  }
   std::shared_ptr<OpenVolume> open_volume = volumes_[key].lock();
   if (!open_volume) {
     const VolumeContext context{options_, maps_, sessions_, write_path_};

@@ -44,6 +44,7 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   std::optional<Version> final_version;
 
   Version requested_destage_version;  // The entries up to it are destaged at once.
+  uint64_t pending_entry_count = 0;   // Of the writes that are admitted and unfinished.
   WaitQueue capacity_changed;         // See Destager::wait_for_capacity().
 
   struct {

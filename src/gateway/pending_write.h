@@ -23,7 +23,8 @@ struct PendingWrite {
   uint32_t block_count = 0;
   Buffer data;  // Empty for zeros.
 
-  Instant submit_time;  // When it joined the queue of the journal.
+  uint32_t entry_count = 0;  // That it adds to the tail, once it is submitted.
+  Instant submit_time;       // When it joined the queue of the journal.
   boost::container::small_vector<uint32_t, 4> checksums;  // Of each block, if it is journaled.
   Version last_version;                                   // Once it is sent in a commit.
   std::optional<Outcome> outcome;
@@ -34,6 +35,7 @@ using PendingWriteList = boost::container::small_vector<PendingWrite*, 4>;
 
 inline void finish_writes(const PendingWriteList& writes, PendingWrite::Outcome outcome) {
   for (PendingWrite* write : writes) {
+    CALDERA_ASSERT(!write->outcome);
     write->outcome = outcome;
     write->finished.notify_all();
   }

@@ -82,7 +82,8 @@ Task<Status> Volume::claim_attachment(ClientId client, std::set<ClientId> displa
       writing_client_ = client;
       co_return Status();
     }
-    if (!has_error(response, ErrorCode::kFenced) && !has_error(response, ErrorCode::kSessionClosed)) {
+    if (!has_error(response, ErrorCode::kFenced) &&
+        !has_error(response, ErrorCode::kSessionClosed)) {
       co_return make_error(ErrorCode::kPermissionDenied, "{}", response.error().message);
     }
     hold->end();
@@ -164,7 +165,8 @@ Task<Status> Volume::open_hold() {
   if (hold_) {
     hold_->final_version = opened.hold->pipeline_state.sent_version;
   } else {
-    // From here on, only this object changes the writing client: a resume fails after another holder.
+    // From here on, only this object changes the writing client: a resume fails after another
+    // holder.
     is_first_holder_ = opened.description.is_first_hold();
     if (opened.description.has_writing_client()) {
       writing_client_ = ClientId(opened.description.writing_client());

@@ -1,11 +1,14 @@
 #include "gateway/volume_activity.h"
 
 #include <mutex>
+#include <ranges>
 
 #include "base/hash_map.h"
 
 namespace caldera {
 namespace {
+
+constexpr size_t kMaxReportedVolumeCount = 131'072;  // As many as always fit in a message.
 
 struct Registry {
   struct Entry {
@@ -60,7 +63,8 @@ Task<Result<proto::VolumeActivity>> get_volume_activity(
   proto::VolumeActivity response;
   Registry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);
-  for (const auto& [activity, entry] : registry.entries) {
+  for (const auto& [activity, entry] :
+       registry.entries | std::views::take(kMaxReportedVolumeCount)) {
     proto::VolumeActivity::Volume& volume = *response.add_volumes();
     volume.set_serial(entry.serial);
     volume.set_name(entry.name);

@@ -77,7 +77,8 @@ Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer 
   }
   if (status) {
     CALDERA_ASSERT(may_write());
-    status = co_await open_volume_->writer.write(arbiter.get_term(), offset, length, std::move(data));
+    status =
+        co_await open_volume_->writer.write(arbiter.get_term(), offset, length, std::move(data));
   }
   const Duration duration = get_time() - start_time;
   (payload_size == 0 ? kZeroWrites : kWrites).add(duration, length, status.has_value());

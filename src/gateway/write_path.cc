@@ -39,17 +39,20 @@ void WritePath::add_hold(std::shared_ptr<Hold> hold) {
 }
 
 Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
-  const Hold& hold = *write.hold;
+  Hold& hold = *write.hold;
+  CALDERA_ASSERT(write.block_count > 0 && hold.owner_executor == &executor_);
   if (!write.data.empty() && nodes_.get_free_space_fraction() < kThrottleSpaceFraction) {
     co_await throttle_write(write);
   }
   for (std::optional<Instant> no_space_deadline; !hold.is_ended;) {
-    // Zeros need no buffer, and may be the only way to free space.
-    if (destager_.has_capacity(hold) || (write.data.empty() && destager_.is_out_of_space())) {
+    if (destager_.has_capacity(hold) ||
+        (write.data.empty() && destager_.has_reserve_for_zeros(hold))) {
       submit(write);
+      hold.pending_entry_count += write.entry_count;
       while (!write.outcome) {
         co_await write.finished.wait();
       }
+      hold.pending_entry_count -= write.entry_count;
       if (write.outcome != Outcome::kNoSpace) {
         destager_.check_budgets(hold);
         co_return *write.outcome;
@@ -80,11 +83,13 @@ Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
 
 void WritePath::submit(PendingWrite& write) {
   write.outcome.reset();
+  write.entry_count = 1;
   if (write.data.empty()) {
     pipeline_.commit_writes({.writes = {&write}});
   } else if (write.block_count >= direct_write_block_count_) {
     direct_writer_.submit(write);
   } else {
+    write.entry_count = write.block_count;
     write.submit_time = get_time();
     write.checksums.clear();
     for (size_t offset = 0; offset < write.data.size(); offset += kBlockSize) {

@@ -10,8 +10,9 @@ namespace caldera {
 // Decides which connection of an attachment writes, unless the attachment is shared.
 //
 // The shard decides between clients: a client's first write claims the attachment, and displaces
-// the previous writer permanently. This class decides between the connections of the writing client:
-// the newest one that has written wins, because an older one may be dead and its request delayed.
+// the previous writer permanently. This class decides between the connections of the writing
+// client: the newest one that has written wins, because an older one may be dead and its request
+// delayed.
 class WriterArbiter {
  public:
   struct Connection : ListHook {

@@ -6,7 +6,7 @@
 
 #include "blockmap/map_view.h"
 #include "management/map_walker.h"
-#include "management/requests.h"
+#include "management/targets.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera::management {
@@ -112,13 +112,11 @@ class LossCheck {
                 {volume.name(), std::nullopt, {shard, MapId(volume.map())}, volume.size_bytes()});
           }
         }));
-    CO_RETURN_IF_ERROR(
-        co_await read_pages(context_, shard, methods::kListSnapshots, {}, [&](const auto& page) {
-          for (const proto::SnapshotInfo& snapshot : page.snapshots()) {
-            disks.push_back({snapshot.volume_name(), snapshot.name(),
-                             from_proto(snapshot.reference()), snapshot.size_bytes()});
-          }
-        }));
+    CO_ASSIGN_OR_RETURN(const auto snapshots, co_await load_shard_snapshots(context_, shard, 0));
+    for (const proto::SnapshotInfo& snapshot : snapshots) {
+      disks.push_back({snapshot.volume_name(), snapshot.name(), from_proto(snapshot.reference()),
+                       snapshot.size_bytes()});
+    }
     co_return disks;
   }
 

@@ -1,7 +1,7 @@
 #include "management/map_walker.h"
 
 #include "management/requests.h"
-#include "protocol/shard_methods.h"
+#include "protocol/map_loader.h"
 
 namespace caldera::management {
 namespace {
@@ -19,16 +19,18 @@ Task<Status> visit_chunks(const proto::MapRoot& root,
 Task<Status> walk_map(Context context, ShardId shard, uint64_t map, const MapVisitor& visitor) {
   proto::LoadMapRequest map_request;
   map_request.set_map(map);
-  CO_ASSIGN_OR_RETURN(const proto::MapRoot root,
-                      co_await call_shard(context, shard, methods::kLoadMap, map_request));
+  CO_ASSIGN_OR_RETURN(
+      const proto::MapRoot root,
+      co_await load_map_root(context.cluster, shard, map_request, context.get_retry_options()));
   CO_RETURN_IF_ERROR(visitor.visit_root(root));
   CO_RETURN_IF_ERROR(co_await visit_chunks(root, root.tail_chunks(), visitor));
   for (const uint64_t range_index : root.range_indexes()) {
     proto::LoadRangeRequest request;
     request.set_map(map);
     request.set_range_index(range_index);
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await call_shard(context, shard, methods::kLoadRange, request));
+    CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await load_map_range(context.cluster, shard, request, context.get_retry_options()));
     CO_RETURN_IF_ERROR(co_await visit_chunks(root, response.range().chunks(), visitor));
   }
   co_return Status();

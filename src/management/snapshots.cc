@@ -92,20 +92,16 @@ Task<Result<SnapshotSetCounts>> create_snapshot_set(Context context, const std::
 
 Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volume,
                                   SnapshotsByVolume& snapshots) {
-  proto::ListSnapshotsRequest request;
-  request.set_volume(volume);
-  return read_pages(
-      context, shard, methods::kListSnapshots, request, [&snapshots](const auto& page) {
-        for (const proto::SnapshotInfo& snapshot : page.snapshots()) {
-          snapshots[snapshot.volume_name()].push_back(
-              {.volume = snapshot.volume_name(),
-               .name = snapshot.name(),
-               .created_at = WallTime(snapshot.created_at_ms() * 1ms),
-               .size_bytes = snapshot.size_bytes(),
-               .gateway =
-                   snapshot.gateway().empty() ? std::nullopt : std::optional(snapshot.gateway())});
-        }
-      });
+  CO_ASSIGN_OR_RETURN(const auto listed, co_await load_shard_snapshots(context, shard, volume));
+  for (const proto::SnapshotInfo& snapshot : listed) {
+    snapshots[snapshot.volume_name()].push_back(
+        {.volume = snapshot.volume_name(),
+         .name = snapshot.name(),
+         .created_at = WallTime(snapshot.created_at_ms() * 1ms),
+         .size_bytes = snapshot.size_bytes(),
+         .gateway = snapshot.gateway().empty() ? std::nullopt : std::optional(snapshot.gateway())});
+  }
+  co_return Status();
 }
 
 }  // namespace

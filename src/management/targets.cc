@@ -87,6 +87,27 @@ Task<Result<std::vector<proto::SnapshotInfo>>> get_snapshots(Context context,
   co_return snapshots;
 }
 
+Task<Result<std::vector<proto::SnapshotInfo>>> load_shard_snapshots(Context context, ShardId shard,
+                                                                    uint64_t volume) {
+  std::vector<proto::SnapshotInfo> snapshots;
+  proto::ListSnapshotsRequest request;
+  request.set_volume(volume);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto page,
+                        co_await call_shard(context, shard, methods::kListSnapshots, request));
+    if (page.restarts_volume()) {
+      std::erase_if(snapshots, [&](const proto::SnapshotInfo& snapshot) {
+        return snapshot.volume() == request.start_after().volume();
+      });
+    }
+    std::ranges::move(*page.mutable_snapshots(), std::back_inserter(snapshots));
+    if (!page.is_truncated()) {
+      co_return snapshots;
+    }
+    *request.mutable_start_after() = snapshots.back();
+  }
+}
+
 Status check_item_status(const Target& target, const proto::ItemStatus& status) {
   const Status result = from_item_status(status);
   if (has_error(result, ErrorCode::kNotFound)) {

@@ -33,6 +33,11 @@ Task<Result<std::vector<proto::VolumeInfo>>> get_volumes(Context context, const 
 Task<Result<std::vector<proto::SnapshotInfo>>> get_snapshots(Context context,
                                                              const Targets& targets);
 
+// Returns the snapshots of `volume`, or of all volumes of `shard` if it is 0: by volume, then
+// oldest first.
+Task<Result<std::vector<proto::SnapshotInfo>>> load_shard_snapshots(Context context, ShardId shard,
+                                                                    uint64_t volume);
+
 // Returns the error in `status`, if any, with a message that names `target`.
 Status check_item_status(const Target& target, const proto::ItemStatus& status);
 

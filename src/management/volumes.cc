@@ -95,19 +95,16 @@ Task<Status> create_empty_volumes(Context context, std::span<const std::string> 
 
 // Checks the snapshots of `volumes`, which belong to `shard`.
 Task<Status> check_snapshots_detached(Context context, ShardId shard, HashSet<uint64_t> volumes) {
-  proto::ListSnapshotsRequest request;
-  request.set_volume(volumes.size() == 1 ? *volumes.begin() : 0);
-  Status status;
-  CO_RETURN_IF_ERROR(
-      co_await read_pages(context, shard, methods::kListSnapshots, request, [&](const auto& page) {
-        for (const proto::SnapshotInfo& snapshot : page.snapshots()) {
-          if (status && volumes.contains(snapshot.volume())) {
-            status = check_detached(format_snapshot_name({snapshot.volume_name(), snapshot.name()}),
-                                    snapshot.gateway());
-          }
-        }
-      }));
-  co_return status;
+  const uint64_t only_volume = volumes.size() == 1 ? *volumes.begin() : 0;
+  CO_ASSIGN_OR_RETURN(const auto snapshots,
+                      co_await load_shard_snapshots(context, shard, only_volume));
+  for (const proto::SnapshotInfo& snapshot : snapshots) {
+    if (volumes.contains(snapshot.volume())) {
+      CO_RETURN_IF_ERROR(check_detached(
+          format_snapshot_name({snapshot.volume_name(), snapshot.name()}), snapshot.gateway()));
+    }
+  }
+  co_return Status();
 }
 
 Task<Status> check_volumes_deletable(Context context, std::vector<std::string> names) {

@@ -117,7 +117,7 @@ void ShardServer::register_data_methods() {
   route_command(methods::kCommit, commands::kCommit);
   route_query(methods::kLoadMap, queries::load_map);
   route_query(methods::kLoadMapHeader, queries::load_map_header);
-  route_query(methods::kLoadRange, queries::load_range);
+  route_method(methods::kLoadRange, &Shard::load_range);
   route_method(methods::kDestage, &Shard::destage_tail);
   route_command(methods::kCompact, commands::kCompact);
   route_command(methods::kFlatten, commands::kFlatten);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "blockmap/entry_flattener.h"
+#include "protocol/map_loader.h"
 #include "protocol/shard_methods.h"
 #include "protocol/victim_selection.h"
 #include "worker/relocator.h"
@@ -11,16 +12,30 @@
 namespace caldera {
 namespace {
 
+// An edit repeats its input runs. Further runs are left to the next job.
+constexpr size_t kMaxInputRunCount = 1024;
+
 std::span<const Run> find_input_runs(const Range& range, const proto::CompactionJob& job) {
   const auto begin =
       std::ranges::lower_bound(range.runs, Version(job.base_version()), {}, &Run::base_version);
-  return {begin, std::ranges::upper_bound(begin, range.runs.end(), Version(job.last_version()), {},
-                                          &Run::last_version)};
+  const auto end = std::ranges::upper_bound(begin, range.runs.end(), Version(job.last_version()),
+                                            {}, &Run::last_version);
+  return {begin, std::min<size_t>(end - begin, kMaxInputRunCount)};
 }
 
 BlockInterval get_mapped_blocks(const proto::CompactionJob& job, const proto::MapHeader& header) {
   const uint64_t first_block = job.range_index() * header.range_block_count();
   return {first_block, std::min(first_block + header.range_block_count(), job.map_block_count())};
+}
+
+void add_live_count(proto::CompactRequest& edit, ObjectId chunk, uint32_t live_block_count) {
+  if (live_block_count == 0) {
+    *edit.add_removed_chunks() = to_proto(chunk);
+  } else {
+    proto::CompactRequest::LiveCount& count = *edit.add_live_counts();
+    *count.mutable_chunk() = to_proto(chunk);
+    count.set_live_block_count(live_block_count);
+  }
 }
 
 // Makes up to three passes over the merged entries: it counts, relocates, and writes the new run.
@@ -53,8 +68,12 @@ class Compaction {
     if (!run_status) {
       relocator_.reset();
     }
-    proto::CompactRequest edit = build_edit();
+    CO_ASSIGN_OR_RETURN(proto::CompactRequest edit, co_await publish_counts(publish));
     edit.set_keeps_runs(!run_status);
+    add_unpinned_segments(edit);
+    if (output_) {
+      add_output(edit);
+    }
     if (run_status || !edit.removed_chunks().empty()) {
       CO_RETURN_IF_ERROR(co_await publish(std::move(edit)));
     }
@@ -133,7 +152,7 @@ class Compaction {
     return writer.add_entries(entries);
   }
 
-  proto::CompactRequest build_edit() const {
+  proto::CompactRequest begin_edit() const {
     proto::CompactRequest edit;
     edit.set_map(job_.map());
     edit.set_range_index(job_.range_index());
@@ -144,28 +163,33 @@ class Compaction {
     assumptions.set_scanned_version(runs_.back().last_version.value);
     *assumptions.mutable_snapshot_versions() = header_.snapshot_versions();
     assumptions.set_was_writable(header_.is_writable());
-    add_input_chunks(edit);
-    for (const PinnedSegment& pin : range_.pinned_segments) {
-      if (!output_segments_.contains(pin.segment.id)) {
-        *edit.add_unpinned_segments() = to_proto(pin.segment.id);
-      }
-    }
-    if (output_) {
-      add_output(edit);
-    }
+    edit.set_keeps_runs(true);
     return edit;
   }
 
-  void add_input_chunks(proto::CompactRequest& edit) const {
+  bool is_relocated(const Chunk& chunk) const {
+    return relocator_ && relocator_->get_remaining_block_count(chunk) != chunk.live_block_count;
+  }
+
+  // Dead chunks and live counts do not depend on the new run, so any number of them fits in edits
+  // that keep the runs. Returns the last of these edits unpublished.
+  Task<Result<proto::CompactRequest>> publish_counts(const EditPublisher& publish) const {
+    proto::CompactRequest edit = begin_edit();
     for (const Chunk& chunk : counts_.get_chunks()) {
-      const uint32_t live_block_count =
-          relocator_ ? relocator_->get_remaining_block_count(chunk) : chunk.live_block_count;
-      if (live_block_count == 0) {
-        *edit.add_removed_chunks() = to_proto(chunk.id);
-      } else {
-        proto::CompactRequest::LiveCount& count = *edit.add_live_counts();
-        *count.mutable_chunk() = to_proto(chunk.id);
-        count.set_live_block_count(live_block_count);
+      if (edit.removed_chunks_size() + edit.live_counts_size() >= options_.max_edit_chunk_count) {
+        CO_RETURN_IF_ERROR(co_await publish(std::exchange(edit, begin_edit())));
+      }
+      if (!is_relocated(chunk)) {
+        add_live_count(edit, chunk.id, chunk.live_block_count);
+      }
+    }
+    co_return edit;
+  }
+
+  void add_unpinned_segments(proto::CompactRequest& edit) const {
+    for (const PinnedSegment& pin : range_.pinned_segments) {
+      if (!output_segments_.contains(pin.segment.id)) {
+        *edit.add_unpinned_segments() = to_proto(pin.segment.id);
       }
     }
   }
@@ -176,6 +200,11 @@ class Compaction {
       *edit.add_added_chunks() = to_proto(written.chunk);
     }
     if (relocator_) {
+      for (const Chunk& chunk : counts_.get_chunks()) {
+        if (is_relocated(chunk)) {
+          add_live_count(edit, chunk.id, relocator_->get_remaining_block_count(chunk));
+        }
+      }
       for (Chunk& chunk : relocator_->get_written_chunks()) {
         chunk.version = runs_.back().last_version;
         *edit.add_added_chunks() = to_proto(chunk);
@@ -232,9 +261,8 @@ Task<Status> run_compaction_job(ObjectIo& io, Session& session, const proto::Com
   proto::LoadRangeRequest request;
   request.set_map(job.map());
   request.set_range_index(job.range_index());
-  CO_ASSIGN_OR_RETURN(
-      const proto::LoadRangeResponse loaded,
-      co_await io.cluster.call_shard(session.get_shard(), methods::kLoadRange, request));
+  CO_ASSIGN_OR_RETURN(const proto::LoadRangeResponse loaded,
+                      co_await load_map_range(io.cluster, session.get_shard(), request));
   const Status status = co_await compact_range(io, session, job, loaded, options,
                                                std::bind_front(publish_edit, std::ref(session)));
   // The pages of a map that was deleted during the job also look lost.

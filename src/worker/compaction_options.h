@@ -16,6 +16,8 @@ struct CompactionOptions {
   size_t window_entry_count = 2048;
   // A job passes over the merged entries up to three times. Up to this many are merged only once.
   size_t max_cached_entry_count = 1 << 19;
+  // The dead chunks and live counts in one edit, which must fit in a log entry.
+  int max_edit_chunk_count = 16384;
 };
 
 }  // namespace caldera

@@ -9,7 +9,9 @@ import pytest
 
 from harness.cluster import GIB, MIB
 from harness.gateway_group import GROUP_NAME, NBD_PORT, find_holder
-from test_virtual_machine import Hypervisor, hypervisor  # noqa: F401
+from test_virtual_machine import Hypervisor, hypervisor
+
+__all__ = ["hypervisor"]  # A fixture.
 
 
 @pytest.mark.parametrize("attaches_separately", [False, True])

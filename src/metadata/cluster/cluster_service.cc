@@ -7,6 +7,7 @@
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
 #include "metadata/cluster/rebalance_supervisor.h"
+#include "metadata/cluster/registry_capacity.h"
 #include "metadata/cluster/schedule_executor.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
@@ -203,6 +204,7 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
     replacement_permit = co_await replacement_lock_.acquire();
     CO_RETURN_IF_ERROR(co_await check_replacement_keeps_data(context_, previous_node));
   }
+  CO_RETURN_IF_ERROR(check_registry_capacity(context_.get_state().nodes, request));
   Command command;
   *command.mutable_register_storage_node() = request;
   CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
@@ -242,6 +244,7 @@ Task<Result<proto::Empty>> ClusterService::record_service_heartbeat(Service requ
                       take_version(request, context_.get_state()));
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
   if (!monitor->record_service_heartbeat(request, version)) {
+    CO_RETURN_IF_ERROR(check_registry_capacity(context_.get_state().nodes, request));
     Command command;
     *command.mutable_register_service() = request;
     CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));

@@ -101,7 +101,8 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
   }
   ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, item.target()));
   AttachmentState* attachment = state.attachments.find_mutable(*field);
-  const bool is_new = attachment == nullptr || (request.force() && attachment->secret != item.secret());
+  const bool is_new =
+      attachment == nullptr || (request.force() && attachment->secret != item.secret());
   if (is_new) {
     remove_attachment(state, *field);
     *field = AttachmentId(++state.last_identifier);
@@ -265,7 +266,8 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
   return response;
 }
 
-Result<proto::Empty> claim_attachment(ShardState& state, const proto::ClaimAttachmentRequest& request) {
+Result<proto::Empty> claim_attachment(ShardState& state,
+                                      const proto::ClaimAttachmentRequest& request) {
   const SessionId session(request.session());
   const HoldId hold = from_proto(request.hold());
   const ClientId client(request.client());
@@ -280,7 +282,8 @@ Result<proto::Empty> claim_attachment(ShardState& state, const proto::ClaimAttac
   }
   if (client > attachment.last_client || is_displaced(attachment, client)) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "client {} of {} is displaced or unknown: 'caldera volume attach' prints a URI that may write",
+                      "client {} of {} is displaced or unknown: 'caldera volume attach' prints a "
+                      "URI that may write",
                       client, state.format_target(attachment.target));
   }
   if (const auto previous_client = std::exchange(attachment.writing_client, client)) {

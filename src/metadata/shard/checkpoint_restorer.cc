@@ -110,14 +110,18 @@ Status restore_range(ShardState& state, const records::RangeRecord& record) {
                       "range {} of map {} has no map, or lists that differ in length",
                       message.index(), record.map());
   }
-  RangeState& range = map->ranges.insert(
-      message.index(), {.edit_count = message.edit_count(),
+  if (!map->ranges.contains(message.index())) {
+    map->ranges.insert(message.index(),
+                       {.edit_count = message.edit_count(),
                         .compacted_release_count = record.compacted_release_count()});
+  }
+  RangeState& range = map->ranges.get_mutable(message.index());
   for (int index = 0; index < message.runs_size(); ++index) {
     range.runs.push_back({from_proto(message.runs(index)),
                           {record.written_block_counts(index), record.zeroed_block_counts(index)}});
   }
-  range.pinned_segments.assign(message.pinned_segments().begin(), message.pinned_segments().end());
+  range.pinned_segments.insert(range.pinned_segments.end(), message.pinned_segments().begin(),
+                               message.pinned_segments().end());
   return restore_chunks(state, *map, message.index(), message.chunks());
 }
 
@@ -143,17 +147,19 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
 
 void restore_attachment(ShardState& state, const records::AttachmentRecord& record) {
   const AttachmentId id(record.id());
-  AttachmentState& attachment = state.attachments.insert(id, {.target = from_proto(record.target()),
-                                .gateway = record.gateway(),
-                                .secret = record.secret(),
-                                .is_shared = record.is_shared(),
-                                .is_held = record.is_held(),
-                                .epoch = Epoch(record.epoch()),
-                                .session = SessionId(record.session()),
-                                .holder_token = record.holder_token(),
-                                .holder_address = record.holder_address(),
-                                .destination_address = record.destination_address(), .last_client = ClientId(record.last_client()),
- .writing_client = ClientId(record.writing_client())});
+  AttachmentState& attachment =
+      state.attachments.insert(id, {.target = from_proto(record.target()),
+                                    .gateway = record.gateway(),
+                                    .secret = record.secret(),
+                                    .is_shared = record.is_shared(),
+                                    .is_held = record.is_held(),
+                                    .epoch = Epoch(record.epoch()),
+                                    .session = SessionId(record.session()),
+                                    .holder_token = record.holder_token(),
+                                    .holder_address = record.holder_address(),
+                                    .destination_address = record.destination_address(),
+                                    .last_client = ClientId(record.last_client()),
+                                    .writing_client = ClientId(record.writing_client())});
   if (record.is_unclaimed()) {
     attachment.writing_client.reset();
   }

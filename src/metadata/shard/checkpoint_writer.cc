@@ -10,6 +10,7 @@ namespace {
 using proto::shard_log::CheckpointRecord;
 
 constexpr size_t kPieceSize = 64 * kKiB;
+constexpr size_t kChunksPerRecord = 16384;
 
 CheckpointRecord make_globals_record(const ShardTables& tables) {
   CheckpointRecord record;
@@ -60,7 +61,7 @@ CheckpointRecord make_record(SessionId id, const SessionState& session) {
 CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
   CheckpointRecord record;
   proto::shard_log::MapRecord& output = *record.mutable_map();
-  *output.mutable_root() = make_map_root(map);
+  *output.mutable_root() = make_map_root(map, Version(), map.tail.size());
   output.set_block_count(map.block_count);
   output.set_pin_owner(map.pin_owner.value);
   output.set_holder(map.holder.value);
@@ -79,12 +80,16 @@ CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
   return record;
 }
 
-CheckpointRecord make_range_record(const MapState& map, uint64_t range_index) {
+CheckpointRecord make_range_record(const MapState& map, uint64_t range_index,
+                                   size_t first_item_index, size_t item_count) {
   const RangeState& range = map.ranges.get(range_index);
   CheckpointRecord record;
   proto::shard_log::RangeRecord& output = *record.mutable_range();
   output.set_map(map.id.value);
-  *output.mutable_range() = make_range_message(map, range_index);
+  *output.mutable_range() = make_range_message(range, range_index, first_item_index, item_count);
+  if (first_item_index != 0) {
+    return record;
+  }
   output.set_compacted_release_count(range.compacted_release_count);
   for (const StoredRun& run : range.runs) {
     output.add_written_block_counts(run.overwrites.written_block_count);
@@ -217,8 +222,23 @@ class CheckpointWriter final : public raft::Checkpoint {
   // The ranges of a map directly follow its record.
   void add_ranges(const MapState& map) {
     cursors_.push_front(make_cursor(map.ranges, [this, &map](const auto& element) {
-      write_record(make_range_record(map, element.first));
+      add_range(map, element.first, *element.second);
     }));
+  }
+
+  // The first record has all runs. In format version 1, it also has all chunks.
+  void add_range(const MapState& map, uint64_t range_index, const RangeState& range) {
+    const size_t chunk_count =
+        tables_.format_version >= kFormatVersion2 ? kChunksPerRecord : range.chunks.size();
+    cursors_.emplace_front([=, this, &map, &range, item_index = size_t{0}]() mutable {
+      if (item_index >= range.get_item_count()) {
+        return false;
+      }
+      const size_t item_count = (item_index == 0 ? range.runs.size() : 0) + chunk_count;
+      write_record(make_range_record(map, range_index, item_index, item_count));
+      item_index += item_count;
+      return true;
+    });
   }
 
   void write_record(const CheckpointRecord& record) {

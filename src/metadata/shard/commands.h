@@ -42,7 +42,8 @@ bool is_reserved_for_other_member(const AttachmentState& attachment,
                                   const proto::OpenAttachmentRequest& request);
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request);
-Result<proto::Empty> claim_attachment(ShardState& state, const proto::ClaimAttachmentRequest& request);
+Result<proto::Empty> claim_attachment(ShardState& state,
+                                      const proto::ClaimAttachmentRequest& request);
 Result<proto::BatchResponse> move_attachments(ShardState& state,
                                               const proto::MoveAttachmentsRequest& request);
 Result<proto::Empty> set_volume_limits(ShardState& state,

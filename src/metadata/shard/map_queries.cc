@@ -7,50 +7,56 @@
 namespace caldera::queries {
 namespace {
 
+constexpr size_t kTailEntriesPerItem = 4;
+
+struct ReferenceCursor {
+  TableCursor table;
+  ObjectId first_chunk;  // Of that table.
+};
+
 uint32_t find_fragment_index(const Placement& placement, NodeId node) {
   return std::ranges::find(placement, node) - placement.begin();
 }
 
-// Appends a FragmentLength record to `output` for each fragment on `node`.
-void append_references(ShardId shard, NodeId node, std::string& output,
-                       std::span<const TailSegment> segments, const ChunkTable& chunks) {
+// Appends a FragmentLength record to `output` for each fragment on `node`, from `first_chunk` on.
+// Returns the next chunk if `output` has reached `max_record_count` before it.
+std::optional<ObjectId> append_references(ShardId shard, NodeId node, std::string& output,
+                                          std::span<const TailSegment> segments,
+                                          const ChunkTable& chunks, ObjectId first_chunk,
+                                          size_t max_record_count) {
   for (const auto& [segment, last_version] : segments) {
     if (const uint32_t index = find_fragment_index(segment.placement, node);
-        index < kFragmentCount) {
+        index < kFragmentCount && first_chunk == ObjectId()) {
       append_record(output, FragmentLength{{segment.id, shard, index},
                                            uint64_t{segment.block_count} * kCellSize});
     }
   }
   for (const Chunk& chunk : chunks.find_on_node(node)) {
+    if (chunk.id < first_chunk) {
+      continue;
+    }
+    if (output.size() >= max_record_count * sizeof(FragmentLength)) {
+      return chunk.id;
+    }
     append_record(output, FragmentLength{chunk.get_fragment_id(
                                              shard, find_fragment_index(chunk.placement, node)),
                                          uint64_t{get_row_count(chunk.block_count)} * kRowSize});
   }
+  return std::nullopt;
 }
 
 }  // namespace
 
-Result<proto::MapRoot> load_map(const ShardState& state, const proto::LoadMapRequest& request) {
+Result<proto::MapRoot> load_map(const ShardState& state, const proto::LoadMapRequest& request,
+                                size_t page_size) {
   ASSIGN_OR_RETURN(const MapState* const map, state.get_map(MapId(request.map())));
-  return make_map_root(*map);
+  return make_map_root(*map, Version(request.start_after()), kTailEntriesPerItem * page_size);
 }
 
 Result<proto::MapHeader> load_map_header(const ShardState& state,
                                          const proto::LoadMapRequest& request) {
   ASSIGN_OR_RETURN(const MapState* const map, state.get_map(MapId(request.map())));
   return make_map_header(*map);
-}
-
-Result<proto::LoadRangeResponse> load_range(const ShardState& state,
-                                            const proto::LoadRangeRequest& request) {
-  ASSIGN_OR_RETURN(const MapState* const map, state.get_map(MapId(request.map())));
-  proto::LoadRangeResponse response;
-  *response.mutable_header() = make_map_header(*map);
-  const RangeState* const range = map->ranges.find(request.range_index());
-  if (range == nullptr || range->edit_count != request.known_edit_count()) {
-    *response.mutable_range() = make_range_message(*map, request.range_index());
-  }
-  return response;
 }
 
 Result<proto::FindGarbageResponse> find_garbage(const ShardState& state,
@@ -68,17 +74,28 @@ Result<proto::FindGarbageResponse> find_garbage(const ShardState& state,
 Result<proto::ListReferencesResponse> list_references(const ShardState& state,
                                                       const proto::ListReferencesRequest& request,
                                                       size_t page_size) {
-  ASSIGN_OR_RETURN(const auto cursors, parse_records<TableCursor>(request.cursor()));
+  ASSIGN_OR_RETURN(const auto cursors, parse_records<ReferenceCursor>(request.cursor()));
   const NodeId node(request.node());
   proto::ListReferencesResponse response;
-  if (state.references.get_fragment_counts().contains(node)) {
-    const TableCursor start = cursors.empty() ? TableCursor() : cursors.front();
-    if (const std::optional<TableCursor> next =
-            scan_tables(state, start, page_size,
-                        std::bind_front(append_references, state.shard, node,
-                                        std::ref(*response.mutable_fragments())))) {
-      append_record(*response.mutable_next_cursor(), *next);
-    }
+  if (!state.references.get_fragment_counts().contains(node)) {
+    return response;
+  }
+  const ReferenceCursor start = cursors.empty() ? ReferenceCursor() : cursors.front();
+  // A step of no objects finds the first table that still exists.
+  std::optional<TableCursor> table = scan_tables(state, start.table, 0, {});
+  ObjectId first_chunk = table == start.table ? start.first_chunk : ObjectId();
+  for (size_t examined_count = 0; table && examined_count < page_size;) {
+    std::optional<ObjectId> next_chunk;
+    const auto next_table = scan_tables(state, *table, 1, [&](auto segments, const auto& chunks) {
+      next_chunk = append_references(state.shard, node, *response.mutable_fragments(), segments,
+                                     chunks, first_chunk, page_size);
+      examined_count += 1 + segments.size() + chunks.size();
+    });
+    first_chunk = next_chunk.value_or(ObjectId());
+    table = next_chunk ? table : next_table;
+  }
+  if (table) {
+    append_record(*response.mutable_next_cursor(), ReferenceCursor{*table, first_chunk});
   }
   return response;
 }

@@ -1,5 +1,9 @@
 #include "metadata/shard/map_state.h"
 
+#include <algorithm>
+
+#include "base/hash_map.h"
+
 namespace caldera {
 
 OverwriteCounts& OverwriteCounts::operator+=(const OverwriteCounts& other) {
@@ -45,19 +49,34 @@ proto::MapHeader make_map_header(const MapState& map) {
   return header;
 }
 
-proto::MapRoot make_map_root(const MapState& map) {
+proto::MapRoot make_map_root(const MapState& map, Version start_after, size_t max_entry_count) {
   proto::MapRoot root;
   *root.mutable_header() = make_map_header(map);
+  const size_t skipped_count =
+      std::clamp(start_after, map.destaged_version, map.version) - map.destaged_version;
+  const size_t entry_count = std::min(map.tail.size() - skipped_count, max_entry_count);
+  const bool is_whole_tail = entry_count == map.tail.size();
   std::string& tail = *root.mutable_tail();
-  tail.reserve(map.tail.size() * sizeof(MapEntry));
-  for (const MapEntry& entry : map.tail) {
-    append_record(tail, entry);
-  }
+  tail.reserve(entry_count * sizeof(MapEntry));
+  HashSet<ObjectId> objects;
+  std::for_each_n(map.tail.begin() + static_cast<ptrdiff_t>(skipped_count), entry_count,
+                  [&](const MapEntry& entry) {
+                    append_record(tail, entry);
+                    if (!is_whole_tail) {
+                      objects.insert(entry.object);
+                    }
+                  });
   for (const TailSegment& tail_segment : map.segments) {
-    *root.add_segments() = to_proto(tail_segment.segment);
+    const bool is_only_pinned = tail_segment.last_version <= map.destaged_version;
+    if (is_only_pinned ? start_after == Version()
+                       : is_whole_tail || objects.contains(tail_segment.segment.id)) {
+      *root.add_segments() = to_proto(tail_segment.segment);
+    }
   }
   for (const Chunk& chunk : map.tail_chunks) {
-    *root.add_tail_chunks() = to_proto(chunk);
+    if (is_whole_tail || objects.contains(chunk.id)) {
+      *root.add_tail_chunks() = to_proto(chunk);
+    }
   }
   for (const auto& [index, range] : map.ranges) {
     root.add_range_indexes(index);
@@ -65,18 +84,21 @@ proto::MapRoot make_map_root(const MapState& map) {
   return root;
 }
 
-proto::Range make_range_message(const MapState& map, uint64_t range_index) {
+proto::Range make_range_message(const RangeState& range, uint64_t range_index,
+                                size_t first_item_index, size_t max_item_count) {
   proto::Range message;
   message.set_index(range_index);
-  if (const RangeState* const range = map.ranges.find(range_index)) {
-    message.set_edit_count(range->edit_count);
-    message.mutable_pinned_segments()->Add(range->pinned_segments.begin(),
-                                           range->pinned_segments.end());
-    for (const StoredRun& stored : range->runs) {
-      *message.add_runs() = to_proto(stored.run);
-    }
-    for (const Chunk& chunk : range->chunks) {
-      *message.add_chunks() = to_proto(chunk);
+  message.set_edit_count(range.edit_count);
+  const size_t end_index = std::min(first_item_index + max_item_count, range.get_item_count());
+  const size_t first_segment_index = range.runs.size() + range.chunks.size();
+  for (size_t index = first_item_index; index < end_index; ++index) {
+    if (index < range.runs.size()) {
+      *message.add_runs() = to_proto(range.runs[index].run);
+    } else if (index < first_segment_index) {
+      *message.add_chunks() =
+          to_proto(*(range.chunks.begin() + static_cast<ptrdiff_t>(index - range.runs.size())));
+    } else {
+      *message.add_pinned_segments() = range.pinned_segments[index - first_segment_index];
     }
   }
   return message;

@@ -33,6 +33,8 @@ struct RangeState {
   // MapState::release_count as of the last compaction that included the oldest run.
   uint64_t compacted_release_count = 0;
 
+  size_t get_item_count() const { return runs.size() + chunks.size() + pinned_segments.size(); }
+
   // Returns what was destaged since the last compaction that included the oldest run.
   OverwriteCounts get_overwrite_counts() const;
 
@@ -93,9 +95,13 @@ struct MapState {
 };
 
 proto::MapHeader make_map_header(const MapState& map);
-proto::MapRoot make_map_root(const MapState& map);
 
-// Has no runs and no chunks if the range is empty.
-proto::Range make_range_message(const MapState& map, uint64_t range_index);
+// Holds up to `max_entry_count` tail entries after `start_after`, and the objects that they name.
+// With a `start_after` of 0, it also holds the pinned segments.
+proto::MapRoot make_map_root(const MapState& map, Version start_after, size_t max_entry_count);
+
+// Holds up to `max_item_count` items from `first_item_index` on. See proto::LoadRangeRequest.
+proto::Range make_range_message(const RangeState& range, uint64_t range_index,
+                                size_t first_item_index, size_t max_item_count);
 
 }  // namespace caldera

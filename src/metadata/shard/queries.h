@@ -6,11 +6,10 @@
 
 namespace caldera::queries {
 
-Result<proto::MapRoot> load_map(const ShardState& state, const proto::LoadMapRequest& request);
+Result<proto::MapRoot> load_map(const ShardState& state, const proto::LoadMapRequest& request,
+                                size_t page_size);
 Result<proto::MapHeader> load_map_header(const ShardState& state,
                                          const proto::LoadMapRequest& request);
-Result<proto::LoadRangeResponse> load_range(const ShardState& state,
-                                            const proto::LoadRangeRequest& request);
 Result<proto::FindGarbageResponse> find_garbage(const ShardState& state,
                                                 const proto::FindGarbageRequest& request);
 Result<proto::GetVolumesResponse> get_volumes(const ShardState& state,
@@ -18,7 +17,7 @@ Result<proto::GetVolumesResponse> get_volumes(const ShardState& state,
 Result<proto::GetSnapshotsResponse> get_snapshots(const ShardState& state,
                                                   const proto::TargetsRequest& request);
 
-// A page ends at the first map, range or volume after `page_size` items have been examined.
+// A page ends once about `page_size` items have been examined.
 Result<proto::ListReferencesResponse> list_references(const ShardState& state,
                                                       const proto::ListReferencesRequest& request,
                                                       size_t page_size);

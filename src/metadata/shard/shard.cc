@@ -11,8 +11,13 @@ namespace {
 // In a large cluster few chunks are on a given node, and skipping one takes a few nanoseconds.
 constexpr size_t kScannedChunksPerItem = 8;
 
-// A larger range is left out of the response to a destage, and is loaded only if it is read.
-constexpr size_t kMaxReturnedChunkCount = 1024;
+// A fully written range fits in one page.
+constexpr size_t kChunksPerItem = 2;
+
+// The runs and chunks of one range, and of all, in the response to a destage. A range that is left
+// out is loaded only if it is read.
+constexpr size_t kMaxReturnedRangeItemCount = 1024;
+constexpr size_t kMaxReturnedItemCount = 16 * kMaxReturnedRangeItemCount;
 
 bool has_draining_hold(const SessionState& session) {
   return std::ranges::any_of(session.revoked_holds,
@@ -137,6 +142,13 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
   co_return co_await replica_.propose(commands::kOpenAttachment, request);
 }
 
+Task<Result<proto::LoadRangeResponse>> Shard::load_range(proto::LoadRangeRequest request) {
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  co_return leader->get_range_pager().load_page(get_state(), request,
+                                                kChunksPerItem * options_.page_size);
+}
+
 // The ranges are serialized here, and not by the command, so that followers skip that work.
 Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest request) {
   CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kDestage, request));
@@ -148,10 +160,13 @@ Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest r
   }
   proto::DestageResponse response;
   *response.mutable_header() = make_map_header(*map);
+  size_t item_budget = kMaxReturnedItemCount;
   for (const proto::Range& range : request.additions()) {
     const RangeState* const current = map->ranges.find(range.index());
-    if (current != nullptr && current->chunks.size() <= kMaxReturnedChunkCount) {
-      *response.add_ranges() = make_range_message(*map, range.index());
+    if (current != nullptr &&
+        current->get_item_count() <= std::min(item_budget, kMaxReturnedRangeItemCount)) {
+      *response.add_ranges() = make_range_message(*current, range.index(), 0, item_budget);
+      item_budget -= current->get_item_count();
     } else {
       response.add_ranges()->set_index(range.index());
     }

@@ -29,6 +29,7 @@ class Shard final : public ShardView {
   Result<proto::HistoryStatus> get_history_status();
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
   Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
+  Task<Result<proto::LoadRangeResponse>> load_range(proto::LoadRangeRequest request);
   Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
   Task<Result<proto::ListReferencesResponse>> list_references(proto::ListReferencesRequest request);

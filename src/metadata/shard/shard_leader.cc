@@ -9,6 +9,7 @@ namespace caldera {
 namespace {
 
 constexpr Duration kUnpinTimeout = 5s;
+constexpr Duration kRangePinTimeout = 10s;
 
 Task<Status> propose_history_change(ShardReplica* replica, proto::ChangeHistoryRequest change) {
   CO_RETURN_IF_ERROR(co_await replica->propose(commands::kChangeHistory, change));
@@ -39,6 +40,7 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
   tasks_.spawn(follow_format_version());
   tasks_.spawn(run_advisor_loop());
   tasks_.spawn(run_drop_loop());
+  tasks_.spawn(run_pager_loop());
   tasks_.spawn(run_unpin_loop());
 }
 
@@ -94,6 +96,13 @@ Task<> ShardLeader::run_drop_loop() {
       (void)co_await replica_.propose(commands::kDropUnusedRanges, proto::Empty());
       co_await sleep_for(options_.deletion_interval / 2);
     }
+  }
+}
+
+Task<> ShardLeader::run_pager_loop() {
+  while (true) {
+    co_await sleep_for(kRangePinTimeout);
+    range_pager_.release_idle_pins();
   }
 }
 

@@ -3,6 +3,7 @@
 #include "metadata/shard/deletion_pusher.h"
 #include "metadata/shard/destage_advisor.h"
 #include "metadata/shard/lease_tracker.h"
+#include "metadata/shard/range_pager.h"
 
 namespace caldera {
 
@@ -17,6 +18,7 @@ class ShardLeader final : private ShardObserver {
 
   uint64_t get_term() const { return term_; }
   HistoryGuard& get_history_guard() { return history_guard_; }
+  RangePager& get_range_pager() { return range_pager_; }
   LeaseTracker& get_leases() { return leases_; }
   const DestageAdvisor& get_destage_advisor() const { return destage_advisor_; }
 
@@ -32,6 +34,7 @@ class ShardLeader final : private ShardObserver {
   Task<> follow_format_version();
   Task<> run_advisor_loop();
   Task<> run_drop_loop();
+  Task<> run_pager_loop();
   Task<> run_unpin_loop();
   Task<> release_pins(ShardId parent_shard, proto::UnpinSnapshotsRequest request);
 
@@ -45,6 +48,7 @@ class ShardLeader final : private ShardObserver {
   LeaseTracker leases_;
   DeletionPusher deletions_;
   DestageAdvisor destage_advisor_;
+  RangePager range_pager_;
   TaskScope tasks_;
 };
 

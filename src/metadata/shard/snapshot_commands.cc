@@ -7,6 +7,20 @@
 namespace caldera::commands {
 namespace {
 
+// Headers and edits list the retained versions of a map. Schedules are exempt, because their
+// retention bounds them to as many again.
+constexpr size_t kMaxSnapshotCount = 262'144;
+
+Status check_snapshot_count(const ShardState& state, const VolumeState& volume) {
+  const size_t count =
+      std::max(volume.snapshots.size(), state.maps.get(volume.map).retained_versions.size());
+  if (state.format_version >= kFormatVersion2 && count >= kMaxSnapshotCount) {
+    return make_error(ErrorCode::kNoSpace, "{} retains {} snapshots, and the limit is {}",
+                      volume.name, count, kMaxSnapshotCount);
+  }
+  return {};
+}
+
 Status check_new_snapshot(const ShardState& state, VolumeId id, const std::string& name) {
   ASSIGN_OR_RETURN(const VolumeState* const current, state.get_volume(id));
   if (name.empty()) {
@@ -17,7 +31,7 @@ Status check_new_snapshot(const ShardState& state, VolumeId id, const std::strin
     return make_error(ErrorCode::kAlreadyExists, "snapshot {}@{} already exists", current->name,
                       name);
   }
-  return {};
+  return check_snapshot_count(state, *current);
 }
 
 // `snapshot` holds the name, the creation time and the schedule.
@@ -105,6 +119,10 @@ Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
       return response;
     }
     newest_run = request.run().run();
+  } else {
+    for (const auto& [id, volume] : state.volumes) {
+      RETURN_IF_ERROR(check_snapshot_count(state, *volume));
+    }
   }
   const SnapshotState snapshot{.name = request.name(),
                                .created_at_ms = request.created_at_ms(),

@@ -22,7 +22,7 @@ std::optional<TableCursor> scan_tables(const ShardState& state, TableCursor star
         return TableCursor{map.id, range->first + 1};
       }
       visit_table({}, range->second->chunks);
-      visited_count += range->second->chunks.size();
+      visited_count += 1 + range->second->chunks.size();
     }
   }
   return std::nullopt;

@@ -13,12 +13,14 @@ namespace caldera {
 struct TableCursor {
   MapId map;
   uint64_t table = 0;  // 0 for the tail, or a range index plus 1.
+
+  friend bool operator==(const TableCursor&, const TableCursor&) = default;
 };
 
 using TableVisitor = std::function<void(std::span<const TailSegment>, const ChunkTable&)>;
 
-// Visits the tails and ranges from `start` on, until they amount to `object_count` objects. Returns
-// the cursor of the next step, or nullopt at the end.
+// Visits the tails and ranges from `start` on, until they amount to `object_count` objects. A table
+// counts as one more. Returns the cursor of the next step, or nullopt at the end.
 std::optional<TableCursor> scan_tables(const ShardState& state, TableCursor start,
                                        size_t object_count, const TableVisitor& visit_table);
 

@@ -105,18 +105,33 @@ Result<proto::ListSnapshotsResponse> list_snapshots(const ShardState& state,
                                                     const proto::ListSnapshotsRequest& request,
                                                     size_t page_size) {
   proto::ListSnapshotsResponse response;
-  const auto add_snapshots = [&](VolumeId id, const VolumeState& volume) {
-    for (const SnapshotState& snapshot : volume.snapshots) {
+  const VolumeId only_volume(request.volume());
+  const proto::SnapshotInfo& previous = request.start_after();
+  auto position = state.volumes.lower_bound(VolumeId(previous.volume()));
+  auto end = state.volumes.end();
+  if (only_volume != VolumeId()) {
+    RETURN_IF_ERROR(state.get_volume(only_volume));
+    position = state.volumes.lower_bound(only_volume);
+    end = std::next(position);
+  }
+  for (; position != end; ++position) {
+    const auto& [id, volume] = *position;
+    std::span<const SnapshotState> snapshots = volume->snapshots;
+    if (id.value == previous.volume()) {
+      const SnapshotState* const listed = volume->find_snapshot(previous.name());
+      if (listed != nullptr && listed->created_at_ms == previous.created_at_ms()) {
+        snapshots = snapshots.subspan(listed + 1 - snapshots.data());
+      } else {
+        response.set_restarts_volume(true);
+      }
+    }
+    for (const SnapshotState& snapshot : snapshots) {
+      if (std::cmp_greater_equal(response.snapshots_size(), page_size)) {
+        response.set_is_truncated(true);
+        return response;
+      }
       *response.add_snapshots() = describe_snapshot(state, id, snapshot);
     }
-    return volume.snapshots.size();
-  };
-  if (const VolumeId id(request.volume()); id != VolumeId()) {
-    ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
-    add_snapshots(id, *volume);
-  } else {
-    response.set_next_start_after(
-        visit_page(state.volumes, VolumeId(request.start_after()), page_size, add_snapshots));
   }
   return response;
 }

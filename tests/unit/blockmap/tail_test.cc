@@ -100,8 +100,16 @@ TEST_F(TailTest, DestagePrefixCountsLiveBlocksAndKeepsAChunkWhole) {
   append_extent(10, 2, 5);
   append_extent(20, 2, 5);
   append_block(2);
-  EXPECT_EQ(choose_destage_prefix(tail, 100, 1), Version(2));
-  EXPECT_EQ(choose_destage_prefix(tail, 3, 100), Version(4));
+  EXPECT_EQ(choose_destage_prefix(tail, 64, 100, 1), Version(2));
+  EXPECT_EQ(choose_destage_prefix(tail, 64, 3, 100), Version(4));
+}
+
+TEST_F(TailTest, DestagePrefixCoversABoundedNumberOfRanges) {
+  for (uint64_t block = 0; block < 2000; ++block) {
+    append_block(block);
+  }
+  EXPECT_EQ(choose_destage_prefix(tail, 1, 2000, 2000), Version(1024));
+  EXPECT_EQ(choose_destage_prefix(tail, 2, 2000, 2000), Version(2000));
 }
 
 }  // namespace

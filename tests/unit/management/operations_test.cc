@@ -65,7 +65,7 @@ TEST_F(OperationsTest, AttachKeepsTheAttachmentUntilForcedOrDetached) {
   const Attachment first = run(attach_volumes, {"a"}, {.gateway = "gateway-0"}).value().front();
   EXPECT_THAT(first.uri, testing::StartsWith("nbd://gateway-0:10809/"));
   EXPECT_EQ(run(attach_volumes, {"a"}, {}).value().front().uri,
- std::string(first.uri).insert(first.uri.rfind('-'), "-1"));
+            std::string(first.uri).insert(first.uri.rfind('-'), "-1"));
   EXPECT_THAT(run(attach_volumes, {"b", "a"}, {.gateway = "gateway-1"}),
               is_error(ErrorCode::kConflict, "gateway-0"));
   EXPECT_THAT(run(attach_volumes, {"a"}, {.is_shared = true}),

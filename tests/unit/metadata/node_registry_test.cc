@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "metadata/cluster/registry_capacity.h"
+
 namespace caldera {
 namespace {
 
@@ -50,6 +52,27 @@ class NodeRegistryTest : public testing::Test {
 
   NodeRegistry registry;
 };
+
+TEST_F(NodeRegistryTest, AFullRegistryAdmitsOnlyKnownNodes) {
+  proto::RegisterStorageNodeRequest request;
+  request.set_address("s:1");
+  request.set_rack(std::string(255, 'r'));
+  for (int index = 0; index < 40'000; ++index) {
+    request.set_name(fmt::format("{:0255}", index));
+    request.set_host(request.name());
+    request.set_disk_uuid(std::to_string(index));
+    ASSERT_TRUE(index != 30'000 || check_registry_capacity(registry, request));
+    proto::StorageNodeRecord record;
+    record.set_id(make_node_id(HostId(index + 1), 1).value);
+    *record.mutable_registration() = request;
+    registry.restore_storage_node(record);
+  }
+  EXPECT_TRUE(check_registry_capacity(registry, request));
+  request.set_disk_uuid("new");
+  EXPECT_TRUE(has_error(check_registry_capacity(registry, request), ErrorCode::kNoSpace));
+  EXPECT_TRUE(has_error(check_registry_capacity(registry, proto::ServiceHeartbeatRequest()),
+                        ErrorCode::kNoSpace));
+}
 
 TEST_F(NodeRegistryTest, DrainKeepsTheToleranceOfARackFailure) {
   add_nodes(16, 4);

@@ -38,10 +38,8 @@ class ShardAttachmentTest : public ShardMachineTest {
 TEST_F(ShardAttachmentTest, SameGatewayKeepsItsAttachmentAndAnotherIsRefused) {
   auto request = make_attach_request(1, "gateway-0");
   request.mutable_items(0)->mutable_secret()->front() = 'x';
-  proto::AttachResponse expected = original;
-  expected.mutable_attachments(0)->set_client(1);
   EXPECT_EQ(apply_command(commands::kAttach, request)->SerializeAsString(),
-            expected.SerializeAsString());
+            original.SerializeAsString());
   const auto refused = attach_volume("gateway-1").attachments(0);
   EXPECT_EQ(get_error_code(refused.status()), ErrorCode::kConflict);
   EXPECT_EQ(refused.status().message(), "vm1 is attached at gateway-0");
@@ -49,6 +47,7 @@ TEST_F(ShardAttachmentTest, SameGatewayKeepsItsAttachmentAndAnotherIsRefused) {
 }
 
 TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckpoints) {
+  activate_newest_format();
   ASSERT_TRUE(claim_attachment(0));
   for (size_t count = 0; count < 3 * kMaxDisplacedClientCount; ++count) {
     const uint64_t client = add_client();
@@ -63,6 +62,7 @@ TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckp
 }
 
 TEST_F(ShardAttachmentTest, AClaimOfAnEndedHoldDisplacesNobody) {
+  activate_newest_format();
   ASSERT_TRUE(claim_attachment(0));
   ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
   EXPECT_TRUE(has_error(claim_attachment(add_client()), ErrorCode::kFenced));

@@ -82,6 +82,12 @@ class ShardMachineTest : public testing::Test {
     return get_state().is_garbage({object, kShard, index});
   }
 
+  void activate_newest_format() {
+    proto::ActivateFormatRequest request;
+    request.set_format_version(kNewestFormatVersion);
+    EXPECT_TRUE(apply_command(commands::kActivateFormat, request));
+  }
+
   SessionId open_session();
   void close_session(SessionId session);
   void advance_watermark(SessionId session, uint64_t watermark);

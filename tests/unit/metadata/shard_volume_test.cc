@@ -99,7 +99,8 @@ TEST_F(ShardVolumeTest, RepeatedSnapshotRequestReturnsItsFirstResponse) {
   EXPECT_EQ(create_snapshot(3, "midnight"), ErrorCode::kNotFound);
   const auto page = queries::list_snapshots(get_state(), {}, 1);
   EXPECT_EQ(page->snapshots(0).created_at_ms(), 1234);
-  EXPECT_EQ(page->next_start_after(), 1);
+  EXPECT_EQ(page->snapshots_size(), 1);
+  EXPECT_TRUE(page->is_truncated());
 }
 
 TEST_F(ShardVolumeTest, FlatteningAppliesEachEditOnceAcrossACheckpointAndUnpinsTheParent) {

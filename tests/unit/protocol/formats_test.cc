@@ -107,8 +107,8 @@ TEST(ExportNameTest, NamesEveryClientButTheFirst) {
 TEST(ExportNameTest, RejectsMalformedNamesWithoutRepeatingThem) {
   const std::string secret(2 * kAttachmentSecretSize, 'a');
   for (const std::string& text :
-       {std::string(), "3-" + secret, "3-4-" + secret + "a", "-3-4-" + secret, "3-4--" + secret, "3-4-5-6-" + secret,
-        "3-4-" + secret.substr(1) + "g", "99999999999-4-" + secret}) {
+       {std::string(), "3-" + secret, "3-4-" + secret + "a", "-3-4-" + secret, "3-4--" + secret,
+        "3-4-5-6-" + secret, "3-4-" + secret.substr(1) + "g", "99999999999-4-" + secret}) {
     const Result<ExportName> name = parse_export_name(text);
     ASSERT_TRUE(has_error(name, ErrorCode::kNotFound)) << text;
     EXPECT_FALSE(name.error().message.contains("aaaa"));

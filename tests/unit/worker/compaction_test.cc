@@ -86,6 +86,7 @@ class CompactionTest : public testing::TestWithParam<uint64_t> {
   }
 
   Task<Status> apply_edit(proto::CompactRequest edit) {
+    EXPECT_LE(edit.live_counts_size(), options.max_edit_chunk_count);
     for (const proto::ObjectId& id : edit.removed_chunks()) {
       EXPECT_EQ(range.chunks.erase(from_proto(id)), 1);
     }
@@ -160,6 +161,9 @@ class CompactionTest : public testing::TestWithParam<uint64_t> {
 TEST_P(CompactionTest, NeverChangesARetainedVersion) {
   SeededRandom random(GetParam());
   options.max_cached_entry_count = GetParam() % 2 * 100'000;
+  if (GetParam() >= 12) {
+    options.max_edit_chunk_count = 1;
+  }
   if (GetParam() % 3 == 0) {
     header.mutable_parent()->set_map(1);
   }
@@ -180,7 +184,7 @@ TEST_P(CompactionTest, NeverChangesARetainedVersion) {
   expect_retained_images();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CompactionTest, testing::Range<uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, CompactionTest, testing::Range<uint64_t>(0, 16));
 
 TEST_F(CompactionTest, MergesRunsOfSeveralPagesInWindows) {
   SeededRandom random(1);

@@ -1,0 +1,66 @@
+#include "protocol/map_loader.h"
+
+#include <algorithm>
+
+#include "protocol/map_types.h"
+#include "protocol/shard_methods.h"
+
+namespace caldera {
+
+// An entry never changes, so the pages fit together whatever is committed or destaged between them.
+Task<Result<proto::MapRoot>> load_map_root(ClusterClient& cluster, ShardId shard,
+                                           proto::LoadMapRequest request, RetryOptions options) {
+  CO_ASSIGN_OR_RETURN(proto::MapRoot root,
+                      co_await cluster.call_shard(shard, methods::kLoadMap, request, options));
+  const uint64_t last_version = root.header().version();
+  std::string tail = std::move(*root.mutable_tail());
+  while (true) {
+    const uint64_t base_version = root.header().destaged_version();
+    request.set_start_after(base_version + tail.size() / sizeof(MapEntry));
+    if (request.start_after() >= last_version) {
+      break;
+    }
+    CO_ASSIGN_OR_RETURN(proto::MapRoot page,
+                        co_await cluster.call_shard(shard, methods::kLoadMap, request, options));
+    proto::MapHeader& header = *page.mutable_header();
+    if (header.version() < last_version || header.destaged_version() < base_version) {
+      co_return make_error(ErrorCode::kFenced,
+                           "map {}.{} was restored to an older state during its load", shard,
+                           request.map());
+    }
+    tail.erase(0, (header.destaged_version() - base_version) * sizeof(MapEntry));
+    tail.append(page.tail());
+    header.set_version(std::max(last_version, header.destaged_version()));
+    header.set_edit_count(root.header().edit_count());
+    root.mutable_header()->Swap(&header);
+    root.mutable_range_indexes()->Swap(page.mutable_range_indexes());
+    root.mutable_segments()->MergeFrom(page.segments());
+    root.mutable_tail_chunks()->MergeFrom(page.tail_chunks());
+  }
+  // The last page may end within a later commit.
+  tail.resize((root.header().version() - root.header().destaged_version()) * sizeof(MapEntry));
+  root.set_tail(std::move(tail));
+  co_return root;
+}
+
+Task<Result<proto::LoadRangeResponse>> load_map_range(ClusterClient& cluster, ShardId shard,
+                                                      proto::LoadRangeRequest request,
+                                                      RetryOptions options) {
+  proto::LoadRangeResponse result;
+  do {
+    request.set_page_edit_count(result.range().edit_count());
+    request.set_first_item_index(result.range().runs_size() + result.range().chunks_size() +
+                                 result.range().pinned_segments_size());
+    CO_ASSIGN_OR_RETURN(proto::LoadRangeResponse page,
+                        co_await cluster.call_shard(shard, methods::kLoadRange, request, options));
+    if (page.has_header()) {
+      result = std::move(page);
+    } else {
+      result.mutable_range()->MergeFrom(page.range());
+      result.set_is_truncated(page.is_truncated());
+    }
+  } while (result.is_truncated());
+  co_return result;
+}
+
+}  // namespace caldera

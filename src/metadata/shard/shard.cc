@@ -204,6 +204,9 @@ Task<Result<proto::ListReferencesResponse>> Shard::list_references(
 
 Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesRequest request) {
   // A new shard must have the cluster's format before its first volume is used.
+  if (cluster_.get_cluster_uuid().empty()) {
+    CO_RETURN_IF_ERROR(co_await cluster_.refresh_view());
+  }
   CO_RETURN_IF_ERROR(co_await replica_.activate_format(cluster_.get_format_version()));
   request.set_range_block_count(options_.range_block_count);
   co_return co_await replica_.propose(commands::kCreateVolumes, request);

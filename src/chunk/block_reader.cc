@@ -80,6 +80,11 @@ void merge_requests(RowRequestList& requests) {
   }
 }
 
+bool is_skipped(const StripeRequest& request, const StripeData& data, const Error& error) {
+  return request.skipped_blocks == SkippedBlocks::kLostOrUnavailable ||
+         (request.skipped_blocks == SkippedBlocks::kLost && data.is_lasting_error(error));
+}
+
 // Decodes the block whose cells are at `offset` of `sources`, and returns whether it is intact.
 bool decode_block(const StripeData& data, FragmentMask sources, size_t offset, uint32_t checksum,
                   MutableByteSpan block) {
@@ -189,7 +194,7 @@ Task<Status> BlockReader::read_rows(const StripeRequest& request, FragmentMask r
       if (cells.empty() || has_fragment(cells[row], index)) {
         *block = data.buffers[index].get_slice(row * kRowSize, kBlockSize);
       } else if (auto failure = data.make_read_error(request, cells[row], to_fragment_mask(index));
-                 !request.skips_error(failure.error())) {
+                 !is_skipped(request, data, failure.error())) {
         co_return failure;
       }
     }
@@ -222,7 +227,7 @@ Task<Status> BlockReader::read_cells(StripeRequest request, std::span<const Jour
     if (!decode_from_any_subset(data, sources, position * kCellSize, checksum, block)) {
       auto failure =
           data.make_read_error(request, data.get_received_fragments(), kDataFragmentMask);
-      if (!request.skips_error(failure.error())) {
+      if (!is_skipped(request, data, failure.error())) {
         co_return failure;
       }
       output[position] = Buffer();

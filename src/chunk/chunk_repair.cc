@@ -48,6 +48,7 @@ Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
                          targets, kAllFragmentsMask);
   }
   Status status;
+  chunk.has_lost_rows = false;
   FragmentBuffers fragments;
   for (const uint32_t index : list_fragments(targets)) {
     fragments[index] = Buffer::allocate(get_row_count(chunk.block_count) * kRowSize);
@@ -59,6 +60,7 @@ Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
     for (const FragmentMask cells : salvage_rows(request, data, targets)) {
       if ((targets & ~cells) != 0 && !has_error(status, ErrorCode::kDataLost)) {
         status = data.make_read_error(request, cells, targets);
+        chunk.has_lost_rows |= data.is_lasting_error(status.error());
       }
       targets &= cells;
     }

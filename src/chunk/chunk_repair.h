@@ -6,6 +6,7 @@
 
 namespace caldera {
 
+// `chunk.has_lost_rows` tells whether a target had a row with a lasting error.
 struct RebuiltChunk : WrittenChunk {
   FragmentMask rebuilt_fragments = 0;
   Status status;  // Why the other targets were not rebuilt: kDataLost, or else kUnavailable.

@@ -44,11 +44,6 @@ FragmentMask StripeRequest::get_missing_fragments() const {
   return chunk != nullptr ? chunk->missing_fragments : segment->missing_fragments;
 }
 
-bool StripeRequest::skips_error(const Error& error) const {
-  return skipped_blocks == SkippedBlocks::kLostOrUnavailable ||
-         (skipped_blocks == SkippedBlocks::kLost && error.code == ErrorCode::kDataLost);
-}
-
 FragmentMask StripeData::get_received_fragments() const {
   FragmentMask received = 0;
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
@@ -68,6 +63,11 @@ std::unexpected<Error> StripeData::make_read_error(const StripeRequest& request,
                     request.shard, is_lost ? "lost" : "unusable",
                     fmt::join(list_fragments(damaged), ","),
                     fmt::join(list_fragments(unreachable), ","));
+}
+
+bool StripeData::is_lasting_error(const Error& error) const {
+  return error.code == ErrorCode::kDataLost ||
+         (unreachable == down && count_fragments(down) <= kParityFragmentCount);
 }
 
 bool is_payload_intact(const StripeRequest& request, uint32_t index, ByteSpan payload) {

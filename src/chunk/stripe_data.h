@@ -12,7 +12,7 @@ namespace caldera {
 
 enum class ReadPriority { kForeground, kBackground, kRepair };
 
-// Which blocks a read returns as empty Buffers, instead of failing.
+// Which blocks a read returns as empty Buffers, instead of failing. kLost: see is_lasting_error().
 enum class SkippedBlocks { kNone, kLost, kLostOrUnavailable };
 
 // The same byte ranges of every fragment of a chunk or a segment.
@@ -34,9 +34,6 @@ struct StripeRequest {
   NodeId get_node(uint32_t index) const;
   FragmentId get_fragment_id(uint32_t index) const;
   FragmentMask get_missing_fragments() const;
-
-  // Whether `skipped_blocks` includes a block whose read failed with `error`.
-  bool skips_error(const Error& error) const;
 };
 
 // The outcome of a StripeRequest, for each fragment that answered or failed.
@@ -45,6 +42,7 @@ struct StripeData {
   FragmentMask intact = 0;
   FragmentMask damaged = 0;  // Absent, or not intact in all ranges.
   FragmentMask unreachable = 0;
+  FragmentMask down = 0;   // The unreachable ones whose nodes are down in the cluster view.
   Duration max_latency{};  // Of the fragments that answered.
 
   FragmentMask get_received_fragments() const;
@@ -53,6 +51,10 @@ struct StripeData {
   // unreachable fragments could complete the cells `required`, and otherwise kDataLost.
   std::unexpected<Error> make_read_error(const StripeRequest& request, FragmentMask usable,
                                          FragmentMask required) const;
+
+  // Whether background work should go on without the block that failed with `error`: it is lost, or
+  // damage has made it depend on nodes that are down, and that repair would otherwise replace.
+  bool is_lasting_error(const Error& error) const;
 };
 
 // Whether the fragments `required` are among `available`, or can be reconstructed from them.

@@ -214,6 +214,9 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
   const bool is_retired =
       storage_node != nullptr && storage_node->info.state() == proto::NODE_STATE_RETIRED;
   (is_retired ? data.damaged : data.unreachable) |= fragment;
+  if (storage_node != nullptr && !storage_node->info.is_up()) {
+    data.down |= data.unreachable & fragment;
+  }
 }
 
 void StripeReader::start_corruption_report(const StripeRequest& request, uint32_t index) {

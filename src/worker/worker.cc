@@ -113,10 +113,9 @@ class Worker final : public JobExecutor {
     }
     const uint64_t fragment_size = uint64_t{get_row_count(chunk.block_count)} * kRowSize;
     co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(job.fragments())));
-    CO_ASSIGN_OR_RETURN(RebuiltChunk repaired,
+    CO_ASSIGN_OR_RETURN(const RebuiltChunk repaired,
                         co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
                                                    NodeId(job.destination())));
-    repaired.chunk.has_lost_rows = has_error(repaired.status, ErrorCode::kDataLost);
     // A chunk that was deleted during the job also looks lost. The shard then answers kConflict.
     if (repaired.rebuilt_fragments != 0 ||
         (repaired.chunk.has_lost_rows && !job.chunk().has_lost_rows())) {

@@ -35,7 +35,7 @@ using BlockSet = std::set<uint64_t>;
 class DamageTest : public GatewayFixture, public testing::WithParamInterface<Damage> {
  protected:
   void SetUp() override {
-    simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount};
+    simulation::ClusterConfiguration configuration;
     configuration.gateway.read_cache_size = 0;
     configuration.metadata.raft.store.checkpoint_interval_bytes = 4 * kKiB;
     start_cluster(configuration);
@@ -208,12 +208,12 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
     ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {kVolume, "old"}, "clone")));
   }
 
- private:
   simulation::Node& find_node(NodeId id) {
     const std::string name = cluster->make_context().cluster.find_storage_node(id)->info.name();
     return *std::ranges::find(cluster->get_nodes(), name, &simulation::Node::get_name);
   }
 
+ private:
   // Finds the bytes on the disk by their content.
   void damage_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
     proto::ReadRequest request;
@@ -324,6 +324,32 @@ TEST_P(DamageTest, OverwritingALostJournalBlockReleasesItsSegment) {
   for (const uint64_t block : find_failing_blocks()) {
     write_blocks(block);
   }
+  expect_full_recovery();
+}
+
+TEST_P(DamageTest, RowsThatNeedADeadNodeBlockNeitherDestagingNorSalvage) {
+  const Chunk chunk = write_chunk();
+  const Segment segment = write_segment();
+  const NodeId dead_node = *std::ranges::find_first_of(chunk.placement, segment.placement);
+  const auto damage_three_cells = [&](const auto& object) {
+    for (uint32_t index = 1, count = 0; count < kParityFragmentCount; ++index) {
+      if (object.placement[index] != dead_node) {
+        damage_cell(object, index, 5);
+        ++count;
+      }
+    }
+  };
+  damage_three_cells(chunk);
+  damage_three_cells(segment);
+  find_node(dead_node).process.crash();
+  restart_gateway();
+  run_for(60s);
+  EXPECT_THAT(load_root().tail(), IsEmpty());
+  const proto::Range range = load_range();
+  const auto salvaged = std::ranges::find(range.chunks(), true, &proto::Chunk::has_lost_rows);
+  ASSERT_NE(salvaged, range.chunks().end());
+  EXPECT_LE(salvaged->live_block_count(), kParityFragmentCount + 1);
+  find_node(dead_node).process.restart();
   expect_full_recovery();
 }
 

@@ -2,7 +2,7 @@
 # directory. The remaining arguments are the libraries that it depends on.
 function(add_caldera_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-  list(FILTER sources EXCLUDE REGEX "main\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   file(GLOB_RECURSE schemas CONFIGURE_DEPENDS *.proto)
   add_library(caldera_${name} STATIC ${sources})
   target_link_libraries(caldera_${name} PUBLIC ${ARGN})

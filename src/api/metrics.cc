@@ -58,6 +58,8 @@ void add_cluster_metrics(MetricWriter& writer, const ClusterStatus& status) {
   add_gauge(writer, "volumes", "Volumes.", status.volume_count);
   add_gauge(writer, "degraded_chunks", "Chunks and segments that await repair.",
             status.degraded_chunk_count);
+  add_gauge(writer, "exposed_chunks", "Chunks and segments that await spreading.",
+            status.exposed_chunk_count);
   add_gauge(writer, "journal_segments", "Journal segments that await destaging.",
             status.segment_count);
   add_gauge(writer, "tail_entries", "Map entries that await destaging.", status.tail_entry_count);

@@ -15,6 +15,8 @@ constexpr double kCoverageWeightRatio = 0.8;
 // A failure may be the first sign of a failed rack, so the other nodes of that rack rank last.
 constexpr double kSuspectRackWeightRatio = 0.25;
 
+constexpr double kLastResortWeightRatio = 1e-15;
+
 // The number of consecutive copysets that supply substitutes before the whole cluster does.
 constexpr size_t kSubstituteCopysetCount = 4;
 
@@ -57,8 +59,8 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
     if (node != placement[index]) {
       const auto entry = table_.get_nodes().find(node);
       const bool is_active = entry != table_.get_nodes().end();
-      selection.try_add(is_active ? entry->second.location : NodeLocation{node, kUnknownRackIndex},
-                        kFragmentCount);
+      selection.add_unchecked(is_active ? entry->second.location
+                                        : NodeLocation{node, kUnknownRackIndex});
     }
   }
   std::vector<NodeId> all_excluded(excluded.begin(), excluded.end());
@@ -71,12 +73,15 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
   return selection.get_nodes().back().node;
 }
 
-bool NodeSelector::exceeds_rack_limit(const Placement& placement) const {
+bool NodeSelector::is_well_spread(const Placement& placement) const {
+  table_.update(cluster_);
   SpreadSelection selection(kFragmentCount);
   for (const NodeId node : placement) {
-    selection.try_add(table_.get_nodes().at(node).location, get_rack_limit());
+    if (const auto entry = table_.get_nodes().find(node); entry != table_.get_nodes().end()) {
+      selection.try_add(entry->second.location, get_rack_limit());
+    }
   }
-  return !selection.is_complete();
+  return selection.is_complete();
 }
 
 bool NodeSelector::accepts_writes(NodeId node) const {
@@ -131,11 +136,22 @@ std::vector<NodeSelector::Candidate> NodeSelector::rank_candidates(std::span<con
     if (is_eligible(node, constraints, now)) {
       const double jitter = 1 + kWeightJitter * random.draw_fraction();
       const double ratio = is_rack_suspect(node.location.rack_index) ? kSuspectRackWeightRatio : 1;
-      candidates.push_back(
-          {node.location, static_cast<double>(node.get_free_bytes() + 1) * jitter * ratio});
+      candidates.push_back({node.location,
+                            static_cast<double>(node.get_free_bytes() + 1) * jitter * ratio,
+                            node.is_provisional});
     }
   }
   std::ranges::sort(candidates, std::greater(), &Candidate::weight);
+  // Provisional nodes may all vanish at once, so a stripe takes more than 3 only if it must.
+  size_t provisional_count = 0;
+  for (Candidate& candidate : candidates) {
+    if (candidate.is_provisional && ++provisional_count > kParityFragmentCount) {
+      candidate.weight *= kLastResortWeightRatio;
+    }
+  }
+  if (provisional_count > kParityFragmentCount) {
+    std::ranges::sort(candidates, std::greater(), &Candidate::weight);
+  }
   return candidates;
 }
 

@@ -28,8 +28,9 @@ class NodeSelector {
                                     proto::SpaceClass space_class,
                                     std::span<const NodeId> excluded = {});
 
-  // Whether a rack has more than 3 of the new `placement`, and more than an even share.
-  bool exceeds_rack_limit(const Placement& placement) const;
+  // Whether the nodes are active and on distinct hosts, and no rack has both more than 3 of them
+  // and more than an even share.
+  bool is_well_spread(const Placement& placement) const;
 
   // Whether `node` is down in the view, or recently failed or delayed a request.
   bool is_suspect(NodeId node) const { return failures_.is_suspect(node); }
@@ -52,6 +53,7 @@ class NodeSelector {
   struct Candidate {
     NodeLocation location;
     double weight;
+    bool is_provisional;
   };
 
   struct Constraints {

@@ -49,6 +49,7 @@ void NodeTable::update(const ClusterClient& cluster) {
     const auto [position, is_new] = nodes_.try_emplace(id);
     Node& node = position->second;
     node.is_up = info.is_up();
+    node.is_provisional = info.is_provisional();
     if (now >= node.report_expiry && info.space().capacity_bytes() > 0) {
       node.space = info.space();
     }
@@ -57,6 +58,7 @@ void NodeTable::update(const ClusterClient& cluster) {
       node_available_bytes.push_back(node.space.user_available_bytes());
     }
     has_new_members |= is_new || node.rack != info.rack() ||
+                       node.location.host != get_host_domain(id, info) ||
                        node.copyset_capacity_bytes != node.space.capacity_bytes();
   }
   // With fewer than 11 nodes, writes wait for nodes and not for space.
@@ -77,8 +79,10 @@ void NodeTable::update_members(const ClusterClient& cluster) {
   HashMap<std::string, uint32_t> rack_indexes;
   std::vector<CopysetMember> members;
   for (auto& [id, node] : nodes_) {
-    node.rack = cluster.find_storage_node(id)->info.rack();
-    node.location = {id, rack_indexes.emplace(node.rack, rack_indexes.size()).first->second};
+    const proto::StorageNodeInfo& info = cluster.find_storage_node(id)->info;
+    node.rack = info.rack();
+    node.location = {id, rack_indexes.emplace(node.rack, rack_indexes.size()).first->second,
+                     get_host_domain(id, info)};
     node.copyset_capacity_bytes = node.space.capacity_bytes();
     members.push_back({node.location, node.copyset_capacity_bytes});
   }

@@ -15,6 +15,7 @@ class NodeTable {
     std::string rack;
     uint64_t copyset_capacity_bytes = 0;  // When the copysets were derived.
     bool is_up = false;
+    bool is_provisional = false;
     proto::NodeSpace space;                     // A capacity of 0 means that it is not known yet.
     Instant report_expiry = Instant::min();     // Until then, `space` is newer than the view.
     Instant rejection_expiry = Instant::min();  // Until then, `rejected_class` has no space.

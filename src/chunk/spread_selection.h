@@ -2,14 +2,15 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "protocol/identifiers.h"
+#include "protocol/failure_domain.h"
 
 namespace caldera {
 
-// A node and its failure domain.
+// A node and its failure domains.
 struct NodeLocation {
   NodeId node;
   uint32_t rack_index = 0;
+  HostDomain host{get_host_id(node).value};
 
   friend bool operator==(const NodeLocation&, const NodeLocation&) = default;
 };
@@ -21,6 +22,8 @@ class SpreadSelection {
 
   explicit SpreadSelection(size_t target_size) : target_size_(target_size) {}
 
+  void add_unchecked(NodeLocation location) { nodes_.push_back(location); }
+
   // Adds `location` unless the selection is complete, has its host, or has `rack_limit` nodes of
   // its rack.
   void try_add(NodeLocation location, size_t rack_limit) {
@@ -29,7 +32,8 @@ class SpreadSelection {
     }
     size_t rack_node_count = 0;
     for (const NodeLocation& member : nodes_) {
-      if (get_host_id(member.node) == get_host_id(location.node)) {
+      // The shard compares the HostIds.
+      if (member.host == location.host || get_host_id(member.node) == get_host_id(location.node)) {
         return;
       }
       rack_node_count += member.rack_index == location.rack_index ? 1 : 0;

@@ -211,9 +211,8 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
     nodes_.record_failure(node);
   }
   const StorageNode* storage_node = cluster_.find_storage_node(node);
-  const bool is_retired =
-      storage_node != nullptr && storage_node->info.state() == proto::NODE_STATE_RETIRED;
-  (is_retired ? data.damaged : data.unreachable) |= fragment;
+  const bool is_lost = storage_node != nullptr && storage_node->info.is_declared_lost();
+  (is_lost ? data.damaged : data.unreachable) |= fragment;
   if (storage_node != nullptr && !storage_node->info.is_up()) {
     data.down |= data.unreachable & fragment;
   }

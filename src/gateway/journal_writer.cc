@@ -225,9 +225,7 @@ bool JournalWriter::try_hedge(const Attempt& attempt) {
     }
   }
   const auto placement = io_.nodes.choose_placement(proto::SPACE_CLASS_USER, late_nodes);
-  const auto is_suspect = [&](NodeId node) { return io_.nodes.is_suspect(node); };
-  if (!placement || (is_optional && (std::ranges::any_of(*placement, is_suspect) ||
-                                     io_.nodes.exceeds_rack_limit(*placement)))) {
+  if (!placement || (is_optional && !is_healthy_placement(*placement))) {
     return false;
   }
   for (const NodeId node : late_nodes) {
@@ -241,7 +239,27 @@ bool JournalWriter::try_hedge(const Attempt& attempt) {
   return true;
 }
 
+bool JournalWriter::is_healthy_placement(const Placement& placement) const {
+  const auto is_suspect = [&](NodeId node) { return io_.nodes.is_suspect(node); };
+  return std::ranges::none_of(placement, is_suspect) && io_.nodes.is_well_spread(placement);
+}
+
+// A placement that was chosen while a rack was down or late must not outlast that fault.
+void JournalWriter::review_spread() {
+  if (!placement_ ||
+      std::exchange(reviewed_view_count_, io_.cluster.get_view_count()) ==
+          io_.cluster.get_view_count() ||
+      io_.nodes.is_well_spread(*placement_)) {
+    return;
+  }
+  const auto placement = io_.nodes.choose_placement(proto::SPACE_CLASS_USER);
+  if (placement && is_healthy_placement(*placement)) {
+    set_placement(*placement);
+  }
+}
+
 Status JournalWriter::update_placement() {
+  review_spread();
   const auto accepts_writes = [&](NodeId node) { return io_.nodes.accepts_writes(node); };
   // If no placement is free of suspects, the current one is kept for a while.
   if (placement_ && placement_budget_bytes_ > 0 &&

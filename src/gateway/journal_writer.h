@@ -42,6 +42,8 @@ class JournalWriter {
   Task<> append_cells(Attempt& attempt, uint32_t index, proto::AppendRequest request, Buffer cells);
   bool try_hedge(const Attempt& attempt);
 
+  bool is_healthy_placement(const Placement& placement) const;
+  void review_spread();
   Status update_placement();
   void set_placement(const Placement& placement);
   Duration get_hedge_delay() const;
@@ -56,6 +58,7 @@ class JournalWriter {
   std::shared_ptr<const Placement> placement_;  // Of all open segments.
   int64_t placement_budget_bytes_ = 0;          // What each node may still get from it.
   Instant placement_review_time_;
+  uint64_t reviewed_view_count_ = 0;
   std::vector<NodeId> failed_nodes_;  // Those whose append failed since `placement_` was updated.
 
   Duration mean_latency_ = 1ms;           // Until 8 fragments are durable.

@@ -28,21 +28,21 @@ int64_t get_stop_poll_count(const ClusterClient& cluster) {
 // The cluster group checks the hosts and racks of the active nodes. This adds what is volatile.
 Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names) {
   const std::set<std::string> names(drained_names.begin(), drained_names.end());
-  std::set<HostId> usable_hosts;
+  std::set<HostDomain> usable_hosts;
   bool drains_usable_node = false;
   uint64_t moved_bytes = 0;
   uint64_t available_bytes = 0;
   for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
     const proto::StorageNodeInfo& info = node.info();
     const bool is_usable = info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
-    if (info.state() == proto::NODE_STATE_RETIRED) {
+    if (info.state() == proto::NODE_STATE_RETIRED || node.is_replaced()) {
       continue;
     }
     if (info.state() == proto::NODE_STATE_DRAINING || names.contains(info.name())) {
       moved_bytes += info.space().used_bytes();
       drains_usable_node |= is_usable;
     } else if (is_usable) {
-      usable_hosts.insert(get_host_id(NodeId(info.id())));
+      usable_hosts.insert(get_host_domain(NodeId(info.id()), info));
       available_bytes += info.space().user_available_bytes();
     }
   }
@@ -57,6 +57,18 @@ Status check_remaining_nodes(const proto::Membership& membership, const Names& d
     return make_error(ErrorCode::kConflict,
                       "cannot drain: {} bytes must move, and the other nodes have space for {}",
                       moved_bytes, available_bytes);
+  }
+  return {};
+}
+
+// The cluster group does not know which of its hosts and racks are the same.
+Status check_remaining_racks(std::span<const NodeInfo> nodes, const Names& drained_names) {
+  const auto remains = [&](const NodeInfo& node) {
+    return std::ranges::count(drained_names, node.name) == 0;
+  };
+  const Status status = make_active_spread(nodes, remains).check_placement(true);
+  if (!status && make_active_spread(nodes).can_survive_rack_failure()) {
+    return make_error(ErrorCode::kConflict, "cannot drain: afterwards, {}", status.error());
   }
   return {};
 }
@@ -86,10 +98,11 @@ Task<Status> add_fragment_counts(Context context, ShardId shard,
 
 Task<Result<Names>> start_drain(Context context, NodeSelection selection) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
-  CO_ASSIGN_OR_RETURN(const auto nodes,
-                      select_nodes(make_node_list(membership, {}), selection, kStorageRole));
+  const std::vector<NodeInfo> all_nodes = make_node_list(membership, {});
+  CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
   const Names names = list_node_names(nodes);
   CO_RETURN_IF_ERROR(check_remaining_nodes(membership, names));
+  CO_RETURN_IF_ERROR(check_remaining_racks(all_nodes, names));
   co_return co_await change_nodes(context, methods::kDrainNodes, names);
 }
 

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "management/history_status.h"
 #include "management/membership.h"
+#include "management/storage_health.h"
 #include "protocol/geometry.h"
 
 namespace caldera::management {
@@ -53,7 +54,8 @@ void assess_racks(ClusterStatus& status) {
   std::map<std::string, std::vector<bool>> liveness_by_rack;
   for (const NodeInfo& node : status.nodes) {
     if (node.role == NodeRole::kStorage && node.state != NodeState::kRetired) {
-      liveness_by_rack[node.rack].push_back(node.is_up || node.maintenance_end_time);
+      liveness_by_rack[node.rack].push_back(node.is_up || node.is_reconciling ||
+                                            node.maintenance_end_time);
     }
   }
   std::vector<std::string> names;
@@ -83,6 +85,13 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
     if (node.is_up || node.state == NodeState::kRetired) {
       continue;
     }
+    if (node.is_reconciling) {
+      names_by_problem[{"These storage nodes count as down until they have compared their disks "
+                        "with every shard",
+                        "If this lasts, check their network to the metadata nodes"}]
+          .push_back(node.name);
+      continue;
+    }
     if (node.maintenance_end_time) {
       names_by_problem[{"These storage nodes are down for maintenance",
                         "Their repair is deferred until it ends"}]
@@ -106,7 +115,7 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
 }
 
 void assess_storage(ClusterStatus& status) {
-  std::set<HostId> usable_hosts;
+  std::set<HostDomain> usable_hosts;
   for (const NodeInfo& node : status.nodes) {
     if (node.role != NodeRole::kStorage || node.state == NodeState::kRetired) {
       continue;
@@ -114,7 +123,7 @@ void assess_storage(ClusterStatus& status) {
     status.raw_capacity_bytes += node.capacity_bytes;
     status.raw_used_bytes += node.used_bytes;
     if (node.is_up && node.state == NodeState::kActive) {
-      usable_hosts.insert(get_host_id(node.id));
+      usable_hosts.insert(node.host_domain);
     }
   }
   status.usable_host_count = usable_hosts.size();
@@ -140,7 +149,9 @@ void assess_redundancy(const ClusterReports& reports, ClusterStatus& status) {
     lost_object_count += shard.lost_object_count();
     max_lost_count = std::max(max_lost_count, shard.max_lost_fragment_count());
   }
-  status.tolerated_data_failure_count = subtract_saturating(kParityFragmentCount, max_lost_count);
+  status.tolerated_data_failure_count =
+      reports.unavailable_shards.empty() ? subtract_saturating(kParityFragmentCount, max_lost_count)
+                                         : 0;
   const bool is_storage_node_down = std::ranges::any_of(status.nodes, [](const NodeInfo& node) {
     return node.role == NodeRole::kStorage && node.state != NodeState::kRetired && !node.is_up;
   });
@@ -233,6 +244,8 @@ ClusterStatus assess_health(const ClusterReports& reports) {
   assess_metadata_groups(reports, status);
   assess_storage(status);
   assess_redundancy(reports, status);
+  assess_failure_domains(reports, status);
+  assess_replaced_disks(reports, status);
   assess_racks(status);
   assess_nodes(reports, status);
   add_warnings(status);

@@ -98,6 +98,7 @@ Json make_status_json(const ClusterStatus& status) {
           {"raw_capacity_bytes", status.raw_capacity_bytes},
           {"raw_used_bytes", status.raw_used_bytes},
           {"degraded_chunk_count", status.degraded_chunk_count},
+          {"exposed_chunk_count", status.exposed_chunk_count},
           {"volume_count", status.volume_count},
           {"shard_count", status.shard_count},
           {"format_version", status.format_version},

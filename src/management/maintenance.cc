@@ -7,7 +7,6 @@
 #include "management/requests.h"
 #include "management/status.h"
 #include "protocol/cluster_management_methods.h"
-#include "protocol/rack_spread.h"
 #include "rpc/builtin_methods.h"
 
 namespace caldera::management {
@@ -23,18 +22,26 @@ constexpr Duration kAssessmentTimeout = 3s;  // No assessment starts with less t
 class StopForecast {
  public:
   Task<Status> load_state(Context context, const NodeSelection& selection) {
-    CO_ASSIGN_OR_RETURN(nodes_, co_await list_nodes(context));
+    CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+    CO_ASSIGN_OR_RETURN(groups_.emplace_back(), co_await load_group_health(context, ShardId()));
+    nodes_ = make_node_list(membership, groups_);
     CO_ASSIGN_OR_RETURN(selected_, select_nodes(nodes_, selection, kAllRoles));
     std::set<std::pair<NodeRole, std::string>> selected_keys;
     for (const NodeInfo& node : selected_) {
       selected_keys.emplace(node.role, node.name);
     }
+    proto::GetShardStatisticsRequest request = make_statistics_request(membership);
+    request.set_skips_maps(!stops_role(NodeRole::kStorage));
     for (NodeInfo& node : nodes_) {
-      node.is_up &= !node.maintenance_end_time && !selected_keys.contains({node.role, node.name});
+      if (node.maintenance_end_time || selected_keys.contains({node.role, node.name})) {
+        node.is_up = false;
+        if (node.role == NodeRole::kStorage) {
+          request.add_down_nodes(node.id.value);
+        }
+      }
     }
-    CO_ASSIGN_OR_RETURN(groups_.emplace_back(), co_await load_group_health(context, ShardId()));
     co_return co_await run_for_each_shard(
-        context, [&](ShardId shard) { return load_shard(context, shard); });
+        context, [&](ShardId shard) { return load_shard(context, shard, request); });
   }
 
   const std::vector<NodeInfo>& get_nodes() const { return nodes_; }
@@ -62,14 +69,8 @@ class StopForecast {
   }
 
  private:
-  Task<Status> load_shard(Context context, ShardId shard) {
-    proto::GetShardStatisticsRequest request;
-    request.set_skips_maps(!stops_role(NodeRole::kStorage));
-    for (const NodeInfo& node : nodes_) {
-      if (node.role == NodeRole::kStorage && !node.is_up) {
-        request.add_down_nodes(node.id.value);
-      }
-    }
+  Task<Status> load_shard(Context context, ShardId shard,
+                          proto::GetShardStatisticsRequest request) {
     CO_ASSIGN_OR_RETURN(const proto::ShardStatistics statistics,
                         co_await call_shard(context, shard, methods::kGetShardStatistics, request));
     max_lost_count_ = std::max(max_lost_count_, statistics.max_lost_fragment_count());
@@ -85,19 +86,11 @@ class StopForecast {
   }
 
   void assess_storage(StopAssessment& assessment) const {
-    RackSpread active;
-    RackSpread usable;
-    for (const NodeInfo& node : nodes_) {
-      if (node.role == NodeRole::kStorage && node.state == NodeState::kActive) {
-        active.add_host(node.rack, node.host);
-        if (node.is_up) {
-          usable.add_host(node.rack, node.host);
-        }
-      }
-    }
-    if (active.can_survive_rack_failure() && !usable.can_survive_rack_failure()) {
+    const RackSpread usable = make_active_spread(nodes_, &NodeInfo::is_up);
+    if (make_active_spread(nodes_).can_survive_rack_failure() &&
+        !usable.can_survive_rack_failure()) {
       assessment.warnings.emplace_back(
-          "New data would not survive a rack failure until a rebalance has run afterwards.");
+          "New data would not survive a rack failure until it is spread after their return.");
     }
     if (usable.get_host_count() < kFragmentCount) {
       assessment.problems.push_back(

@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "chunk/failure_domain_map.h"
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
@@ -44,6 +45,8 @@ NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
       .is_up = info.is_up(),
       .release = find_release(node.version()),
       .id = NodeId(info.id()),
+      .host_domain = get_host_domain(NodeId(info.id()), info),
+      .is_reconciling = node.is_reconciling(),
       .capacity_bytes = info.space().capacity_bytes(),
       .used_bytes = info.space().used_bytes(),
       .maintenance_end_time = info.maintenance_end_time() == 0
@@ -92,6 +95,31 @@ Task<Result<proto::Membership>> load_membership(Context context,
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard) {
   return shard == ShardId() ? call_cluster_group(context, methods::kGetGroupHealth, {})
                             : call_shard(context, shard, methods::kGetGroupHealth, {});
+}
+
+proto::GetShardStatisticsRequest make_statistics_request(const proto::Membership& membership) {
+  proto::GetShardStatisticsRequest request;
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    const proto::StorageNodeInfo& info = node.info();
+    request.set_layout_hash(request.layout_hash() +
+                            FailureDomainMap::hash_layout(NodeId(info.id()), info));
+    if (!info.is_up()) {
+      request.add_down_nodes(info.id());
+    }
+  }
+  return request;
+}
+
+RackSpread make_active_spread(std::span<const NodeInfo> nodes,
+                              const std::function<bool(const NodeInfo&)>& is_included) {
+  RackSpread spread;
+  for (const NodeInfo& node : nodes) {
+    if (node.role == NodeRole::kStorage && node.state == NodeState::kActive &&
+        (!is_included || is_included(node))) {
+      spread.add_host(node.rack, std::to_string(node.host_domain.value));
+    }
+  }
+  return spread;
 }
 
 std::vector<NodeInfo> make_node_list(const proto::Membership& membership,

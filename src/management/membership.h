@@ -5,6 +5,8 @@
 
 #include "management/nodes.h"
 #include "protocol/cluster_management.pb.h"
+#include "protocol/rack_spread.h"
+#include "protocol/volume.pb.h"
 
 namespace caldera::management {
 
@@ -29,5 +31,13 @@ inline bool is_counted_in_quorums(const proto::GroupHealth::Voter& voter) {
 // that is down and has no replica is omitted.
 std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                                      std::span<const proto::GroupHealth> groups);
+
+// Returns a request for a shard's figures under the liveness and the failure domains of
+// `membership`.
+proto::GetShardStatisticsRequest make_statistics_request(const proto::Membership& membership);
+
+// Returns the hosts of the active storage nodes, or of those for which `is_included` holds.
+RackSpread make_active_spread(std::span<const NodeInfo> nodes,
+                              const std::function<bool(const NodeInfo&)>& is_included = {});
 
 }  // namespace caldera::management

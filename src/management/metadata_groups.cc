@@ -45,13 +45,17 @@ std::vector<MetadataNode> make_metadata_nodes(const proto::Membership& membershi
   }
   std::set<std::string> storage_hosts;
   for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
-    if (node.info().state() != proto::NODE_STATE_RETIRED) {
-      storage_hosts.insert(node.host());
+    if (node.info().state() != proto::NODE_STATE_RETIRED && !node.is_replaced()) {
+      storage_hosts.insert(canonicalize_domain_name(node.host()));
     }
   }
+  DomainSpellings hosts;
+  DomainSpellings racks;
   std::vector<MetadataNode> list;
   for (auto& [address, node] : nodes) {
-    node.is_on_storage_host = storage_hosts.contains(node.host);
+    node.is_on_storage_host = storage_hosts.contains(canonicalize_domain_name(node.host));
+    node.host = hosts.unify_name(node.host);
+    node.rack = racks.unify_name(node.rack);
     list.push_back(std::move(node));
   }
   std::ranges::sort(list, {}, [](const MetadataNode& node) {

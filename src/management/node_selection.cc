@@ -13,10 +13,21 @@ Result<std::vector<NodeInfo>> select_nodes(std::span<const NodeInfo> nodes,
   }
   const std::set<std::string> names(selection.names.begin(), selection.names.end());
   std::set<std::string> missing_names = names;
+  const std::string domain =
+      canonicalize_domain_name(selection.host.value_or(selection.rack.value_or("")));
+  const auto has_domain_name = [&](const NodeInfo& node) {
+    return names.empty() && !node.host.empty() &&
+           canonicalize_domain_name(selection.host ? node.host : node.rack) == domain;
+  };
+  std::set<HostDomain> hosts;
+  for (const NodeInfo& node : nodes) {
+    if (node.role == NodeRole::kStorage && has_domain_name(node)) {
+      hosts.insert(node.host_domain);
+    }
+  }
   std::vector<NodeInfo> selected;
   for (const NodeInfo& node : nodes) {
-    const bool is_in_domain =
-        !node.host.empty() && (selection.host == node.host || selection.rack == node.rack);
+    const bool is_in_domain = has_domain_name(node) || hosts.contains(node.host_domain);
     if ((is_in_domain || names.contains(node.name)) && std::ranges::count(roles, node.role) > 0) {
       selected.push_back(node);
       missing_names.erase(node.name);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "management/context.h"
+#include "protocol/failure_domain.h"
 
 namespace caldera::management {
 
@@ -28,11 +29,13 @@ struct NodeInfo {
   std::string address;  // For a gateway, its NBD address. Empty for a worker.
   std::string rpc_address;
   NodeState state = NodeState::kActive;
-  bool is_up = false;
+  bool is_up = false;                  // A storage node must also have reconciled with every shard.
   std::optional<std::string> release;  // Unknown until the node has sent the leader a heartbeat.
 
   // For storage nodes.
   NodeId id;
+  HostDomain host_domain;
+  bool is_reconciling = false;
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   std::optional<WallTime> maintenance_end_time;

@@ -33,11 +33,9 @@ Task<Result<RebalanceStatus>> load_space_status(Context context) {
 }
 
 Task<Status> add_exposed_chunks(Context context, ShardId shard, RebalanceStatus& status) {
-  proto::GetShardStatisticsRequest request;
-  request.set_counts_exposed_chunks(true);
   CO_ASSIGN_OR_RETURN(const proto::ShardStatistics statistics,
-                      co_await call_shard(context, shard, methods::kGetShardStatistics, request));
-  status.exposed_chunk_count += statistics.exposed_chunk_count();
+                      co_await call_shard(context, shard, methods::kGetShardStatistics, {}));
+  status.exposed_chunk_count += statistics.host_exposed_count() + statistics.rack_exposed_count();
   co_return Status();
 }
 

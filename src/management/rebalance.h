@@ -12,7 +12,7 @@ namespace caldera::management {
 struct RebalanceStatus {
   bool is_running = false;
   uint64_t imbalance_bytes = 0;      // See SpaceBalance.
-  uint64_t exposed_chunk_count = 0;  // See RackMap.
+  uint64_t exposed_chunk_count = 0;  // See FailureDomainMap.
   double min_used_fraction = 0;
   double max_used_fraction = 0;
 };

@@ -29,13 +29,8 @@ Task<Status> load_group_reports(Context context, const proto::GroupLayout& layou
       proto::GroupHealth health,
       co_await query_group(context, replicas, methods::kGetGroupHealth, health_request));
   if (layout.id() != 0) {
-    proto::GetShardStatisticsRequest request;
+    proto::GetShardStatisticsRequest request = make_statistics_request(reports.membership);
     request.set_shard(layout.id());
-    for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
-      if (!node.info().is_up()) {
-        request.add_down_nodes(node.info().id());
-      }
-    }
     CO_ASSIGN_OR_RETURN(
         proto::ShardStatistics statistics,
         co_await query_group(context, replicas, methods::kGetShardStatistics, request));

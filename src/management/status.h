@@ -29,6 +29,7 @@ struct ClusterStatus {
   uint64_t raw_used_bytes = 0;
 
   uint64_t degraded_chunk_count = 0;  // Chunks and segments with fewer than 11 usable fragments.
+  uint64_t exposed_chunk_count = 0;   // Those with too many fragments on one host or in one rack.
   uint64_t stored_bytes = 0;          // The data that maps reference, before coding.
   uint64_t dead_bytes = 0;  // The part of `stored_bytes` that awaits relocation of its neighbors.
   uint64_t segment_count = 0;

@@ -1,5 +1,7 @@
 #include "storage/maintenance.h"
 
+#include <algorithm>
+
 namespace caldera::storage {
 
 Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
@@ -39,6 +41,20 @@ void Maintenance::track_shards() {
                              may_lack_fragments_ || has_untracked_damage_);
   }
   may_lack_fragments_ = false;  // Any further shard was created after the node started.
+}
+
+bool Maintenance::is_reconciled() const {
+  return !may_lack_fragments_ && std::ranges::all_of(reconcilers_, [](const auto& entry) {
+    return entry.second.is_reconciled();
+  });
+}
+
+Task<> Maintenance::wait_until_reconciled(Instant deadline) {
+  constexpr Duration kPollInterval = 20ms;
+  while (!is_reconciled() && get_time() < deadline) {
+    co_await sleep_for(kPollInterval);
+    track_shards();
+  }
 }
 
 }  // namespace caldera::storage

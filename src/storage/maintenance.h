@@ -19,6 +19,12 @@ class Maintenance {
   // Starts to reconcile with the shards that are new in the cluster's view.
   void track_shards();
 
+  // Whether every shard knows which of its fragments the node has found missing or damaged.
+  bool is_reconciled() const;
+
+  // Tracks the shards until is_reconciled() holds, or until `deadline`.
+  Task<> wait_until_reconciled(Instant deadline);
+
  private:
   FragmentStore& store_;
   ClusterClient& cluster_;

@@ -53,6 +53,7 @@ struct StorageOptions {
   std::string name;
   std::string host;  // The failure domain: no two fragments of a stripe share a host.
   std::string rack;
+  std::vector<uint64_t> machine_keys;  // See StorageHeartbeatRequest.
   Address listen_address;
   Address advertised_address;  // If its host is empty, the bound address is advertised.
   std::vector<Address> metadata_addresses;

@@ -28,7 +28,10 @@ Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, Shard
       options_(options),
       pass_slot_(pass_slot),
       interval_(may_lack_fragments ? options.second_pass_delay : options.pass_interval),
-      next_pass_time_(get_time() + (may_lack_fragments ? 0s : draw_interval())) {
+      next_pass_time_(get_time() + draw_interval()) {
+  if (may_lack_fragments) {
+    require_pass();
+  }
   tasks_.spawn(run_passes());
   tasks_.spawn(run_reports());
 }
@@ -37,10 +40,17 @@ void Reconciler::report_damage(const FragmentId& id) {
   if (damaged_fragments_.size() < kMaxDamagedFragmentCount) {
     damaged_fragments_.push_back(id);
     damage_found_.notify_all();
+  } else {
+    require_pass();
   }
   // The shard ignores the report if the commit that references the fragment is still in flight.
   interval_ = options_.second_pass_delay;
   request_pass(get_time() + interval_);
+}
+
+void Reconciler::require_pass() {
+  required_pass_count_ = started_pass_count_ + 1;
+  request_pass(get_time());
 }
 
 void Reconciler::request_pass(Instant time) {
@@ -55,16 +65,18 @@ Duration Reconciler::draw_interval() {
 }
 
 Task<> Reconciler::run_passes() {
-  for (bool is_first_pass = true;; is_first_pass = false) {
+  for (;;) {
     while (get_time() < next_pass_time_) {
       co_await pass_requested_.wait_until(next_pass_time_);
     }
     next_pass_time_ = Instant::max();
+    const bool is_first_pass = ++started_pass_count_ == 1;
     Result<size_t> page_count;
     while (!(page_count = co_await run_pass())) {
       log_debug("reconciliation failed: shard={} error={}", shard_, page_count.error());
       co_await sleep_for(options_.retry_interval);
     }
+    ++finished_pass_count_;
     request_pass(get_time() + draw_interval() +
                  kIdleTimePerPage * (is_first_pass ? 0 : *page_count - 1));
     interval_ = std::min(2 * interval_, options_.pass_interval);
@@ -89,8 +101,11 @@ Task<> Reconciler::run_reports() {
     while (damaged_fragments_.empty()) {
       co_await damage_found_.wait();
     }
-    // After a failure, the pass that report_damage() requested finds the fragments.
-    (void)co_await report_missing(std::exchange(damaged_fragments_, {}));
+    is_reporting_ = true;
+    if (!co_await report_missing(std::exchange(damaged_fragments_, {}))) {
+      require_pass();
+    }
+    is_reporting_ = false;
   }
 }
 

@@ -21,7 +21,15 @@ class Reconciler {
   // Reports a fragment that the node has found damaged.
   void report_damage(const FragmentId& id);
 
+  // Whether the first pass has finished if it was needed, and the shard knows of all damage.
+  bool is_reconciled() const {
+    return finished_pass_count_ >= required_pass_count_ && damaged_fragments_.empty() &&
+           !is_reporting_;
+  }
+
  private:
+  // Makes is_reconciled() wait for a pass that starts now or later.
+  void require_pass();
   Task<> run_passes();
   Task<> run_reports();
   // Both return the number of pages.
@@ -41,6 +49,10 @@ class Reconciler {
   Duration interval_;
   Instant next_pass_time_;
   WaitQueue pass_requested_;
+  uint64_t started_pass_count_ = 0;
+  uint64_t finished_pass_count_ = 0;
+  uint64_t required_pass_count_ = 0;
+  bool is_reporting_ = false;
   std::vector<FragmentId> damaged_fragments_;
   WaitQueue damage_found_;
   TaskScope tasks_;

@@ -32,7 +32,7 @@ class ClusterMembership {
         if (const Status status = co_await adopt_identity(*response); !status) {
           co_return status.error();
         }
-        log_warning("heartbeat rejected: {}", co_await send_heartbeats());
+        log_warning("heartbeat rejected: {}", co_await send_heartbeats(response->incarnation()));
       } else if (has_error(response, ErrorCode::kInvalidArgument) ||
                  has_error(response, ErrorCode::kPermissionDenied)) {
         co_return response.error();
@@ -62,7 +62,7 @@ class ClusterMembership {
   Task<Status> adopt_identity(const proto::RegisterStorageNodeResponse& response) {
     const NodeIdentity assigned{NodeId(response.node()), response.cluster_uuid()};
     const NodeIdentity stored = store_.get_identity();
-    // A disk that returns after another one has replaced it joins as a new node.
+    // A disk that returns after its retirement joins as a new node.
     if (stored.node == NodeId() ||
         (stored.cluster_uuid == assigned.cluster_uuid && stored.node < assigned.node)) {
       CO_RETURN_IF_ERROR(co_await store_.store_identity(assigned));
@@ -96,16 +96,25 @@ class ClusterMembership {
   }
 
   // Returns the error with which the cluster group has rejected a heartbeat.
-  Task<Error> send_heartbeats() {
+  Task<Error> send_heartbeats(uint64_t incarnation) {
     Maintenance maintenance(store_, cluster_, options_, std::exchange(may_lack_fragments_, true));
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);
+    request.set_incarnation(incarnation);
+    request.mutable_machine_keys()->Add(options_.machine_keys.begin(), options_.machine_keys.end());
     *request.mutable_version() = get_node_version();
     TaskScope tasks;
     tasks.spawn(follow_format_version());
     for (;;) {
       maintenance.track_shards();
-      co_await sleep_for(cluster_.scale_heartbeat_interval(options_.heartbeat_interval));
+      const Instant due_time =
+          get_time() + cluster_.scale_heartbeat_interval(options_.heartbeat_interval);
+      if (request.is_reconciled()) {
+        co_await sleep_until(due_time);
+      } else {
+        co_await maintenance.wait_until_reconciled(due_time);
+      }
+      request.set_is_reconciled(maintenance.is_reconciled());
       *request.mutable_space() = store_.get_space();
       const auto response = co_await cluster_.get_cluster_group().call(
           methods::kStorageHeartbeat, request, {.deadline = get_time() + kHeartbeatTimeout});

@@ -100,7 +100,9 @@ StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_put(
 
 StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(
     rpc::Received<proto::ReadRequest> request) {
-  CO_RETURN_IF_ERROR(check_node(request.body.node()));
+  if (!is_for_former_identity(request.body)) {
+    CO_RETURN_IF_ERROR(check_node(request.body.node()));
+  }
   CO_ASSIGN_OR_RETURN(const FragmentId id, parse_fragment_id(request.body.fragment()));
   CO_ASSIGN_OR_RETURN(const auto ranges, parse_request_records<ByteRange>(request.body.ranges()));
   const IoPriority priority = get_read_priority(request.body);
@@ -171,6 +173,18 @@ Task<Result<proto::ListFragmentsResponse>> StorageServer::handle_list(
   }
   *response.mutable_space() = store_.get_space();
   co_return response;
+}
+
+// A disk that returns after its retirement gets a higher identifier with the same HostId. A
+// fragment is only ever sent to one node, so its presence shows that `node` was this disk.
+bool StorageServer::is_for_former_identity(const proto::ReadRequest& request) const {
+  const NodeId node(request.node());
+  const NodeId own = store_.get_identity().node;
+  if (node >= own || get_host_id(node) != get_host_id(own)) {
+    return false;
+  }
+  const Result<FragmentId> id = parse_fragment_id(request.fragment());
+  return id && store_.get_index().get_length(*id) != 0;
 }
 
 Status StorageServer::check_node(uint32_t requested_node) const {

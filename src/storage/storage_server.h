@@ -27,6 +27,7 @@ class StorageServer {
   Task<Result<proto::ListFragmentsResponse>> handle_list(proto::ListFragmentsRequest request);
 
   Status check_node(uint32_t requested_node) const;
+  bool is_for_former_identity(const proto::ReadRequest& request) const;
   rpc::Reply<proto::WriteResponse> make_write_reply() const;
 
   FragmentStore& store_;

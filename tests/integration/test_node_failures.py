@@ -153,7 +153,7 @@ def test_nodes_that_lost_their_data_catch_up(cluster, scratch_directory, names, 
     assert_tolerates_three_more_failures(cluster, volume)
 
 
-def test_fourth_blank_disk_joins_when_repair_has_finished(cluster):
+def test_four_blank_disks_join_before_any_repair(cluster):
     other_nodes = ("storage-3", "storage-4", "storage-5")
     cluster.kill_nodes(*cluster.get_node_names("worker"))
     # Each volume avoids three nodes, so that no stripe loses four fragments.
@@ -171,10 +171,7 @@ def test_fourth_blank_disk_joins_when_repair_has_finished(cluster):
         shutil.rmtree(cluster.directory / name)
         cluster.set_config_value(name, "accept_data_loss", "no")
         cluster.start_nodes(name)
-        if name in THREE_NODES:
-            cluster.run("node", "wait", name)
-    wait_until(lambda: "accept_data_loss" in cluster.read_logs()["storage-3"],
-               "the fourth blank disk is refused")
+        cluster.run("node", "wait", name)
 
     cluster.start_all()
     cluster.wait_until_healthy()

@@ -89,14 +89,12 @@ def test_start_without_mounted_disks_loses_no_data(scratch_directory: Path) -> N
         names = [name for name, role in cluster.roles.items() if role == "storage"]
         disks = [Path(cluster.config_paths[name]).parent / "data/disk" for name in names]
 
-        def count_refused_nodes() -> int:
-            return sum("accept_data_loss" in log for log in cluster.read_logs().values())
-
         cluster.stop_nodes(*names)
         for disk in disks:
             disk.rename(disk.with_name("unmounted"))
         cluster.start_nodes(*names)
-        wait_until(lambda: count_refused_nodes() == 8, "only 3 blank disks have been accepted")
+        cluster.run("node", "wait", *names)
+        assert cluster.get_status()["health"] == "unavailable"
         cluster.stop_nodes(*names)
         for disk in disks:
             disk.with_name("unmounted").replace(disk)
@@ -150,14 +148,17 @@ def test_rack_maintenance_and_drain(start_cluster) -> None:
     cluster.wait_until_consistent()
 
 
-def test_rebalance_spreads_chunks_written_without_a_rack(start_cluster) -> None:
+def test_chunks_written_without_a_rack_spread_when_it_returns(start_cluster) -> None:
     cluster = start_cluster(storage_nodes=16, racks=4, metadata_nodes=3)
-    assert "rebalance" in cluster.run("node", "safe-to-stop", "--rack", "rack-3").stderr
-    cluster.kill_nodes("storage-3", "storage-7", "storage-11", "storage-15")
+    assert "rack failure" in cluster.run("node", "safe-to-stop", "--rack", "rack-3").stderr
+    rack_nodes = ("storage-3", "storage-7", "storage-11", "storage-15")
+    cluster.kill_nodes(*rack_nodes, *cluster.get_node_names("worker"))
     volume = create_populated_volume(cluster)
+    cluster.start_nodes(*rack_nodes)
+    assert any("in one rack" in problem for problem in cluster.get_status()["problems"])
     cluster.start_all()
-    assert cluster.run_json("rebalance", "status")["exposed_chunk_count"] > 0
-    assert cluster.run_json("rebalance", "start", "--wait")["exposed_chunk_count"] == 0
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("storage-0", "storage-4", "storage-8", "storage-12")
     volume.verify()
 
 

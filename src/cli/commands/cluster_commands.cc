@@ -3,6 +3,7 @@
 #include "cli/commands/reports.h"
 #include "cli/deployment/deployment_directory.h"
 #include "cli/deployment/layout.h"
+#include "cli/machine_keys.h"
 #include "management/status.h"
 #include "management/upgrade.h"
 
@@ -33,7 +34,14 @@ Json make_files_json(const NodeFiles& files) {
 template <auto write_deployment>
 Status run_deployment(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(arguments.inventory_path));
-  ASSIGN_OR_RETURN(const std::vector<std::string> warnings, check_layout(inventory.nodes));
+  // An unreachable DNS server would otherwise delay the command for every name.
+  const auto resolve_host = [deadline =
+                                 std::chrono::steady_clock::now() + 5s](const Address& address) {
+    return std::chrono::steady_clock::now() < deadline ? resolve_canonical_host(address)
+                                                       : canonicalize_domain_name(address.host);
+  };
+  ASSIGN_OR_RETURN(const std::vector<std::string> warnings,
+                   check_layout(inventory.nodes, resolve_host));
   ASSIGN_OR_RETURN(const auto changes, write_deployment(arguments.directory, inventory));
   print_list(options, changes, {"NAME", "ROLE", "FILES", "CONFIG"}, make_files_row,
              make_files_json);

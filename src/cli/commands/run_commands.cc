@@ -6,6 +6,7 @@
 #include "cli/config/node_config.h"
 #include "cli/device_check.h"
 #include "cli/files.h"
+#include "cli/machine_keys.h"
 #include "cli/pid_file.h"
 #include "cli/secure_loop.h"
 #include "rpc/server.h"
@@ -35,6 +36,8 @@ Task<Status> serve_storage_until_signal(const SecureLoop& secure, Disk& disk,
 #if !__has_feature(address_sanitizer)  // It cannot check the slices of a slab.
   DiskBufferPool buffer_pool;
 #endif
+  options.machine_keys = detect_machine_keys(options.advertised_address,
+                                             options.host != options.advertised_address.host);
   co_return co_await serve_until_signal(
       *secure.loop, run_storage_node(secure.get_runtime(), disk, std::move(options)));
 }

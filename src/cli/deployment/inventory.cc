@@ -10,6 +10,7 @@
 #include "cli/text_list.h"
 #include "management/layout_planner.h"
 #include "nbd/wire.h"
+#include "protocol/failure_domain.h"
 
 namespace caldera::cli {
 namespace {
@@ -168,6 +169,14 @@ Status validate_settings(InventoryNode& node) {
   return reader.finish();
 }
 
+// Returns a Unix socket path or an invalid address unchanged.
+std::string canonicalize_address(const std::string& text) {
+  const Result<Address> address = parse_address(text);
+  return address && !address->is_unix_socket()
+             ? format_address({canonicalize_domain_name(address->host), address->port})
+             : text;
+}
+
 // Maps the description of each exclusive resource to the line that uses it.
 class ResourceTable {
  public:
@@ -209,7 +218,8 @@ Result<Inventory> load_inventory(const std::filesystem::path& path) {
     for (const char* key : {"address", "nbd_address", "api_address"}) {
       if (const std::string* const address = node.find_text(key)) {
         RETURN_IF_ERROR(resources.claim_resource(
-            node, fmt::format("address {} of host {}", *address, node.address.host)));
+            node, fmt::format("address {} of host {}", canonicalize_address(*address),
+                              canonicalize_domain_name(node.address.host))));
       }
     }
     if (node.role == NodeRole::kMetadata &&
@@ -221,10 +231,19 @@ Result<Inventory> load_inventory(const std::filesystem::path& path) {
   if (inventory.metadata_addresses.empty()) {
     return make_line_error(path.string(), "no node has the role metadata");
   }
+  DomainSpellings hosts;
+  DomainSpellings racks;
   for (InventoryNode& node : inventory.nodes) {
     node.settings.emplace_back("metadata_addresses", inventory.metadata_addresses);
     RETURN_IF_ERROR(validate_settings(node));
     if (!node.disk_path.empty()) {
+      for (const auto& [key, name] : {std::pair("host", node.host), {"rack", node.rack}}) {
+        if (const Status status = validate_domain_name(key, name); !status) {
+          return make_line_error(node.location, "{}", status.error());
+        }
+      }
+      node.host = hosts.unify_name(node.host);
+      node.rack = racks.unify_name(node.rack);
       RETURN_IF_ERROR(resources.claim_resource(
           node, fmt::format("disk {} of host {}", node.disk_path.string(), node.host)));
     }

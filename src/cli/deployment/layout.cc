@@ -14,7 +14,8 @@ using management::NodeRole;
 
 class LayoutChecker {
  public:
-  explicit LayoutChecker(std::span<const InventoryNode> nodes) : nodes_(nodes) {
+  LayoutChecker(std::span<const InventoryNode> nodes, const HostResolver& resolve_host)
+      : nodes_(nodes), resolve_host_(resolve_host) {
     for (const InventoryNode& node : nodes) {
       if (node.role == NodeRole::kStorage) {
         storage_.add_host(node.rack, node.host);
@@ -44,7 +45,8 @@ class LayoutChecker {
   // The nodes of one machine must agree on its failure domains.
   void check_hosts() {
     std::map<std::string_view, const InventoryNode*> nodes_by_host;
-    std::map<std::string_view, const InventoryNode*> nodes_by_address;
+    std::map<std::string, const InventoryNode*> nodes_by_address;
+    std::map<std::string, std::string> resolved_hosts;
     for (const InventoryNode& node : nodes_) {
       if (node.host.empty()) {
         continue;
@@ -55,8 +57,13 @@ class LayoutChecker {
                                           node.location, node.rack, first.name, node.host,
                                           first.rack));
       }
+      const auto [resolved, is_new] =
+          resolved_hosts.try_emplace(canonicalize_domain_name(node.address.host));
+      if (is_new) {
+        resolved->second = resolve_host_(node.address);
+      }
       if (const InventoryNode& first =
-              *nodes_by_address.emplace(node.address.host, &node).first->second;
+              *nodes_by_address.emplace(resolved->second, &node).first->second;
           first.host != node.host) {
         violations_.push_back(fmt::format("{}: host = {:?}, but {} on the same machine {} has {:?}",
                                           node.location, node.host, first.name, node.address.host,
@@ -175,6 +182,7 @@ class LayoutChecker {
   }
 
   std::span<const InventoryNode> nodes_;
+  const HostResolver& resolve_host_;
   RackSpread storage_;
   std::map<std::string_view, const InventoryNode*> storage_nodes_by_host_;
   std::vector<const InventoryNode*> voters_;
@@ -184,8 +192,9 @@ class LayoutChecker {
 
 }  // namespace
 
-Result<std::vector<std::string>> check_layout(std::span<const InventoryNode> nodes) {
-  return LayoutChecker(nodes).check_all_rules();
+Result<std::vector<std::string>> check_layout(std::span<const InventoryNode> nodes,
+                                              const HostResolver& resolve_host) {
+  return LayoutChecker(nodes, resolve_host).check_all_rules();
 }
 
 }  // namespace caldera::cli

@@ -136,7 +136,7 @@ Status LocalCluster::write_node_config(const LocalNode& node) const {
   }
   if (node.role == NodeRole::kStorage) {
     entries.emplace_back("disk_size", static_cast<int64_t>(options_.disk_size));
-    entries.emplace_back("accept_data_loss", "yes");  // Any number of nodes may be emptied.
+    entries.emplace_back("accept_data_loss", "yes");  // Reads do not wait for an emptied disk.
   } else if (node.role == NodeRole::kMetadata) {
     entries.emplace_back("shard_count", options_.shard_count);
     entries.emplace_back("api_address", format_address({node.host, kLocalApiPort}));

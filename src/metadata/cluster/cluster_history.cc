@@ -55,7 +55,7 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
                       fmt::join(to_bytes(state.cluster_uuid), ""));
   }
   request.clear_stored_cluster_uuid();
-  if (state.nodes.has_disk(request.disk_uuid())) {
+  if (state.nodes.find_disk(request.disk_uuid()) != nullptr) {
     request.clear_stored_node();
     return {};
   }

@@ -25,6 +25,9 @@ struct ClusterOptions {
   Duration flap_delay_step = 2s;
   Duration max_flap_delay = 10s;
 
+  // How long a disk that has replaced an older one is provisional. See StorageNodeInfo.
+  Duration provisional_period = 10min;
+
   // How often the leader retries the retirement of draining and replaced nodes in the shards.
   Duration retirement_interval = 500ms;
 

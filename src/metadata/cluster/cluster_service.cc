@@ -45,6 +45,19 @@ Result<proto::NodeVersion> take_version(Request& request, const ClusterState& st
   return version;
 }
 
+// The checks that are not part of the replicated command.
+Status check_registration(const NodeRegistry& registry, const MembershipMonitor& monitor,
+                          const proto::RegisterStorageNodeRequest& request) {
+  const proto::StorageNodeRecord* const known = registry.find_disk(request.disk_uuid());
+  if (known != nullptr && known->registration().address() != request.address() &&
+      monitor.is_storage_node_up(NodeId(known->id()))) {
+    return make_error(ErrorCode::kConflict,
+                      "storage node '{}' at {} is still up with this disk, or with a copy of it",
+                      known->registration().name(), known->registration().address());
+  }
+  return registry.validate_new_domains(request);
+}
+
 }  // namespace
 
 ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
@@ -194,21 +207,16 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
                       take_version(request, context_.get_state()));
   // A new leader may not have applied the previous disk's registration yet.
-  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, co_await confirm_leadership());
   CO_RETURN_IF_ERROR(history_->admit_disk(request));
-  Semaphore::Permit replacement_permit;
-  if (const auto* const previous = context_.get_state().nodes.find_storage_node(request.name());
-      previous != nullptr && previous->registration().disk_uuid() != request.disk_uuid() &&
-      !request.accepts_data_loss()) {
-    const NodeId previous_node(previous->id());
-    replacement_permit = co_await replacement_lock_.acquire();
-    CO_RETURN_IF_ERROR(co_await check_replacement_keeps_data(context_, previous_node));
-  }
-  CO_RETURN_IF_ERROR(check_registry_capacity(context_.get_state().nodes, request));
+  const NodeRegistry& registry = context_.get_state().nodes;
+  CO_RETURN_IF_ERROR(check_registration(registry, *monitor, request));
+  CO_RETURN_IF_ERROR(check_registry_capacity(registry, request));
+  const bool is_provisional = registry.replaces_older_disk(request);
   Command command;
   *command.mutable_register_storage_node() = request;
   CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
-  CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
+  CO_ASSIGN_OR_RETURN(monitor, get_monitor());
   const ClusterState& state = context_.get_state();
   if (state.nodes.find_storage_node(request.name()) == nullptr) {
     co_return make_error(ErrorCode::kBusy, "storage node '{}' was removed", request.name());
@@ -218,8 +226,14 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
     co_return make_error(ErrorCode::kConflict, "two disks are registering as storage node '{}'",
                          request.name());
   }
-  monitor->record_storage_heartbeat(NodeId(record.id()), request.space(), version);
+  proto::StorageHeartbeatRequest heartbeat;
+  heartbeat.set_node(record.id());
+  heartbeat.set_incarnation(context_.cluster.get_runtime().random());
+  *heartbeat.mutable_space() = request.space();
+  *heartbeat.mutable_version() = version;
+  monitor->record_registration(heartbeat, is_provisional);
   proto::RegisterStorageNodeResponse response;
+  response.set_incarnation(heartbeat.incarnation());
   response.set_node(record.id());
   response.set_cluster_uuid(state.cluster_uuid);
   response.set_format_version(state.format_version);
@@ -229,13 +243,13 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
 Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
     proto::StorageHeartbeatRequest request) {
   CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
-  if (monitor->record_storage_heartbeat(NodeId(request.node()), request.space(),
-                                        request.version())) {
+  if (monitor->record_storage_heartbeat(request)) {
     co_return proto::Empty();
   }
   // A deposed leader may not know a node that has registered with its successor.
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
-  co_return make_error(ErrorCode::kNotFound, "storage node {} is unknown or was replaced",
+  co_return make_error(ErrorCode::kNotFound,
+                       "storage node {} is unknown, was replaced or has registered again",
                        request.node());
 }
 

@@ -6,7 +6,6 @@
 #include "metadata/cluster/cluster_history.h"
 #include "metadata/cluster/membership_monitor.h"
 #include "rpc/server.h"
-#include "runtime/semaphore.h"
 
 namespace caldera {
 
@@ -55,8 +54,7 @@ class ClusterService {
   std::optional<ClusterHistory> history_;     // Likewise.
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
-  size_t view_reload_count_ = 0;            // In the current liveness interval.
-  Semaphore replacement_lock_{1};  // Held from the check of a disk replacement to its commit.
+  size_t view_reload_count_ = 0;
   TaskScope tasks_;
 };
 

@@ -60,7 +60,7 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
       schedules.finish_run(command.finish_schedule_run());
       return {};
     case Command::kRegisterStorageNode:
-      return nodes.register_storage_node(command.register_storage_node());
+      return nodes.register_storage_node(command.register_storage_node(), format_version);
     case Command::kRegisterService:
       return nodes.register_service(command.register_service());
     case Command::kRemoveNodes:

@@ -21,7 +21,9 @@ Status check_nodes_support_format(const proto::Membership& membership, FormatVer
   };
   for (const auto& node : membership.storage_nodes()) {
     if (!node.is_replaced()) {
-      check_node(node.info().name(), node.info().is_up() || node.is_flapping(), node.version());
+      check_node(node.info().name(),
+                 node.info().is_up() || node.is_flapping() || node.is_reconciling(),
+                 node.version());
     }
   }
   for (const auto& service : membership.services()) {

@@ -31,11 +31,23 @@ int64_t get_maintenance_end_time(const proto::StorageNodeRecord& record) {
   return end_time != 0 && end_time > get_wall_time().time_since_epoch() / 1s ? end_time : 0;
 }
 
+// A replaced disk gets no new fragments, and its own are rebuilt at once.
+proto::NodeState get_published_state(const proto::StorageNodeRecord& record) {
+  return record.is_replaced() && record.state() == proto::NODE_STATE_ACTIVE
+             ? proto::NODE_STATE_DRAINING
+             : record.state();
+}
+
 }  // namespace
 
 void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info) {
-  nodes_.try_emplace(NodeId(info.id()),
-                     MonitoredNode{.liveness = Liveness(info.is_up()), .space = info.space()});
+  nodes_.try_emplace(
+      NodeId(info.id()),
+      MonitoredNode{
+          .liveness = Liveness(info.is_up()),
+          .space = info.space(),
+          .provisional_time = info.is_provisional() ? options_.provisional_period : 0s,
+          .domains = FailureDomains{get_host_domain(NodeId(info.id()), info), info.rack()}});
 }
 
 void MembershipMonitor::synchronize_registry(const NodeRegistry& registry) {
@@ -43,12 +55,9 @@ void MembershipMonitor::synchronize_registry(const NodeRegistry& registry) {
   for (const auto& [id, record] : registry.get_storage_nodes()) {
     const auto [position, is_new] = nodes_.try_emplace(id);
     MonitoredNode& node = position->second;
-    node.record = record;
+    adopt_record(registry, record, node);
     if (is_new) {
       node.space = record.registration().space();
-    }
-    if (record.is_replaced()) {
-      node.liveness = Liveness(false);
     }
     publish_node(node);
   }
@@ -60,17 +69,92 @@ void MembershipMonitor::synchronize_registry(const NodeRegistry& registry) {
                 [&](const auto& entry) { return !registry.get_services().contains(entry.first); });
 }
 
-bool MembershipMonitor::record_storage_heartbeat(NodeId node, const proto::NodeSpace& space,
-                                                 const proto::NodeVersion& version) {
-  const auto position = nodes_.find(node);
-  if (position == nodes_.end() || position->second.record.is_replaced()) {
+void MembershipMonitor::adopt_record(const NodeRegistry& registry,
+                                     const proto::StorageNodeRecord& record, MonitoredNode& node) {
+  const proto::RegisterStorageNodeRequest& registration = record.registration();
+  const bool is_newly_replaced = record.is_replaced() && !node.record.is_replaced();
+  if (is_newly_replaced) {
+    node.liveness = Liveness(false);
+  }
+  are_domains_outdated_ |= is_newly_replaced ||
+                           registration.host() != node.record.registration().host() ||
+                           registration.rack() != node.record.registration().rack();
+  node.record = record;
+  node.successor = NodeId();
+  node.is_declared_lost = record.is_retiring() && record.state() == proto::NODE_STATE_RETIRED;
+  if (!record.is_replaced()) {
+    return;
+  }
+  if (const auto* const successor = registry.find_storage_node(registration.name())) {
+    node.successor = NodeId(successor->id());
+    node.is_declared_lost |= successor->registration().accepts_data_loss();
+  }
+  // A disk also serves the fragments of its former identifiers.
+  node.record.mutable_registration()->set_address(
+      registry.find_disk(registration.disk_uuid())->registration().address());
+}
+
+void MembershipMonitor::record_registration(const proto::StorageHeartbeatRequest& request,
+                                            bool is_provisional) {
+  MonitoredNode& node = nodes_.at(NodeId(request.node()));
+  node.incarnation = request.incarnation();
+  if (is_provisional) {
+    node.provisional_time = options_.provisional_period;
+  }
+  adopt_heartbeat(request, node);
+}
+
+bool MembershipMonitor::record_storage_heartbeat(const proto::StorageHeartbeatRequest& request) {
+  const auto position = nodes_.find(NodeId(request.node()));
+  if (position == nodes_.end()) {
     return false;
   }
-  record_heartbeat(position->second.liveness);
-  position->second.space = space;
-  position->second.version = version;
-  publish_node(position->second);
+  MonitoredNode& node = position->second;
+  // Two running nodes with one name would otherwise take it from each other without end.
+  const bool yields_name = node.record.state() != proto::NODE_STATE_RETIRED &&
+                           node.successor != NodeId() && is_storage_node_up(node.successor);
+  if ((node.record.is_replaced() && !yields_name) ||
+      (node.incarnation && node.incarnation != request.incarnation())) {
+    return false;
+  }
+  if (!std::ranges::equal(node.machine_keys, request.machine_keys()) ||
+      (node.record.is_replaced() && !node.liveness.is_up())) {
+    node.machine_keys.assign(request.machine_keys().begin(), request.machine_keys().end());
+    are_domains_outdated_ = true;
+  }
+  adopt_heartbeat(request, node);
   return true;
+}
+
+void MembershipMonitor::adopt_heartbeat(const proto::StorageHeartbeatRequest& request,
+                                        MonitoredNode& node) {
+  record_heartbeat(node.liveness);
+  node.space = request.space();
+  node.version = request.version();
+  node.is_reconciled = request.is_reconciled();
+  publish_node(node);
+}
+
+void MembershipMonitor::update_failure_domains() {
+  std::vector<DomainReport> reports;
+  bool has_unconfirmed_node = false;
+  bool has_unresolved_node = false;
+  for (const auto& [id, node] : nodes_) {
+    if (!node.record.is_replaced() || node.liveness.is_up()) {
+      const proto::RegisterStorageNodeRequest& registration = node.record.registration();
+      reports.emplace_back(id, registration.host(), registration.rack(), node.machine_keys);
+      has_unconfirmed_node |= !node.liveness.is_confirmed();
+      has_unresolved_node |= !node.domains;
+    }
+  }
+  // A new leader keeps the inherited domains until it has the nodes' machine keys.
+  are_domains_outdated_ = has_unconfirmed_node;
+  if (has_unresolved_node || !has_unconfirmed_node) {
+    std::vector<FailureDomains> domains = resolve_failure_domains(reports);
+    for (size_t index = 0; index < reports.size(); ++index) {
+      nodes_.at(reports[index].node).domains = std::move(domains[index]);
+    }
+  }
 }
 
 bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
@@ -115,6 +199,10 @@ void MembershipMonitor::advance_time() {
   }
   for (auto& [id, node] : nodes_) {
     advance_liveness(node.liveness);
+    node.provisional_time -= std::min(node.provisional_time, options_.liveness_interval);
+  }
+  if (are_domains_outdated_) {
+    update_failure_domains();
   }
   is_damping_enabled_ = has_enough_stable_hosts();
   const std::chrono::duration<double> interval = options_.liveness_interval;
@@ -134,26 +222,33 @@ bool MembershipMonitor::try_take_space_update() {
 }
 
 bool MembershipMonitor::has_enough_stable_hosts() const {
-  // Nodes are ordered by host.
-  uint32_t host_count = 0;
-  HostId last_host;
+  std::set<HostDomain> hosts;
   for (const auto& [id, node] : nodes_) {
-    if (node.record.state() == proto::NODE_STATE_ACTIVE && node.liveness.is_up() &&
-        !node.liveness.is_flapping() &&
-        std::exchange(last_host, get_host_id(id)) != get_host_id(id)) {
-      ++host_count;
+    if (hosts.size() < kFragmentCount &&
+        get_published_state(node.record) == proto::NODE_STATE_ACTIVE && node.liveness.is_up() &&
+        !node.liveness.is_flapping()) {
+      hosts.insert(get_host_domain(id, node.published));
     }
   }
-  return host_count >= kFragmentCount;
+  return hosts.size() == kFragmentCount;
 }
 
 void MembershipMonitor::publish_node(MonitoredNode& node) {
   const proto::RegisterStorageNodeRequest& registration = node.record.registration();
   const bool is_up = node.liveness.is_up() && !(is_damping_enabled_ && node.liveness.is_flapping());
   const int64_t maintenance_end_time = get_maintenance_end_time(node.record);
+  const proto::NodeState state = get_published_state(node.record);
+  const std::string& rack = node.domains ? node.domains->rack : registration.rack();
+  const uint32_t host_domain =
+      node.domains && node.domains->host.value != get_host_id(NodeId(node.record.id())).value
+          ? node.domains->host.value
+          : 0;
+  const bool is_provisional = node.provisional_time > 0s;
   proto::StorageNodeInfo& info = node.published;
-  if (info.id() != 0 && info.is_up() == is_up && info.state() == node.record.state() &&
-      info.address() == registration.address() && info.rack() == registration.rack() &&
+  if (info.id() != 0 && info.is_up() == is_up && info.state() == state &&
+      info.address() == registration.address() && info.rack() == rack &&
+      info.host_domain() == host_domain && info.is_provisional() == is_provisional &&
+      info.is_declared_lost() == node.is_declared_lost &&
       info.maintenance_end_time() == maintenance_end_time &&
       info.is_rebalancing() == node.record.is_rebalancing() &&
       !(is_significant_change(info.space(), node.space) && try_take_space_update())) {
@@ -164,9 +259,12 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
   }
   info.set_id(node.record.id());
   info.set_name(registration.name());
-  info.set_rack(registration.rack());
+  info.set_rack(rack);
+  info.set_host_domain(host_domain);
+  info.set_is_provisional(is_provisional);
+  info.set_is_declared_lost(node.is_declared_lost);
   info.set_address(registration.address());
-  info.set_state(node.record.state());
+  info.set_state(state);
   info.set_is_up(is_up);
   info.set_maintenance_end_time(maintenance_end_time);
   info.set_is_rebalancing(node.record.is_rebalancing());
@@ -216,7 +314,9 @@ proto::Membership MembershipMonitor::make_membership(
     entry.set_is_replaced(node.record.is_replaced());
     *entry.mutable_version() = node.version;
     entry.set_is_flapping(node.liveness.is_up() && !node.published.is_up());
-    is_confirmed &= node.liveness.is_confirmed();
+    entry.set_is_reconciling(node.published.is_up() && !node.is_reconciled);
+    entry.mutable_info()->set_is_up(node.published.is_up() && node.is_reconciled);
+    is_confirmed &= node.liveness.is_confirmed() && !are_domains_outdated_;
   }
   for (const auto& [key, service] : services_) {
     if (request.is_limited_to_gateways() &&

@@ -3,13 +3,15 @@
 #include <map>
 
 #include "metadata/cluster/cluster_options.h"
+#include "metadata/cluster/domain_resolver.h"
 #include "metadata/cluster/liveness.h"
 #include "metadata/cluster/node_registry.h"
 #include "protocol/cluster_client.h"
 
 namespace caldera {
 
-// What the leader of one term knows beyond the replicated membership: liveness and space.
+// What the leader of one term knows beyond the replicated membership: liveness, space and failure
+// domains.
 //
 // It publishes each storage node with a change count, so that a poll of the cluster view returns
 // only the nodes that changed since the caller's previous poll. Changes of space alone are limited
@@ -24,9 +26,12 @@ class MembershipMonitor {
   // Adopts the changes of `registry`. A node that is new to this monitor is presumed up.
   void synchronize_registry(const NodeRegistry& registry);
 
-  // Both return false, with no effect, for a node that is unknown or replaced.
-  bool record_storage_heartbeat(NodeId node, const proto::NodeSpace& space,
-                                const proto::NodeVersion& version = {});
+  // Starts an incarnation of a known node, which has yet to reconcile.
+  void record_registration(const proto::StorageHeartbeatRequest& request,
+                           bool is_provisional = false);
+
+  // Both return false, with no effect, for a node that must register again.
+  bool record_storage_heartbeat(const proto::StorageHeartbeatRequest& request);
   bool record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
                                 const proto::NodeVersion& version = {});
 
@@ -50,6 +55,13 @@ class MembershipMonitor {
     proto::StorageNodeRecord record;
     proto::NodeSpace space;
     proto::NodeVersion version;
+    NodeId successor;  // If it is replaced: the node that has its name now, if any.
+    bool is_declared_lost = false;
+    Duration provisional_time{};          // What remains of it.
+    std::optional<uint64_t> incarnation;  // If it has registered in this term.
+    bool is_reconciled = false;
+    std::vector<uint64_t> machine_keys;
+    std::optional<FailureDomains> domains;
     proto::StorageNodeInfo published;
     uint64_t change_count = 0;  // Of the monitor, when `published` last changed.
   };
@@ -64,6 +76,10 @@ class MembershipMonitor {
   bool has_enough_stable_hosts() const;
   Duration get_retry_jitter() const;
   void record_heartbeat(Liveness& liveness);
+  void adopt_record(const NodeRegistry& registry, const proto::StorageNodeRecord& record,
+                    MonitoredNode& node);
+  void adopt_heartbeat(const proto::StorageHeartbeatRequest& request, MonitoredNode& node);
+  void update_failure_domains();
   void publish_node(MonitoredNode& node);
   bool try_take_space_update();
 
@@ -73,6 +89,7 @@ class MembershipMonitor {
   uint64_t synchronized_change_count_ = 0;
   double space_update_credit_ = kSpaceUpdatesPerSecond;
   bool is_damping_enabled_ = false;
+  bool are_domains_outdated_ = false;
   Duration time_since_first_heartbeat_{};  // The latest one of a node that was presumed up.
   std::map<NodeId, MonitoredNode> nodes_;
   std::map<uint64_t, NodeId> nodes_by_change_count_;

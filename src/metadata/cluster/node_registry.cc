@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/failure_domain.h"
 #include "runtime/network.h"
 
 namespace caldera {
@@ -37,6 +38,17 @@ Status validate_registration(const proto::RegisterStorageNodeRequest& request) {
   return validate_address("address", request.address());
 }
 
+Status check_same_name_and_host(const proto::RegisterStorageNodeRequest& previous,
+                                const proto::RegisterStorageNodeRequest& request) {
+  if (previous.name() != request.name() || previous.host() != request.host()) {
+    return make_error(ErrorCode::kConflict,
+                      "the disk of storage node '{}' on host '{}' cannot register as '{}' on host "
+                      "'{}' before 'caldera cluster finalize-upgrade'",
+                      previous.name(), previous.host(), request.name(), request.host());
+  }
+  return {};
+}
+
 Status validate_registration(const Service& request) {
   RETURN_IF_ERROR(validate_field("name", request.name(), 1));
   RETURN_IF_ERROR(validate_field("host", request.host(), 0));
@@ -66,55 +78,103 @@ const proto::StorageNodeRecord* NodeRegistry::find_storage_node(const std::strin
   return position == current_nodes_by_name_.end() ? nullptr : &nodes_.at(position->second);
 }
 
-Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeRequest& request) {
+const proto::StorageNodeRecord* NodeRegistry::find_disk(const std::string& disk_uuid) const {
+  const auto position = newest_nodes_by_disk_.find(disk_uuid);
+  return position == newest_nodes_by_disk_.end() ? nullptr : &nodes_.at(position->second);
+}
+
+Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeRequest& request,
+                                           FormatVersion version) {
   RETURN_IF_ERROR(validate_registration(request));
-  if (const auto known = newest_nodes_by_disk_.find(request.disk_uuid());
-      known != newest_nodes_by_disk_.end()) {
-    proto::StorageNodeRecord& record = nodes_.at(known->second);
-    const proto::RegisterStorageNodeRequest& previous = record.registration();
-    if (previous.name() != request.name() || previous.host() != request.host()) {
-      return make_error(ErrorCode::kConflict,
-                        "the disk of storage node '{}' on host '{}' cannot register as '{}' on "
-                        "host '{}'",
-                        previous.name(), previous.host(), request.name(), request.host());
-    }
-    if (!record.is_replaced()) {
-      *record.mutable_registration() = request;
-      return {};
-    }
-  }
-  ASSIGN_OR_RETURN(const NodeId id, allocate_node_id(request.host()));
-  if (const proto::StorageNodeRecord* const current = find_storage_node(request.name())) {
-    proto::StorageNodeRecord& replaced = nodes_.at(NodeId(current->id()));
-    replaced.set_state(proto::NODE_STATE_RETIRED);
-    replaced.set_is_replaced(true);
+  const proto::StorageNodeRecord* const known = find_disk(request.disk_uuid());
+  if (known != nullptr && version < kFormatVersion2) {
+    RETURN_IF_ERROR(check_same_name_and_host(known->registration(), request));
   }
   proto::StorageNodeRecord record;
-  record.set_id(id.value);
+  // A shard never reverts a retirement, so a retired node returns under a new identifier.
+  if (known == nullptr || (known->is_replaced() && known->state() == proto::NODE_STATE_RETIRED)) {
+    ASSIGN_OR_RETURN(const NodeId id,
+                     allocate_node_id(known == nullptr ? choose_host_id(request.host())
+                                                       : get_host_id(NodeId(known->id()))));
+    record.set_id(id.value);
+  } else {
+    record = *known;
+    if (!record.is_replaced()) {
+      current_nodes_by_name_.erase(record.registration().name());
+    }
+    record.set_is_replaced(false);
+  }
+  if (const auto current = current_nodes_by_name_.extract(request.name())) {
+    proto::StorageNodeRecord& replaced = nodes_.at(current.mapped());
+    replaced.set_is_replaced(true);
+    if (version < kFormatVersion2) {
+      replaced.set_state(proto::NODE_STATE_RETIRED);
+    }
+  }
   *record.mutable_registration() = request;
   restore_storage_node(record);
   return {};
 }
 
-Result<NodeId> NodeRegistry::allocate_node_id(const std::string& host_name) const {
-  const auto position = hosts_.find(host_name);
-  const Host host = position != hosts_.end() ? position->second : Host{HostId(hosts_.size() + 1)};
-  if (host.id.value > kMaxHostId || host.disk_count == kMaxDiskSerial) {
-    return make_error(ErrorCode::kNoSpace,
-                      "no node identifier is left for host '{}': the limits are {} hosts and {} "
-                      "disks on each",
-                      host_name, kMaxHostId, kMaxDiskSerial);
+bool NodeRegistry::replaces_older_disk(const proto::RegisterStorageNodeRequest& request) const {
+  const proto::StorageNodeRecord* const current = find_storage_node(request.name());
+  const auto find_first_id = [&](const std::string& disk_uuid) {
+    const auto position = std::ranges::find_if(nodes_, [&](const auto& entry) {
+      return entry.second.registration().disk_uuid() == disk_uuid;
+    });
+    return position == nodes_.end() ? NodeId(UINT32_MAX) : position->first;
+  };
+  return current != nullptr && current->registration().disk_uuid() != request.disk_uuid() &&
+         find_first_id(current->registration().disk_uuid()) < find_first_id(request.disk_uuid());
+}
+
+Status NodeRegistry::validate_new_domains(const proto::RegisterStorageNodeRequest& request) const {
+  for (const auto& [key, name] : {std::pair("host", request.host()), {"rack", request.rack()}}) {
+    const auto has_name = [&](const auto& entry) {
+      return entry.second.registration().host() == name ||
+             entry.second.registration().rack() == name;
+    };
+    if (Status status = validate_domain_name(key, name);
+        !status && std::ranges::none_of(nodes_, has_name)) {
+      return status;
+    }
   }
-  return make_node_id(host.id, host.disk_count + 1);
+  return {};
+}
+
+// A HostId from which a disk has moved to another host is not used again: no stripe could have
+// fragments on both that disk and the new one.
+HostId NodeRegistry::choose_host_id(const std::string& host_name) const {
+  const auto is_on_host = [&](const auto& entry) {
+    return entry.second.registration().host() == host_name;
+  };
+  HostId host(1);
+  for (auto first = nodes_.begin(); first != nodes_.end(); host = host + 1) {
+    const auto last = nodes_.upper_bound(make_node_id(host, kMaxDiskSerial));
+    if (std::all_of(std::exchange(first, last), last, is_on_host)) {
+      break;
+    }
+  }
+  return host;
+}
+
+Result<NodeId> NodeRegistry::allocate_node_id(HostId host) const {
+  uint32_t serial = 1;
+  while (serial <= kMaxDiskSerial && nodes_.contains(make_node_id(host, serial))) {
+    ++serial;
+  }
+  if (host.value > kMaxHostId || serial > kMaxDiskSerial) {
+    return make_error(ErrorCode::kNoSpace,
+                      "no node identifier is left: the limits are {} hosts and {} disks on each",
+                      kMaxHostId, kMaxDiskSerial);
+  }
+  return make_node_id(host, serial);
 }
 
 void NodeRegistry::restore_storage_node(const proto::StorageNodeRecord& record) {
   const NodeId id(record.id());
   const proto::RegisterStorageNodeRequest& registration = record.registration();
-  nodes_.emplace(id, record);
-  Host& host = hosts_[registration.host()];
-  host.id = get_host_id(id);
-  ++host.disk_count;
+  nodes_[id] = record;
   newest_nodes_by_disk_[registration.disk_uuid()] = id;
   if (!record.is_replaced()) {
     current_nodes_by_name_[registration.name()] = id;
@@ -136,7 +196,8 @@ Result<std::set<NodeId>> NodeRegistry::find_node_ids(const NameList& names) cons
 RackSpread NodeRegistry::get_active_spread(const std::set<NodeId>& excluded) const {
   RackSpread spread;
   for (const auto& [id, record] : nodes_) {
-    if (record.state() == proto::NODE_STATE_ACTIVE && !excluded.contains(id)) {
+    if (record.state() == proto::NODE_STATE_ACTIVE && !record.is_replaced() &&
+        !excluded.contains(id)) {
       spread.add_host(record.registration().rack(), record.registration().host());
     }
   }

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "base/format_version.h"
 #include "base/result.h"
 #include "metadata/cluster/cluster_state.pb.h"
 #include "protocol/identifiers.h"
@@ -30,12 +31,18 @@ class NodeRegistry {
   // Returns the node that has `name` now, or nullptr.
   const proto::StorageNodeRecord* find_storage_node(const std::string& name) const;
 
-  bool has_disk(const std::string& disk_uuid) const {
-    return newest_nodes_by_disk_.contains(disk_uuid);
-  }
+  // Returns the newest node of a disk, or nullptr.
+  const proto::StorageNodeRecord* find_disk(const std::string& disk_uuid) const;
 
-  // Follows the contract of RegisterStorageNodeRequest.
-  Status register_storage_node(const proto::RegisterStorageNodeRequest& request);
+  // Follows the contract of RegisterStorageNodeRequest, except for the nodes' liveness.
+  Status register_storage_node(const proto::RegisterStorageNodeRequest& request,
+                               FormatVersion version = kNewestFormatVersion);
+
+  // Whether `request` would take its name from a disk that was registered first.
+  bool replaces_older_disk(const proto::RegisterStorageNodeRequest& request) const;
+
+  // Applies validate_domain_name() to the host and the rack, unless a node already has them.
+  Status validate_new_domains(const proto::RegisterStorageNodeRequest& request) const;
 
   // These follow the contracts of their requests, except for the nodes' liveness.
   Status start_drain(const proto::DrainNodesRequest& request);
@@ -55,22 +62,17 @@ class NodeRegistry {
   void restore_storage_node(const proto::StorageNodeRecord& record);
 
  private:
-  struct Host {
-    HostId id;
-    uint32_t disk_count = 0;
-  };
-
   using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
   Result<std::set<NodeId>> find_node_ids(const NameList& names) const;
   RackSpread get_active_spread(const std::set<NodeId>& excluded) const;
-  Result<NodeId> allocate_node_id(const std::string& host_name) const;
+  HostId choose_host_id(const std::string& host_name) const;
+  Result<NodeId> allocate_node_id(HostId host) const;
 
   std::map<NodeId, proto::StorageNodeRecord> nodes_;
   std::map<ServiceKey, proto::ServiceHeartbeatRequest> services_;
 
   // Derived from `nodes_`.
-  std::map<std::string, Host> hosts_;
   std::map<std::string, NodeId> current_nodes_by_name_;
   std::map<std::string, NodeId> newest_nodes_by_disk_;
 };

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "metadata/cluster/shard_calls.h"
-#include "protocol/geometry.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -109,24 +108,6 @@ Task<> retire_nodes_in_shards(ClusterContext context) {
       co_await context.machine.wait_for_change();
     }
   }
-}
-
-Task<Status> check_replacement_keeps_data(ClusterContext context, NodeId node) {
-  CO_ASSIGN_OR_RETURN(const auto referenced_nodes, co_await list_referenced_nodes(context));
-  std::set<std::string> hosts;
-  for (const auto& [id, record] : context.get_state().nodes.get_storage_nodes()) {
-    if ((id == node || record.is_replaced()) && referenced_nodes.contains(id.value)) {
-      hosts.insert(record.registration().host());
-    }
-  }
-  if (referenced_nodes.contains(node.value) && hosts.size() > kParityFragmentCount) {
-    co_return make_error(ErrorCode::kConflict,
-                         "replacing this node's previous disk would give up fragments on the hosts "
-                         "{}: mount that disk and restart the node, wait for repair, or set "
-                         "accept_data_loss = \"yes\"",
-                         fmt::join(hosts, ", "));
-  }
-  co_return Status();
 }
 
 }  // namespace caldera

@@ -8,8 +8,4 @@ namespace caldera {
 // each draining node once no shard references it. Run it while this replica leads.
 Task<> retire_nodes_in_shards(ClusterContext context);
 
-// A replaced disk is never read again, though it may be intact and merely not mounted. Fails with
-// kConflict if maps would reference replaced disks of more than 3 hosts once `node` is replaced.
-Task<Status> check_replacement_keeps_data(ClusterContext context, NodeId node);
-
 }  // namespace caldera

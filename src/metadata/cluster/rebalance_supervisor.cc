@@ -26,15 +26,13 @@ uint64_t compute_imbalance_bytes(const ClusterClient& cluster) {
   return SpaceBalance(spaces).get_imbalance_bytes();
 }
 
-// Every shard scans its chunks for this.
 Task<Result<uint64_t>> count_exposed_chunks(const ClusterContext& context) {
-  proto::GetShardStatisticsRequest request;
-  request.set_counts_exposed_chunks(true);
+  const proto::GetShardStatisticsRequest request;
   CO_ASSIGN_OR_RETURN(const auto responses,
                       co_await call_every_shard(context, methods::kGetShardStatistics, request));
   uint64_t chunk_count = 0;
   for (const proto::ShardStatistics& statistics : responses) {
-    chunk_count += statistics.exposed_chunk_count();
+    chunk_count += statistics.host_exposed_count() + statistics.rack_exposed_count();
   }
   co_return chunk_count;
 }

@@ -25,11 +25,13 @@ double compute_free_fraction(uint64_t available_bytes, uint64_t used_bytes) {
 
 void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
                                       size_t shard_count) {
+  domains_.update(nodes);
   healthy_hosts_.clear();
   std::vector<const proto::NodeSpace*> spaces;
   for (const auto& [id, storage_node] : nodes) {
     Node& node = nodes_[id];
     node.state = storage_node.info.state();
+    node.host = get_host_domain(id, storage_node.info);
     node.is_in_maintenance = storage_node.info.maintenance_end_time() != 0;
     if (storage_node.info.is_up()) {
       node.down_time.reset();
@@ -37,7 +39,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
       node.down_time = get_time();
     }
     if (node.is_healthy()) {
-      healthy_hosts_.insert(get_host_id(id));
+      healthy_hosts_.insert(node.host);
       spaces.push_back(&storage_node.info.space());
     }
   }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "chunk/failure_domain_map.h"
 #include "protocol/cluster_client.h"
 
 namespace caldera {
@@ -13,6 +14,7 @@ class ClusterConditions {
     proto::NodeState state = proto::NODE_STATE_ACTIVE;
     std::optional<Instant> down_time;  // The first of the consecutive samples in which it was down.
     bool is_in_maintenance = false;
+    HostDomain host;
 
     bool is_healthy() const { return state == proto::NODE_STATE_ACTIVE && !down_time; }
   };
@@ -22,8 +24,10 @@ class ClusterConditions {
   // A node that is newer than the view counts as healthy.
   Node get_node(NodeId node) const;
 
+  const FailureDomainMap& get_domains() const { return domains_; }
+
   // The hosts that have a healthy node.
-  const HashSet<HostId>& get_healthy_hosts() const { return healthy_hosts_; }
+  const HashSet<HostDomain>& get_healthy_hosts() const { return healthy_hosts_; }
 
   // The free share of the space that user writes may fill, in [0, 1].
   double get_free_fraction() const { return free_fraction_; }
@@ -38,7 +42,8 @@ class ClusterConditions {
   void record_space(std::span<const proto::NodeSpace* const> spaces, size_t shard_count);
 
   HashMap<NodeId, Node> nodes_;
-  HashSet<HostId> healthy_hosts_;
+  FailureDomainMap domains_;
+  HashSet<HostDomain> healthy_hosts_;
   double free_fraction_ = 1;
   uint64_t available_block_count_ = 0;
   uint64_t relocation_capacity_ = 0;

@@ -53,6 +53,7 @@ void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
   cluster_.record_sample(nodes, shard_count);
   remove_silent_workers();
   repairs_.advance_sweep();
+  spreads_.advance_sweep(nodes);
   moves_.record_sample(nodes, shard_count);
 }
 
@@ -104,6 +105,7 @@ std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& re
 
 std::optional<proto::RepairJob> JobScheduler::find_repair_job() {
   std::optional<proto::RepairJob> job = repairs_.claim_job(!compactions_.is_idle());
+  job = job ? job : spreads_.claim_job();
   return job ? job : moves_.claim_job();
 }
 
@@ -124,6 +126,7 @@ std::optional<proto::Job> JobScheduler::find_map_job() {
 
 void JobScheduler::release_job(const proto::Job& job, bool has_failed) {
   if (job.repair().destination() != 0) {
+    spreads_.release_job(job.repair());
     moves_.release_job(job.repair());
   } else if (job.has_repair()) {
     repairs_.release_job(job.repair(), has_failed);

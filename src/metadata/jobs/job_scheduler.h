@@ -8,6 +8,7 @@
 #include "metadata/jobs/map_job_planner.h"
 #include "metadata/jobs/rebalance_planner.h"
 #include "metadata/jobs/repair_planner.h"
+#include "metadata/jobs/spread_planner.h"
 
 namespace caldera {
 
@@ -36,7 +37,8 @@ class JobScheduler {
 
   // Whether neither commits nor a sweep call for frequent checks.
   bool is_idle() const {
-    return compactions_.is_idle() && repairs_.is_idle() && !moves_.is_active();
+    return compactions_.is_idle() && repairs_.is_idle() && !spreads_.has_jobs() &&
+           !moves_.is_active();
   }
 
   // Whether the shard is idle, has no claimed job, and is polled by enough sessions before
@@ -64,7 +66,8 @@ class JobScheduler {
   CompactionPlanner compactions_{state_, cluster_, repairs_, options_};
   MapJobPlanner destages_;
   MapJobPlanner flattenings_;
-  RebalancePlanner moves_{state_, options_};
+  SpreadPlanner spreads_{state_, cluster_.get_domains(), options_};
+  RebalancePlanner moves_{state_, cluster_.get_domains(), options_};
   std::map<SessionId, Worker> workers_;
   uint64_t job_count_ = 0;
   Instant next_refresh_time_ = Instant::min();

@@ -3,24 +3,24 @@
 #include <deque>
 #include <optional>
 
-#include "chunk/rack_map.h"
+#include "chunk/failure_domain_map.h"
 #include "metadata/jobs/job_options.h"
 #include "metadata/shard/table_scan.h"
 #include "protocol/job.pb.h"
 
 namespace caldera {
 
-// Moves single fragments out of racks that hold too many of one chunk, and from nodes that are
-// fuller than the average to emptier ones, among the nodes that take part in a rebalance. See
-// journal/maintenance.md.
+// Moves single fragments from nodes that are fuller than the average to emptier ones, among the
+// nodes that take part in a rebalance. See journal/maintenance.md.
 class RebalancePlanner {
  public:
-  RebalancePlanner(const ShardState& state, const JobOptions& options)
-      : state_(state), options_(options) {}
+  RebalancePlanner(const ShardState& state, const FailureDomainMap& domains,
+                   const JobOptions& options)
+      : state_(state), domains_(domains), options_(options) {}
 
   // Adopts the nodes' space, and finds more chunks to examine.
   void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
-  bool is_active() const { return !participants_.empty(); }
+  bool is_active() const { return !nodes_.empty(); }
 
   // The job has a destination. Its chunk stays claimed until release_job().
   std::optional<proto::RepairJob> claim_job();
@@ -29,7 +29,6 @@ class RebalancePlanner {
  private:
   // A node that is active, up, and not in maintenance.
   struct Node {
-    bool is_rebalancing = false;
     int64_t surplus_bytes = 0;  // With the effect of `recent_moves_`.
     int64_t tolerance_bytes = 0;
 
@@ -47,17 +46,13 @@ class RebalancePlanner {
   void load_nodes(const HashMap<NodeId, StorageNode>& nodes);
   void apply_move(const Move& move);
   std::optional<proto::RepairJob> plan_move(const Chunk& chunk);
-  std::optional<uint32_t> choose_source(const Chunk& chunk, FragmentMask exposed,
-                                        NodeId destination_id) const;
-  bool is_allowed_move(const Placement& placement, uint32_t index, NodeId destination,
-                       bool is_exposed) const;
+  std::optional<uint32_t> choose_source(const Chunk& chunk, NodeId destination_id) const;
 
   const ShardState& state_;
+  const FailureDomainMap& domains_;
   const JobOptions& options_;
   size_t shard_count_ = 1;
   HashMap<NodeId, Node> nodes_;
-  RackMap racks_;
-  std::vector<NodeId> participants_;
   std::vector<NodeId> emptier_participants_;  // Those below the average.
   size_t destination_cursor_ = 0;
   std::deque<Move> recent_moves_;  // Those that the cluster view may not show yet.

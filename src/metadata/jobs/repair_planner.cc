@@ -98,7 +98,7 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
                             state_.retired_nodes.contains(chunk.placement[index]);
     lost |= (is_retired ? 1U : 0U) << index;
     draining |= (node.state == proto::NODE_STATE_DRAINING ? 1U : 0U) << index;
-    down |= (node.down_time ? 1U : 0U) << index;
+    down |= (node.down_time && !is_retired ? 1U : 0U) << index;
   }
   const FragmentMask unavailable = lost | down;
   const uint32_t unavailable_count = count_fragments(unavailable);
@@ -122,13 +122,19 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
 // A target on a healthy host can stay there. Any other needs a healthy host without a fragment.
 FragmentMask RepairPlanner::limit_to_spare_hosts(const Chunk& chunk, FragmentMask unavailable,
                                                  FragmentMask targets) const {
-  const HashSet<HostId>& hosts = cluster_.get_healthy_hosts();
+  const HashSet<HostDomain>& hosts = cluster_.get_healthy_hosts();
   FragmentMask on_healthy_hosts = 0;
+  size_t spare_count = hosts.size();
+  std::array<HostDomain, kFragmentCount> used_hosts;
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    on_healthy_hosts |= (hosts.contains(get_host_id(chunk.placement[index])) ? 1U : 0U) << index;
+    if (const HostDomain host = cluster_.get_node(chunk.placement[index]).host;
+        hosts.contains(host)) {
+      on_healthy_hosts |= to_fragment_mask(index);
+      spare_count -= std::ranges::count(used_hosts, host) == 0 ? 1 : 0;
+      used_hosts[index] = host;
+    }
   }
   FragmentMask feasible = targets & on_healthy_hosts;
-  size_t spare_count = hosts.size() - count_fragments(on_healthy_hosts);
   for (const FragmentMask group : {FragmentMask(targets & unavailable), targets}) {
     for (const uint32_t index : list_fragments(group & ~feasible)) {
       if (spare_count > 0) {

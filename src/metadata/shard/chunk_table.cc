@@ -57,6 +57,17 @@ std::vector<Chunk> ChunkTable::find_on_node(NodeId node) const {
   return chunks;
 }
 
+Exposure ChunkTable::get_exposure(const FailureDomainMap& domains) const {
+  if (exposure_layout_hash_ != domains.get_layout_hash()) {
+    exposure_layout_hash_ = domains.get_layout_hash();
+    exposure_ = {};
+    for (const Chunk& chunk : *this) {
+      domains.add_exposure(chunk.placement, exposure_);
+    }
+  }
+  return exposure_;
+}
+
 void ChunkTable::insert(const Chunk& chunk) {
   if (!nodes_) {
     nodes_ = NodeDictionary::get_shared();
@@ -81,6 +92,7 @@ void ChunkTable::replace(const Chunk& chunk) {
 }
 
 void ChunkTable::erase(const std::set<ObjectId>& ids) {
+  exposure_layout_hash_.reset();
   const size_t erased_count = std::erase_if(rows_, [&](const Row& row) {
     const bool is_erased = ids.contains(row.id);
     stored_block_count_ -= is_erased ? row.block_count : 0;
@@ -96,6 +108,7 @@ void ChunkTable::erase(const std::set<ObjectId>& ids) {
 }
 
 ChunkTable::Row ChunkTable::encode_row(const Chunk& chunk) {
+  exposure_layout_hash_.reset();
   Row row{.id = chunk.id,
           .version = chunk.version,
           .block_count = static_cast<uint16_t>(chunk.block_count),

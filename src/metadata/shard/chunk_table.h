@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "chunk/failure_domain_map.h"
 #include "protocol/map_types.h"
 
 namespace caldera {
@@ -57,6 +58,9 @@ class ChunkTable {
   uint64_t get_live_block_count() const { return live_block_count_; }
   uint64_t count_chunks_with_lost_rows() const { return lost_chunk_count_; }
 
+  // Examines the chunks only after a change of the table or of the layout.
+  Exposure get_exposure(const FailureDomainMap& domains) const;
+
  private:
   class NodeDictionary;
 
@@ -92,6 +96,8 @@ class ChunkTable {
   uint64_t stored_block_count_ = 0;
   uint64_t live_block_count_ = 0;
   uint64_t lost_chunk_count_ = 0;
+  mutable Exposure exposure_;
+  mutable std::optional<uint64_t> exposure_layout_hash_;  // For which `exposure_` is valid.
 };
 
 }  // namespace caldera

@@ -16,15 +16,13 @@ bool has_lost_data(const MapState& map) {
 
 void DestageAdvisor::refresh_conditions() {
   refresh_unusable_nodes();
+  domains_.update(cluster_.get_storage_nodes());
+  needs_provisional_nodes_ = !has_enough_established_hosts();
   tail_limit_ = compute_tail_limit();
 }
 
 std::vector<HoldId> DestageAdvisor::list_holds_to_destage(SessionId session) const {
   std::vector<HoldId> holds;
-  if (tail_limit_ == kNoTailLimit && unusable_nodes_.empty() &&
-      state_.references.get_incomplete_object_count() == 0) {
-    return holds;
-  }
   for (const AttachmentId attachment : state_.list_held_attachments(session)) {
     const AttachmentTarget& target = state_.attachments.get(attachment).target;
     if (!target.snapshot.empty()) {
@@ -35,8 +33,8 @@ std::vector<HoldId> DestageAdvisor::list_holds_to_destage(SessionId session) con
       continue;
     }
     if (map.tail.size() >= tail_limit_ || has_lost_data(map) ||
-        std::ranges::any_of(map.segments,
-                            [&](const TailSegment& entry) { return is_degraded(entry.segment); })) {
+        std::ranges::any_of(
+            map.segments, [&](const TailSegment& entry) { return needs_destage(entry.segment); })) {
       holds.push_back({attachment, map.epoch});
     }
   }
@@ -49,8 +47,9 @@ void DestageAdvisor::refresh_unusable_nodes() {
   unusable_nodes_.clear();
   for (const auto& [id, fragment_count] : state_.references.get_fragment_counts()) {
     const StorageNode* const node = cluster_.find_storage_node(id);
-    bool is_unusable = state_.retired_nodes.contains(id) ||
-                       (node != nullptr && node->info.state() != proto::NODE_STATE_ACTIVE);
+    // A retirement can precede the view that shows the successor as provisional.
+    bool is_unusable = node == nullptr ? state_.retired_nodes.contains(id)
+                                       : node->info.state() != proto::NODE_STATE_ACTIVE;
     if (node != nullptr && !node->info.is_up()) {
       down_times[id] = down_times_.try_emplace(id, now).first->second;
       is_unusable = is_unusable || now - down_times[id] >= options_.node_down_delay;
@@ -80,7 +79,28 @@ size_t DestageAdvisor::compute_tail_limit() const {
   return lengths[index - 1];
 }
 
-bool DestageAdvisor::is_degraded(const Segment& segment) const {
+bool DestageAdvisor::has_enough_established_hosts() const {
+  HashSet<HostDomain> hosts;
+  for (const auto& [id, node] : cluster_.get_storage_nodes()) {
+    if (is_in_service(node.info) && !node.info.is_provisional() &&
+        hosts.insert(get_host_domain(id, node.info)).second && hosts.size() == kDataFragmentCount) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool DestageAdvisor::needs_destage(const Segment& segment) const {
+  // Its gateway would move the data from disks that may be merely unmounted to their successors.
+  const auto is_down = [&](NodeId node) { return down_times_.contains(node); };
+  if (needs_provisional_nodes_ &&
+      std::ranges::count_if(segment.placement, is_down) > kParityFragmentCount) {
+    return false;
+  }
+  if (domains_.can_spread_now() &&
+      domains_.find_exposed_fragments(segment.placement).get_all() != 0) {
+    return true;
+  }
   return segment.missing_fragments != 0 || std::ranges::any_of(segment.placement, [&](NodeId node) {
            return unusable_nodes_.contains(node);
          });

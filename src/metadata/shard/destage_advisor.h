@@ -3,6 +3,7 @@
 #include <limits>
 #include <vector>
 
+#include "chunk/failure_domain_map.h"
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/cluster_client.h"
@@ -18,8 +19,8 @@ class DestageAdvisor {
   // Samples the states of the nodes and the total length of the tails.
   void refresh_conditions();
 
-  // Returns the holds of `session` whose maps have a degraded segment, or one of the longest tails
-  // of a shard that is over its budget.
+  // Returns the holds of `session` whose maps have a degraded segment, an exposed one that can be
+  // spread, or one of the longest tails of a shard that is over its budget.
   std::vector<HoldId> list_holds_to_destage(SessionId session) const;
 
  private:
@@ -27,14 +28,17 @@ class DestageAdvisor {
 
   void refresh_unusable_nodes();
   size_t compute_tail_limit() const;
-  bool is_degraded(const Segment& segment) const;
+  bool has_enough_established_hosts() const;
+  bool needs_destage(const Segment& segment) const;
 
   const ShardState& state_;
   const ClusterClient& cluster_;
   const ShardOptions& options_;
+  FailureDomainMap domains_;
   HashMap<NodeId, Instant> down_times_;
-  HashSet<NodeId> unusable_nodes_;    // Only nodes with referenced fragments.
-  size_t tail_limit_ = kNoTailLimit;  // A tail of at least this length is destaged.
+  HashSet<NodeId> unusable_nodes_;        // Only nodes with referenced fragments.
+  bool needs_provisional_nodes_ = false;  // More than 3 for each new stripe.
+  size_t tail_limit_ = kNoTailLimit;      // A tail of at least this length is destaged.
 };
 
 }  // namespace caldera

@@ -240,7 +240,8 @@ Task<Result<proto::BatchResponse>> Shard::detach_targets(proto::TargetsRequest r
 Task<Result<proto::ShardStatistics>> Shard::get_statistics(
     proto::GetShardStatisticsRequest request) {
   CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
-  co_return co_await collect_statistics(get_state(), cluster_, request, options_.page_size);
+  co_return co_await collect_statistics(get_state(), cluster_, domains_, request,
+                                        options_.page_size);
 }
 
 Result<ShardLeader*> Shard::get_leader() {

@@ -59,6 +59,7 @@ class Shard final : public ShardView {
   ShardReplica replica_;
   WaitQueue holds_changed_;  // Also notified when leadership changes.
   bool has_followed_leader_ = false;
+  FailureDomainMap domains_;
   Semaphore reference_scans_{1};
   std::optional<ShardLeader> leader_;
   TaskScope tasks_;

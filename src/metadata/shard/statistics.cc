@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
-#include "chunk/rack_map.h"
 #include "metadata/shard/table_scan.h"
 
 namespace caldera {
 namespace {
+
+constexpr Duration kViewTimeout = 200ms;
 
 // Returns the nodes with referenced fragments that are down or retired.
 HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterClient& cluster,
@@ -24,30 +25,29 @@ HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterCli
   return nodes;
 }
 
+// `domains` is null unless an object has several fragments on one host.
 void count_degraded_objects(std::span<const TailSegment> segments, const ChunkTable& chunks,
                             const HashSet<NodeId>& unavailable_nodes,
-                            proto::ShardStatistics& statistics) {
+                            const FailureDomainMap* domains, proto::ShardStatistics& statistics) {
   const auto is_degraded = [&](const auto& object) {
-    uint32_t lost_count = 0;
+    FragmentMask lost = object.missing_fragments;
     for (uint32_t index = 0; index < kFragmentCount; ++index) {
-      lost_count += (object.missing_fragments >> index & 1U) != 0 ||
-                    unavailable_nodes.contains(object.placement[index]);
+      lost |= unavailable_nodes.contains(object.placement[index]) ? to_fragment_mask(index) : 0;
     }
     statistics.set_max_lost_fragment_count(
-        std::max(statistics.max_lost_fragment_count(), lost_count));
-    return lost_count != 0;
+        std::max(statistics.max_lost_fragment_count(), count_fragments(lost)));
+    if (domains != nullptr) {
+      statistics.set_max_tolerance_deficit(std::max(
+          statistics.max_tolerance_deficit(),
+          kParityFragmentCount - domains->count_tolerated_failures(object.placement, lost)));
+    }
+    return lost != 0;
   };
   const uint64_t chunk_count = std::ranges::count_if(chunks, is_degraded);
   const uint64_t segment_count =
       std::ranges::count_if(segments, is_degraded, &TailSegment::segment);
   statistics.set_degraded_chunk_count(statistics.degraded_chunk_count() + chunk_count);
   statistics.set_degraded_segment_count(statistics.degraded_segment_count() + segment_count);
-}
-
-uint64_t count_exposed_chunks(const ChunkTable& chunks, const RackMap& racks) {
-  return std::ranges::count_if(chunks, [&](const Chunk& chunk) {
-    return racks.find_exposed_fragments(chunk.placement) != 0;
-  });
 }
 
 // `segments` belong to one map. Only a pin keeps a destaged segment referenced.
@@ -82,22 +82,28 @@ proto::ShardStatistics get_counts(const ShardState& state) {
 
 }  // namespace
 
-Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
-                                                const ClusterClient& cluster,
+Task<proto::ShardStatistics> collect_statistics(const ShardState& state, ClusterClient& cluster,
+                                                FailureDomainMap& domains,
                                                 const proto::GetShardStatisticsRequest& request,
                                                 size_t page_size) {
   proto::ShardStatistics statistics = get_counts(state);
   if (request.skips_maps()) {
     co_return statistics;
   }
+  domains.update(cluster.get_storage_nodes());
+  if (request.layout_hash() != 0 && request.layout_hash() != domains.get_layout_hash()) {
+    (void)co_await cluster.refresh_view(get_time() + kViewTimeout);
+    domains.update(cluster.get_storage_nodes());
+  }
   const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster, request);
   const bool has_degraded_objects =
       !unavailable_nodes.empty() || state.references.get_incomplete_object_count() != 0;
-  const RackMap racks =
-      request.counts_exposed_chunks() ? RackMap(cluster.get_storage_nodes()) : RackMap();
+  statistics.set_has_other_layout(request.layout_hash() != domains.get_layout_hash());
   const auto add_table = [&](std::span<const TailSegment> segments, const ChunkTable& chunks) {
     uint64_t block_count = chunks.get_stored_block_count();
+    Exposure exposure = chunks.get_exposure(domains);
     for (const TailSegment& entry : segments) {
+      domains.add_exposure(entry.segment.placement, exposure);
       block_count += entry.segment.block_count;
     }
     statistics.set_stored_bytes(statistics.stored_bytes() + block_count * kBlockSize);
@@ -106,12 +112,11 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
     statistics.set_lost_object_count(statistics.lost_object_count() +
                                      chunks.count_chunks_with_lost_rows() +
                                      count_pinned_segments(state, segments));
-    if (has_degraded_objects) {
-      count_degraded_objects(segments, chunks, unavailable_nodes, statistics);
-    }
-    if (request.counts_exposed_chunks()) {
-      statistics.set_exposed_chunk_count(statistics.exposed_chunk_count() +
-                                         count_exposed_chunks(chunks, racks));
+    statistics.set_host_exposed_count(statistics.host_exposed_count() + exposure.by_host_count);
+    statistics.set_rack_exposed_count(statistics.rack_exposed_count() + exposure.by_rack_count);
+    if (has_degraded_objects || exposure.by_host_count != 0) {
+      count_degraded_objects(segments, chunks, unavailable_nodes,
+                             exposure.by_host_count != 0 ? &domains : nullptr, statistics);
     }
   };
   std::optional cursor = TableCursor();

@@ -6,9 +6,9 @@
 namespace caldera {
 
 // Yields after each `page_size` objects, so the totals may span several commands. It examines
-// single chunks only if one can be degraded.
-Task<proto::ShardStatistics> collect_statistics(const ShardState& state,
-                                                const ClusterClient& cluster,
+// single chunks only if one can be degraded, or their table has changed. It updates `domains`.
+Task<proto::ShardStatistics> collect_statistics(const ShardState& state, ClusterClient& cluster,
+                                                FailureDomainMap& domains,
                                                 const proto::GetShardStatisticsRequest& request,
                                                 size_t page_size);
 

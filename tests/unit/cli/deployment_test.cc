@@ -36,7 +36,9 @@ class DeploymentTest : public DirectoryFixture {
 
   // Returns the warnings, or else the error message.
   std::vector<std::string> describe_layout(std::string_view text) {
-    const auto warnings = check_layout(parse_inventory(text).value().nodes);
+    const auto warnings = check_layout(
+        parse_inventory(text).value().nodes,
+        [](const Address& address) { return address.host == "alias-of-h0" ? "h0" : address.host; });
     return warnings ? *warnings : std::vector{"refused: " + warnings.error().message};
   }
 };
@@ -72,6 +74,10 @@ TEST_F(DeploymentTest, ErrorsNameLineKeyAndValue) {
       {"s0 worker a:1", "name s0 is already used at"},
       {"x worker h0:7400", "address h0:7400 of host h0 is already used at"},
       {"x gateway 10.0.2.1:1", "address 10.0.2.1:10809 of host 10.0.2.1 is already used at"},
+      {"x worker H0.:7400", "address h0:7400 of host h0 is already used at"},
+      {"x storage H0.:1 device=d", "disk d of host h0 is already used at"},
+      {"x storage a:1 device=d rack=r0\u00a0", "rack = \"r0\\xa0\": expected printable ASCII"},
+      {"x metadata a:1 host=\u0430", "host = \"\u0430\": expected printable ASCII at byte 1"},
       {"x storage h0:1 device=./d", "disk d of host h0 is already used at"}};
   for (const auto& [line, message] : cases) {
     const Result<Inventory> inventory = parse_inventory(make_inventory() + line);
@@ -85,6 +91,10 @@ TEST_F(DeploymentTest, RefusesLayoutsThatBreakAGuarantee) {
   const std::pair<std::string, std::string> cases[] = {
       {make_inventory(10) + "x storage h0:1 rack=r0 device=e", "10 storage hosts are too few"},
       {make_inventory(14, 3) + "x storage a:1 rack=r3 device=d", "only 10 of a stripe's 11"},
+      {make_inventory(10) + "x storage H0.:1 rack=R0 device=e", "10 storage hosts are too few"},
+      {make_inventory(9) + "x storage [::a]:1 device=d\ny storage [0::A]:2 device=e",
+       "10 storage hosts are too few"},
+      {make_inventory() + "x storage alias-of-h0:1 rack=r0 device=e", "on the same machine"},
       {make_inventory(14, 5, 1), "node count is 1"},
       {make_inventory(14, 5, 5), "m0 shares host h0 with s0: that needs 7 metadata nodes"},
       {replace_all_copy(make_inventory(), "h5:7401", "h0:7402"), "m5 shares host h0 with m0"},

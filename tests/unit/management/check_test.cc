@@ -143,7 +143,8 @@ TEST_F(CheckTest, CountsFragmentOfReplacedDiskAsMissing) {
   get_disk(name).erase();
   get_process(name).restart();
   simulator.run_for(3s);
-  EXPECT_THAT(run(check_cluster, {}).value().problems, Contains(HasSubstr("is retired: 1 ")));
+  EXPECT_THAT(run(check_cluster, {}).value().problems,
+              Contains(testing::ContainsRegex(name + "' is unreachable.*: 1 referenced")));
   const ClusterStatus status = run(get_status);
   EXPECT_EQ(status.health, Health::kDegraded);
   EXPECT_EQ(status.degraded_chunk_count, 1);

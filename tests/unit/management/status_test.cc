@@ -182,7 +182,7 @@ TEST_F(StatusTest, SurvivesPowerLossOfAllMetadataNodes) {
   EXPECT_EQ(run(list_volumes).value().size(), 6000);
 }
 
-TEST_F(StatusTest, ReplacedDiskRejoinsAsNewNode) {
+TEST_F(StatusTest, ReplacedDiskKeepsItsIdentity) {
   const auto get_node_id = [&] { return run(list_nodes).value().front().id; };
   const auto swap_disk = [&](SimulatedDisk::Image image) {
     get_process("storage-0").crash();
@@ -196,7 +196,7 @@ TEST_F(StatusTest, ReplacedDiskRejoinsAsNewNode) {
   const NodeId second_id = get_node_id();
   EXPECT_GT(second_id, first_id);
   swap_disk(first_disk);
-  EXPECT_GT(get_node_id(), second_id);
+  EXPECT_EQ(get_node_id(), first_id);
   EXPECT_EQ(run(get_status).health, Health::kOk);
 }
 

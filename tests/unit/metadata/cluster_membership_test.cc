@@ -16,6 +16,14 @@ proto::NodeSpace make_space(uint64_t used_bytes) {
   return space;
 }
 
+proto::StorageHeartbeatRequest make_heartbeat(NodeId node, uint64_t used_bytes) {
+  proto::StorageHeartbeatRequest request;
+  request.set_node(node.value);
+  request.set_is_reconciled(true);
+  *request.mutable_space() = make_space(used_bytes);
+  return request;
+}
+
 NodeId get_node_id(uint32_t index) { return make_node_id(HostId(index + 1), 1); }
 
 class ClusterMembershipTest : public testing::Test {
@@ -42,7 +50,7 @@ class ClusterMembershipTest : public testing::Test {
     for (; duration > 0s; duration -= options.liveness_interval) {
       for (uint32_t index = 0; index < kNodeCount; ++index) {
         if (!silent_nodes.contains(index)) {
-          ASSERT_TRUE(monitor.record_storage_heartbeat(get_node_id(index), make_space(0)));
+          ASSERT_TRUE(monitor.record_storage_heartbeat(make_heartbeat(get_node_id(index), 0)));
         }
       }
       monitor.advance_time();
@@ -122,7 +130,7 @@ TEST_F(ClusterMembershipTest, GatewayMembershipIgnoresUnconfirmedStorageNodes) {
 
 TEST_F(ClusterMembershipTest, NewLeaderStartsFromPreviousView) {
   advance_time(4s, {0});
-  monitor.record_storage_heartbeat(get_node_id(1), make_space(500'000));
+  monitor.record_storage_heartbeat(make_heartbeat(get_node_id(1), 500'000));
   const proto::ClusterView previous_view = get_view();
   monitor = MembershipMonitor(options, 2);
   for (const proto::StorageNodeInfo& info : previous_view.storage_nodes()) {
@@ -138,8 +146,8 @@ TEST_F(ClusterMembershipTest, NewLeaderStartsFromPreviousView) {
 
 TEST_F(ClusterMembershipTest, DeltaHasOnlySignificantChanges) {
   const proto::ViewVersion version = get_view().version();
-  monitor.record_storage_heartbeat(get_node_id(2), make_space(100));
-  monitor.record_storage_heartbeat(get_node_id(3), make_space(100'000));
+  monitor.record_storage_heartbeat(make_heartbeat(get_node_id(2), 100));
+  monitor.record_storage_heartbeat(make_heartbeat(get_node_id(3), 100'000));
   const proto::ClusterView delta = get_view(version);
   EXPECT_TRUE(delta.is_delta());
   ASSERT_EQ(delta.storage_nodes_size(), 1);
@@ -148,8 +156,8 @@ TEST_F(ClusterMembershipTest, DeltaHasOnlySignificantChanges) {
 }
 
 TEST_F(ClusterMembershipTest, PublishesSmallChangesOfNearlyFullNode) {
-  monitor.record_storage_heartbeat(get_node_id(0), make_space(1'000'000));
-  monitor.record_storage_heartbeat(get_node_id(0), make_space(999'990));
+  monitor.record_storage_heartbeat(make_heartbeat(get_node_id(0), 1'000'000));
+  monitor.record_storage_heartbeat(make_heartbeat(get_node_id(0), 999'990));
   EXPECT_EQ(get_view().storage_nodes(0).space().user_available_bytes(), 10);
 }
 
@@ -160,7 +168,7 @@ TEST_F(ClusterMembershipTest, SpaceUpdatesAreLimitedAndReachEveryNode) {
   for (uint64_t second = 1; second <= 9; ++second) {
     const proto::ViewVersion version = get_view().version();
     for (uint32_t index = 0; index < kLargeNodeCount; ++index) {
-      monitor.record_storage_heartbeat(get_node_id(index), make_space(second * 50'000));
+      monitor.record_storage_heartbeat(make_heartbeat(get_node_id(index), second * 50'000));
     }
     for (Duration elapsed{}; elapsed < 1s; elapsed += options.liveness_interval) {
       monitor.advance_time();
@@ -181,6 +189,54 @@ TEST_F(ClusterMembershipTest, VersionShowsAChangeOfTheReplicatedState) {
   monitor.synchronize_registry(registry);
   EXPECT_FALSE(monitor.is_synchronized_in(version));
   EXPECT_FALSE(monitor.is_synchronized_in({}));
+}
+
+TEST_F(ClusterMembershipTest, DelayedHeartbeatDoesNotReconcileARestartedNode) {
+  const auto counts_as_up = [&] {
+    return monitor.make_membership().storage_nodes(0).info().is_up();
+  };
+  EXPECT_FALSE(counts_as_up());  // A new leader only presumes that it is up.
+  const proto::StorageHeartbeatRequest delayed = make_heartbeat(get_node_id(0), 0);
+  ASSERT_TRUE(monitor.record_storage_heartbeat(delayed));
+  EXPECT_TRUE(counts_as_up());
+  proto::StorageHeartbeatRequest restart = delayed;
+  restart.set_incarnation(7);
+  restart.set_is_reconciled(false);
+  monitor.record_registration(restart);
+  EXPECT_FALSE(monitor.record_storage_heartbeat(delayed));
+  EXPECT_FALSE(counts_as_up());
+  EXPECT_TRUE(is_up(0));
+}
+
+TEST_F(ClusterMembershipTest, NodesOfOneMachineShareAHostAcrossALeaderChange) {
+  const auto shares_host = [&](int left, int right) {
+    const proto::ClusterView view = get_view();
+    return get_host_domain(get_node_id(left), view.storage_nodes(left)) ==
+           get_host_domain(get_node_id(right), view.storage_nodes(right));
+  };
+  // Node 1 also has the address of node 0. All have address 99, which none advertises.
+  const auto send_heartbeat = [&](uint32_t index) {
+    proto::StorageHeartbeatRequest request = make_heartbeat(get_node_id(index), 0);
+    for (const uint64_t key : {index, index == 1 ? 0 : index, 99U}) {
+      request.add_machine_keys(key);
+    }
+    ASSERT_TRUE(monitor.record_storage_heartbeat(request));
+    monitor.advance_time();
+  };
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    send_heartbeat(index);
+  }
+  const proto::ClusterView previous = get_view();
+  monitor = MembershipMonitor(options, 2);
+  for (const proto::StorageNodeInfo& info : previous.storage_nodes()) {
+    monitor.inherit_storage_node(info);
+  }
+  monitor.synchronize_registry(registry);
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    send_heartbeat(index);
+    EXPECT_TRUE(shares_host(0, 1));
+    EXPECT_FALSE(shares_host(1, 2));
+  }
 }
 
 TEST_F(ClusterMembershipTest, DampsThirdOutage) {

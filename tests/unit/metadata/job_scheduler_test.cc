@@ -312,7 +312,10 @@ TEST_F(RebalanceTest, MovesOutOfARackWithFourFragmentsEvenToAFullerNode) {
   EXPECT_FALSE(poll_job());
   get_info(12).mutable_space()->set_used_bytes(51 * kGiB);
   get_info(4).set_rack("0");
-  const proto::RepairJob move = poll_job().value().repair();
+  for (auto& [id, node] : nodes) {
+    node.info.set_is_rebalancing(false);
+  }
+  const proto::RepairJob move = poll_job(options.repair_sweep_interval).value().repair();
   EXPECT_EQ(move.fragments(), 0b1);
   EXPECT_EQ(move.destination(), get_node(12).value);
 }

@@ -1,0 +1,119 @@
+#include "management/storage_health.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "management/membership.h"
+
+namespace caldera::management {
+namespace {
+
+void assess_exposure(const ClusterReports& reports, ClusterStatus& status) {
+  uint64_t by_host_count = 0;
+  uint64_t by_rack_count = 0;
+  for (const proto::ShardStatistics& shard : reports.shards) {
+    by_host_count += shard.host_exposed_count();
+    by_rack_count += shard.rack_exposed_count();
+    status.tolerated_data_failure_count = std::min(
+        status.tolerated_data_failure_count, kParityFragmentCount - shard.max_tolerance_deficit());
+  }
+  status.exposed_chunk_count = by_host_count + by_rack_count;
+  if (by_host_count != 0) {
+    add_problem(status, Health::kDegraded,
+                fmt::format("{} chunks have several fragments on one host. They are spread while a "
+                            "worker runs and {} hosts are up and have space.",
+                            by_host_count, kFragmentCount));
+  }
+  if (by_rack_count != 0) {
+    add_problem(
+        status, Health::kDegraded,
+        fmt::format(
+            "{} chunks have more than {} fragments in one rack, and would be unreadable without "
+            "it. They are spread while a worker runs and the other racks are up and have space.",
+            by_rack_count, kParityFragmentCount));
+  }
+  if (std::ranges::any_of(reports.shards, &proto::ShardStatistics::has_other_layout)) {
+    status.tolerated_data_failure_count = 0;
+    add_problem(
+        status, Health::kDegraded,
+        "A shard has not learned of the latest change of the storage nodes, so its redundancy is "
+        "unknown. If this lasts, check the network between the metadata nodes.");
+  }
+}
+
+void add_layout_warnings(ClusterStatus& status) {
+  std::map<HostDomain, std::string_view> racks_by_host;
+  std::vector<std::string> disagreeing_names;
+  std::vector<std::string> ambiguous_names;
+  for (const NodeInfo& node : status.nodes) {
+    if (node.role == NodeRole::kStorage &&
+        racks_by_host.emplace(node.host_domain, node.rack).first->second != node.rack) {
+      disagreeing_names.push_back(node.name);
+    }
+    if (!validate_domain_name("host", node.host) || !validate_domain_name("rack", node.rack)) {
+      ambiguous_names.push_back(node.name);
+    }
+  }
+  if (!disagreeing_names.empty()) {
+    status.warnings.push_back(
+        fmt::format("These storage nodes name another rack than a node on the same host: {}. "
+                    "Correct 'rack', and restart them.",
+                    format_name_list(disagreeing_names)));
+  }
+  if (!ambiguous_names.empty()) {
+    status.warnings.push_back(
+        fmt::format("The host or rack of these nodes is not printable ASCII, and may only look "
+                    "like that of others: {}. Rename it, and restart them.",
+                    format_name_list(ambiguous_names)));
+  }
+  const RackSpread spread = make_active_spread(status.nodes);
+  if (spread.get_host_count() >= kFragmentCount && !spread.can_survive_rack_failure()) {
+    status.warnings.push_back(
+        fmt::format("Data is unreadable if a rack fails: {} fragments do not fit with at most {} "
+                    "in a rack. Add storage hosts in other racks.",
+                    kFragmentCount, kParityFragmentCount));
+  }
+}
+
+}  // namespace
+
+void assess_failure_domains(const ClusterReports& reports, ClusterStatus& status) {
+  assess_exposure(reports, status);
+  add_layout_warnings(status);
+}
+
+void assess_replaced_disks(const ClusterReports& reports, ClusterStatus& status) {
+  std::set<uint32_t> referenced_nodes;
+  for (const proto::ShardStatistics& shard : reports.shards) {
+    for (const proto::ShardStatistics::NodeReferences& references : shard.nodes()) {
+      referenced_nodes.insert(references.node());
+    }
+  }
+  std::vector<std::string> running_names;
+  std::set<std::string> referenced_names;
+  for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
+    if (node.is_replaced() && node.info().is_up()) {
+      running_names.push_back(fmt::format("{} at {}", node.info().name(), node.info().address()));
+    } else if (node.is_replaced() && referenced_nodes.contains(node.info().id())) {
+      referenced_names.insert(node.info().name());
+    }
+  }
+  if (!running_names.empty()) {
+    add_problem(status, Health::kDegraded,
+                fmt::format("These storage nodes are being emptied, because nodes that started "
+                            "later share their name: {}. Restart them under other names.",
+                            format_name_list(running_names)));
+  }
+  if (!referenced_names.empty()) {
+    const std::vector names(referenced_names.begin(), referenced_names.end());
+    add_problem(status, Health::kDegraded,
+                fmt::format("Previous disks of these storage nodes hold fragments that are not "
+                            "rebuilt yet: {}. Such a disk serves again when a node starts on it, "
+                            "under any name. If it is lost, accept_data_loss = \"yes\" on the node "
+                            "makes reads that need it fail instead of waiting.",
+                            format_name_list(names)));
+  }
+}
+
+}  // namespace caldera::management

@@ -63,4 +63,7 @@ These were reasoned, not measured, except where a macro of the model is named.
 - A leader compares terms only back to the checkpoint that it started from. A replica whose conflicting
   entries all lie before that, in a lower term, receives a checkpoint and is overwritten.
 - At format version 1 a restarted replica knows only its checkpoint to be committed.
+- A vacancy is filled by a majority of the remaining voters, which is 3 of 4 or 5. If exactly those three
+  return to copies from that time, and the other voters never caught up, they elect a leader without the
+  returned members. That takes four faults, and rule 6 halts the group when those members answer.
 - Each new leader counts the 20 s again.

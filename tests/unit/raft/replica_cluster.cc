@@ -98,8 +98,9 @@ void ReplicaCluster::process_output(size_t node) {
     packets_.push_back({node, recipient, std::move(envelope)});
   }
   EXPECT_GT(source.replica->get_deadline(), now_);
-  if (checks_invariants_) {
-    check_committed_entries(node);
+  // After a violation, `committed_` no longer covers every applied index.
+  if (checks_invariants_ && !testing::Test::HasFatalFailure()) {
+    ASSERT_NO_FATAL_FAILURE(check_committed_entries(node));
     check_configuration(node);
   }
   source.applied_index = get_state(node).commit_index;

@@ -210,7 +210,8 @@ std::vector<MapEntry> Relocator::redirect_entries(std::span<const MapEntry> entr
       const uint32_t offset = output.redirected_block_count % output.chunk_block_count;
       MapEntry piece = entry.get_overlap(block, block + output.chunk_block_count - offset);
       const bool is_piece_skipped = is_skipped(entry, block);
-      while (++block < piece.get_end_block() && is_skipped(entry, block) == is_piece_skipped) {
+      while (block < piece.get_end_block() && is_skipped(entry, block) == is_piece_skipped) {
+        ++block;
       }
       piece.block_count = block - piece.first_block;
       if (is_piece_skipped) {

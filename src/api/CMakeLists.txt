@@ -1,5 +1,4 @@
 add_caldera_module(api caldera_management)
-target_compile_definitions(caldera_api PRIVATE CALDERA_VERSION="${PROJECT_VERSION}")
 
 # Defines the constant `name` of assets.h as the contents of assets/`file_name`.
 function(embed_asset name file_name)

@@ -34,6 +34,17 @@ Status read_optional_integer(const Json& arguments, std::string_view name, Integ
   return {};
 }
 
+template <typename Integer>
+Status read_optional_integer(const Json& arguments, std::string_view name,
+                             std::optional<Integer>& value) {
+  return arguments.contains(name) ? read_optional_integer(arguments, name, value.emplace())
+                                  : Status();
+}
+
+management::ShardSelection get_shard_selection(const Json& arguments) {
+  return {find_text(arguments, "shard_of"), find_text(arguments, "for_gateway")};
+}
+
 SnapshotName get_snapshot_name(const Json& arguments) {
   return {get_text(arguments, "volume"), get_text(arguments, "snapshot")};
 }
@@ -214,8 +225,8 @@ Task<Result<Json>> list_schedules(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> set_schedule(Context context, const Json& arguments) {
-  management::Schedule schedule{.name = get_text(arguments, "schedule"),
-                                .volume_prefix = arguments.value("volume_prefix", "")};
+  management::ScheduleChange schedule{.name = get_text(arguments, "schedule"),
+                                      .volume_prefix = find_text(arguments, "volume_prefix")};
   CO_RETURN_IF_ERROR(read_optional_integer(arguments, "keep_count", schedule.keep_count));
   CO_RETURN_IF_ERROR(
       read_optional_integer(arguments, "interval_seconds", schedule.interval_seconds));
@@ -225,6 +236,21 @@ Task<Result<Json>> set_schedule(Context context, const Json& arguments) {
 
 Task<Result<Json>> delete_schedule(Context context, const Json& arguments) {
   return run_without_content(management::delete_schedule(context, get_text(arguments, "schedule")));
+}
+
+Task<Result<Json>> list_volume_groups(Context context, const Json& arguments) {
+  return load_page(management::list_volume_groups(context), management::make_volume_group_json,
+                   arguments);
+}
+
+Task<Result<Json>> set_volume_group(Context context, const Json& arguments) {
+  return run_without_content(management::set_volume_group(
+      context, {get_text(arguments, "group"), arguments.at("volumes")}));
+}
+
+Task<Result<Json>> delete_volume_group(Context context, const Json& arguments) {
+  return run_without_content(
+      management::delete_volume_group(context, get_text(arguments, "group")));
 }
 
 Task<Result<Json>> list_volumes(Context context, const Json& arguments) {
@@ -238,12 +264,9 @@ Task<Result<Json>> get_volume(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> create_volume(Context context, const Json& arguments) {
-  if (const auto gateway = find_text(arguments, "for_gateway")) {
-    return run_without_content(management::create_volumes_for_gateway(
-        context, {get_text(arguments, "name")}, arguments.at("size_bytes"), *gateway));
-  }
-  return run_without_content(management::create_volumes(context, {get_text(arguments, "name")},
-                                                        arguments.at("size_bytes")));
+  return run_without_content(management::create_volumes_in_shard(
+      context, {get_text(arguments, "name")}, arguments.at("size_bytes"),
+      get_shard_selection(arguments)));
 }
 
 Task<Result<Json>> delete_volume(Context context, const Json& arguments) {
@@ -271,7 +294,7 @@ Task<Result<Json>> move_volume(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> set_volume_limits(Context context, const Json& arguments) {
-  management::VolumeLimits limits;
+  management::LimitChange limits;
   CO_RETURN_IF_ERROR(read_optional_integer(arguments, "iops", limits.iops));
   CO_RETURN_IF_ERROR(read_optional_integer(arguments, "bytes_per_second", limits.bytes_per_second));
   CO_RETURN_IF_ERROR(read_optional_integer(arguments, "burst_seconds", limits.burst_seconds));
@@ -319,8 +342,9 @@ Task<Result<Json>> delete_snapshot(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> clone_snapshot(Context context, const Json& arguments) {
-  return run_without_content(
-      management::clone_volume(context, get_snapshot_name(arguments), get_text(arguments, "name")));
+  return run_without_content(management::clone_volumes_in_shard(
+      context, get_snapshot_name(arguments), {get_text(arguments, "name")},
+      get_shard_selection(arguments)));
 }
 
 Task<Result<Json>> roll_back_snapshot(Context context, const Json& arguments) {

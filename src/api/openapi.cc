@@ -11,7 +11,12 @@ constexpr Parameter kIdempotencyKey{"Idempotency-Key", ParameterType::kString, f
                                     "Requests with the same key take effect once"};
 
 Json describe_value(const Parameter& parameter) {
-  return {{"type", format_parameter_type(parameter.type)}, {"description", parameter.description}};
+  Json schema = {{"type", format_parameter_type(parameter.type)},
+                 {"description", parameter.description}};
+  if (parameter.type == ParameterType::kStringList) {
+    schema["items"] = {{"type", "string"}};
+  }
+  return schema;
 }
 
 Json describe_parameter(const Parameter& parameter, std::string_view location) {
@@ -68,7 +73,7 @@ Json describe_operation(const Route& route) {
 
 Json make_openapi_document(std::span<const Route> routes) {
   Json document = {{"openapi", "3.1.0"},
-                   {"info", {{"title", "Caldera"}, {"version", CALDERA_VERSION}}},
+                   {"info", {{"title", "Caldera"}, {"version", get_release_version()}}},
                    {"security", Json::array({{{"token", Json::array()}}})}};
   for (const Route& route : routes) {
     document["paths"][route.path][boost::to_lower_copy(std::string(route.method))] =

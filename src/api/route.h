@@ -11,7 +11,8 @@
 
 namespace caldera::api {
 
-enum class ParameterType { kString, kInteger, kBoolean };  // An integer is not negative.
+// An integer is not negative.
+enum class ParameterType { kString, kInteger, kBoolean, kStringList };
 
 // Returns the name of `type` in JSON Schema.
 std::string_view format_parameter_type(ParameterType type);

@@ -21,16 +21,18 @@ constexpr Parameter kMember{"gateway", kString, true, "The member that is to ser
 constexpr Parameter kDeep{"deep", kBoolean, false, "Also verifies all checksums and parity"};
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
 constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
-constexpr Parameter kIops{"iops", kInteger, false, "0, the default, is unlimited"};
-constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0, the default, is unlimited"};
+constexpr Parameter kIops{"iops", kInteger, false, "0 is unlimited"};
+constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0 is unlimited"};
 constexpr Parameter kBurst{"burst_seconds", kInteger, false, "How long idle credit accumulates"};
 constexpr Parameter kDuration{"duration_seconds", kInteger, true, "From now, up to 7 days"};
 constexpr Parameter kForGateway{"for_gateway", kString, false, "Uses a shard paired with it"};
+constexpr Parameter kShardOf{"shard_of", kString, false, "Uses the shard of this volume"};
+constexpr Parameter kVolumes{"volumes", kStringList, true, "The names of the volumes"};
 constexpr Parameter kResume{"resume", kBoolean, false, "Takes only the snapshots that are missing"};
 constexpr Parameter kReplacement{"replacement", kString, true, "A running metadata node"};
 constexpr Parameter kReplicaCount{"replica_count", kInteger, false, "Grows groups to 3, 5 or 7"};
 constexpr Parameter kShardCount{"shard_count", kInteger, true, "The number of shards afterwards"};
-constexpr Parameter kKeepCount{"keep_count", kInteger, true, "For each volume: 1 to 1024"};
+constexpr Parameter kKeepCount{"keep_count", kInteger, false, "For each volume: 1 to 1024"};
 constexpr Parameter kPeriod{"interval_seconds", kInteger, false, "By default 86400"};
 constexpr Parameter kOffset{"offset_seconds", kInteger, false, "After midnight UTC on Monday"};
 constexpr Parameter kPrefix{"volume_prefix", kString, false, "Selects volumes by their names"};
@@ -146,15 +148,25 @@ const std::vector<Route> kRoutes = {
      "List snapshot schedules", {kLimit, kAfter, kSearch}, "SchedulePage",
      handlers::list_schedules},
     {"PUT", "/v1/schedules/{schedule}", "set_schedule",
-     "Create a schedule, or replace its settings", {kKeepCount, kPeriod, kOffset, kPrefix}, "",
+     "Create a schedule, or change the given settings",
+     {kKeepCount, kPeriod, kOffset, kPrefix}, "",
      handlers::set_schedule},
     {"DELETE", "/v1/schedules/{schedule}", "delete_schedule",
      "Delete a schedule, and keep its snapshots", {}, "", handlers::delete_schedule},
 
+    {"GET", "/v1/volume-groups", "list_volume_groups",
+     "List volume groups", {kLimit, kAfter, kSearch}, "VolumeGroupPage",
+     handlers::list_volume_groups},
+    {"PUT", "/v1/volume-groups/{group}", "set_volume_group",
+     "Declare the disks of a VM, for snapshots at one instant", {kVolumes}, "",
+     handlers::set_volume_group},
+    {"DELETE", "/v1/volume-groups/{group}", "delete_volume_group",
+     "Delete a group, and keep its volumes", {}, "", handlers::delete_volume_group},
+
     {"GET", "/v1/volumes", "list_volumes",
      "List volumes", {kLimit, kAfter, kSearch}, "VolumePage", handlers::list_volumes},
     {"POST", "/v1/volumes", "create_volume",
-     "Create an empty volume", {kName, kSize, kForGateway}, "", handlers::create_volume},
+     "Create an empty volume", {kName, kSize, kForGateway, kShardOf}, "", handlers::create_volume},
     {"GET", "/v1/volumes/{volume}", "get_volume",
      "Describe a volume", {}, "Volume", handlers::get_volume},
     {"DELETE", "/v1/volumes/{volume}", "delete_volume",
@@ -164,7 +176,7 @@ const std::vector<Route> kRoutes = {
     {"POST", "/v1/volumes/{volume}/rename", "rename_volume",
      "Rename a volume", {kName}, "", handlers::rename_volume},
     {"PUT", "/v1/volumes/{volume}/limits", "set_volume_limits",
-     "Replace all rate limits of a volume", {kIops, kBandwidth, kBurst}, "",
+     "Change the given rate limits, or remove all", {kIops, kBandwidth, kBurst}, "",
      handlers::set_volume_limits},
     {"POST", "/v1/volumes/{volume}/flatten", "flatten_volume",
      "Start to copy the data that a volume inherits", {}, "", handlers::flatten_volume},
@@ -190,7 +202,8 @@ const std::vector<Route> kRoutes = {
     {"DELETE", "/v1/volumes/{volume}/snapshots/{snapshot}", "delete_snapshot",
      "Delete a detached snapshot; clones keep their data", {}, "", handlers::delete_snapshot},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/clone", "clone_snapshot",
-     "Create a volume from a snapshot", {kName}, "", handlers::clone_snapshot},
+     "Create a volume from a snapshot", {kName, kForGateway, kShardOf}, "",
+     handlers::clone_snapshot},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/rollback", "roll_back_snapshot",
      "Return a detached volume to a snapshot", {}, "", handlers::roll_back_snapshot},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/attach", "attach_snapshot",

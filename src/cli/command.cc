@@ -42,6 +42,29 @@ int report_usage_error(const CLI::App& program, const CLI::ParseError& error) {
   return kExitUsageError;
 }
 
+uint64_t parse_size_option(const std::string& name, const std::string& text,
+                           uint64_t fraction_alignment) {
+  const Result<uint64_t> size = parse_size(text, fraction_alignment);
+  if (!size) {
+    throw CLI::ValidationError(name, size.error().message);
+  }
+  return *size;
+}
+
+// CLI11's own conversion would read "010" as octal.
+uint32_t parse_count_option(const std::string& name, const std::string& text, uint32_t minimum,
+                            uint32_t maximum) {
+  uint32_t value = 0;
+  const char* const text_end = text.data() + text.size();
+  const auto [end, error] = std::from_chars(text.data(), text_end, value);
+  if (error != std::errc() || end != text_end || value < minimum || value > maximum) {
+    throw CLI::ValidationError(
+        name, fmt::format("invalid value {:?}: expected an integer from {} to {}", text, minimum,
+                          maximum));
+  }
+  return value;
+}
+
 }  // namespace
 
 Result<std::string> GlobalOptions::get_config_path() const {
@@ -126,11 +149,7 @@ Command& Command::add_text_list(const std::string& name, std::vector<std::string
 Command& Command::add_size(const std::string& name, uint64_t& value, const std::string& description,
                            Presence presence, uint64_t fraction_alignment) {
   const auto store_value = [=, &value](const std::string& text) {
-    const Result<uint64_t> size = parse_size(text, fraction_alignment);
-    if (!size) {
-      throw CLI::ValidationError(name, size.error().message);
-    }
-    value = *size;
+    value = parse_size_option(name, text, fraction_alignment);
   };
   app_->add_option_function<std::string>(name, store_value, description)
       ->type_name("SIZE")
@@ -142,20 +161,32 @@ Command& Command::add_size(const std::string& name, uint64_t& value, const std::
 Command& Command::add_count(const std::string& name, uint32_t& value,
                             const std::string& description, uint32_t minimum, uint32_t maximum,
                             Presence presence) {
-  // CLI11's own conversion would read "010" as octal.
   const auto store_value = [=, &value](const std::string& text) {
-    const char* const text_end = text.data() + text.size();
-    const auto [end, error] = std::from_chars(text.data(), text_end, value);
-    if (error != std::errc() || end != text_end || value < minimum || value > maximum) {
-      throw CLI::ValidationError(name, fmt::format("invalid value {:?}: expected an integer from "
-                                                   "{} to {}",
-                                                   text, minimum, maximum));
-    }
+    value = parse_count_option(name, text, minimum, maximum);
   };
   app_->add_option_function<std::string>(name, store_value, description)
       ->type_name("N")
       ->default_str(value == 0 ? "" : std::to_string(value))
       ->required(presence == Presence::kRequired);
+  return *this;
+}
+
+Command& Command::add_optional_size(const std::string& name, std::optional<uint64_t>& value,
+                                    const std::string& description) {
+  const auto store_value = [=, &value](const std::string& text) {
+    value = parse_size_option(name, text, 1);
+  };
+  app_->add_option_function<std::string>(name, store_value, description)->type_name("SIZE");
+  return *this;
+}
+
+Command& Command::add_optional_count(const std::string& name, std::optional<uint32_t>& value,
+                                     const std::string& description, uint32_t minimum,
+                                     uint32_t maximum) {
+  const auto store_value = [=, &value](const std::string& text) {
+    value = parse_count_option(name, text, minimum, maximum);
+  };
+  app_->add_option_function<std::string>(name, store_value, description)->type_name("N");
   return *this;
 }
 

@@ -80,6 +80,12 @@ class Command {
   Command& add_count(const std::string& name, uint32_t& value, const std::string& description,
                      uint32_t minimum, uint32_t maximum, Presence presence = Presence::kOptional);
 
+  // These leave `value` empty unless the option is given.
+  Command& add_optional_size(const std::string& name, std::optional<uint64_t>& value,
+                             const std::string& description);
+  Command& add_optional_count(const std::string& name, std::optional<uint32_t>& value,
+                              const std::string& description, uint32_t minimum, uint32_t maximum);
+
   // Builds a program with `add_commands`, runs the command that `arguments` select (without the
   // program name), prints any error, and returns the exit status.
   static int run_program(const std::function<void(Command&)>& add_commands,

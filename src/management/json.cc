@@ -82,6 +82,7 @@ Json make_schedule_json(const ScheduleInfo& schedule) {
           {"volume_prefix", schedule.volume_prefix},
           {"next_run_at", format_time(schedule.next_run_time)},
           {"last_run_at", to_json_or_null(schedule.last_run_time.transform(format_time))},
+          {"skipped_volume_count", schedule.skipped_volume_count},
           {"running", schedule.is_running}};
 }
 
@@ -133,6 +134,10 @@ Json make_volume_json(const VolumeInfo& volume) {
            {{"iops", volume.limits.iops},
             {"bytes_per_second", volume.limits.bytes_per_second},
             {"burst_seconds", volume.limits.burst_seconds}}}};
+}
+
+Json make_volume_group_json(const VolumeGroup& group) {
+  return {{"name", group.name}, {"volumes", group.volumes}};
 }
 
 Json make_snapshot_set_json(const std::string& name, uint64_t volume_count) {

@@ -14,6 +14,7 @@
 #include "management/schedules.h"
 #include "management/snapshots.h"
 #include "management/status.h"
+#include "management/volume_groups.h"
 #include "management/volumes.h"
 
 namespace caldera::management {
@@ -31,6 +32,7 @@ Json make_schedule_json(const ScheduleInfo& schedule);
 Json make_snapshot_json(const SnapshotInfo& snapshot);
 Json make_status_json(const ClusterStatus& status);
 Json make_stop_assessment_json(const StopAssessment& assessment);
+Json make_volume_group_json(const VolumeGroup& group);
 Json make_volume_json(const VolumeInfo& volume);
 
 // Describes the result of create_snapshot_of_all_volumes().

@@ -8,6 +8,7 @@
 
 #include "management/context.h"
 #include "protocol/volume_methods.h"
+#include "runtime/retry.h"
 
 namespace caldera::management {
 
@@ -31,22 +32,6 @@ std::string generate_request_id(Context context);
 // Returns the identifier of the operation's next request of `method_id` to `shard`, which is 0 for
 // the cluster group. It is random unless `context` has an Attempt.
 std::string assign_request_id(Context context, ShardId shard, uint16_t method_id);
-
-// Repeats `make_call()` while it fails with kBusy. Fails with kUnavailable at the deadline.
-template <typename Function>
-std::invoke_result_t<Function> retry_while_busy(Instant deadline, Function make_call) {
-  constexpr Duration kBusyDelay = 20ms;
-  while (true) {
-    auto result = co_await make_call();
-    if (!has_error(result, ErrorCode::kBusy)) {
-      co_return result;
-    }
-    if (get_time() + kBusyDelay >= deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "timed out: {}", result.error());
-    }
-    co_await sleep_for(kBusyDelay);
-  }
-}
 
 template <typename Request, typename Response>
 Task<Result<Response>> call_cluster_group(Context context, rpc::Method<Request, Response> method,

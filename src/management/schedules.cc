@@ -43,12 +43,26 @@ ScheduleInfo make_schedule_info(const proto::SnapshotSchedule& message) {
           WallTime(message.next_time() * 1s),
           message.last_run().run() == 0 ? std::nullopt
                                         : std::optional(WallTime(message.last_run_time() * 1s)),
-          message.is_running()};
+          message.is_running(),
+          message.last_run().skipped_count()};
 }
 
 }  // namespace
 
-Task<Status> set_schedule(Context context, Schedule schedule) {
+Task<Status> set_schedule(Context context, ScheduleChange change) {
+  CO_ASSIGN_OR_RETURN(const auto schedules, co_await list_schedules(context));
+  Schedule schedule{.name = change.name};
+  if (const auto previous = std::ranges::find(schedules, change.name, &ScheduleInfo::name);
+      previous != schedules.end()) {
+    schedule = static_cast<const Schedule&>(*previous);
+  } else if (!change.keep_count) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the number of snapshots to keep (--keep) is required for a new schedule");
+  }
+  schedule.interval_seconds = change.interval_seconds.value_or(schedule.interval_seconds);
+  schedule.offset_seconds = change.offset_seconds.value_or(schedule.offset_seconds);
+  schedule.keep_count = change.keep_count.value_or(schedule.keep_count);
+  schedule.volume_prefix = change.volume_prefix.value_or(schedule.volume_prefix);
   CO_RETURN_IF_ERROR(validate_schedule(schedule));
   proto::SnapshotSchedule::Settings request;
   request.set_name(schedule.name);

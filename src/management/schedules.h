@@ -26,11 +26,21 @@ struct ScheduleInfo : Schedule {
   WallTime next_run_time;
   std::optional<WallTime> last_run_time;
   bool is_running = false;
+  uint64_t skipped_volume_count = 0;  // Those that got no snapshot in the last finished run.
 };
 
-// Creates a schedule, or replaces the settings of the one with that name. The snapshots that it has
-// taken then count toward the new `keep_count`.
-Task<Status> set_schedule(Context context, Schedule schedule);
+// An absent setting keeps its value, or has its default in a new schedule.
+struct ScheduleChange {
+  std::string name;
+  std::optional<uint32_t> interval_seconds;
+  std::optional<uint32_t> offset_seconds;
+  std::optional<uint32_t> keep_count;  // Required for a new schedule.
+  std::optional<std::string> volume_prefix;
+};
+
+// Creates a schedule, or changes the one with that name. The snapshots that it has taken then count
+// toward the new `keep_count`.
+Task<Status> set_schedule(Context context, ScheduleChange change);
 
 // Its snapshots stay, and no longer expire.
 Task<Status> delete_schedule(Context context, std::string name);

@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <set>
 
 #include "management/targets.h"
+#include "protocol/cluster_management_methods.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/spanning_groups.h"
 #include "protocol/staggered_calls.h"
+#include "protocol/volume_group_methods.h"
 
 namespace caldera::management {
 namespace {
@@ -59,6 +63,43 @@ Task<Status> run_in_shards_staggered(Context context, Function make_task) {
   co_return co_await run_staggered(context.cluster.get_group_layouts(), make_task);
 }
 
+Task<Status> create_snapshots_across_shards(Context context, const proto::VolumeGroup& group,
+                                            std::string snapshot) {
+  proto::ChangeVolumesRequest request = make_group_snapshot_request(group, snapshot);
+  request.set_request_id(assign_request_id(context, ShardId(), methods::kChangeVolumes.id));
+  CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kChangeVolumes, request));
+  co_return Status();
+}
+
+bool spans_shards(const Targets& targets) {
+  return std::ranges::adjacent_find(targets, std::not_equal_to(), &Target::shard) != targets.end();
+}
+
+// Takes the snapshots of the groups whose volumes among `targets` are in several shards. Returns
+// the other targets.
+Task<Result<Targets>> create_group_snapshots(Context context, Targets targets) {
+  CO_ASSIGN_OR_RETURN(const auto all_groups,
+                      co_await call_cluster_group(context, methods::kListVolumeGroups, {}));
+  std::map<std::string, std::set<std::string>> volumes_by_snapshot;
+  for (const Target& target : targets) {
+    volumes_by_snapshot[target.id.snapshot()].insert(parse_snapshot_name(target.name)->volume);
+  }
+  std::erase_if(volumes_by_snapshot, [](const auto& entry) { return entry.second.size() == 1; });
+  std::set<std::string> created_names;
+  for (const auto& [snapshot, volumes] : volumes_by_snapshot) {
+    const SpanningGroups groups(all_groups,
+                                [&](const auto& name) { return volumes.contains(name); });
+    CO_RETURN_IF_ERROR(co_await groups.run_for_each([&](const proto::VolumeGroup& group) {
+      for (const std::string& volume : group.volumes()) {
+        created_names.insert(format_snapshot_name({volume, snapshot}));
+      }
+      return create_snapshots_across_shards(context, group, snapshot);
+    }));
+  }
+  std::erase_if(targets, [&](const Target& target) { return created_names.contains(target.name); });
+  co_return targets;
+}
+
 struct SnapshotSetCounts {
   uint64_t created_count = 0;
   uint64_t existing_count = 0;
@@ -74,13 +115,42 @@ Task<Status> create_set_in_shard(Context context, ShardId shard,
   co_return Status();
 }
 
+// Fails if only some of the volumes have the snapshot, because the others can no longer match it.
+Task<Status> create_set_in_group(Context context, const proto::VolumeGroup& group,
+                                 std::string snapshot, SnapshotSetCounts& counts) {
+  const Status status = co_await create_snapshots_across_shards(context, group, snapshot);
+  if (has_error(status, ErrorCode::kAlreadyExists)) {
+    std::vector<SnapshotName> names;
+    for (const std::string& volume : group.volumes()) {
+      names.push_back({volume, snapshot});
+    }
+    CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, names));
+    if (co_await get_snapshots(context, targets)) {
+      counts.existing_count += group.volumes_size();
+      co_return Status();
+    }
+  }
+  CO_RETURN_IF_ERROR(status);
+  counts.created_count += group.volumes_size();
+  co_return Status();
+}
+
 Task<Result<SnapshotSetCounts>> create_snapshot_set(Context context, const std::string& snapshot) {
   proto::CreateSnapshotSetRequest request;
   request.set_name(snapshot);
   request.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
   SnapshotSetCounts counts;
-  const Status status = co_await run_in_shards_staggered(
-      context, [&](ShardId shard) { return create_set_in_shard(context, shard, request, counts); });
+  CO_ASSIGN_OR_RETURN(const auto all_groups,
+                      co_await call_cluster_group(context, methods::kListVolumeGroups, {}));
+  const SpanningGroups groups(all_groups, [](const std::string&) { return true; });
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(run_in_shards_staggered(context, [&](ShardId shard) {
+    return create_set_in_shard(context, shard, groups.exclude_volumes(request, shard), counts);
+  }));
+  tasks.push_back(groups.run_for_each([&](const proto::VolumeGroup& group) {
+    return create_set_in_group(context, group, snapshot, counts);
+  }));
+  const Status status = co_await run_all(std::move(tasks));
   if (!status) {
     co_return make_error(
         status.error().code,
@@ -107,9 +177,12 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
 }  // namespace
 
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) {
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
+  CO_ASSIGN_OR_RETURN(Targets targets, co_await resolve_snapshots(context, std::move(names)));
   if (!context.is_repeated()) {
     CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
+  }
+  if (spans_shards(targets)) {
+    CO_ASSIGN_OR_RETURN(targets, co_await create_group_snapshots(context, std::move(targets)));
   }
   co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots,
                                       make_create_request());
@@ -121,12 +194,19 @@ Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> 
                          names.size(), kMaxBatchSize);
   }
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
-  const auto other = std::ranges::adjacent_find(targets, std::not_equal_to(), &Target::shard);
-  if (other != targets.end()) {
-    co_return make_error(ErrorCode::kConflict,
-                         "atomic snapshots need volumes of one shard, but '{}' is in shard {} and "
-                         "'{}' in shard {}: create one volume in the shard of the other",
-                         other[0].name, other[0].shard, other[1].name, other[1].shard);
+  if (spans_shards(targets)) {
+    proto::VolumeGroup group;
+    for (const Target& target : targets) {
+      if (target.id.snapshot() != targets.front().id.snapshot()) {
+        co_return make_error(
+            ErrorCode::kConflict,
+            "atomic snapshots in several shards need one name, but got '{}' and '{}'",
+            targets.front().name, target.name);
+      }
+      group.add_volumes(parse_snapshot_name(target.name)->volume);
+    }
+    co_return co_await create_snapshots_across_shards(context, group,
+                                                      targets.front().id.snapshot());
   }
   proto::CreateSnapshotsRequest request = make_create_request();
   request.set_is_atomic(true);

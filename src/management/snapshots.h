@@ -17,14 +17,17 @@ struct SnapshotInfo {
   std::optional<std::string> gateway;  // Absent if the snapshot is detached.
 };
 
-// Up to 2,048 snapshots of volumes in one shard are taken at one instant.
+// Up to 2,048 snapshots of volumes in one shard are taken at one instant, and so are those of one
+// name in a volume group.
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names);
 
-// Takes all snapshots at one instant, or none. kConflict: the volumes are in different shards.
+// Takes all snapshots at one instant, or none. kConflict: they are in several shards, and have
+// several names.
 Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> names);
 
 // Takes the snapshot `snapshot` of every volume, and returns the number of volumes. Those of one
-// shard are taken at one instant. kAlreadyExists: some volume has a snapshot of that name.
+// shard or volume group are taken at one instant. kAlreadyExists: some volume has a snapshot of
+// that name.
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot);
 
 // The same, but volumes that have the snapshot keep it. It finishes an attempt that timed out.

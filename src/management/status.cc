@@ -11,6 +11,7 @@
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
+#include "protocol/snapshot_set_methods.h"
 
 namespace caldera::management {
 namespace {
@@ -72,6 +73,21 @@ Task<std::vector<std::string>> diagnose_after_delay(Context context) {
   co_return co_await diagnose_metadata_groups(context);
 }
 
+Task<> warn_of_skipped_snapshots(Context context, ClusterStatus& status) {
+  const auto list = co_await query_group(
+      context, context.cluster.get_cluster_group().get_replicas(), methods::kListSchedules, {});
+  for (const proto::SnapshotSchedule& schedule :
+       (list ? *list : proto::ScheduleList::default_instance()).schedules()) {
+    if (schedule.last_run().skipped_count() != 0) {
+      status.warnings.push_back(
+          fmt::format("The last run of schedule '{}' took no snapshot of {} volumes, usually "
+                      "because its name was "
+                      "in use. Take them with 'caldera snapshot create'.",
+                      schedule.settings().name(), schedule.last_run().skipped_count()));
+    }
+  }
+}
+
 Status check_ready(const ClusterStatus& status, std::span<const std::string> node_names) {
   if (!status.is_metadata_available) {
     return make_error(ErrorCode::kUnavailable, "the cluster is not ready. {}",
@@ -127,6 +143,7 @@ Task<ClusterStatus> get_status(Context context) {
   }
   reports->metadata_problems = std::move(problems);
   ClusterStatus status = assess_health(*reports);
+  co_await warn_of_skipped_snapshots(context, status);
   status.format_version = reports->membership.format_version();
   if (status.format_version < kNewestFormatVersion) {
     status.warnings.push_back(fmt::format(

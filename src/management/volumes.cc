@@ -42,17 +42,6 @@ Task<Status> change_volumes(Context context, std::span<const std::string> names,
   co_return Status();
 }
 
-// Returns a request that creates volumes in the shard of `neighbor`, or in any shard.
-Task<Result<proto::ChangeVolumesRequest>> make_creation_request(
-    Context context, std::optional<std::string> neighbor) {
-  proto::ChangeVolumesRequest request;
-  if (neighbor) {
-    CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {*neighbor}));
-    request.set_shard(targets.front().shard.value);
-  }
-  co_return request;
-}
-
 Task<Status> check_volumes_absent(Context context, std::span<const std::string> names) {
   CO_ASSIGN_OR_RETURN(const auto locations, co_await find_volumes(context, names));
   for (size_t index = 0; index < names.size(); ++index) {
@@ -80,17 +69,22 @@ Task<Result<proto::ChangeVolumesRequest>> make_request_for_gateway(Context conte
   co_return request;
 }
 
-Task<Status> create_empty_volumes(Context context, std::span<const std::string> names,
-                                  uint64_t size_bytes,
-                                  Task<Result<proto::ChangeVolumesRequest>> make_request) {
-  CO_RETURN_IF_ERROR(validate_volume_names(names));
-  CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
-  if (!context.is_repeated()) {
-    CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+Task<Result<proto::ChangeVolumesRequest>> make_creation_request(Context context,
+                                                                ShardSelection selection) {
+  if (selection.gateway && selection.neighbor) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--for-gateway and --shard-of exclude each other");
   }
-  CO_ASSIGN_OR_RETURN(auto request, co_await make_request);
-  request.mutable_create()->set_size_bytes(size_bytes);
-  co_return co_await change_volumes(context, names, std::move(request));
+  if (selection.gateway) {
+    co_return co_await make_request_for_gateway(context, *selection.gateway);
+  }
+  proto::ChangeVolumesRequest request;
+  if (selection.neighbor) {
+    CO_ASSIGN_OR_RETURN(const Targets targets,
+                        co_await resolve_volumes(context, {*selection.neighbor}));
+    request.set_shard(targets.front().shard.value);
+  }
+  co_return request;
 }
 
 // Checks the snapshots of `volumes`, which belong to `shard`.
@@ -128,36 +122,34 @@ Task<Status> check_volumes_deletable(Context context, std::vector<std::string> n
 }  // namespace
 
 Task<Status> create_volumes(Context context, std::vector<std::string> names, uint64_t size_bytes) {
-  return create_volumes_with_neighbor(context, std::move(names), size_bytes, std::nullopt);
+  return create_volumes_in_shard(context, std::move(names), size_bytes, {});
 }
 
 Task<Status> clone_volume(Context context, SnapshotName source, std::string name) {
-  return clone_volumes_with_neighbor(context, std::move(source), {std::move(name)}, std::nullopt);
+  return clone_volumes_in_shard(context, std::move(source), {std::move(name)}, {});
 }
 
-Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::string> names,
-                                          uint64_t size_bytes,
-                                          std::optional<std::string> neighbor) {
-  co_return co_await create_empty_volumes(context, names, size_bytes,
-                                          make_creation_request(context, std::move(neighbor)));
+Task<Status> create_volumes_in_shard(Context context, std::vector<std::string> names,
+                                     uint64_t size_bytes, ShardSelection selection) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
+  if (!context.is_repeated()) {
+    CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
+  }
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(selection)));
+  request.mutable_create()->set_size_bytes(size_bytes);
+  co_return co_await change_volumes(context, names, std::move(request));
 }
 
-Task<Status> create_volumes_for_gateway(Context context, std::vector<std::string> names,
-                                        uint64_t size_bytes, std::string gateway) {
-  co_return co_await create_empty_volumes(context, names, size_bytes,
-                                          make_request_for_gateway(context, std::move(gateway)));
-}
-
-Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,
-                                         std::vector<std::string> names,
-                                         std::optional<std::string> neighbor) {
+Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
+                                    std::vector<std::string> names, ShardSelection selection) {
   CO_RETURN_IF_ERROR(validate_volume_names(names));
   if (!context.is_repeated()) {
     CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
     CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
     CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
   }
-  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(neighbor)));
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(selection)));
   request.mutable_clone()->set_volume(source.volume);
   request.mutable_clone()->set_snapshot(source.snapshot);
   co_return co_await change_volumes(context, names, std::move(request));
@@ -185,7 +177,14 @@ Task<Status> resize_volume(Context context, std::string name, uint64_t size_byte
   co_return check_item_status(target, response.statuses(0));
 }
 
-Task<Status> set_volume_limits(Context context, std::string name, VolumeLimits limits) {
+Task<Status> set_volume_limits(Context context, std::string name, LimitChange change) {
+  VolumeLimits limits;
+  if (change.iops || change.bytes_per_second || change.burst_seconds) {
+    CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await get_volume_info(context, name));
+    limits = {change.iops.value_or(volume.limits.iops),
+              change.bytes_per_second.value_or(volume.limits.bytes_per_second),
+              change.burst_seconds.value_or(volume.limits.burst_seconds)};
+  }
   if (limits.bytes_per_second != 0 && limits.bytes_per_second < kMinBytesPerSecond) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "a bandwidth of {} bytes per second is below the minimum of {}",

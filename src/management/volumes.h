@@ -39,17 +39,18 @@ Task<Status> create_volumes(Context context, std::vector<std::string> names, uin
 // Creates the volume `name` with the size and the contents of `source`.
 Task<Status> clone_volume(Context context, SnapshotName source, std::string name);
 
-// The same two, in the shard of the volume `neighbor`, so that create_atomic_snapshots() accepts
-// the volumes together.
-Task<Status> create_volumes_with_neighbor(Context context, std::vector<std::string> names,
-                                          uint64_t size_bytes, std::optional<std::string> neighbor);
-Task<Status> clone_volumes_with_neighbor(Context context, SnapshotName source,
-                                         std::vector<std::string> names,
-                                         std::optional<std::string> neighbor);
+// The shard of new volumes: that of the volume `neighbor`, one that is paired with `gateway`, or
+// any.
+struct ShardSelection {
+  std::optional<std::string> neighbor;
+  std::optional<std::string> gateway;
+};
 
-// Creates volumes in a shard that is paired with `gateway`, at which they are to be attached.
-Task<Status> create_volumes_for_gateway(Context context, std::vector<std::string> names,
-                                        uint64_t size_bytes, std::string gateway);
+// The same two, in a selected shard.
+Task<Status> create_volumes_in_shard(Context context, std::vector<std::string> names,
+                                     uint64_t size_bytes, ShardSelection selection);
+Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
+                                    std::vector<std::string> names, ShardSelection selection);
 
 // Deletes volumes with their snapshots. Clones keep their data. kConflict: a volume or one of its
 // snapshots is attached.
@@ -58,8 +59,15 @@ Task<Status> delete_volumes(Context context, std::vector<std::string> names);
 // Fails if `size_bytes` is below the current size.
 Task<Status> resize_volume(Context context, std::string name, uint64_t size_bytes);
 
-// Replaces all limits of a volume, attached or not.
-Task<Status> set_volume_limits(Context context, std::string name, VolumeLimits limits);
+// An absent limit keeps its value, unless all are absent, which removes them.
+struct LimitChange {
+  std::optional<uint32_t> iops;
+  std::optional<uint64_t> bytes_per_second;
+  std::optional<uint32_t> burst_seconds;
+};
+
+// The volume may be attached.
+Task<Status> set_volume_limits(Context context, std::string name, LimitChange change);
 
 Task<Status> rename_volume(Context context, std::string name, std::string new_name);
 

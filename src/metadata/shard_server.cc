@@ -8,6 +8,7 @@
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
 #include "rpc/server.h"
 
@@ -114,7 +115,7 @@ void ShardServer::register_data_methods() {
   route_method(methods::kOpenAttachment, &Shard::open_attachment);
   route_command(methods::kClaimAttachment, commands::kClaimAttachment);
   route_command(methods::kReleaseHold, commands::kReleaseHold);
-  route_command(methods::kCommit, commands::kCommit);
+  route_method(methods::kCommit, &Shard::commit_entries);
   route_query(methods::kLoadMap, queries::load_map);
   route_query(methods::kLoadMapHeader, queries::load_map_header);
   route_method(methods::kLoadRange, &Shard::load_range);
@@ -143,6 +144,9 @@ void ShardServer::register_management_methods() {
   route_command(methods::kRollbackVolumes, commands::kRollbackVolumes);
   route_command(methods::kFlattenVolumes, commands::kFlattenVolumes);
   route_command(methods::kCreateSnapshots, commands::kCreateSnapshots);
+  route_method(methods::kPrepareSnapshots, &Shard::prepare_snapshots);
+  route_method(methods::kConfirmSnapshots, &Shard::confirm_snapshots);
+  route_command(methods::kResolveSnapshots, commands::kResolveSnapshots);
   route_command(methods::kDeleteSnapshots, commands::kDeleteSnapshots);
   route_command(methods::kCreateSnapshotSet, commands::kCreateSnapshotSet);
   route_method(methods::kDeleteSnapshotSet,

@@ -50,6 +50,11 @@ def test_volume_lifecycle(cluster: Cluster) -> None:
     api.call("PUT", "/v1/volumes/copy/limits", iops=500)
     assert api.call("GET", "/v1/volumes/copy")["limits"] == {
         "iops": 500, "bytes_per_second": 0, "burst_seconds": 1}
+    api.call("PUT", "/v1/volumes/copy/limits", burst_seconds=2)
+    assert api.call("GET", "/v1/volumes/copy")["limits"]["iops"] == 500
+    api.call("PUT", "/v1/volume-groups/guest", volumes=["vm", "copy"])
+    assert api.call("GET", "/v1/volume-groups")["items"] == cluster.run_json(
+        "volume-group", "list") == [{"name": "guest", "volumes": ["copy", "vm"]}]
     assert api.call("POST", "/v1/snapshots", name="all") == {"name": "all", "volume_count": 2}
     api.call("DELETE", SNAPSHOT)
     assert api.call("GET", "/v1/snapshots")["items"] == cluster.run_json("snapshot", "list")

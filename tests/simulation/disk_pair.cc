@@ -23,8 +23,13 @@ management::AttachOptions make_attach_options(Cluster& cluster) {
 Task<Status> DiskPair::create_volumes() {
   const management::Context context = context_.cluster.make_context();
   CO_RETURN_IF_ERROR(co_await management::create_volumes(context, {names_[0]}, kBlockSize));
-  CO_RETURN_IF_ERROR(co_await management::create_volumes_with_neighbor(context, {names_[1]},
-                                                                       kBlockSize, names_[0]));
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  management::ShardSelection shard;
+  if (context.cluster.get_format_version() < kFormatVersion2) {
+    shard.neighbor = names_[0];
+  }
+  CO_RETURN_IF_ERROR(
+      co_await management::create_volumes_in_shard(context, {names_[1]}, kBlockSize, shard));
   CO_ASSIGN_OR_RETURN(
       const auto attachments,
       co_await management::attach_volumes(context, names_, make_attach_options(context_.cluster)));

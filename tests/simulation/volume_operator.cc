@@ -281,8 +281,8 @@ Task<Status> VolumeOperator::limit_volume() {
       .iops = draw_one_of<uint32_t>(context_.random, {0, 50}),
       .bytes_per_second = draw_one_of<uint64_t>(context_.random, {0, kMiB})};
   record_operation("limit", fmt::format("{} {}", limits.iops, limits.bytes_per_second));
-  CO_RETURN_IF_ERROR(
-      co_await management::set_volume_limits(context_.cluster.make_context(), name_, limits));
+  CO_RETURN_IF_ERROR(co_await management::set_volume_limits(
+      context_.cluster.make_context(), name_, {limits.iops, limits.bytes_per_second}));
   co_return load_&& limits.iops != 0 ? co_await verify_iops_limit(limits.iops) : Status();
 }
 

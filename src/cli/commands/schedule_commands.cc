@@ -25,20 +25,16 @@ TableRow make_schedule_row(const ScheduleInfo& schedule) {
           std::to_string(schedule.keep_count),
           schedule.volume_prefix + "*",
           schedule.last_run_time.transform(management::format_time).value_or("-") +
-              (schedule.is_running ? " (running)" : ""),
+              (schedule.is_running ? " (running)" : "") +
+              (schedule.skipped_volume_count == 0
+                   ? ""
+                   : fmt::format(" (skipped {} volumes)", schedule.skipped_volume_count)),
           management::format_time(schedule.next_run_time)};
 }
 
-// An omitted option keeps its value: a default would silently change which snapshots are taken.
 Status run_set(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const auto schedules, run_operation(options, management::list_schedules));
-  const auto previous = std::ranges::find(schedules, arguments.name, &ScheduleInfo::name);
-  management::Schedule schedule{.name = arguments.name};
-  if (previous != schedules.end()) {
-    schedule = static_cast<const management::Schedule&>(*previous);
-  } else if (arguments.keep_count == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "--keep is required for a new schedule");
-  }
+  management::ScheduleChange schedule{.name = arguments.name,
+                                      .volume_prefix = arguments.volume_prefix};
   if (arguments.keep_count != 0) {
     schedule.keep_count = arguments.keep_count;
   }
@@ -48,7 +44,6 @@ Status run_set(const GlobalOptions& options, const Arguments& arguments) {
   if (arguments.offset) {
     ASSIGN_OR_RETURN(schedule.offset_seconds, parse_duration_seconds(*arguments.offset));
   }
-  schedule.volume_prefix = arguments.volume_prefix.value_or(schedule.volume_prefix);
   RETURN_IF_ERROR(run_operation(options, management::set_schedule, schedule));
   print_change(options, "Set", "schedule", {arguments.name});
   return {};

@@ -22,12 +22,11 @@ struct Arguments {
   std::string name;
   std::string source;
   std::string gateway;
-  std::optional<std::string> paired_gateway;
   uint64_t size_bytes = 0;
   management::AttachOptions attach;
   HypervisorArguments hypervisor;
-  std::optional<std::string> neighbor;
-  management::VolumeLimits limits;
+  management::ShardSelection shard;
+  management::LimitChange limits;
   bool is_confirmed = false;
   bool waits_until_flattened = false;
 };
@@ -66,16 +65,8 @@ Status check_size_has_no_separate_unit(const Arguments& arguments) {
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(check_size_has_no_separate_unit(arguments));
-  const std::optional<std::string>& gateway = arguments.paired_gateway;
-  if (gateway && arguments.neighbor) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--for-gateway and --shard-of exclude each other");
-  }
-  RETURN_IF_ERROR(gateway
-                      ? run_operation(options, management::create_volumes_for_gateway,
-                                      arguments.names, arguments.size_bytes, *gateway)
-                      : run_operation(options, management::create_volumes_with_neighbor,
-                                      arguments.names, arguments.size_bytes, arguments.neighbor));
+  RETURN_IF_ERROR(run_operation(options, management::create_volumes_in_shard, arguments.names,
+                                arguments.size_bytes, arguments.shard));
   print_change(options, "Created", "volume", arguments.names);
   return {};
 }
@@ -156,8 +147,8 @@ Status run_limit(const GlobalOptions& options, const Arguments& arguments) {
 
 Status run_clone(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto source, management::parse_snapshot_name(arguments.source));
-  RETURN_IF_ERROR(run_operation(options, management::clone_volumes_with_neighbor, source,
-                                arguments.names, arguments.neighbor));
+  RETURN_IF_ERROR(run_operation(options, management::clone_volumes_in_shard, source,
+                                arguments.names, arguments.shard));
   print_change(options, "Created", "volume", arguments.names);
   return {};
 }
@@ -196,14 +187,14 @@ void add_volume_commands(Command& program) {
   Command group = program.add_group("volume", "Create, attach and delete volumes");
   Arguments& arguments = group.make_arguments<Arguments>();
   const std::string neighbor_description = "Use the shard of this volume, for atomic snapshots";
+  const std::string pairing_description = "Use a shard that is paired with this gateway";
 
   group.add_command("create", "Create empty volumes, which use no space", run_create, arguments)
       .add_text_list("NAME", arguments.names, "The new volumes")
       .add_size("--size", arguments.size_bytes, "The size of each, such as 512M, 10G or 1.5T",
                 Presence::kRequired, management::kVolumeSizeAlignment)
-      .add_optional_text("--for-gateway", arguments.paired_gateway,
-                         "Use a shard that is paired with this gateway")
-      .add_optional_text("--shard-of", arguments.neighbor, neighbor_description);
+      .add_optional_text("--for-gateway", arguments.shard.gateway, pairing_description)
+      .add_optional_text("--shard-of", arguments.shard.neighbor, neighbor_description);
   group.add_command("attach", "Attach volumes, and print their NBD URIs", run_attach, arguments)
       .add_text_list("NAME", arguments.names, "The volumes")
       .add_optional_text("--gateway", arguments.attach.gateway,
@@ -225,18 +216,20 @@ void add_volume_commands(Command& program) {
       .add_text("NAME", arguments.name, "The volume")
       .add_size("--size", arguments.size_bytes, "The new size", Presence::kRequired,
                 management::kVolumeSizeAlignment);
-  group.add_command("limit", "Replace the rate limits of a volume", run_limit, arguments)
+  group.add_command("limit", "Change the given rate limits, or remove all", run_limit, arguments)
       .add_text("NAME", arguments.name, "The volume")
-      .add_count("--iops", arguments.limits.iops, "Requests per second (default: unlimited)", 0,
-                 std::numeric_limits<uint32_t>::max())
-      .add_size("--bandwidth", arguments.limits.bytes_per_second,
-                "Bytes per second (default: unlimited)")
-      .add_count("--burst-seconds", arguments.limits.burst_seconds,
-                 "For how long an idle volume accumulates credit", 1, management::kMaxBurstSeconds);
+      .add_optional_count("--iops", arguments.limits.iops, "Requests per second, or 0 for no limit",
+                          0, std::numeric_limits<uint32_t>::max())
+      .add_optional_size("--bandwidth", arguments.limits.bytes_per_second,
+                         "Bytes per second, or 0 for no limit")
+      .add_optional_count("--burst-seconds", arguments.limits.burst_seconds,
+                          "For how long an idle volume accumulates credit", 1,
+                          management::kMaxBurstSeconds);
   group.add_command("clone", "Create volumes from a snapshot", run_clone, arguments)
       .add_text("SOURCE", arguments.source, "The snapshot, as VOLUME@SNAPSHOT")
       .add_text_list("NAME", arguments.names, "The new volumes")
-      .add_optional_text("--shard-of", arguments.neighbor, neighbor_description);
+      .add_optional_text("--for-gateway", arguments.shard.gateway, pairing_description)
+      .add_optional_text("--shard-of", arguments.shard.neighbor, neighbor_description);
   group.add_command("flatten", "Copy the data that volumes inherit", run_flatten, arguments)
       .add_text_list("NAME", arguments.names, "The volumes, which may be attached")
       .add_flag("--wait", arguments.waits_until_flattened, "Return when the copy is complete");

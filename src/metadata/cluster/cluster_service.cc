@@ -13,6 +13,7 @@
 #include "protocol/cluster_methods.h"
 #include "protocol/idempotency_methods.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -77,6 +78,7 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes);
   add_handler(methods::kSetSchedule, &ClusterService::set_schedule);
   add_handler(methods::kListSchedules, &ClusterService::list_schedules);
+  add_handler(methods::kListVolumeGroups, &ClusterService::list_volume_groups);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
   add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
@@ -95,6 +97,7 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_command(methods::kSetRebalance, &Command::mutable_set_rebalance);
   add_command(methods::kSetGroupLayouts, &Command::mutable_set_group_layouts);
   add_command(methods::kSettleGroup, &Command::mutable_settle_group);
+  add_command(methods::kSetVolumeGroup, &Command::mutable_set_volume_group);
   add_command(methods::kDeleteSchedule, &Command::mutable_delete_schedule);
 
   tasks_.spawn(follow_leadership());
@@ -347,6 +350,11 @@ Task<Result<proto::ScheduleList>> ClusterService::list_schedules(proto::Empty /*
   co_return list;
 }
 
+Task<Result<proto::VolumeGroupList>> ClusterService::list_volume_groups(proto::Empty /*request*/) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  co_return context_.get_state().directory.list_groups();
+}
+
 Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(
     proto::FindVolumesRequest request) {
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
@@ -365,6 +373,11 @@ Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(
 }
 
 Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRequest request) {
+  if (request.has_snapshot()) {
+    CO_RETURN_IF_ERROR(get_monitor());
+    CO_RETURN_IF_ERROR(require_format_version(context_.get_state().format_version, kFormatVersion2,
+                                              "an atomic snapshot in several shards"));
+  }
   const std::string request_id = request.request_id();
   const Instant deadline = get_time() + kOperationWaitTimeout;
   if (!context_.get_state().directory.get_operations().contains(request_id)) {

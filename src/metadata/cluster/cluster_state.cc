@@ -85,6 +85,12 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
       return {};
     case Command::kBeginOperation:
       return directory.begin_operation(index, command.begin_operation(), shards.size());
+    case Command::kSetVolumeGroup:
+      RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion2, "a volume group"));
+      return directory.set_group(command.set_volume_group());
+    case Command::kAdvanceSnapshot:
+      directory.advance_snapshot(index, command.advance_snapshot());
+      return {};
     case Command::kAbortOperation:
       directory.abort_operation(command.abort_operation());
       return {};

@@ -65,6 +65,7 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                         [&](const auto& entry) {
                           Piece::Volume& volume = *piece.add_volumes();
                           volume.set_name(entry.first);
+                          volume.set_group(state_->directory.get_group(entry.first));
                           *volume.mutable_location() = to_proto(entry.second);
                         }) ||
            take_records(operations_, 1,

@@ -4,62 +4,16 @@
 #include <set>
 
 #include "base/log.h"
+#include "metadata/cluster/operation_steps.h"
+#include "metadata/cluster/snapshot_operation.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
 namespace {
 
-using Command = proto::ClusterCommand;
 using Operation = proto::VolumeOperation;
 
 constexpr Duration kRetryDelay = 100ms;
-
-// The volumes of one operation whose shards answered with an error.
-struct Refusals {
-  std::vector<uint64_t> volumes;
-  proto::ItemStatus first_status;
-
-  void add_status(uint64_t volume, const proto::ItemStatus& status) {
-    if (status.error_code() == 0) {
-      return;
-    }
-    if (volumes.empty()) {
-      first_status = status;
-    }
-    volumes.push_back(volume);
-  }
-};
-
-// Sends each shard of `operation` a copy of `prototype`, to which `add_item(request, index)` adds
-// the shard's volumes.
-template <typename Request, typename Function>
-Task<Result<Refusals>> call_shards(ClusterClient& cluster, const Operation& operation,
-                                   rpc::Method<Request, proto::BatchResponse> method,
-                                   Request prototype, Function add_item) {
-  std::map<ShardId, std::vector<int>> indexes_by_shard;
-  for (int index = 0; index < operation.locations_size(); ++index) {
-    indexes_by_shard[ShardId(operation.locations(index).shard())].push_back(index);
-  }
-  std::vector<Task<Result<proto::BatchResponse>>> calls;
-  for (const auto& [shard, indexes] : indexes_by_shard) {
-    Request request = prototype;
-    for (const int index : indexes) {
-      add_item(request, index);
-    }
-    calls.push_back(cluster.call_shard(shard, method, std::move(request)));
-  }
-  auto responses = co_await wait_for_all(std::move(calls));
-  Refusals refusals;
-  auto response = responses.begin();
-  for (const auto& [shard, indexes] : indexes_by_shard) {
-    CO_ASSIGN_OR_RETURN(const proto::BatchResponse batch, std::move(*response++));
-    for (int position = 0; position < batch.statuses_size(); ++position) {
-      refusals.add_status(operation.locations(indexes.at(position)).volume(),
-                          batch.statuses(position));
-    }
-  }
-  co_return refusals;
-}
 
 // One attempt to advance an operation. An error means that the attempt must be repeated.
 class OperationStep {
@@ -68,6 +22,9 @@ class OperationStep {
       : context_(context), operation_(std::move(operation)), request_(operation_.request()) {}
 
   Task<Status> run() {
+    if (request_.has_snapshot()) {
+      co_return co_await advance_snapshot_operation(context_, operation_);
+    }
     if (operation_.has_abort_reason()) {
       co_return co_await undo_creation();
     }
@@ -76,7 +33,7 @@ class OperationStep {
     }
     CO_ASSIGN_OR_RETURN(const Refusals refusals,
                         co_await (request_.has_rename() ? rename_volume() : delete_volumes()));
-    co_return co_await finish_operation(refusals);
+    co_return co_await finish_operation(context_, operation_, refusals);
   }
 
  private:
@@ -88,13 +45,14 @@ class OperationStep {
       CO_ASSIGN_OR_RETURN(pins, co_await pin_source());
       for (const auto& pin : pins.pins()) {
         if (pin.status().error_code() != 0) {
-          co_return co_await abort_operation(pin.status());
+          co_return co_await abort_operation(context_, operation_, pin.status());
         }
       }
     }
     CO_ASSIGN_OR_RETURN(const Refusals refusals, co_await create_volumes(pins));
-    co_return co_await (refusals.volumes.empty() ? finish_operation({})
-                                                 : abort_operation(refusals.first_status));
+    co_return co_await (refusals.volumes.empty()
+                            ? finish_operation(context_, operation_, {})
+                            : abort_operation(context_, operation_, refusals.first_status));
   }
 
   Task<Result<proto::PinSnapshotsResponse>> pin_source() {
@@ -136,7 +94,7 @@ class OperationStep {
       CO_RETURN_IF_ERROR(co_await context_.cluster.call_shard(
           ShardId(operation_.source().shard()), methods::kUnpinSnapshots, std::move(request)));
     }
-    co_return co_await finish_operation({});
+    co_return co_await finish_operation(context_, operation_, {});
   }
 
   Task<Result<Refusals>> delete_volumes() {
@@ -158,22 +116,6 @@ class OperationStep {
                          item.set_volume(get_volume(index));
                          item.set_name(request_.rename().new_name());
                        });
-  }
-
-  Task<Status> abort_operation(const proto::ItemStatus& reason) {
-    Command command;
-    command.mutable_abort_operation()->set_request_id(request_.request_id());
-    *command.mutable_abort_operation()->mutable_reason() = reason;
-    return propose_cluster_command(context_.group, std::move(command));
-  }
-
-  Task<Status> finish_operation(const Refusals& refusals) {
-    Command command;
-    Command::FinishOperation& finish = *command.mutable_finish_operation();
-    finish.set_request_id(request_.request_id());
-    *finish.mutable_outcome() = refusals.first_status;
-    finish.mutable_unchanged_volumes()->Add(refusals.volumes.begin(), refusals.volumes.end());
-    return propose_cluster_command(context_.group, std::move(command));
   }
 
   const ClusterContext& context_;

@@ -1,12 +1,9 @@
 #include "metadata/cluster/schedule_executor.h"
 
-#include <fmt/chrono.h>
-
 #include <map>
 
 #include "base/log.h"
-#include "protocol/snapshot_set_methods.h"
-#include "protocol/staggered_calls.h"
+#include "metadata/cluster/schedule_run.h"
 
 namespace caldera {
 namespace {
@@ -22,44 +19,9 @@ constexpr int64_t kMaxClockSkewSeconds = 3600;
 
 int64_t get_wall_seconds() { return get_wall_time().time_since_epoch() / 1s; }
 
-std::string format_snapshot_name(const Schedule& schedule) {
-  return fmt::format("{}-{:%Y%m%dT%H%M%SZ}", schedule.settings().name(),
-                     fmt::gmtime(static_cast<std::time_t>(schedule.last_run_time())));
-}
-
-// Older snapshots expire only after the new one exists.
-Task<Status> run_in_shard(ClusterClient& cluster, ShardId shard, const Schedule& schedule) {
-  proto::CreateSnapshotSetRequest creation;
-  creation.set_name(format_snapshot_name(schedule));
-  creation.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
-  creation.set_volume_prefix(schedule.settings().volume_prefix());
-  *creation.mutable_run() = schedule.last_run();
-  CO_RETURN_IF_ERROR(co_await cluster.call_shard(shard, methods::kCreateSnapshotSet, creation));
-  proto::DeleteSnapshotSetRequest deletion;
-  *deletion.mutable_expired()->mutable_run() = schedule.last_run();
-  deletion.mutable_expired()->set_keep_count(schedule.settings().keep_count());
-  do {
-    CO_ASSIGN_OR_RETURN(const auto page,
-                        co_await cluster.call_shard(shard, methods::kDeleteSnapshotSet, deletion));
-    deletion.set_start_after(page.next_start_after());
-  } while (deletion.start_after() != 0);
-  co_return Status();
-}
-
-Task<Status> attempt_run(const ClusterContext& context, const Schedule& schedule) {
-  const auto& shards = context.get_state().shards;
-  CO_RETURN_IF_ERROR(co_await run_staggered({shards.begin(), shards.end()}, [&](ShardId shard) {
-    return run_in_shard(context.cluster, shard, schedule);
-  }));
-  log_info("scheduled snapshots taken: name={}", format_snapshot_name(schedule));
-  Command command;
-  *command.mutable_finish_schedule_run() = schedule.last_run();
-  co_return co_await propose_cluster_command(context.group, std::move(command));
-}
-
 Task<> execute_run(const ClusterContext& context, Schedule schedule) {
   while (true) {
-    const Status status = co_await attempt_run(context, schedule);
+    const Status status = co_await attempt_schedule_run(context, schedule);
     if (status) {
       co_return;
     }

@@ -67,6 +67,7 @@ void ScheduleTable::finish_run(const proto::ScheduleRun& run) {
   for (auto& [name, schedule] : schedules_) {
     if (schedule.last_run().run() == run.run()) {
       schedule.set_is_running(false);
+      schedule.mutable_last_run()->set_skipped_count(run.skipped_count());
     }
   }
 }

@@ -10,7 +10,6 @@ namespace {
 using Request = proto::ChangeVolumesRequest;
 
 constexpr size_t kMaxRequestIdLength = 64;
-constexpr size_t kMaxNameLength = 255;
 
 // A clone does not lock its source: the source's shard orders the pin against a deletion.
 std::vector<std::string> get_locked_names(const Request& request) {
@@ -23,9 +22,9 @@ std::vector<std::string> get_locked_names(const Request& request) {
 
 // Bounds the size of the state. The management module applies the rules for operators.
 Status validate_name_length(const std::string& name) {
-  if (name.size() > kMaxNameLength) {
+  if (name.size() > VolumeDirectory::kMaxNameLength) {
     return make_error(ErrorCode::kInvalidArgument, "the name length {} is above {}", name.size(),
-                      kMaxNameLength);
+                      VolumeDirectory::kMaxNameLength);
   }
   return {};
 }
@@ -44,8 +43,8 @@ Status validate_request(const Request& request) {
     return make_error(ErrorCode::kInvalidArgument, "the name count {} is not between 1 and {}",
                       request.names_size(), max_name_count);
   }
-  for (const std::string& name :
-       {request.clone().volume(), request.clone().snapshot(), request.rename().new_name()}) {
+  for (const std::string& name : {request.clone().volume(), request.clone().snapshot(),
+                                  request.rename().new_name(), request.snapshot().name()}) {
     RETURN_IF_ERROR(validate_name_length(name));
   }
   HashSet<std::string_view> seen_names;
@@ -179,6 +178,22 @@ void VolumeDirectory::abort_operation(const proto::ClusterCommand::AbortOperatio
   }
 }
 
+void VolumeDirectory::advance_snapshot(uint64_t index,
+                                       const proto::ClusterCommand::AdvanceSnapshot& command) {
+  const auto position = operations_.find(command.request_id());
+  if (position == operations_.end() || position->second.is_snapshot_confirmed()) {
+    return;
+  }
+  proto::VolumeOperation& operation = position->second;
+  if (command.confirmed_attempt() == 0) {
+    operation.set_snapshot_attempt(index);
+    operation.set_snapshot_attempt_count(operation.snapshot_attempt_count() + 1);
+  } else {
+    operation.set_is_snapshot_confirmed(command.confirmed_attempt() ==
+                                        operation.snapshot_attempt());
+  }
+}
+
 void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperation& command) {
   const auto entry = operations_.extract(command.request_id());
   if (entry.empty()) {
@@ -196,10 +211,11 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
       if (!operation.has_abort_reason()) {
         add_volume(name, location);
       }
-    } else if (!unchanged_volumes.contains(location.volume.value)) {
+    } else if (!request.has_snapshot() && !unchanged_volumes.contains(location.volume.value)) {
+      const std::string group = get_group(name);
       remove_volume(name);
       if (request.has_rename()) {
-        add_volume(request.rename().new_name(), location);
+        add_volume(request.rename().new_name(), location, group);
       }
     }
   }
@@ -223,12 +239,17 @@ void VolumeDirectory::add_operation(proto::VolumeOperation operation) {
   operations_.emplace(std::move(request_id), std::move(operation));
 }
 
-void VolumeDirectory::add_volume(const std::string& name, VolumeLocation location) {
+void VolumeDirectory::add_volume(const std::string& name, VolumeLocation location,
+                                 const std::string& group) {
   volumes_.emplace(name, location);
+  if (!group.empty()) {
+    groups_.emplace(name, group);
+  }
   ++volume_counts_[location.shard];
 }
 
 void VolumeDirectory::remove_volume(const std::string& name) {
+  groups_.erase(name);
   --volume_counts_[volumes_.extract(name).mapped().shard];
 }
 
@@ -250,7 +271,7 @@ void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) 
     filling_shard_ = ShardId(piece.header().filling_shard());
   }
   for (const auto& volume : piece.volumes()) {
-    add_volume(volume.name(), from_proto(volume.location()));
+    add_volume(volume.name(), from_proto(volume.location()), volume.group());
   }
   for (const proto::VolumeOperation& operation : piece.operations()) {
     add_operation(operation);

@@ -29,6 +29,9 @@ class VolumeDirectory {
   using Outcome = proto::ClusterCheckpointPiece::Outcome;
 
   static constexpr size_t kMaxNamesPerOperation = 8192;
+  static constexpr size_t kMaxNameLength = 255;
+  static constexpr size_t kMaxGroupSize = 256;
+  static constexpr size_t kMaxGroupedVolumeCount = 100'000;  // Their list fits in one response.
   static constexpr size_t kMaxOperationCount = 1024;
   // A request is recognized as repeated until this many later ones have ended.
   static constexpr size_t kMaxOutcomeCount = 65536;
@@ -59,6 +62,14 @@ class VolumeDirectory {
   void abort_operation(const proto::ClusterCommand::AbortOperation& command);
   void finish_operation(const proto::ClusterCommand::FinishOperation& command);
 
+  // Starts the next attempt of a snapshot operation, or records that the current one is confirmed.
+  void advance_snapshot(uint64_t index, const proto::ClusterCommand::AdvanceSnapshot& command);
+
+  // A volume keeps its group through a rename, and leaves it when it is deleted.
+  Status set_group(const proto::SetVolumeGroupRequest& request);
+  std::string get_group(const std::string& volume_name) const;  // Empty if it has none.
+  proto::VolumeGroupList list_groups() const;
+
   void save_header(proto::ClusterCheckpointPiece::Header& header) const;
   void restore_piece(const proto::ClusterCheckpointPiece& piece);
 
@@ -67,11 +78,12 @@ class VolumeDirectory {
   void assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
                         uint32_t max_shard_imbalance);
   void add_operation(proto::VolumeOperation operation);
-  void add_volume(const std::string& name, VolumeLocation location);
+  void add_volume(const std::string& name, VolumeLocation location, const std::string& group = "");
   void remove_volume(const std::string& name);
   void add_outcome(const std::string& request_id, const proto::ItemStatus& status);
 
   std::map<std::string, VolumeLocation> volumes_;
+  std::map<std::string, std::string> groups_;  // By volume name.
   std::map<std::string, proto::VolumeOperation> operations_;
   FifoTable<Outcome, &Outcome::request_id, kMaxOutcomeCount> outcomes_;
   VolumeId last_volume_;

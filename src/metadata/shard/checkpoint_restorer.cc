@@ -125,6 +125,16 @@ Status restore_range(ShardState& state, const records::RangeRecord& record) {
   return restore_chunks(state, *map, message.index(), message.chunks());
 }
 
+SnapshotState parse_snapshot(const records::VolumeRecord::Snapshot& snapshot) {
+  return {.name = snapshot.name(),
+          .map = MapId(snapshot.map()),
+          .version = Version(snapshot.version()),
+          .size_bytes = snapshot.size_bytes(),
+          .created_at_ms = snapshot.created_at_ms(),
+          .attachment = AttachmentId(snapshot.attachment()),
+          .schedule = snapshot.schedule()};
+}
+
 void restore_volume(ShardState& state, const records::VolumeRecord& record) {
   VolumeState& volume = state.volumes.insert(VolumeId(record.id()),
                                              {.name = record.name(),
@@ -135,13 +145,12 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
     volume.limits = record.limits();
   }
   for (const auto& snapshot : record.snapshots()) {
-    volume.snapshots.push_back({.name = snapshot.name(),
-                                .map = MapId(snapshot.map()),
-                                .version = Version(snapshot.version()),
-                                .size_bytes = snapshot.size_bytes(),
-                                .created_at_ms = snapshot.created_at_ms(),
-                                .attachment = AttachmentId(snapshot.attachment()),
-                                .schedule = snapshot.schedule()});
+    volume.snapshots.push_back(parse_snapshot(snapshot));
+  }
+  volume.snapshot_attempt = record.snapshot_attempt();
+  if (record.has_prepared_snapshot()) {
+    volume.prepared_snapshot =
+        std::make_shared<SnapshotState>(parse_snapshot(record.prepared_snapshot()));
   }
 }
 

@@ -98,6 +98,17 @@ CheckpointRecord make_range_record(const MapState& map, uint64_t range_index,
   return record;
 }
 
+void write_snapshot(const SnapshotState& snapshot,
+                    proto::shard_log::VolumeRecord::Snapshot& element) {
+  element.set_name(snapshot.name);
+  element.set_map(snapshot.map.value);
+  element.set_version(snapshot.version.value);
+  element.set_size_bytes(snapshot.size_bytes);
+  element.set_created_at_ms(snapshot.created_at_ms);
+  element.set_attachment(snapshot.attachment.value);
+  element.set_schedule(snapshot.schedule);
+}
+
 CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
   CheckpointRecord record;
   proto::shard_log::VolumeRecord& output = *record.mutable_volume();
@@ -110,14 +121,11 @@ CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
     *output.mutable_limits() = *volume.limits;
   }
   for (const SnapshotState& snapshot : volume.snapshots) {
-    auto& element = *output.add_snapshots();
-    element.set_name(snapshot.name);
-    element.set_map(snapshot.map.value);
-    element.set_version(snapshot.version.value);
-    element.set_size_bytes(snapshot.size_bytes);
-    element.set_created_at_ms(snapshot.created_at_ms);
-    element.set_attachment(snapshot.attachment.value);
-    element.set_schedule(snapshot.schedule);
+    write_snapshot(snapshot, *output.add_snapshots());
+  }
+  output.set_snapshot_attempt(volume.snapshot_attempt);
+  if (volume.prepared_snapshot) {
+    write_snapshot(*volume.prepared_snapshot, *output.mutable_prepared_snapshot());
   }
   return record;
 }

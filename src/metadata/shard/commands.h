@@ -5,6 +5,7 @@
 
 #include <tuple>
 
+#include "metadata/shard/prepared_snapshots.h"
 #include "metadata/shard/shard_log.pb.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/cluster_management.pb.h"
@@ -85,6 +86,10 @@ Result<proto::BatchResponse> rollback_volumes(ShardState& state,
                                               const proto::TargetsRequest& request);
 
 // snapshot_commands.cc
+// Not commands. `snapshot` holds the name, the creation time and the schedule, and the result also
+// the volume's current version, which is then retained.
+Status check_new_snapshot(const ShardState& state, VolumeId id, const std::string& name);
+SnapshotState capture_snapshot(ShardState& state, VolumeId id, SnapshotState snapshot);
 Result<proto::BatchResponse> create_snapshots(ShardState& state,
                                               const proto::CreateSnapshotsRequest& request);
 Result<proto::BatchResponse> delete_snapshots(ShardState& state,
@@ -140,6 +145,8 @@ inline constexpr Command kClaimAttachment{29, claim_attachment, kFormatVersion2}
 inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
 inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
+inline constexpr Command kPrepareSnapshots{42, prepare_snapshots, kFormatVersion2};
+inline constexpr Command kResolveSnapshots{43, resolve_snapshots, kFormatVersion2};
 inline constexpr Command kChangeHistory{50, change_history, kFormatVersion2};
 
 // clang-format off
@@ -170,10 +177,12 @@ inline constexpr std::tuple kAllCommands{
     kOpenAttachment,
     kOpenSession,
     kPinSnapshots,
+    kPrepareSnapshots,
     kReleaseHold,
     kRenameVolumes,
     kRepair,
     kResizeVolumes,
+    kResolveSnapshots,
     kRetireNodes,
     kRollbackVolumes,
     kSetVolumeLimits,

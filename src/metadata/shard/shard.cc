@@ -149,6 +149,39 @@ Task<Result<proto::LoadRangeResponse>> Shard::load_range(proto::LoadRangeRequest
                                                 kChunksPerItem * options_.page_size);
 }
 
+Task<Result<proto::CommitResponse>> Shard::commit_entries(proto::CommitRequest request) {
+  return commit_delays_.empty() ? replica_.propose(commands::kCommit, request)
+                                : commit_after_delay(std::move(request));
+}
+
+Task<Result<proto::CommitResponse>> Shard::commit_after_delay(proto::CommitRequest request) {
+  co_await commit_delays_.wait_until_allowed(request);
+  CO_RETURN_IF_ERROR(check_serving(/*needs_current_history=*/true));
+  co_return co_await replica_.propose(commands::kCommit, request);
+}
+
+Task<Result<proto::BatchResponse>> Shard::prepare_snapshots(
+    proto::PrepareSnapshotsRequest request) {
+  for (const uint64_t id : request.volumes()) {
+    if (const VolumeState* const volume = get_state().volumes.find(VolumeId(id));
+        volume != nullptr && volume->snapshot_attempt < request.attempt()) {
+      commit_delays_.start_delay(volume->map, get_time() + request.max_commit_delay_ms() * 1ms);
+    }
+  }
+  return replica_.propose(commands::kPrepareSnapshots, request);
+}
+
+Task<Result<proto::BatchResponse>> Shard::confirm_snapshots(
+    proto::ConfirmSnapshotsRequest request) {
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  for (const uint64_t id : request.volumes()) {
+    if (const VolumeState* const volume = get_state().volumes.find(VolumeId(id))) {
+      commit_delays_.end_delay(volume->map);
+    }
+  }
+  co_return commands::confirm_snapshots(get_state(), request);
+}
+
 // The ranges are serialized here, and not by the command, so that followers skip that work.
 Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest request) {
   CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kDestage, request));

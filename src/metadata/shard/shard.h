@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "metadata/shard/commit_delays.h"
 #include "metadata/shard/shard_leader.h"
 #include "metadata/shard/shard_view.h"
 #include "runtime/semaphore.h"
@@ -30,6 +31,9 @@ class Shard final : public ShardView {
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
   Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
   Task<Result<proto::LoadRangeResponse>> load_range(proto::LoadRangeRequest request);
+  Task<Result<proto::CommitResponse>> commit_entries(proto::CommitRequest request);
+  Task<Result<proto::BatchResponse>> prepare_snapshots(proto::PrepareSnapshotsRequest request);
+  Task<Result<proto::BatchResponse>> confirm_snapshots(proto::ConfirmSnapshotsRequest request);
   Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
   Task<Result<proto::ListReferencesResponse>> list_references(proto::ListReferencesRequest request);
@@ -52,6 +56,7 @@ class Shard final : public ShardView {
   Task<Status> wait_until_drained(AttachmentTarget target);
 
   Task<> detect_other_leader();
+  Task<Result<proto::CommitResponse>> commit_after_delay(proto::CommitRequest request);
   Task<> follow_leadership();
 
   ClusterClient& cluster_;
@@ -60,6 +65,7 @@ class Shard final : public ShardView {
   WaitQueue holds_changed_;  // Also notified when leadership changes.
   bool has_followed_leader_ = false;
   FailureDomainMap domains_;
+  CommitDelays commit_delays_;
   Semaphore reference_scans_{1};
   std::optional<ShardLeader> leader_;
   TaskScope tasks_;

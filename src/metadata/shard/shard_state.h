@@ -36,6 +36,9 @@ struct VolumeState {
   AttachmentId attachment;               // 0 if detached.
   std::vector<SnapshotState> snapshots;  // Oldest first.
   std::optional<proto::VolumeLimits> limits;
+  // The newest attempt of a snapshot in several shards, and its snapshot until it is resolved.
+  uint64_t snapshot_attempt = 0;
+  std::shared_ptr<const SnapshotState> prepared_snapshot;
 
   const SnapshotState* find_snapshot(std::string_view snapshot_name) const;
 };

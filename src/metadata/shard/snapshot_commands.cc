@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <ranges>
 
 #include "metadata/shard/commands.h"
@@ -21,27 +22,14 @@ Status check_snapshot_count(const ShardState& state, const VolumeState& volume) 
   return {};
 }
 
-Status check_new_snapshot(const ShardState& state, VolumeId id, const std::string& name) {
-  ASSIGN_OR_RETURN(const VolumeState* const current, state.get_volume(id));
-  if (name.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "the snapshot name for {} is empty",
-                      current->name);
-  }
-  if (current->find_snapshot(name) != nullptr) {
-    return make_error(ErrorCode::kAlreadyExists, "snapshot {}@{} already exists", current->name,
-                      name);
-  }
-  return check_snapshot_count(state, *current);
+bool uses_snapshot_name(const VolumeState& volume, const std::string& name) {
+  return volume.find_snapshot(name) != nullptr ||
+         (volume.prepared_snapshot && volume.prepared_snapshot->name == name);
 }
 
-// `snapshot` holds the name, the creation time and the schedule.
 void add_snapshot(ShardState& state, VolumeId id, SnapshotState snapshot) {
-  VolumeState& volume = state.volumes.get_mutable(id);
-  snapshot.map = volume.map;
-  snapshot.version = state.maps.get(volume.map).version;
-  snapshot.size_bytes = volume.size_bytes;
-  retain_version(state, snapshot.map, snapshot.version);
-  volume.snapshots.push_back(std::move(snapshot));
+  snapshot = capture_snapshot(state, id, std::move(snapshot));
+  state.volumes.get_mutable(id).snapshots.push_back(std::move(snapshot));
 }
 
 Status delete_snapshot(ShardState& state, const proto::Target& target) {
@@ -90,6 +78,28 @@ Result<const PinState*> pin_snapshot(ShardState& state,
 
 }  // namespace
 
+Status check_new_snapshot(const ShardState& state, VolumeId id, const std::string& name) {
+  ASSIGN_OR_RETURN(const VolumeState* const current, state.get_volume(id));
+  if (name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the snapshot name for {} is empty",
+                      current->name);
+  }
+  if (uses_snapshot_name(*current, name)) {
+    return make_error(ErrorCode::kAlreadyExists, "snapshot {}@{} already exists", current->name,
+                      name);
+  }
+  return check_snapshot_count(state, *current);
+}
+
+SnapshotState capture_snapshot(ShardState& state, VolumeId id, SnapshotState snapshot) {
+  const VolumeState& volume = state.volumes.get(id);
+  snapshot.map = volume.map;
+  snapshot.version = state.maps.get(volume.map).version;
+  snapshot.size_bytes = volume.size_bytes;
+  retain_version(state, snapshot.map, snapshot.version);
+  return snapshot;
+}
+
 Result<proto::BatchResponse> create_snapshots(ShardState& state,
                                               const proto::CreateSnapshotsRequest& request) {
   if (request.is_atomic()) {
@@ -128,10 +138,11 @@ Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
                                .created_at_ms = request.created_at_ms(),
                                .schedule = request.run().schedule()};
   for (const auto& [id, volume] : state.volumes) {
-    if (!volume->name.starts_with(request.volume_prefix())) {
+    if (!volume->name.starts_with(request.volume_prefix()) ||
+        std::ranges::binary_search(request.excluded_volumes(), id.value)) {
       continue;
     }
-    if (volume->find_snapshot(request.name()) != nullptr) {
+    if (uses_snapshot_name(*volume, request.name())) {
       response.set_existing_count(response.existing_count() + 1);
     } else {
       add_snapshot(state, id, snapshot);

@@ -76,6 +76,7 @@ Status delete_volume(ShardState& state, uint64_t identifier) {
       release_version(state, snapshot.map, snapshot.version);
     }
     make_map_unwritable(state, volume->map);
+    discard_prepared_snapshot(state, id);
     state.volumes.erase(id);
   }
   state.volume_tombstones.insert(id);

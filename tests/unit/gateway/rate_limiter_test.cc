@@ -51,7 +51,7 @@ class VolumeLimitTest : public GatewayFixture {
     return cluster->get_simulator().get_time() - start_time;
   }
 
-  void set_limits(management::VolumeLimits limits) {
+  void set_limits(management::LimitChange limits) {
     ASSERT_TRUE(run(management::set_volume_limits(cluster->make_context(), kVolume, limits)));
     run_for(1s);
   }

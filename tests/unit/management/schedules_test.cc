@@ -1,7 +1,10 @@
 #include "management/schedules.h"
 
+#include <fmt/chrono.h>
+
 #include "management/attachments.h"
 #include "management/snapshots.h"
+#include "management/status.h"
 #include "management/volumes.h"
 #include "unit/management/cluster_fixture.h"
 
@@ -76,8 +79,7 @@ TEST_F(SchedulesTest, RetentionSparesOtherAndAttachedSnapshots) {
   EXPECT_THAT(list_names("web"), SizeIs(0));
 
   ASSERT_THAT(run(detach_snapshots, {{"db0", attached}}), is_success());
-  ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 10, .keep_count = 1}),
-              is_success());
+  ASSERT_THAT(run(set_schedule, {.name = "s", .keep_count = 1, .volume_prefix = ""}), is_success());
   run_until_due(1s);
   ASSERT_THAT(run(delete_schedule, "s"), is_success());
   const std::string last = list_names("web").at(0);
@@ -97,8 +99,37 @@ TEST_F(SchedulesTest, ClockThatJumpsAheadAndBackCausesOneExtraRun) {
   EXPECT_EQ(get_schedule().next_run_time, midnight);
 }
 
+TEST_F(SchedulesTest, OmittedSettingsAndLimitsStay) {
+  ASSERT_THAT(run(set_schedule, {"s", 3600, 60, 7, "db"}), is_success());
+  ASSERT_THAT(run(set_schedule, {.name = "s", .keep_count = 3}), is_success());
+  EXPECT_THAT(static_cast<Schedule>(get_schedule()), testing::FieldsAre("s", 3600, 60, 3, "db"));
+
+  ASSERT_THAT(run(set_volume_limits, "web", {100, kMiB, 5}), is_success());
+  ASSERT_THAT(run(set_volume_limits, "web", {.iops = 200}), is_success());
+  EXPECT_THAT(run(get_volume_info, "web")->limits, testing::FieldsAre(200, kMiB, 5));
+  ASSERT_THAT(run(set_volume_limits, "web", {}), is_success());
+  EXPECT_THAT(run(get_volume_info, "web")->limits, testing::FieldsAre(0, 0, 1));
+}
+
+TEST_F(SchedulesTest, RunWhoseNameExistsIsReported) {
+  ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 60, .keep_count = 9}),
+              is_success());
+  run_until_due(1s);
+  const std::time_t due_time = get_schedule().next_run_time.time_since_epoch() / 1s;
+  const std::string name = fmt::format("s-{:%Y%m%dT%H%M%SZ}", fmt::gmtime(due_time));
+  ASSERT_THAT(run(create_snapshots, {{"db0", name}, {"db1", name}}), is_success());
+  const auto has_warning = testing::Contains(testing::HasSubstr("no snapshot of 2 volumes"));
+  run_until_due(2s);
+  EXPECT_EQ(get_schedule().skipped_volume_count, 2);
+  EXPECT_THAT(run(get_status).warnings, has_warning);
+  run_until_due(2s);
+  EXPECT_THAT(run(get_status).warnings, testing::Not(has_warning));
+}
+
 TEST_F(SchedulesTest, InvalidScheduleIsRefused) {
-  EXPECT_THAT(run(set_schedule, {.name = "s"}), is_error(ErrorCode::kInvalidArgument, "keep is 0"));
+  EXPECT_THAT(run(set_schedule, {.name = "s"}), is_error(ErrorCode::kInvalidArgument, "required"));
+  EXPECT_THAT(run(set_schedule, {.name = "s", .keep_count = 0}),
+              is_error(ErrorCode::kInvalidArgument, "keep is 0"));
   EXPECT_THAT(run(set_schedule, {.name = "a@b", .keep_count = 1}),
               is_error(ErrorCode::kInvalidArgument, "a@b"));
   EXPECT_THAT(run(set_schedule, {.name = "s", .offset_seconds = 86'400, .keep_count = 1}),

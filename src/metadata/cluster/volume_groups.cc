@@ -1,0 +1,55 @@
+// The methods of VolumeDirectory for volume groups.
+#include <algorithm>
+
+#include "metadata/cluster/volume_directory.h"
+
+namespace caldera {
+
+Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request) {
+  const size_t remaining_count = std::ranges::count_if(
+      groups_, [&](const auto& entry) { return entry.second != request.name(); });
+  if (request.name().empty() || request.name().size() > kMaxNameLength ||
+      std::cmp_greater(request.volumes_size(), kMaxGroupSize) ||
+      remaining_count + request.volumes_size() > kMaxGroupedVolumeCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a group needs a name and at most {} volumes, with {} in all groups: "
+                      "name_length={} volume_count={} other_volume_count={}",
+                      kMaxGroupSize, kMaxGroupedVolumeCount, request.name().size(),
+                      request.volumes_size(), remaining_count);
+  }
+  for (const std::string& name : request.volumes()) {
+    if (!volumes_.contains(name)) {
+      return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
+    }
+    if (const std::string group = get_group(name); !group.empty() && group != request.name()) {
+      return make_error(ErrorCode::kConflict, "volume '{}' is already in group '{}'", name, group);
+    }
+  }
+  std::erase_if(groups_, [&](const auto& entry) { return entry.second == request.name(); });
+  for (const std::string& name : request.volumes()) {
+    groups_[name] = request.name();
+  }
+  return {};
+}
+
+std::string VolumeDirectory::get_group(const std::string& volume_name) const {
+  const auto position = groups_.find(volume_name);
+  return position == groups_.end() ? "" : position->second;
+}
+
+proto::VolumeGroupList VolumeDirectory::list_groups() const {
+  std::map<std::string, proto::VolumeGroup> groups_by_name;
+  for (const auto& [volume_name, group_name] : groups_) {
+    proto::VolumeGroup& group = groups_by_name[group_name];
+    group.set_name(group_name);
+    group.add_volumes(volume_name);
+    *group.add_locations() = to_proto(volumes_.at(volume_name));
+  }
+  proto::VolumeGroupList list;
+  for (auto& [name, group] : groups_by_name) {
+    *list.add_groups() = std::move(group);
+  }
+  return list;
+}
+
+}  // namespace caldera

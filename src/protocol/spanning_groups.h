@@ -1,0 +1,40 @@
+// The volume groups that a snapshot set cannot take within one shard.
+#pragma once
+
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/identifiers.h"
+#include "protocol/snapshot_set.pb.h"
+#include "protocol/volume_group.pb.h"
+#include "runtime/task.h"
+
+namespace caldera {
+
+class SpanningGroups {
+ public:
+  // Keeps the volumes of `all_groups` for which `is_selected` holds, and the groups in which those
+  // are in several shards.
+  SpanningGroups(const proto::VolumeGroupList& all_groups,
+                 const std::function<bool(const std::string&)>& is_selected);
+
+  const std::vector<proto::VolumeGroup>& get_groups() const { return groups_; }
+
+  // Returns `request` for `shard`, without the volumes of these groups.
+  proto::CreateSnapshotSetRequest exclude_volumes(proto::CreateSnapshotSetRequest request,
+                                                  ShardId shard) const;
+
+  // Runs `make_task` for each group, a few at a time, and returns the first error.
+  Task<Status> run_for_each(std::function<Task<Status>(const proto::VolumeGroup&)> make_task) const;
+
+ private:
+  std::vector<proto::VolumeGroup> groups_;
+};
+
+// Returns the request, without an identifier, that takes `snapshot` of the volumes of `group`.
+proto::ChangeVolumesRequest make_group_snapshot_request(const proto::VolumeGroup& group,
+                                                        const std::string& snapshot);
+
+}  // namespace caldera

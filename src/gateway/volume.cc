@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kOpenRetryDelay = 50ms;
 constexpr size_t kHolderTokenSize = 16;
+constexpr uint64_t kMaxZeroCheckBlockCount = 8192;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kBusy || error.code == ErrorCode::kSessionClosed;
@@ -100,6 +101,11 @@ Task<Result<LocationList>> Volume::find_locations(uint64_t first_block, uint64_t
 
 Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buffer data) {
   CALDERA_ASSERT(data.empty() || data.size() == (end_block - first_block) * kBlockSize);
+  // While the tail cannot shrink, its remaining entries are for discards that free something.
+  if (data.empty() && context_.write_path.is_out_of_space() &&
+      co_await is_known_zero(first_block, end_block)) {
+    co_return Status();
+  }
   for (uint64_t block = first_block; block < end_block;) {
     Result<std::shared_ptr<Hold>> hold = co_await wait_for_hold();
     if (!hold) {
@@ -130,6 +136,15 @@ Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buff
     }
   }
   co_return Status();
+}
+
+Task<bool> Volume::is_known_zero(uint64_t first_block, uint64_t end_block) {
+  if (end_block - first_block > kMaxZeroCheckBlockCount) {
+    co_return false;
+  }
+  const Result<LocationList> locations = co_await find_locations(first_block, end_block);
+  co_return locations&& std::ranges::all_of(
+      *locations, [](const Location& location) { return location.entry.kind == EntryKind::kZero; });
 }
 
 // Opens the attachment again, which only refreshes the description while the hold is current.

@@ -54,6 +54,7 @@ class Volume {
   Task<Status> write_blocks(uint64_t first_block, uint64_t end_block, Buffer data);
 
  private:
+  Task<bool> is_known_zero(uint64_t first_block, uint64_t end_block);
   Task<Status> open_hold();
   Task<Status> load_view(Hold& hold, const proto::OpenAttachmentResponse& description);
   Task<Result<std::shared_ptr<Hold>>> wait_for_hold();

@@ -21,6 +21,8 @@ class WritePath {
   // A write with data lies within one range, and fits in one chunk.
   Task<PendingWrite::Outcome> write_blocks(PendingWrite& write);
 
+  bool is_out_of_space() const { return destager_.is_out_of_space(); }
+
  private:
   void submit(PendingWrite& write);
   Task<> throttle_write(const PendingWrite& write);

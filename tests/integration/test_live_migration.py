@@ -9,7 +9,8 @@ import pytest
 
 from harness.cluster import GIB, MIB
 from harness.gateway_group import GROUP_NAME, NBD_PORT, find_holder
-from test_virtual_machine import Hypervisor, hypervisor
+from harness.hypervisor import Hypervisor
+from test_virtual_machine import hypervisor
 
 __all__ = ["hypervisor"]  # A fixture.
 
@@ -18,22 +19,20 @@ __all__ = ["hypervisor"]  # A fixture.
 def test_migration_survives_gateway_faults(hypervisor: Hypervisor,
                                            attaches_separately: bool) -> None:
     cluster = hypervisor.cluster
-    group_address = urlsplit(cluster.attach("probe"))
     socket_directory = hypervisor.stack.enter_context(tempfile.TemporaryDirectory())
 
     def attach_volume() -> str:
-        return cluster.attach("vm", "--gateway", GROUP_NAME, "--format", "qemu")
+        return urlsplit(cluster.attach("vm", "--gateway", GROUP_NAME)).path[1:]
 
     def start_guest(member: str, *arguments: str):
-        """Connects as if the group's address led to `member`."""
-        settings = attach_volume() if attaches_separately else common_settings
+        """Connects without a relay, and as if the group's address led to `member`."""
+        export = attach_volume() if attaches_separately else common_export
         host = cluster.get_nodes()[member]["host"]
-        settings = settings.replace(f"host={group_address.hostname}", f"host={host}")
-        settings = settings.replace(f"port={group_address.port}", f"port={NBD_PORT}")
-        assert host in settings
-        return hypervisor.run_qemu(settings, *arguments)
+        return hypervisor.run_qemu(
+            f"-drive if=virtio,driver=nbd,server.type=inet,server.host={host},"
+            f"server.port={NBD_PORT},export={export},reconnect-delay=86400", *arguments)
 
-    common_settings = attach_volume()
+    common_export = attach_volume()
     cluster.run("volume", "move", "vm", "--gateway", "gateway-0")
     source = start_guest("gateway-1")
     source.wait_for_commits()

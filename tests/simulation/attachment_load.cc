@@ -10,6 +10,7 @@ namespace {
 using Outcome = VolumeModel::Outcome;
 
 constexpr Duration kMaxConnectionOverlap = 1s;
+constexpr VolumeModel::WriterRank kSecondClientRank = 1U << 31;
 
 }  // namespace
 
@@ -29,19 +30,32 @@ void AttachmentLoad::finish_revocation() {
 }
 
 Task<bool> AttachmentLoad::write_once(CellRange range) {
-  const auto connection = co_await open_connection();
+  const auto connection = co_await open_connection(true);
   if (!connection) {
     co_return false;
   }
   co_return co_await send_write(*connection, nbd::Command::kWrite, range);
 }
 
+// The first client also reconnects after the second has connected, and after that has displaced it.
+bool AttachmentLoad::draw_second_client(bool must_write) {
+  if (has_second_client_connected_) {
+    return must_write || context_.random.draw_bool(0.8);
+  }
+  // A client that has never written is not displaced, and would outrank the second.
+  has_second_client_connected_ =
+      target_.second_uri && highest_acknowledged_rank_ != 0 && context_.random.draw_bool(0.3);
+  return has_second_client_connected_;
+}
+
 // Returns null if the gateway refuses the export.
-Task<std::unique_ptr<AttachmentLoad::Connection>> AttachmentLoad::open_connection() {
+Task<std::unique_ptr<AttachmentLoad::Connection>> AttachmentLoad::open_connection(bool must_write) {
   const Semaphore::Permit permit = co_await connect_lock_.acquire();
   const bool was_revoked = is_revoked_;
   const uint32_t cell_count = model_->get_cell_count();
-  auto client = co_await connect_with_retries(context_.network, target_.uri);
+  const bool is_second_client = draw_second_client(must_write);
+  auto client = co_await connect_with_retries(context_.network,
+                                              is_second_client ? *target_.second_uri : target_.uri);
   if (!client) {
     if (!is_revocation_requested_) {
       context_.report.record_violation("{}: connect: {}", target_.volume, client.error());
@@ -57,8 +71,9 @@ Task<std::unique_ptr<AttachmentLoad::Connection>> AttachmentLoad::open_connectio
                                      target_.volume, (*client)->get_size(),
                                      get_cell_offset(cell_count));
   }
-  const uint64_t rank =
-      uint64_t{target_.generation} << 32 | (target_.is_shared ? 0 : ++connection_count_);
+  const uint64_t rank = uint64_t{target_.generation} << 32 |
+                        (is_second_client ? kSecondClientRank : 0) |
+                        (target_.is_shared ? 0 : ++connection_count_);
   co_return std::make_unique<Connection>(*std::move(client), rank, cell_count);
 }
 

@@ -18,6 +18,8 @@ class AttachmentLoad {
     nbd::Uri uri;
     bool is_shared = false;
     uint32_t generation = 0;  // Higher for each later attachment of the volume.
+    std::optional<nbd::Uri>
+        second_uri;  // Of another client, which displaces the first at some time.
   };
 
   AttachmentLoad(WorkloadContext& context, std::shared_ptr<VolumeModel> model, Target target);
@@ -47,7 +49,8 @@ class AttachmentLoad {
 
   enum class Access { kReadOnly, kReadWrite };
 
-  Task<std::unique_ptr<Connection>> open_connection();
+  bool draw_second_client(bool must_write);
+  Task<std::unique_ptr<Connection>> open_connection(bool must_write = false);
   Task<> replace_connections(Access access);
   Task<> use_connection(std::unique_ptr<Connection> connection, Access access, Instant end_time);
   Task<> send_requests(Connection& connection, Access access, uint32_t request_count);
@@ -66,6 +69,7 @@ class AttachmentLoad {
   uint32_t connection_count_ = 0;
   VolumeModel::WriterRank highest_sent_rank_ = 0;
   VolumeModel::WriterRank highest_acknowledged_rank_ = 0;
+  bool has_second_client_connected_ = false;
   bool is_revocation_requested_ = false;
   bool is_revoked_ = false;
   TaskScope tasks_;

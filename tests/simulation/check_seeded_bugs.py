@@ -58,6 +58,8 @@ BUGS = [
         "is_intact && is_row_intact(", "is_intact || is_row_intact("),
     Bug("no-connection-fencing", "gateway/volume_device.cc",
         "return info_.allows_multiple_connections ||", "return true ||"),
+    Bug("displaced-client-returns", "metadata/shard/attachment_commands.cc",
+        " || is_displaced(attachment, client)", " || (is_displaced(attachment, client) && false)"),
     Bug("unlocked-read-modify-write", "gateway/volume_writer.cc",
         "BlockLocks::Mode::kExclusive", "BlockLocks::Mode::kShared"),
     Bug("assume-unknown-commit-applied", "gateway/volume.cc",

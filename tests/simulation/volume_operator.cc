@@ -148,9 +148,14 @@ Task<Status> VolumeOperator::attach_volume(bool is_forced) {
   retire_load();
   gateway_ = *options.gateway;
   CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
-  load_ = std::make_unique<AttachmentLoad>(
-      context_, model_,
-      AttachmentLoad::Target{name_, std::move(uri), options.is_shared, ++attachment_count_});
+  AttachmentLoad::Target target{name_, std::move(uri), options.is_shared, ++attachment_count_};
+  CO_ASSIGN_OR_RETURN(const auto repeated,
+                      co_await management::attach_volumes(context_.cluster.make_context(), {name_},
+                                                          {.is_shared = options.is_shared}));
+  if (repeated.front().uri != attachments.front().uri) {
+    CO_ASSIGN_OR_RETURN(target.second_uri, nbd::parse_uri(repeated.front().uri));
+  }
+  load_ = std::make_unique<AttachmentLoad>(context_, model_, std::move(target));
   load_->start();
   co_return Status();
 }

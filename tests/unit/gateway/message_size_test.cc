@@ -1,3 +1,4 @@
+#include "chunk/object_io.h"
 #include "management/snapshots.h"
 #include "management/volumes.h"
 #include "protocol/export_name.h"
@@ -14,6 +15,24 @@ class MessageSizeTest : public GatewayFixture {
   template <typename Request, typename Response>
   Response call_shard(rpc::Method<Request, Response> method, const Request& request) {
     return run(cluster->make_context().cluster.call_shard(ShardId(1), method, request)).value();
+  }
+
+  // Takes all space, reserves included, until the returned session is closed.
+  Session& take_all_space() {
+    Process& process = cluster->get_client();
+    ClusterClient& client = cluster->make_context().cluster;
+    EXPECT_TRUE(run(client.refresh_view()));
+    ObjectIo& io = process.create<ObjectIo>(client);
+    Session& session = *process.create<std::unique_ptr<Session>>(
+        run(Session::open(client, ShardId(1), "test")).value());
+    auto& chunks = process.create<std::vector<WrittenChunk>>();
+    for (size_t block_count = 1024; block_count > 0; block_count /= 2) {
+      const std::vector<Buffer> blocks(block_count, Buffer::allocate_zeroed(kBlockSize));
+      while (auto chunk = run(io.writer.write_chunk(session, blocks, proto::SPACE_CLASS_RECLAIM))) {
+        chunks.push_back(*std::move(chunk));
+      }
+    }
+    return session;
   }
 
   // Commits discards of block 0, as a gateway without a bound on the tail does.
@@ -83,6 +102,58 @@ TEST_F(MessageSizeTest, BoundsDiscardsWhileTheTailCannotBeDestaged) {
   get_process(NodeRole::kStorage).resume();
   for (const Reply* reply : replies) {
     EXPECT_TRUE(wait_for_reply(*reply));
+  }
+}
+
+TEST_F(MessageSizeTest, DiscardsWorkWithinTheBoundWithoutSpaceToDestage) {
+  constexpr size_t kMaxEntryCount = 16;
+  start_cluster(
+      {.storage_node_count = kFragmentCount,
+       .metadata = {.initial_shard_count = 1},
+       .gateway = {.destage = {.max_tail_entry_count = kMaxEntryCount, .max_entry_age = 60s}}});
+  nbd::Client& client = connect(volume_uri);
+  const auto discard_block = [&](uint64_t block) {
+    return wait_for_reply(
+        start_request(client, nbd::Command::kTrim, block * kBlockSize, kBlockSize));
+  };
+  ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, 0, 64 * kBlockSize, 'a')));
+  ASSERT_TRUE(write_block(client, 64, 'b'));
+  Session& session = take_all_space();
+  run_for(61s);
+
+  for (uint64_t block = 65; block < 256; ++block) {
+    ASSERT_TRUE(discard_block(block));
+  }
+  uint64_t block = 0;
+  while (block < 64 && discard_block(block)) {
+    ++block;
+  }
+  EXPECT_EQ(call_shard(methods::kGetShardStatistics, {}).tail_entry_count(), 2 * kMaxEntryCount);
+
+  ASSERT_TRUE(run(session.close(Instant::max())));
+  run_for(10min);
+  EXPECT_TRUE(discard_block(block));
+  EXPECT_EQ(read_block(client, block - 1), make_block(0));
+  EXPECT_EQ(read_block(client, block + 1), make_block('a'));
+}
+
+TEST_F(MessageSizeTest, LoadsAMapInPagesWhileItIsWrittenAndDestaged) {
+  start_cluster({.metadata = {.initial_shard_count = 1, .shard = {.page_size = 1}},
+                 .gateway = {.destage = {.max_block_count = 3, .max_tail_entry_count = 64}}});
+  nbd::Client& writer = connect(volume_uri);
+  constexpr uint64_t kBlockCount = 100;
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    ASSERT_TRUE(write_block(writer, block, static_cast<char>(block + 1)));
+  }
+  const nbd::Uri snapshot_uri = create_and_attach_snapshot("paged");
+  for (uint64_t block = 0; block < 2 * kBlockCount; ++block) {
+    start_request(writer, nbd::Command::kWrite, block * kBlockSize, kBlockSize, '~');
+  }
+  const uint64_t destage_count = get_counter("rpc.destage.ok");
+  nbd::Client& reader = connect(snapshot_uri);
+  EXPECT_GT(get_counter("rpc.destage.ok"), destage_count);
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    ASSERT_EQ(read_block(reader, block), make_block(static_cast<char>(block + 1)));
   }
 }
 

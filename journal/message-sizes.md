@@ -50,7 +50,7 @@ with every fragment replaced. "Was" marks what could exceed its limit in 0.1.0.
 | `ListVolumes`, `ListMaps`, `UnpinSnapshots` | Volumes, maps, pins | Pages of 8,192 | 7 MB |
 | Attach, detach, get, resize, snapshots by name, `FindVolumes` | Arguments | Batches of 512 or 2,048 | 2 MB |
 | `ChangeVolumes`, its shard commands and its record | Arguments | 8,192 names | 3 MB |
-| Snapshot sets | Nothing: they return counts. | | KB |
+| Snapshot sets, `VolumeGroupList` | Volumes in groups | 100,000 | 1 MB, 30 MB |
 | `ClusterView`, `Membership` | Nodes. Was over 64 MiB within the documented limits. | A registry of 32 MiB, and 1,025 layouts of 64 addresses | 50 MB |
 | `ShardStatistics`, `RetireNodes` | Storage nodes | 14 bytes for each in the registry | 5 MB |
 | Drain, remove, maintenance, `SetGroupLayouts` | Arguments | Refused above 8 MiB, without an effect | |

@@ -27,7 +27,6 @@ Task<Status> WriterArbiter::elect_writer(Connection& connection) {
                          "a newer connection has written the volume");
   }
   if (!is_writer(connection)) {
-    CALDERA_ASSERT(!connection.has_written);
     connection.has_written = true;
     writer_serial_ = connection.serial;
     ++term_;

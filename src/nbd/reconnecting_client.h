@@ -28,6 +28,10 @@ class ReconnectingClient {
   // Like Client::call(). If it has to reconnect, it can also fail like connect().
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
 
+  // If `name` is another export, which must be of the same disk, all unanswered requests go to it.
+  void set_export_name(const std::string& name);
+  uint64_t get_export_change_count() const { return export_change_count_; }
+
  private:
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
 
@@ -38,6 +42,7 @@ class ReconnectingClient {
 
   Network& network_;
   Uri uri_;
+  uint64_t export_change_count_ = 0;
   TlsStarter start_tls_;
   std::optional<Duration> reconnection_timeout_;
   ExportDescriptor descriptor_{};

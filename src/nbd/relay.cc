@@ -12,10 +12,20 @@ constexpr Duration kOpenTimeout = 60s;
 constexpr Duration kRevocationCheckTimeout = 1s;
 constexpr Duration kNoSpaceRetryDelay = 1s;
 
+using TargetLoader = std::function<Result<RelayTarget>()>;
+
+Task<Result<std::unique_ptr<ReconnectingClient>>> connect_to_target(Network& network,
+                                                                    const RelayTarget& target,
+                                                                    Duration timeout) {
+  return ReconnectingClient::connect(network, target.uri, target.start_tls,
+                                     {.first_connection = timeout});
+}
+
 class RemoteDevice final : public BlockDevice {
  public:
-  explicit RemoteDevice(std::unique_ptr<ReconnectingClient> client)
+  RemoteDevice(std::unique_ptr<ReconnectingClient> client, TargetLoader load_target)
       : client_(std::move(client)),
+        load_target_(std::move(load_target)),
         info_{.size_bytes = client_->get_size(),
               .is_read_only = client_->has_flag(kExportReadOnly),
               .allows_multiple_connections = client_->has_flag(kExportCanMultiConn)} {}
@@ -43,11 +53,27 @@ class RemoteDevice final : public BlockDevice {
   }
 
  private:
+  // A guest that has migrated back to this host, or has started on it, may have got a URI that was
+  // displaced earlier. A new attach then rescues it. A guest that has written stays displaced.
+  void adopt_newest_uri() {
+    if (const Result<RelayTarget> target = load_target_(); target && !has_written_) {
+      client_->set_export_name(target->uri.export_name);
+    }
+  }
+
   Task<Status> modify_range(Command command, uint64_t offset, uint32_t length, Buffer data) {
     while (true) {
+      const uint64_t export_change_count = client_->get_export_change_count();
       const Result<Buffer> result = co_await client_->call(command, offset, length, data);
+      if (has_error(result, ErrorCode::kPermissionDenied)) {
+        adopt_newest_uri();
+        if (client_->get_export_change_count() != export_change_count) {
+          continue;
+        }
+      }
       if (!has_error(result, ErrorCode::kNoSpace)) {
         CO_RETURN_IF_ERROR(result);
+        has_written_ = true;
         co_return Status();
       }
       if (get_time() >= next_no_space_log_time_) {
@@ -59,17 +85,17 @@ class RemoteDevice final : public BlockDevice {
   }
 
   std::unique_ptr<ReconnectingClient> client_;
+  TargetLoader load_target_;
   DeviceInfo info_;
+  bool has_written_ = false;
   Instant next_no_space_log_time_;
 };
 
 Task<Result<std::unique_ptr<BlockDevice>>> open_remote_device(Network& network,
-                                                              Result<RelayTarget> target) {
-  CO_RETURN_IF_ERROR(target);
-  CO_ASSIGN_OR_RETURN(auto client,
-                      co_await ReconnectingClient::connect(network, target->uri, target->start_tls,
-                                                           {.first_connection = kOpenTimeout}));
-  co_return std::make_unique<RemoteDevice>(std::move(client));
+                                                              TargetLoader load_target) {
+  CO_ASSIGN_OR_RETURN(const RelayTarget target, load_target());
+  CO_ASSIGN_OR_RETURN(auto client, co_await connect_to_target(network, target, kOpenTimeout));
+  co_return std::make_unique<RemoteDevice>(std::move(client), std::move(load_target));
 }
 
 }  // namespace
@@ -78,17 +104,17 @@ Task<Status> relay_client(Network& network, Stream& client, RelayTargetFinder fi
   CO_ASSIGN_OR_RETURN(Handshake handshake, co_await begin_handshake(client));
   // Only the limits of the connection apply, so a client that is paused is never disconnected.
   Semaphore memory(kTiB);
-  co_return co_await serve_connection(
-      client, std::move(handshake),
-      [&](const std::string& name) { return open_remote_device(network, find_target(name)); },
-      {.shared_memory = memory});
+  co_return co_await serve_connection(client, std::move(handshake),
+                                      [&](const std::string& name) {
+                                        return open_remote_device(
+                                            network, std::bind_front(find_target, name));
+                                      },
+                                      {.shared_memory = memory});
 }
 
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {
-  co_return has_error(
-      co_await ReconnectingClient::connect(network, target.uri, target.start_tls,
-                                           {.first_connection = kRevocationCheckTimeout}),
-      ErrorCode::kPermissionDenied);
+  co_return has_error(co_await connect_to_target(network, target, kRevocationCheckTimeout),
+                      ErrorCode::kPermissionDenied);
 }
 
 }  // namespace caldera::nbd

@@ -14,7 +14,7 @@ import pytest
 
 from harness.client import Client, assert_same_data
 from harness.cluster import GIB, MIB, Cluster, run_caldera
-from harness.firewall import CAN_PARTITION, isolate_host
+from harness.firewall import CAN_PARTITION, drop_nbd_resets
 from harness.guest import ONLINE_RESIZE_SCRIPT
 from harness.hypervisor import Hypervisor
 from harness.libvirt import LibvirtGuest
@@ -58,13 +58,13 @@ def test_guests_survive_gateway_faults_and_grow_online(cluster: Cluster, scratch
         cluster.start_nodes("gateway-0")
         check_guests("restart")
 
-        # The host acknowledges the requests, and then never sends anything.
+        # The host acknowledges the requests, and then never answers on those connections.
         cluster.pause_nodes("gateway-0")
         time.sleep(3)
-        with isolate_host(cluster, "gateway-0"):
+        with drop_nbd_resets(cluster, "gateway-0"):
             cluster.kill_nodes("gateway-0")
-        cluster.start_nodes("gateway-0")
-        check_guests("silent_crash")
+            cluster.start_nodes("gateway-0")
+            check_guests("silent_crash")
 
         for relay in cluster.run_json("relay", "list"):
             os.kill(relay["pid"], signal.SIGKILL)
@@ -117,6 +117,25 @@ def test_relay_keeps_its_secret_and_ends_with_its_attachment(cluster: Cluster,
         client.write(0, data)
     client.handle.shutdown()
     wait_until(lambda: not list(relay_directory.iterdir()), "the relay has removed itself")
+
+
+def test_new_attach_rescues_only_a_domain_that_has_not_written(cluster: Cluster) -> None:
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    cluster.attach("vm", "--format=libvirt")
+    uri = f"nbd+unix:///?socket={cluster.run_json('relay', 'list')[0]['socket']}"
+    source = Client(uri)
+    source.write(0, b"source")
+    Client(cluster.attach("vm")).write(0, b"another host")
+    returned = Client(uri)
+    with pytest.raises(nbd.Error, match="EPERM"):
+        returned.write(0, b"returned")
+
+    cluster.attach("vm", "--format=libvirt")
+    with pytest.raises(nbd.Error, match="EPERM"):
+        source.write(0, b"source")
+    for cookie in [returned.begin_write(offset, b"returned") for offset in range(0, MIB, 65536)]:
+        returned.wait_for_reply(cookie)
+    assert returned.read(0, 8) == b"returned"
 
 
 def test_write_to_a_full_cluster_continues_when_space_returns(

@@ -16,6 +16,10 @@ namespace {
 
 using management::Interruption;
 
+// The Task returns the bytes that it has copied. SIGTERM and SIGINT set the Interruption.
+using TransferFactory =
+    std::function<Task<Result<uint64_t>>(management::Context, Network& nbd_network, Interruption)>;
+
 // A transfer can take hours, so it outlasts the reboot of a gateway's host.
 constexpr Duration kStepTimeout = 5min;
 
@@ -35,16 +39,19 @@ Task<> report_signal(EventLoop& loop, Interruption interruption) {
   interruption.set_value({ErrorCode::kUnavailable, "interrupted by a signal"});
 }
 
-// Runs `make_task(context, nbd_network, interruption)`. SIGTERM and SIGINT set the interruption.
-Result<uint64_t> run_transfer(const GlobalOptions& options, const auto& make_task) {
-  return run_with_cluster(
-      options.get_timeout(kStepTimeout), options,
-      [&](management::Context context, EventLoop& loop) -> Task<Result<uint64_t>> {
-        const Interruption interruption;
-        TaskScope scope;
-        scope.spawn(report_signal(loop, interruption));
-        co_return co_await make_task(context, loop.get_network(), interruption);
-      });
+Task<Result<uint64_t>> transfer_until_signal(management::Context context, EventLoop& loop,
+                                             const TransferFactory& make_task) {
+  const Interruption interruption;
+  TaskScope scope;
+  scope.spawn(report_signal(loop, interruption));
+  co_return co_await make_task(context, loop.get_network(), interruption);
+}
+
+Result<uint64_t> run_transfer(const GlobalOptions& options, const TransferFactory& make_task) {
+  return run_with_cluster(options.get_timeout(kStepTimeout), options,
+                          [&](management::Context context, EventLoop& loop) {
+                            return transfer_until_signal(context, loop, make_task);
+                          });
 }
 
 void print_transfer(const GlobalOptions& options, std::string_view verb, const std::string& name,
@@ -70,29 +77,35 @@ Status import_volume(const GlobalOptions& options, std::string_view verb, const 
   return {};
 }
 
-// Writes the file with `Writer(file, writer_arguments...)`. It is created once signals are handled,
-// so that only SIGKILL leaves a partial file.
+// The file is created once signals are handled, so that only SIGKILL leaves a partial file.
+template <typename Writer>
+Task<Result<uint64_t>> write_image_file(management::Context context, const Arguments& arguments,
+                                        management::ExportOptions options, uint64_t& size_bytes,
+                                        const auto&... writer_arguments) {
+  CO_ASSIGN_OR_RETURN(OutputFile file, OutputFile::create(arguments.path));
+  Writer image(file, writer_arguments...);
+  ProgressBar progress;
+  options.report_progress = std::bind_front(&ProgressBar::show_progress, &progress);
+  CO_ASSIGN_OR_RETURN(const uint64_t copied_bytes,
+                      co_await management::export_image(context, arguments.name, image, options));
+  CO_RETURN_IF_ERROR(image.commit());
+  size_bytes = image.get_size();
+  co_return copied_bytes;
+}
+
 template <typename Writer>
 Status export_to_file(const GlobalOptions& options, std::string_view verb,
                       const Arguments& arguments,
                       const std::optional<management::ExportedSnapshot>& base,
                       const auto&... writer_arguments) {
   uint64_t size_bytes = 0;
-  const auto write_file = [&](management::Context context, Network& /*nbd_network*/,
-                              Interruption interruption) -> Task<Result<uint64_t>> {
-    CO_ASSIGN_OR_RETURN(OutputFile file, OutputFile::create(arguments.path));
-    Writer image(file, writer_arguments...);
-    ProgressBar progress;
-    const management::ExportOptions export_options{
-        base, std::bind_front(&ProgressBar::show_progress, &progress), interruption};
-    CO_ASSIGN_OR_RETURN(
-        const uint64_t copied_bytes,
-        co_await management::export_image(context, arguments.name, image, export_options));
-    CO_RETURN_IF_ERROR(image.commit());
-    size_bytes = image.get_size();
-    co_return copied_bytes;
-  };
-  ASSIGN_OR_RETURN(const uint64_t copied_bytes, run_transfer(options, write_file));
+  ASSIGN_OR_RETURN(
+      const uint64_t copied_bytes,
+      run_transfer(options, [&](auto context, Network& /*nbd_network*/, auto interruption) {
+        return write_image_file<Writer>(context, arguments,
+                                        {.base = base, .interruption = interruption}, size_bytes,
+                                        writer_arguments...);
+      }));
   print_transfer(options, verb, arguments.name, size_bytes, copied_bytes);
   return {};
 }

@@ -20,7 +20,7 @@ Result<std::string> get_executable_path() {
   if (error) {
     return make_system_error(error.value(), "cannot read /proc/self/exe");
   }
-  return path;
+  return path.string();
 }
 
 Result<ProcessHandle> ProcessHandle::open(pid_t pid) {

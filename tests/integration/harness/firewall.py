@@ -7,6 +7,7 @@ import uuid
 from collections.abc import Iterable, Iterator
 
 from harness.cluster import Cluster
+from harness.gateway_group import NBD_PORT
 
 CAN_PARTITION = os.geteuid() == 0
 
@@ -36,7 +37,7 @@ def drop_packets(cluster: Cluster, senders: Iterable[str],
     return drop_matching_packets(f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }}")
 
 
-def isolate_host(cluster: Cluster, name: str) -> contextlib.AbstractContextManager[None]:
-    """Drops every packet from and to a node, including those of clients."""
-    host = cluster.get_nodes()[name]["host"]
-    return drop_matching_packets(f"ip saddr {host}", f"ip daddr {host}")
+def drop_nbd_resets(cluster: Cluster, gateway: str) -> contextlib.AbstractContextManager[None]:
+    """Keeps a gateway's clients from learning that their connections have ended."""
+    host = cluster.get_nodes()[gateway]["host"]
+    return drop_matching_packets(f"ip saddr {host} tcp sport {NBD_PORT} tcp flags & (fin|rst) != 0")

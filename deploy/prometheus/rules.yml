@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the capacity is unreferenced."
           runbook: docs/runbooks.md#calderareclamationstalled
+      - alert: CalderaScrubOverdue
+        expr: time() - max without (instance) (caldera_scrub_verified_timestamp_seconds) > 7 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} stores data that has not been verified for 7 days."
+          runbook: docs/runbooks.md#calderascruboverdue
       - alert: CalderaRequestErrors
         expr: max without (instance) (rate(caldera_nbd_errors_total[5m])) > 0
         for: 1m

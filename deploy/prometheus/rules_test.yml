@@ -28,6 +28,22 @@ tests:
               summary: storage-0 is down.
               runbook: docs/runbooks.md#calderanodedown
 
+  - name: only a scrub older than 7 days is overdue
+    interval: 5m
+    input_series:
+      - series: caldera_scrub_verified_timestamp_seconds{job="caldera",node="stalled"}
+        values: 1+0x2100
+      - series: caldera_scrub_verified_timestamp_seconds{job="caldera",node="advancing"}
+        values: 1+100x2100
+    alert_rule_test:
+      - alertname: CalderaScrubOverdue
+        eval_time: 170h
+        exp_alerts:
+          - exp_labels: {job: caldera, node: stalled, severity: warning}
+            exp_annotations:
+              summary: stalled stores data that has not been verified for 7 days.
+              runbook: docs/runbooks.md#calderascruboverdue
+
   - name: only a repair without progress is stalled
     interval: 1m
     input_series:

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "api/metric_writer.h"
+#include "base/gauge.h"
 #include "base/request_counters.h"
 #include "management/statistics_client.h"
 #include "management/status.h"
@@ -127,8 +128,13 @@ Task<> collect_node_metrics(management::StatisticsClient& client, const NodeInfo
                   labels + "," + format_label("stage", stage));
   }
   for (const auto& [name, value] : *counters) {
-    writer.add_sample({name + "_total", "counter", "Counted since the start of the process."},
-                      labels, value);
+    if (name.ends_with(kGaugeSuffix)) {
+      add_gauge(writer, name.substr(0, name.size() - kGaugeSuffix.size()), "Reported by the node.",
+                value, labels);
+    } else {
+      writer.add_sample({name + "_total", "counter", "Counted since the start of the process."},
+                        labels, value);
+    }
   }
 }
 

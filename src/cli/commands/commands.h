@@ -17,6 +17,7 @@ void add_top_command(Command& program);
 void add_node_commands(Command& program);
 void add_cluster_commands(Command& program);
 void add_metadata_commands(Command& program);
+void add_disk_commands(Command& program);
 void add_bench_command(Command& program);
 void add_dev_commands(Command& program);
 void add_run_commands(Command& program);
@@ -34,6 +35,7 @@ inline void add_all_commands(Command& program) {
   add_node_commands(program);
   add_cluster_commands(program);
   add_metadata_commands(program);
+  add_disk_commands(program);
   add_bench_command(program);
   add_dev_commands(program);
   add_run_commands(program);

@@ -4,16 +4,18 @@
 #include "cli/api_thread.h"
 #include "cli/commands/commands.h"
 #include "cli/config/node_config.h"
-#include "cli/device_check.h"
 #include "cli/files.h"
 #include "cli/machine_keys.h"
 #include "cli/pid_file.h"
 #include "cli/secure_loop.h"
 #include "rpc/server.h"
 #include "runtime/disk_buffer_pool.h"
+#include "wal/blank_disk.h"
 
 namespace caldera::cli {
 namespace {
+
+constexpr uint64_t kMinDeviceSize = 8 * kMiB;
 
 // Returns the result of `role`, or cancels it and succeeds on SIGTERM or SIGINT.
 Task<Status> serve_until_signal(EventLoop& loop, Task<Status> role) {
@@ -65,10 +67,18 @@ Status serve_disk_role(const Config& config) {
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk,
                    secure.loop->open_disk(config.disk.path, config.disk.create_size));
-  if (config.disk.create_size == 0) {
-    RETURN_IF_ERROR(secure.loop->run(check_device_holds_no_other_data(*disk, config.disk.path)));
+  if (config.disk.create_size == 0 && disk->get_size() < kMinDeviceSize) {
+    return make_error(ErrorCode::kInvalidArgument, "device {} is too small: size_bytes={}",
+                      config.disk.path.string(), disk->get_size());
   }
-  return secure.loop->run(serve(secure, *disk, config.options));
+  Status status = secure.loop->run(serve(secure, *disk, config.options));
+  if (has_error(status, ErrorCode::kCorrupt) ||
+      (!status && status.error().detail == wal::kNotBlankDetail)) {
+    status.error().message += fmt::format(
+        "; the disk was not formatted: if its contents are not needed, run 'caldera disk erase {}'",
+        config.disk.path.string());
+  }
+  return status;
 }
 
 Status serve_metadata(const MetadataConfig& config) {

@@ -45,3 +45,7 @@ power loss one unavailable shard would then make every node down for all other s
 therefore lowers only the membership that management commands read. It travels in each heartbeat, so a
 new leader starts from "unknown", and a token from the registration keeps a delayed heartbeat of the
 previous process from setting it.
+
+A node that restarts and cannot reach the leader keeps its previous state until the timeout, and
+`node wait` then succeeded. The commands that approve a stop therefore wait for one further heartbeat
+of every node. `status` does not, because metrics poll it.

@@ -97,7 +97,7 @@ Task<Status> add_fragment_counts(Context context, ShardId shard,
 }  // namespace
 
 Task<Result<Names>> start_drain(Context context, NodeSelection selection) {
-  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_fresh_membership(context));
   const std::vector<NodeInfo> all_nodes = make_node_list(membership, {});
   CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
   const Names names = list_node_names(nodes);

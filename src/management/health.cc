@@ -116,6 +116,8 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
 
 void assess_storage(ClusterStatus& status) {
   std::set<HostDomain> usable_hosts;
+  std::set<HostId>
+      usable_host_ids;  // A stripe needs both distinct. They differ if a disk has moved.
   for (const NodeInfo& node : status.nodes) {
     if (node.role != NodeRole::kStorage || node.state == NodeState::kRetired) {
       continue;
@@ -124,16 +126,18 @@ void assess_storage(ClusterStatus& status) {
     status.raw_used_bytes += node.used_bytes;
     if (node.is_up && node.state == NodeState::kActive) {
       usable_hosts.insert(node.host_domain);
+      usable_host_ids.insert(get_host_id(node.id));
     }
   }
-  status.usable_host_count = usable_hosts.size();
-  status.tolerated_write_failure_count = subtract_saturating(usable_hosts.size(), kFragmentCount);
-  if (usable_hosts.size() < kFragmentCount) {
+  status.usable_host_count = std::min(usable_hosts.size(), usable_host_ids.size());
+  status.tolerated_write_failure_count =
+      subtract_saturating(status.usable_host_count, kFragmentCount);
+  if (status.usable_host_count < kFragmentCount) {
     add_problem(
         status, Health::kUnavailable,
         fmt::format("Writes stall: {} storage hosts are usable, and a write needs {}. Start "
                     "or add storage nodes.",
-                    usable_hosts.size(), kFragmentCount));
+                    status.usable_host_count, kFragmentCount));
   }
 }
 
@@ -249,6 +253,10 @@ ClusterStatus assess_health(const ClusterReports& reports) {
   assess_replaced_disks(reports, status);
   assess_racks(status);
   assess_nodes(reports, status);
+  if (status.health == Health::kOk && !reports.membership.is_confirmed()) {
+    add_problem(status, Health::kDegraded,
+                "A new metadata leader has not heard from every node yet. No action is needed.");
+  }
   add_warnings(status);
   return status;
 }

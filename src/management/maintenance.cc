@@ -16,13 +16,14 @@ using Names = std::vector<std::string>;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kProbeTimeout = 5s;
-constexpr Duration kAssessmentTimeout = 3s;  // No assessment starts with less time left.
+constexpr Duration kAssessmentTimeout = 5s;  // No assessment starts with less time left.
 
 // The cluster as it would be with some nodes stopped.
 class StopForecast {
  public:
   Task<Status> load_state(Context context, const NodeSelection& selection) {
-    CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+    CO_ASSIGN_OR_RETURN(const proto::Membership membership,
+                        co_await load_fresh_membership(context));
     CO_ASSIGN_OR_RETURN(groups_.emplace_back(), co_await load_group_health(context, ShardId()));
     nodes_ = make_node_list(membership, groups_);
     CO_ASSIGN_OR_RETURN(selected_, select_nodes(nodes_, selection, kAllRoles));
@@ -198,6 +199,7 @@ Task<Result<Names>> wait_until_up(Context context, NodeSelection selection) {
     }
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(probes)));
+  CO_RETURN_IF_ERROR(co_await load_fresh_membership(context));
   // Lets the metadata leaders learn from a restarted voter that it does not count yet.
   co_await sleep_for(kPollInterval);
   CO_RETURN_IF_ERROR(co_await wait_until_ready(context, list_node_names(nodes)));

@@ -92,6 +92,28 @@ Task<Result<proto::Membership>> load_membership(Context context,
   co_return co_await confirm_membership(context, std::move(membership), request);
 }
 
+Task<Result<proto::Membership>> load_fresh_membership(Context context) {
+  constexpr Duration kPollInterval = 250ms;
+  constexpr Duration kDeadlineMargin = 1s;
+  std::map<uint32_t, uint64_t> first_counts;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(proto::Membership membership, co_await load_membership(context));
+    bool is_fresh = true;
+    for (proto::Membership::StorageNode& node : *membership.mutable_storage_nodes()) {
+      const uint64_t count = node.heartbeat_count();
+      if (first_counts.emplace(node.info().id(), count).first->second == count &&
+          node.info().is_up()) {
+        node.mutable_info()->set_is_up(false);
+        is_fresh = false;
+      }
+    }
+    if (is_fresh || get_time() + kDeadlineMargin >= context.deadline) {
+      co_return membership;
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard) {
   return shard == ShardId() ? call_cluster_group(context, methods::kGetGroupHealth, {})
                             : call_shard(context, shard, methods::kGetGroupHealth, {});

@@ -32,6 +32,11 @@ inline bool is_counted_in_quorums(const proto::GroupHealth::Voter& voter) {
 std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                                      std::span<const proto::GroupHealth> groups);
 
+// Waits for the next heartbeat or the timeout of each storage node, so that none is up on the word
+// of a process that had stopped before this call. Shortly before the deadline, the others count as
+// down.
+Task<Result<proto::Membership>> load_fresh_membership(Context context);
+
 // Returns a request for a shard's figures under the liveness and the failure domains of
 // `membership`.
 proto::GetShardStatisticsRequest make_statistics_request(const proto::Membership& membership);

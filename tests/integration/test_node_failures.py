@@ -180,6 +180,22 @@ def test_four_blank_disks_join_before_any_repair(cluster):
         assert_contents(cluster.attach(name), data)
 
 
+def test_disks_that_were_mounted_late_serve_beside_a_dead_node(start_cluster):
+    cluster = start_cluster(storage_nodes=11, metadata_nodes=3)
+    volume = create_populated_volume(cluster, size="8M")
+    cluster.kill_nodes("storage-3", *THREE_NODES)
+    for name in THREE_NODES:
+        (cluster.directory / name).rename(cluster.directory / f"{name}.unmounted")
+    cluster.start_nodes(*THREE_NODES)
+    cluster.run("node", "wait", *THREE_NODES)
+    cluster.kill_nodes("gateway-0", *THREE_NODES)
+    for name in THREE_NODES:
+        shutil.rmtree(cluster.directory / name)
+        (cluster.directory / f"{name}.unmounted").rename(cluster.directory / name)
+    cluster.start_nodes("gateway-0", *THREE_NODES)
+    volume.verify()
+
+
 def test_loss_of_four_disks_fails_reads_and_never_returns_other_data(start_cluster):
     cluster = start_cluster(storage_nodes=11)
     uri = cluster.create_attached_volume("vm", 4 * MIB, "--gateway", "gateway-0")

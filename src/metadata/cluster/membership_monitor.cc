@@ -131,6 +131,7 @@ void MembershipMonitor::adopt_heartbeat(const proto::StorageHeartbeatRequest& re
   record_heartbeat(node.liveness);
   node.space = request.space();
   node.version = request.version();
+  ++node.heartbeat_count;
   node.is_reconciled = request.is_reconciled();
   publish_node(node);
 }
@@ -314,6 +315,7 @@ proto::Membership MembershipMonitor::make_membership(
     entry.set_is_replaced(node.record.is_replaced());
     *entry.mutable_version() = node.version;
     entry.set_is_flapping(node.liveness.is_up() && !node.published.is_up());
+    entry.set_heartbeat_count(node.heartbeat_count);
     entry.set_is_reconciling(node.published.is_up() && !node.is_reconciled);
     entry.mutable_info()->set_is_up(node.published.is_up() && node.is_reconciled);
     is_confirmed &= node.liveness.is_confirmed() && !are_domains_outdated_;

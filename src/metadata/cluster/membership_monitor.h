@@ -60,6 +60,7 @@ class MembershipMonitor {
     Duration provisional_time{};          // What remains of it.
     std::optional<uint64_t> incarnation;  // If it has registered in this term.
     bool is_reconciled = false;
+    uint64_t heartbeat_count = 0;
     std::vector<uint64_t> machine_keys;
     std::optional<FailureDomains> domains;
     proto::StorageNodeInfo published;

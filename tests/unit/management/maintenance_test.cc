@@ -79,6 +79,23 @@ TEST_F(MaintenanceTest, NodeThatJustStoppedIsNotUp) {
   EXPECT_THAT(run(wait_until_up, first), is_success());
 }
 
+TEST_F(MaintenanceTest, ChecksDoNotTrustHeartbeatsFromBeforeARestart) {
+  const auto restart_in_partition = [&] {
+    simulator.get_links().heal();
+    simulator.run_for(1min);
+    simulator.get_links().partition(first.names, make_names("metadata-", kMetadataNodeCount));
+    get_process("storage-0").crash();
+    get_process("storage-0").restart();
+  };
+  restart_in_partition();
+  EXPECT_THAT(get_client_process().run(wait_until_up(make_context(10s), first)),
+              is_error(ErrorCode::kUnavailable, "not up: storage-0"));
+  restart_in_partition();
+  EXPECT_THAT(list_stop_problems(second.names), ElementsAre(HasSubstr("10 storage hosts")));
+  restart_in_partition();
+  EXPECT_THAT(run(start_drain, second), is_error(ErrorCode::kConflict, "10 hosts"));
+}
+
 TEST_F(MaintenanceTest, DrainMustNotStallWrites) {
   crash_and_wait("storage-1");
   EXPECT_THAT(run(start_drain, first), is_error(ErrorCode::kConflict, "10 hosts"));

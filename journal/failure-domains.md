@@ -29,6 +29,10 @@ false merge stalls all writes. So two nodes merge only if they have one boot ide
 advertises an address that the other has on an interface. An address that many machines have and none
 advertises, such as a container bridge's, merges nothing.
 
+On real processes, a cluster written by 0.1.0 with three spellings of one host reported `ok` and 3
+tolerated failures. After the upgrade, and before its finalization, it reported 10 exposed chunks and 1
+tolerated failure, and 12 s later `ok` and 3.
+
 ## Spreading
 
 Health must count exposed stripes on every call, and a large cluster has about 90 million chunks. Each

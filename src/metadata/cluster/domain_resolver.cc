@@ -33,6 +33,11 @@ std::vector<FailureDomains> resolve_failure_domains(std::span<const DomainReport
   HashMap<size_t, const DomainReport*> first_reports;  // By machine.
   HashMap<HostId, NodeId> host_id_owners;  // A disk that has moved takes its HostId along.
   DomainSpellings racks;
+  for (const DomainReport& report : reports) {
+    if (validate_domain_name("rack", report.rack)) {
+      racks.unify_name(report.rack);
+    }
+  }
   std::vector<FailureDomains> domains;
   for (const DomainReport& report : reports) {
     const DomainReport& first =

@@ -22,8 +22,8 @@ struct FailureDomains {
 };
 
 // Returns one element for each report. Nodes share a host if their `host` settings or their machine
-// keys say so. A rack is named by its first spelling, and one that is named after its host follows
-// the first node of that host.
+// keys say so. A rack is named by its first valid spelling, and one that is named after its host
+// follows the first node of that host.
 std::vector<FailureDomains> resolve_failure_domains(std::span<const DomainReport> reports);
 
 }  // namespace caldera

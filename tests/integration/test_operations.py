@@ -194,14 +194,16 @@ def test_unknown_and_foreign_disks_are_refused_unchanged(cluster: Cluster) -> No
     for role in ("storage", "metadata"):
         disk = cluster.directory / f"{role}-0/disk"
         with disk.open("r+b") as file:
-            page = bytearray(file.read(PAGE_SIZE))
+            original_pages = file.read(2 * PAGE_SIZE)
+            page = bytearray(original_pages[:PAGE_SIZE])
             struct.pack_into("<I", page, 12, 99)
             struct.pack_into("<I", page, 8, compute_crc32c(page[12:]))
             file.seek(0)
             file.write(2 * page)
         assert_disk_is_refused(cluster.directory / f"config/{role}-0.toml", role, disk,
                                "format version 99")
-        disk.unlink()
+        with disk.open("r+b") as file:
+            file.write(original_pages)
 
     config = cluster.directory / "config/storage-1.toml"
     lines = [line for line in config.read_text().splitlines()

@@ -179,7 +179,12 @@ Task<Status> MapView::resolve_blocks(uint64_t first_block, uint64_t end_block,
   }
   if (!gap.empty()) {
     LocationList older_locations;
-    if (parent_reference_) {
+    const bool is_severed = parent_reference_ && parent_reference_->is_severed();
+    if (is_severed && !context_.runs.skips_unreadable_pages()) {
+      co_return make_error(ErrorCode::kDataLost, "the parent of map {}.{} is lost",
+                           reference_.shard, reference_.map);
+    }
+    if (parent_reference_ && !is_severed) {
       if (!parent_) {
         CO_ASSIGN_OR_RETURN(parent_, co_await load_snapshot(context_, *parent_reference_));
       }
@@ -191,7 +196,9 @@ Task<Status> MapView::resolve_blocks(uint64_t first_block, uint64_t end_block,
     } else {
       const auto block_count = static_cast<uint32_t>(gap.end_block - gap.first_block);
       older_locations.push_back(
-          {.entry = {.first_block = gap.first_block, .block_count = block_count}});
+          {.entry = {.first_block = gap.first_block,
+                     .block_count = block_count,
+                     .kind = is_severed ? EntryKind::kUnknown : EntryKind::kZero}});
     }
     fill_gaps(locations, std::move(older_locations));
   }

@@ -21,6 +21,7 @@ class RunReader {
 
   // Makes find_entries() return kUnknown entries for an unreadable page, instead of failing.
   void skip_unreadable_pages() { skips_unreadable_pages_ = true; }
+  bool skips_unreadable_pages() const { return skips_unreadable_pages_; }
 
  private:
   bool skips_unreadable_pages_ = false;

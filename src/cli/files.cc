@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
@@ -61,23 +62,52 @@ Result<std::string> read_last_lines(const std::filesystem::path& path, size_t li
 
 Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode,
                   FileSync sync) {
+  return stream_to_file(
+      path, [&](const FileAppender& append) { return append(contents); }, mode, sync);
+}
+
+Status stream_to_file(const std::filesystem::path& path,
+                      const std::function<Status(const FileAppender&)>& produce, mode_t mode,
+                      FileSync sync) {
   const std::string temporary_path = path.string() + ".tmp";
   unlink(temporary_path.c_str());  // An existing file would keep its mode.
   ASSIGN_OR_RETURN(const FileDescriptor file,
                    open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
   const ScopeExit remove_after_failure([&] { unlink(temporary_path.c_str()); });
-  while (!contents.empty()) {
-    const ssize_t length = write(file.get_value(), contents.data(), contents.size());
-    if (length < 0) {
-      return make_system_error(errno, "cannot write " + temporary_path);
+  const auto append = [&](std::string_view contents) -> Status {
+    while (!contents.empty()) {
+      const ssize_t length = write(file.get_value(), contents.data(), contents.size());
+      if (length < 0) {
+        return make_system_error(errno, "cannot write " + temporary_path);
+      }
+      contents.remove_prefix(length);
     }
-    contents.remove_prefix(length);
-  }
+    return {};
+  };
+  RETURN_IF_ERROR(produce(append));
   if ((sync == FileSync::kImmediate && fsync(file.get_value()) != 0) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "cannot write " + path.string());
   }
   return sync == FileSync::kImmediate ? sync_parent_directory(path) : Status();
+}
+
+Result<MappedFile> map_file(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY | O_NONBLOCK));
+  std::error_code error;
+  const size_t size = std::filesystem::file_size(path, error);
+  if (error) {
+    return make_system_error(error.value(), "cannot read " + path.string());
+  }
+  if (size == 0) {
+    return MappedFile();
+  }
+  void* const address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get_value(), 0);
+  if (address == MAP_FAILED) {
+    return make_system_error(errno, "cannot read " + path.string());
+  }
+  return MappedFile{{address, [size](void* mapping) { munmap(mapping, size); }},
+                    {static_cast<const char*>(address), size}};
 }
 
 Status sync_file_system(const std::filesystem::path& directory) {

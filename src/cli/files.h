@@ -1,7 +1,9 @@
-// Blocking access to small files. Errors name the path.
+// Blocking access to files. Errors name the path.
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -29,6 +31,20 @@ enum class FileSync { kImmediate, kDeferred };  // The latter until sync_file_sy
 // Replaces the file atomically.
 Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644,
                   FileSync sync = FileSync::kImmediate);
+
+// As write_file(), with the contents that `produce` appends. Its failure leaves the file unchanged.
+using FileAppender = std::function<Status(std::string_view)>;
+Status stream_to_file(const std::filesystem::path& path,
+                      const std::function<Status(const FileAppender&)>& produce, mode_t mode,
+                      FileSync sync = FileSync::kImmediate);
+
+struct MappedFile {
+  std::shared_ptr<void> mapping;
+  std::string_view contents;
+};
+
+// For a regular file that may be larger than the memory.
+Result<MappedFile> map_file(const std::filesystem::path& path);
 
 // Makes all files in the file system of `directory` durable.
 Status sync_file_system(const std::filesystem::path& directory);

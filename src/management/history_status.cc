@@ -2,7 +2,6 @@
 
 #include "management/health.h"
 #include "management/queries.h"
-#include "metadata/recovery/witnesses.h"
 #include "protocol/group_layout.h"
 #include "protocol/history_methods.h"
 
@@ -32,12 +31,11 @@ void assess_states(const std::vector<HistoryStatus>& histories, ClusterStatus& s
   if (rolled_back != histories.end()) {
     add_problem(status, Health::kUnavailable, describe_rollback(*rolled_back, status));
   } else if (std::ranges::any_of(histories, [](const HistoryStatus& history) {
-               return history.group() != 0 && history.state() != HistoryStatus::STATE_CURRENT;
+               return history.state() != HistoryStatus::STATE_CURRENT;
              })) {
     add_problem(status, Health::kUnavailable,
-                fmt::format("Volumes stall until {} storage hosts confirm that the restarted "
-                            "metadata is current. Start the storage nodes that are down.",
-                            kWitnessQuorumSize));
+                "Volumes stall until enough storage hosts confirm that the metadata is current. "
+                "Start the storage nodes.");
   }
 }
 

@@ -77,11 +77,14 @@ class LossCheck {
       co_return Status();
     }
     co_return co_await walk_maps(context_, shard,
-                                 {std::bind_front(&LossCheck::examine_segments, this, shard),
+                                 {std::bind_front(&LossCheck::examine_root, this, shard),
                                   std::bind_front(&LossCheck::examine_chunk, this, shard)});
   }
 
-  Status examine_segments(ShardId shard, const proto::MapRoot& root) {
+  Status examine_root(ShardId shard, const proto::MapRoot& root) {
+    if (root.header().has_parent() && from_proto(root.header().parent()).is_severed()) {
+      suspect_maps_.emplace(shard, MapId(root.header().map()));
+    }
     for (const proto::Segment& message : root.segments()) {
       ASSIGN_OR_RETURN(const Segment segment, from_proto(message));
       if (is_suspect({.shard = shard, .segment = &segment})) {
@@ -217,7 +220,7 @@ class LossCheck {
                           co_await fetcher_.fetch_blocks({&location, 1}, ReadPriority::kRepair,
                                                          SkippedBlocks::kLostOrUnavailable));
     }
-    if (std::ranges::any_of(blocks, &Buffer::empty)) {
+    if ((location.chunk || location.segment) && std::ranges::any_of(blocks, &Buffer::empty)) {
       CO_RETURN_IF_ERROR(co_await check_still_referenced(location));
     }
     std::vector<bool> is_unreadable;

@@ -179,8 +179,10 @@ std::optional<std::string> describe_condition(const GroupCondition& condition,
     return std::nullopt;  // The cause may be this client's network or credentials.
   }
   if (condition.is_empty) {
-    return fmt::format("no quorum, because {} A new group forms once all of them run.",
-                       describe_causes(condition));
+    return fmt::format(
+        "no quorum, because {} A new group forms once all of them run. If the cluster has lost all "
+        "of its metadata disks, use 'caldera metadata restore FILE'.",
+        describe_causes(condition));
   }
   if (!condition.has_intact_quorum) {
     return fmt::format(

@@ -14,7 +14,10 @@ class Surveyor {
  public:
   explicit Surveyor(Context context) : context_(context) {}
 
-  Task<ReplicaSurvey> collect_reports() {
+  Task<ReplicaSurvey> collect_reports(const std::vector<std::string>& addresses) {
+    for (const std::string& address : addresses) {
+      start_query(address);
+    }
     for (const Address& address : context_.cluster.get_cluster_group().get_replicas()) {
       start_query(format_address(address));
     }
@@ -100,9 +103,11 @@ std::map<uint32_t, const ReplicaReport*> ReplicaSurvey::find_newest_replicas() c
   return replicas;
 }
 
-Task<ReplicaSurvey> survey_replicas(Context context) {
+Task<ReplicaSurvey> survey_replicas(Context context) { return survey_replicas_at(context, {}); }
+
+Task<ReplicaSurvey> survey_replicas_at(Context context, std::vector<std::string> addresses) {
   Surveyor surveyor(context);
-  co_return co_await surveyor.collect_reports();
+  co_return co_await surveyor.collect_reports(addresses);
 }
 
 }  // namespace caldera::management

@@ -32,4 +32,7 @@ struct ReplicaSurvey {
 // each of them for `context.query_timeout`, or until the deadline.
 Task<ReplicaSurvey> survey_replicas(Context context);
 
+// Also asks the nodes at `addresses`.
+Task<ReplicaSurvey> survey_replicas_at(Context context, std::vector<std::string> addresses);
+
 }  // namespace caldera::management

@@ -6,6 +6,7 @@
 #include "metadata/cluster/cluster_service.h"
 #include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/replica_supervisor.h"
+#include "metadata/recovery/state_transfer_service.h"
 #include "metadata/shard_server.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/history_methods.h"
@@ -101,10 +102,15 @@ class MetadataNode {
         cluster_group_,
         host_->open_group(kClusterGroupId, cluster_machine_,
                           is_initial_member() ? options_.initial_members : std::vector<Address>()));
-    cluster_service_.emplace(
-        ClusterContext{*cluster_group_, cluster_machine_, cluster_, options_.cluster}, server_,
-        options_.initial_shard_count);
+    cluster_service_.emplace(ClusterContext{*cluster_group_, cluster_machine_, cluster_,
+                                            options_.cluster, options_.shard.lease_duration},
+                             server_, options_.initial_shard_count);
     shard_server_.emplace(server_, *host_, cluster_, options_.shard, options_.jobs);
+    state_transfers_.emplace(
+        server_,
+        StateTransferService::Groups{
+            .find_group = std::bind_front(&MetadataNode::find_group, this),
+            .open_shard = [this](ShardId shard) { return shard_server_->open_shard(shard, {}); }});
     // These recover without waiting for the cluster group.
     for (const raft::GroupId group : host_->list_stored_groups()) {
       CO_RETURN_IF_ERROR(shard_server_->open_shard(ShardId(group), {}));
@@ -184,6 +190,7 @@ class MetadataNode {
   std::unique_ptr<raft::Group> cluster_group_;
   std::optional<ClusterService> cluster_service_;
   std::optional<ShardServer> shard_server_;
+  std::optional<StateTransferService> state_transfers_;
   rpc::Server server_;  // Destroyed first, which cancels the handlers that use the other members.
 };
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "metadata/recovery/recovery_methods.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
 #include "protocol/cluster_management_methods.h"
@@ -15,12 +16,10 @@
 namespace caldera {
 namespace {
 
-// These serve no data and acknowledge no change to a volume, so they work on a history that is
+// These neither show nor change a volume, so they work on a history that is
 // rolled back or unconfirmed. Shard::find_garbage() has its own check.
-constexpr std::array kInspectionMethods{
-    methods::kFindGarbage.id, methods::kGetShardStatistics.id, methods::kGetSnapshots.id,
-    methods::kGetVolumes.id,  methods::kListReferences.id,     methods::kListSnapshots.id,
-    methods::kListVolumes.id, methods::kReportMissing.id};
+constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetShardStatistics.id,
+                                        methods::kListReferences.id, methods::kReportMissing.id};
 
 template <typename Response>
 Task<Result<Response>> reject_request(std::unexpected<Error> error) {
@@ -165,6 +164,10 @@ void ShardServer::register_management_methods() {
   route_method(methods::kGetShardStatistics, &Shard::get_statistics);
   route_query(methods::kListMaps, queries::list_maps);
   route_command(methods::kRetireNodes, commands::kRetireNodes);
+  route_command(methods::kChangeShardHistory, commands::kChangeHistory);
+  route_query(methods::kListLinks, queries::list_links);
+  route_command(methods::kRestorePins, commands::kRestorePins);
+  route_command(methods::kSeverParents, commands::kSeverParents);
 }
 
 }  // namespace caldera

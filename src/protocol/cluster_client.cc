@@ -116,6 +116,11 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
 }
 
 Status ClusterClient::apply_view(const proto::ClusterView& view) {
+  if (!view.is_delta() && view.cluster_uuid() != cluster_uuid_ &&
+      std::cmp_less(view.storage_nodes_size(), storage_nodes_.size())) {
+    return make_error(ErrorCode::kConflict,
+                      "the metadata nodes have formed a new cluster: see 'caldera status'");
+  }
   if (view.format_version() > format_version_) {
     RETURN_IF_ERROR(check_format_supported(view.format_version(), "the cluster"));
     format_version_ = view.format_version();

@@ -116,6 +116,9 @@ struct MapReference {
   MapId map;
   Version version;
 
+  // For a parent: a recovery of its shard has lost the version.
+  bool is_severed() const { return map == MapId(); }
+
   friend auto operator<=>(const MapReference&, const MapReference&) = default;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/format_version.h"
 #include "base/result.h"
+#include "raft/generation.h"
 #include "runtime/network.h"
 #include "runtime/task.h"
 
@@ -91,6 +92,14 @@ class Group {
   // Soon empties this replica and its state machine, unless it leads or knows a target above
   // `target_version`. The group must have committed the removal of this replica by that version.
   virtual void discard_replica(uint64_t target_version) = 0;
+
+  virtual StateMachine& get_state_machine() = 0;
+
+  // Makes this replica the only member of the group, whatever the others have committed, and
+  // resumes once that is durable. Only a MembershipTarget above the generation's first index
+  // changes the members. Fails with kConflict unless the generation is above all that this replica
+  // knows.
+  virtual Task<Status> start_generation(GenerationStart start) = 0;
 
   // Sets the address, or none, that kNotLeader errors name while this replica is empty.
   virtual void set_leader_hint(std::string leader) = 0;

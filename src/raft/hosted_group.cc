@@ -46,7 +46,7 @@ void HostedGroup::receive_message(const Envelope& envelope) {
   const bool is_storable = std::ranges::all_of(envelope.entries, [this](const Entry& entry) {
     return entry.get_type() != EntryType::kCommand || prepare_to_store(entry.get_data());
   });
-  if (!is_suspended_ && is_storable) {
+  if (!is_suspended_ && is_storable && admit_generation(envelope.message)) {
     const std::string& conflict = replica_.get_state().conflict;
     const bool was_halted = !conflict.empty();
     replica_.receive_message(envelope, get_time());
@@ -76,6 +76,7 @@ void HostedGroup::process_output() {
   replica_.set_disk_damaged(context_.store.get_damage().has_value());
   Output output = replica_.take_output(now);
   for (Envelope& envelope : output.messages) {
+    envelope.message.set_generation(get_generation(replica_.get_state().log.get_last_index()));
     context_.transport.send_message(id_, std::move(envelope));
   }
   if (output.write) {
@@ -168,10 +169,10 @@ Task<> HostedGroup::transfer_checkpoint(std::string address) {
 }
 
 Task<Status> HostedGroup::receive_checkpoint_piece(proto::CheckpointPiece piece) {
-  if (piece.term() != get_term() || received_checkpoint_ || is_suspended_) {
+  if (piece.term() != get_term() || is_installing()) {
     co_return make_error(ErrorCode::kConflict,
                          "group {} refuses a checkpoint: sender_term={} term={} is_installing={}",
-                         id_, piece.term(), get_term(), received_checkpoint_ || is_suspended_);
+                         id_, piece.term(), get_term(), is_installing());
   }
   CO_ASSIGN_OR_RETURN(received_checkpoint_, receiver_.add_piece(piece));
   if (!received_checkpoint_) {
@@ -221,7 +222,9 @@ void HostedGroup::discard_state(uint64_t removal_version) {
 
 GroupCapture HostedGroup::capture_group() {
   const std::optional<uint64_t> discard_version = std::exchange(discard_version_, std::nullopt);
-  if (received_checkpoint_) {
+  if (generation_start_) {
+    install_generation(*std::exchange(generation_start_, std::nullopt));
+  } else if (received_checkpoint_) {
     install_checkpoint(*std::exchange(received_checkpoint_, std::nullopt));
   } else if (discard_version && may_discard(*discard_version)) {
     discard_state(*discard_version);

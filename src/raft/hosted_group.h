@@ -21,7 +21,7 @@ struct HostContext {
 };
 
 // Drives a Replica: connects it to the Store, the Transport, timers and the StateMachine. The
-// methods of Group are in hosted_group_requests.cc.
+// methods of Group are in hosted_group_requests.cc and hosted_group_generation.cc.
 class HostedGroup final : public Group, private StoreClient, private TransportClient {
  public:
   // `state_machine` holds the state at the prefix index of `state`. `initial_pieces` are the
@@ -44,6 +44,8 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Task<Status> transfer_leadership(Address target) override;
   Status advance_membership(const MembershipTarget& target) override;
   void discard_replica(uint64_t target_version) override;
+  StateMachine& get_state_machine() override { return state_machine_; }
+  Task<Status> start_generation(GenerationStart start) override;
   void set_leader_hint(std::string leader) override { leader_hint_ = std::move(leader); }
 
  private:
@@ -74,6 +76,11 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   bool may_discard(uint64_t target_version) const;
   void discard_state(uint64_t removal_version);
 
+  void install_generation(GenerationStart start);
+  uint32_t get_known_generation() const;
+  bool admit_generation(const proto::Message& message);
+
+  bool is_installing() const { return received_checkpoint_ || generation_start_ || is_suspended_; }
   bool is_leader_in(uint64_t term) const { return is_leader() && get_term() == term; }
   Error make_unknown_outcome_error() const;
 
@@ -98,6 +105,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   std::optional<uint64_t> discard_version_;
   std::vector<std::string> initial_pieces_;
   std::string leader_hint_;
+
+  // So does the start of a generation.
+  std::optional<GenerationStart> generation_start_;
+  uint32_t announced_generation_ = 0;  // The highest one of any message.
 
   std::set<std::string> transfer_targets_;
   Callback process_output_;

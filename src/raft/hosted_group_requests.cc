@@ -94,6 +94,11 @@ Status HostedGroup::advance_membership(const MembershipTarget& target) {
   if (!is_leader()) {
     return std::unexpected(make_not_leader_error());
   }
+  if (get_generation(target.version) > get_generation(applied_index_)) {
+    return make_error(ErrorCode::kConflict,
+                      "target_version {} is for a later generation of group {}", target.version,
+                      id_);
+  }
   std::vector<std::string> voters;
   std::ranges::transform(target.voters, std::back_inserter(voters), format_address);
   process_output_.schedule_last();

@@ -205,6 +205,27 @@ void Replica::discard_state(uint64_t removal_version) {
   election_.reset();
 }
 
+void Replica::start_generation(uint64_t first_index, Instant now) {
+  become_follower(now);
+  clear_conflict();
+  discard_state(0);
+  set_term(first_index);
+  proto::LogPrefix prefix;
+  prefix.set_index(first_index);
+  prefix.set_term(first_index);
+  prefix.mutable_configuration()->set_target_version(first_index);
+  *prefix.mutable_configuration()->add_members() =
+      make_member(state_.address, state_.hard_state.replica_id(), proto::ROLE_VOTER);
+  state_.log = Log(prefix);
+  state_.commit_index = written_index_ = first_index;
+  // These would be sent as messages of the new generation.
+  deferred_messages_.clear();
+  ready_messages_.clear();
+  for (PendingWrite& write : pending_writes_) {
+    write.messages.clear();
+  }
+}
+
 void Replica::discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now) {
   Log& log = state_.log;
   uint64_t retained_bytes_limit = state_.options.max_retained_bytes;

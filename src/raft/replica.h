@@ -78,6 +78,13 @@ class Replica {
   // the next Write.
   void discard_state(uint64_t removal_version);
 
+  // Makes this the only member, with a log and a term that start at `first_index`. The driver must
+  // store the new state before the next Write.
+  void start_generation(uint64_t first_index, Instant now);
+
+  // A later generation replaces both histories of the conflict.
+  void clear_conflict() { state_.conflict.clear(); }
+
   // Frees the applied entries that are written, except those kept for lagging followers.
   void discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now);
 

@@ -77,6 +77,7 @@ class FragmentIndex {
   const std::map<ShardId, uint64_t>& get_history_positions() const { return history_positions_; }
   uint64_t get_history_position(ShardId group) const;
   void raise_history_position(ShardId group, uint64_t position);
+  void clear_history_positions() { history_positions_.clear(); }
 
   // Gives each shard without a position, as in format version 1, that of its newest session here.
   void infer_history_positions();

@@ -275,6 +275,9 @@ Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t posit
 }
 
 Task<Status> FragmentStore::store_identity(NodeIdentity identity) {
+  if (state_->index.get_fragment_count() == 0) {
+    state_->index.clear_history_positions();
+  }
   state_->identity = std::move(identity);
   return run_to_completion(operations_, write_checkpoint(*state_));
 }

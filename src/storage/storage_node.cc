@@ -32,7 +32,7 @@ class ClusterMembership {
         if (const Status status = co_await adopt_identity(*response); !status) {
           co_return status.error();
         }
-        log_warning("heartbeat rejected: {}", co_await send_heartbeats(response->incarnation()));
+        log_warning("heartbeat rejected: {}", co_await send_heartbeats(*response));
       } else if (has_error(response, ErrorCode::kInvalidArgument) ||
                  has_error(response, ErrorCode::kPermissionDenied)) {
         co_return response.error();
@@ -63,7 +63,8 @@ class ClusterMembership {
     const NodeIdentity assigned{NodeId(response.node()), response.cluster_uuid()};
     const NodeIdentity stored = store_.get_identity();
     // A disk that returns after its retirement joins as a new node.
-    if (stored.node == NodeId() ||
+    if ((stored != assigned && store_.get_index().get_fragment_count() == 0) ||
+        stored.node == NodeId() ||
         (stored.cluster_uuid == assigned.cluster_uuid && stored.node < assigned.node)) {
       CO_RETURN_IF_ERROR(co_await store_.store_identity(assigned));
     } else if (stored != assigned) {
@@ -96,11 +97,12 @@ class ClusterMembership {
   }
 
   // Returns the error with which the cluster group has rejected a heartbeat.
-  Task<Error> send_heartbeats(uint64_t incarnation) {
+  Task<Error> send_heartbeats(proto::RegisterStorageNodeResponse registration) {
     Maintenance maintenance(store_, cluster_, options_, std::exchange(may_lack_fragments_, true));
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);
-    request.set_incarnation(incarnation);
+    request.set_incarnation(registration.incarnation());
+    request.set_generation(registration.generation());
     request.mutable_machine_keys()->Add(options_.machine_keys.begin(), options_.machine_keys.end());
     *request.mutable_version() = get_node_version();
     TaskScope tasks;

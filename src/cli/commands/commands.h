@@ -18,6 +18,7 @@ void add_node_commands(Command& program);
 void add_cluster_commands(Command& program);
 void add_metadata_commands(Command& program);
 void add_disk_commands(Command& program);
+void add_recovery_commands(Command& group);
 void add_bench_command(Command& program);
 void add_dev_commands(Command& program);
 void add_run_commands(Command& program);

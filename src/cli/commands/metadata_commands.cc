@@ -117,6 +117,7 @@ void add_metadata_commands(Command& program) {
                    run_declare_lost, arguments)
       .add_text_list("ADDRESS", arguments.addresses, "The nodes, as 'caldera status' names them")
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
+  add_recovery_commands(group);
 }
 
 }  // namespace caldera::cli

@@ -13,6 +13,7 @@ struct ClusterContext {
   ClusterStateMachine& machine;
   ClusterClient& cluster;  // Tracks storage nodes.
   ClusterOptions options;
+  Duration lease_duration{};  // Of the shards' sessions.
 
   // Valid until the next suspension.
   const ClusterState& get_state() const { return machine.get_state(); }

@@ -8,6 +8,7 @@ constexpr Duration kForeignNodeTimeout = 10s;
 
 HistoryGuard::GuardedGroup make_guarded_group(const ClusterContext& context) {
   return {.replica = context.group,
+          .requires_witnesses = context.options.requires_witnesses,
           .get_history = [&context]() -> const History& { return context.get_state().history; },
           .propose_change =
               [&context](proto::ChangeHistoryRequest change) {
@@ -19,9 +20,8 @@ HistoryGuard::GuardedGroup make_guarded_group(const ClusterContext& context) {
 
 }  // namespace
 
-// No request waits for this group's confirmation, so each term can count as a cold start.
-ClusterHistory::ClusterHistory(const ClusterContext& context)
-    : context_(context), guard_(make_guarded_group(context), context.cluster, true) {}
+ClusterHistory::ClusterHistory(const ClusterContext& context, bool is_cold_start)
+    : context_(context), guard_(make_guarded_group(context), context.cluster, is_cold_start) {}
 
 proto::HistoryStatus ClusterHistory::get_status() {
   forget_stopped_nodes();
@@ -32,17 +32,13 @@ proto::HistoryStatus ClusterHistory::get_status() {
   return status;
 }
 
-Status ClusterHistory::check_accepts_changes() {
-  forget_stopped_nodes();
-  if (!foreign_nodes_.empty() && context_.get_state().nodes.get_storage_nodes().empty()) {
-    return make_error(ErrorCode::kConflict,
-                      "all storage nodes belong to another cluster: see 'caldera status'");
-  }
-  return guard_.check_not_rolled_back();
-}
-
 Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
   const ClusterState& state = context_.get_state();
+  // An empty disk may have its identity from old or blank metadata disks that ran for a while.
+  if (request.space().used_bytes() == 0 && guard_.check_current() &&
+      state.nodes.find_disk(request.disk_uuid()) == nullptr) {
+    request.clear_stored_node();
+  }
   if (request.stored_node() != 0 && request.stored_cluster_uuid() != state.cluster_uuid) {
     forget_stopped_nodes();
     if (foreign_nodes_.size() < kMaxForeignNodeCount) {
@@ -55,12 +51,13 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
                       fmt::join(to_bytes(state.cluster_uuid), ""));
   }
   request.clear_stored_cluster_uuid();
-  if (state.nodes.find_disk(request.disk_uuid()) != nullptr) {
+  if (state.nodes.get_storage_nodes().contains(NodeId(request.stored_node()))) {
     request.clear_stored_node();
-    return {};
+    if (state.nodes.find_disk(request.disk_uuid()) != nullptr) {
+      return {};
+    }
   }
-  const bool is_recovered = get_generation(state.history.get_position()) != 0;
-  if (!guard_.check_not_rolled_back() || (request.stored_node() != 0 && !is_recovered)) {
+  if (!guard_.check_not_rolled_back() || (request.stored_node() != 0 && state.generation == 0)) {
     return make_error(ErrorCode::kConflict,
                       "storage node '{}' cannot join, because the metadata was rolled back: see "
                       "'caldera status'",

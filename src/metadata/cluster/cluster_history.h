@@ -13,12 +13,11 @@ namespace caldera {
 class ClusterHistory {
  public:
   // `context` must outlive this object.
-  explicit ClusterHistory(const ClusterContext& context);
+  ClusterHistory(const ClusterContext& context, bool is_cold_start);
 
   proto::HistoryStatus get_status();
 
-  // Fails if a volume operation must not begin.
-  Status check_accepts_changes();
+  Status check_current() const { return guard_.check_current(); }
 
   // Fails with kConflict if the disk of `request` must not register. Otherwise it removes what the
   // log does not need from `request`: all of the stored identity, except an identifier to adopt.

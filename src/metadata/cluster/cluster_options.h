@@ -12,6 +12,10 @@ struct ClusterOptions {
   // The version with which a new cluster starts. Tests of upgrades lower it.
   FormatVersion initial_format_version = kNewestFormatVersion;
 
+  // A cluster serves only once it has 4 storage hosts: with fewer, it may have formed on blank
+  // disks in place of another one. Tests without storage nodes turn this off.
+  bool requires_witnesses = true;
+
   // How often a metadata node sends its heartbeat and loads the cluster view.
   Duration heartbeat_interval = 1s;
 

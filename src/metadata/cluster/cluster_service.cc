@@ -7,8 +7,10 @@
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
 #include "metadata/cluster/rebalance_supervisor.h"
+#include "metadata/cluster/recovery_executor.h"
 #include "metadata/cluster/registry_capacity.h"
 #include "metadata/cluster/schedule_executor.h"
+#include "metadata/recovery/recovery_methods.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/idempotency_methods.h"
@@ -30,6 +32,11 @@ constexpr Duration kOperationWaitTimeout = 900ms;
 // In each liveness interval. Every writer reloads all storage nodes from a new leader, and hundreds
 // of such responses at once would delay its heartbeats beyond the election timeout.
 constexpr size_t kMaxViewReloadCount = 24;
+
+// The confirmation of the history, `status` and a recovery need these.
+constexpr std::array kUnguardedMethods{
+    methods::kBeginRecovery.id,       methods::kGetClusterView.id,   methods::kGetMembership.id,
+    methods::kRegisterStorageNode.id, methods::kServiceHeartbeat.id, methods::kStorageHeartbeat.id};
 
 // Removes the version from `request`, which may then be replicated. Fails with kPermissionDenied if
 // the node does not support the active format.
@@ -61,12 +68,22 @@ Status check_registration(const NodeRegistry& registry, const MembershipMonitor&
 
 }  // namespace
 
+template <typename Response>
+Task<Result<Response>> ClusterService::guard_request(uint16_t method,
+                                                     Task<Result<Response>> handler) {
+  if (std::ranges::count(kUnguardedMethods, method) == 0) {
+    CO_RETURN_IF_ERROR(get_monitor());
+    CO_RETURN_IF_ERROR(history_->check_current());
+  }
+  co_return co_await handler;
+}
+
 ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
                                uint32_t initial_shard_count)
     : context_(context), initial_shard_count_(initial_shard_count) {
   const auto add_handler = [&]<typename Method>(Method method, auto function) {
-    server.handle(method, [this, function](typename Method::Request request) {
-      return (this->*function)(std::move(request));
+    server.handle(method, [this, method, function](typename Method::Request request) {
+      return guard_request(method.id, (this->*function)(std::move(request)));
     });
   };
   add_handler(methods::kGetClusterView, &ClusterService::get_cluster_view);
@@ -86,16 +103,18 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
 
   // These requests are proposed unchanged, as the field of a command that `get_field` returns.
   const auto add_command = [&]<typename Method>(Method method, auto get_field) {
-    server.handle(method, [this, get_field](typename Method::Request request) {
+    server.handle(method, [this, method, get_field](typename Method::Request request) {
       Command command;
       *(command.*get_field)() = std::move(request);
-      return propose_command(std::move(command));
+      return guard_request(method.id, propose_command(std::move(command)));
     });
   };
   add_command(methods::kDrainNodes, &Command::mutable_drain_nodes);
   add_command(methods::kCancelDrain, &Command::mutable_cancel_drain);
   add_command(methods::kSetRebalance, &Command::mutable_set_rebalance);
   add_command(methods::kSetGroupLayouts, &Command::mutable_set_group_layouts);
+  add_command(methods::kBeginRecovery, &Command::mutable_begin_recovery);
+  add_command(methods::kChangeClusterHistory, &Command::mutable_change_history);
   add_command(methods::kSettleGroup, &Command::mutable_settle_group);
   add_command(methods::kSetVolumeGroup, &Command::mutable_set_volume_group);
   add_command(methods::kDeleteSchedule, &Command::mutable_delete_schedule);
@@ -125,7 +144,7 @@ Task<> ClusterService::lead_term() {
     monitor_.reset();
     history_.reset();
   });
-  history_.emplace(context_);
+  history_.emplace(context_, cold_start_.is_cold_start());
   monitor_.emplace(context_.options, term);
   monitor_term_ = term;
   for (const auto& [id, node] : context_.cluster.get_storage_nodes()) {
@@ -134,16 +153,27 @@ Task<> ClusterService::lead_term() {
   monitor_->synchronize_registry(context_.get_state().nodes);
 
   TaskScope tasks;
-  tasks.spawn(supervise_rebalances(context_));
-  tasks.spawn(execute_volume_operations(context_));
-  tasks.spawn(execute_snapshot_schedules(context_));
-  tasks.spawn(retire_nodes_in_shards(context_));
+  tasks.spawn(run_background_work());
+  tasks.spawn(execute_recoveries(context_));
   tasks.spawn(announce_leadership(context_));
   while (true) {
     co_await sleep_for(context_.options.liveness_interval);
     monitor_->advance_time();
     view_reload_count_ = 0;
   }
+}
+
+// An old state would repeat deletions and drains that have since been cancelled.
+Task<> ClusterService::run_background_work() {
+  while (!history_->check_current()) {
+    co_await context_.machine.wait_for_change(get_time() + context_.options.liveness_interval);
+  }
+  TaskScope tasks;
+  tasks.spawn(supervise_rebalances(context_));
+  tasks.spawn(execute_volume_operations(context_));
+  tasks.spawn(execute_snapshot_schedules(context_));
+  tasks.spawn(retire_nodes_in_shards(context_));
+  co_await tasks.join();
 }
 
 Task<Status> ClusterService::bootstrap_cluster() {
@@ -238,6 +268,7 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   proto::RegisterStorageNodeResponse response;
   response.set_incarnation(heartbeat.incarnation());
   response.set_node(record.id());
+  response.set_generation(state.generation);
   response.set_cluster_uuid(state.cluster_uuid);
   response.set_format_version(state.format_version);
   co_return response;
@@ -246,6 +277,11 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
 Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
     proto::StorageHeartbeatRequest request) {
   CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
+  if (request.generation() < context_.get_state().generation) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "the metadata has been recovered since generation {}",
+                         request.generation());
+  }
   if (monitor->record_storage_heartbeat(request)) {
     co_return proto::Empty();
   }
@@ -381,8 +417,6 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
   const std::string request_id = request.request_id();
   const Instant deadline = get_time() + kOperationWaitTimeout;
   if (!context_.get_state().directory.get_operations().contains(request_id)) {
-    CO_RETURN_IF_ERROR(get_monitor());
-    CO_RETURN_IF_ERROR(history_->check_accepts_changes());
     Command command;
     *command.mutable_begin_operation()->mutable_request() = std::move(request);
     command.mutable_begin_operation()->set_max_shard_imbalance(

@@ -22,6 +22,7 @@ class ClusterService {
  private:
   Task<> follow_leadership();
   Task<> lead_term();
+  Task<> run_background_work();
   Task<Status> bootstrap_cluster();
 
   // Returns the monitor of this term, up to date with the applied state, or kNotLeader. The pointer
@@ -30,6 +31,10 @@ class ClusterService {
 
   // As get_monitor(), once the state includes everything that was committed before the call.
   Task<Result<MembershipMonitor*>> confirm_leadership();
+
+  // Runs `handler`, unless `method` must wait until the history is known to be current.
+  template <typename Response>
+  Task<Result<Response>> guard_request(uint16_t method, Task<Result<Response>> handler);
 
   Task<Result<proto::Empty>> propose_command(proto::ClusterCommand command);
 
@@ -53,6 +58,7 @@ class ClusterService {
   uint32_t initial_shard_count_;
   std::optional<MembershipMonitor> monitor_;  // Present while lead_term() serves.
   std::optional<ClusterHistory> history_;     // Likewise.
+  ColdStartDetector cold_start_{context_.group};
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
   size_t view_reload_count_ = 0;

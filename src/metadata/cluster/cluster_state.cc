@@ -1,6 +1,7 @@
 #include "metadata/cluster/cluster_state.h"
 
 #include "metadata/cluster/group_layouts.h"
+#include "metadata/cluster/recovery_commands.h"
 
 namespace caldera {
 namespace {
@@ -45,6 +46,10 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
     case Command::kChangeHistory:
       history.apply_change(command.change_history());
       return {};
+    case Command::kBeginRecovery:
+      return begin_recovery(*this, command.begin_recovery());
+    case Command::kReconcile:
+      return reconcile_cluster(*this, command.reconcile());
     case Command::kSettleGroup:
       settle_group(*this, command.settle_group());
       return {};
@@ -84,6 +89,9 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
       }
       return {};
     case Command::kBeginOperation:
+      if (history.is_reconciling()) {
+        return make_error(ErrorCode::kBusy, "the recovery of the metadata is unfinished");
+      }
       return directory.begin_operation(index, command.begin_operation(), shards.size());
     case Command::kSetVolumeGroup:
       RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion2, "a volume group"));

@@ -53,6 +53,8 @@ class ClusterCheckpoint final : public raft::Checkpoint {
     if (state_->format_version >= kFormatVersion2) {
       *header.mutable_history() = state_->history.get_record();
     }
+    header.set_generation(state_->generation);
+    header.set_last_skipped_host(state_->nodes.get_last_skipped_host().value);
     state_->directory.save_header(header);
   }
 
@@ -135,6 +137,8 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     state_->cluster_uuid = header.cluster_uuid();
     state_->shards.assign(header.shards().begin(), header.shards().end());
     state_->history = History(header.history());
+    state_->generation = header.generation();
+    state_->nodes.restore_last_skipped_host(HostId(header.last_skipped_host()));
     state_->cluster_group = header.cluster_group();
     for (const proto::SnapshotSchedule& schedule : header.schedules()) {
       state_->schedules.restore_schedule(schedule);

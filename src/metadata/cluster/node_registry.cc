@@ -86,6 +86,7 @@ const proto::StorageNodeRecord* NodeRegistry::find_disk(const std::string& disk_
 Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeRequest& request,
                                            FormatVersion version) {
   RETURN_IF_ERROR(validate_registration(request));
+  adopt_stored_node(request);
   const proto::StorageNodeRecord* const known = find_disk(request.disk_uuid());
   if (known != nullptr && version < kFormatVersion2) {
     RETURN_IF_ERROR(check_same_name_and_host(known->registration(), request));
@@ -93,9 +94,11 @@ Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeReque
   proto::StorageNodeRecord record;
   // A shard never reverts a retirement, so a retired node returns under a new identifier.
   if (known == nullptr || (known->is_replaced() && known->state() == proto::NODE_STATE_RETIRED)) {
+    const bool keeps_host =
+        known != nullptr && get_host_id(NodeId(known->id())) > last_skipped_host_;
     ASSIGN_OR_RETURN(const NodeId id,
-                     allocate_node_id(known == nullptr ? choose_host_id(request.host())
-                                                       : get_host_id(NodeId(known->id()))));
+                     allocate_node_id(!keeps_host ? choose_host_id(request.host())
+                                                  : get_host_id(NodeId(known->id()))));
     record.set_id(id.value);
   } else {
     record = *known;
@@ -148,8 +151,9 @@ HostId NodeRegistry::choose_host_id(const std::string& host_name) const {
   const auto is_on_host = [&](const auto& entry) {
     return entry.second.registration().host() == host_name;
   };
-  HostId host(1);
-  for (auto first = nodes_.begin(); first != nodes_.end(); host = host + 1) {
+  HostId host = last_skipped_host_ + 1;
+  for (auto first = nodes_.lower_bound(make_node_id(host, 0)); first != nodes_.end();
+       host = host + 1) {
     const auto last = nodes_.upper_bound(make_node_id(host, kMaxDiskSerial));
     if (std::all_of(std::exchange(first, last), last, is_on_host)) {
       break;

@@ -57,12 +57,27 @@ class NodeRegistry {
   // only if that is all `total_shard_count` shards.
   void record_retirement(NodeId node, uint32_t shard_count, uint32_t total_shard_count);
 
+  // Gives no new disk a HostId that is in use, or one of the next `count`: disks that the registry
+  // has forgotten may have identifiers there.
+  void skip_host_ids(uint32_t count);
+  HostId get_last_skipped_host() const { return last_skipped_host_; }
+  void restore_last_skipped_host(HostId host) { last_skipped_host_ = host; }
+
+  // Drains `node` irrevocably, because some shard has retired it.
+  void resume_retirement(NodeId node);
+
+  // Makes all shards retire the retired nodes again.
+  void repeat_retirements();
+
   Status register_service(const proto::ServiceHeartbeatRequest& request);
 
   void restore_storage_node(const proto::StorageNodeRecord& record);
 
  private:
   using NameList = google::protobuf::RepeatedPtrField<std::string>;
+
+  // Adds a node that the registry has forgotten, as a replaced one, which may then return.
+  void adopt_stored_node(const proto::RegisterStorageNodeRequest& request);
 
   Result<std::set<NodeId>> find_node_ids(const NameList& names) const;
   RackSpread get_active_spread(const std::set<NodeId>& excluded) const;
@@ -71,6 +86,7 @@ class NodeRegistry {
 
   std::map<NodeId, proto::StorageNodeRecord> nodes_;
   std::map<ServiceKey, proto::ServiceHeartbeatRequest> services_;
+  HostId last_skipped_host_;
 
   // Derived from `nodes_`.
   std::map<std::string, NodeId> current_nodes_by_name_;

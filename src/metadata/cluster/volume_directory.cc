@@ -226,6 +226,33 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
               operation.has_abort_reason() ? operation.abort_reason() : command.outcome());
 }
 
+// Repeating an operation of an old state could delete a volume whose shard refused that at the
+// time.
+void VolumeDirectory::start_generation(VolumeId last_volume) {
+  while (!operations_.empty()) {
+    auto& [request_id, operation] = *operations_.begin();
+    *operation.mutable_abort_reason() = to_item_status(Status(make_error(
+        ErrorCode::kConflict, "a recovery of the metadata has interrupted the operation")));
+    proto::ClusterCommand::FinishOperation command;
+    command.set_request_id(request_id);
+    for (const proto::VolumeLocation& location : operation.locations()) {
+      command.add_unchanged_volumes(location.volume());
+    }
+    finish_operation(command);
+  }
+  last_volume_ = last_volume;
+}
+
+void VolumeDirectory::correct_volume(const std::string& name, VolumeLocation location) {
+  CALDERA_ASSERT(locked_names_.empty());
+  if (volumes_.contains(name)) {
+    remove_volume(name);
+  }
+  if (location.volume != VolumeId()) {
+    add_volume(name, location);
+  }
+}
+
 void VolumeDirectory::add_operation(proto::VolumeOperation operation) {
   for (std::string& name : get_locked_names(operation.request())) {
     locked_names_.insert(std::move(name));

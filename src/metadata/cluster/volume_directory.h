@@ -70,6 +70,13 @@ class VolumeDirectory {
   std::string get_group(const std::string& volume_name) const;  // Empty if it has none.
   proto::VolumeGroupList list_groups() const;
 
+  // Ends the unfinished operations without effect, and continues with identifiers above
+  // `last_volume`.
+  void start_generation(VolumeId last_volume);
+
+  // Makes `name` refer to `location`, or removes it if that has volume 0. No name may be locked.
+  void correct_volume(const std::string& name, VolumeLocation location);
+
   void save_header(proto::ClusterCheckpointPiece::Header& header) const;
   void restore_piece(const proto::ClusterCheckpointPiece& piece);
 

@@ -106,17 +106,19 @@ std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& re
 std::optional<proto::RepairJob> JobScheduler::find_repair_job() {
   std::optional<proto::RepairJob> job = repairs_.claim_job(!compactions_.is_idle());
   job = job ? job : spreads_.claim_job();
-  return job ? job : moves_.claim_job();
+  return job || state_.history.is_reclamation_suspended() ? job : moves_.claim_job();
 }
 
 std::optional<proto::Job> JobScheduler::find_map_job() {
   const bool may_flatten = flattenings_.get_claim_count() < options_.max_flatten_job_count;
+  // Without reclamation, a compaction would only consume space.
+  const bool may_compact = !state_.history.is_reclamation_suspended();
   proto::Job job;
   if (const MapState* const detached = destages_.claim_map()) {
     job.mutable_destage()->set_map(detached->id.value);
   } else if (const MapState* const child = may_flatten ? flattenings_.claim_map() : nullptr) {
     *job.mutable_flatten() = make_flatten_job(*child, cluster_);
-  } else if (auto compaction = compactions_.claim_job()) {
+  } else if (auto compaction = may_compact ? compactions_.claim_job() : std::nullopt) {
     *job.mutable_compaction() = *std::move(compaction);
   } else {
     return std::nullopt;

@@ -10,6 +10,14 @@ constexpr int kMaxGapCount = 1024;
 
 }  // namespace
 
+proto::ChangeHistoryRequest make_phase_change(proto::RecoveryPhase expected,
+                                              proto::RecoveryPhase next) {
+  proto::ChangeHistoryRequest change;
+  change.mutable_phase_change()->set_expected(expected);
+  change.mutable_phase_change()->set_next(next);
+  return change;
+}
+
 uint64_t History::get_timeline_start() const {
   return record_.gap_bounds().empty() ? 0 : *record_.gap_bounds().rbegin();
 }
@@ -42,7 +50,7 @@ void History::apply_change(const proto::ChangeHistoryRequest& change) {
 
 void History::start_generation(uint32_t generation) {
   record_.Clear();
-  record_.set_position(get_generation_start(generation));
+  record_.set_position(raft::get_first_index(generation));
   record_.set_phase(proto::RECOVERY_PHASE_RECONCILING);
 }
 

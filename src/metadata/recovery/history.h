@@ -3,22 +3,15 @@
 #include <cstdint>
 
 #include "metadata/recovery/history_log.pb.h"
+#include "raft/generation.h"
 
 namespace caldera {
 
-// A restore or a forced quorum starts a generation. Its log indexes, terms and positions start
-// above all that an earlier generation can reach.
-inline constexpr uint32_t kGenerationShift = 52;
-inline constexpr uint32_t kMaxGeneration = 2047;
-
-constexpr uint64_t get_generation_start(uint32_t generation) {
-  return uint64_t{generation} << kGenerationShift;
-}
-
-constexpr uint32_t get_generation(uint64_t position) { return position >> kGenerationShift; }
-
-// The same for counters that users see, which must remain exact as JSON numbers.
+// As raft::get_first_index(), for counters that must remain exact as JSON numbers.
 constexpr uint64_t get_first_identifier(uint32_t generation) { return uint64_t{generation} << 40; }
+
+proto::ChangeHistoryRequest make_phase_change(proto::RecoveryPhase expected,
+                                              proto::RecoveryPhase next);
 
 // The states that a group has passed through, as a part of its replicated state.
 //

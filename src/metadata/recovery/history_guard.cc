@@ -17,10 +17,22 @@ constexpr Duration kPublishInterval = 100ms;
 // Also bounds the delay of a change that notify_change() has not announced.
 constexpr Duration kWitnessSelectionInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kAdmissionPollInterval = 500ms;
 // A group without a leader must not keep the others from serving.
 constexpr Duration kOtherGroupTimeout = 3s;
 
 }  // namespace
+
+ColdStartDetector::ColdStartDetector(const raft::Group& replica) {
+  tasks_.spawn(watch_replica(replica));
+}
+
+Task<> ColdStartDetector::watch_replica(const raft::Group& replica) {
+  while (!replica.can_answer()) {
+    co_await sleep_for(kAdmissionPollInterval);
+  }
+  is_cold_start_ = replica.is_leader();
+}
 
 HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster, bool is_cold_start)
     : group_(std::move(group)), cluster_(cluster) {
@@ -166,19 +178,20 @@ Task<> HistoryGuard::wait_for_witnesses() {
   TaskScope queries;
   while (check_not_rolled_back()) {
     const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
-    if (witnesses.size() < kWitnessCount) {
-      co_return;  // The cluster has too few hosts to have stored anything.
+    const bool has_witnesses = witnesses.size() > kMaxSilentWitnessCount;
+    if (!has_witnesses && !group_.requires_witnesses) {
+      co_return;
     }
     for (const NodeId node : witnesses) {
       if (!confirming_nodes.contains(node) && called_nodes_.insert(node).second) {
         queries.spawn(query_witness(node, confirming_nodes));
       }
     }
-    const auto has_confirmed = [&](NodeId node) { return confirming_nodes.contains(node); };
+    const auto is_silent = [&](NodeId node) { return !confirming_nodes.contains(node); };
     for (const Instant retry_time = get_time() + kRetryInterval; get_time() < retry_time;) {
       co_await queries.wait_for_next(retry_time);
-      if (std::cmp_greater_equal(std::ranges::count_if(witnesses, has_confirmed),
-                                 kWitnessQuorumSize)) {
+      if (has_witnesses && std::cmp_less_equal(std::ranges::count_if(witnesses, is_silent),
+                                               kMaxSilentWitnessCount)) {
         co_return;
       }
     }

@@ -10,6 +10,20 @@
 
 namespace caldera {
 
+// Tells whether a replica has followed no other leader since its process started.
+class ColdStartDetector {
+ public:
+  explicit ColdStartDetector(const raft::Group& replica);
+
+  bool is_cold_start() const { return is_cold_start_; }
+
+ private:
+  Task<> watch_replica(const raft::Group& replica);
+
+  bool is_cold_start_ = true;
+  TaskScope tasks_;
+};
+
 // Compares a group's History with the positions on the storage nodes, for one term of its leader.
 //
 // Replicas that all start on old disks cannot tell, but the group's witnesses can. The guard sends
@@ -20,12 +34,12 @@ class HistoryGuard {
   struct GuardedGroup {
     ShardId id;  // 0 for the cluster group.
     raft::Group& replica;
+    bool requires_witnesses = true;  // See ClusterOptions.
     std::function<const History&()> get_history;
     std::function<Task<Status>(proto::ChangeHistoryRequest)> propose_change;
   };
 
   // Proposes the start of a timeline, which should be the first command of the term.
-  // `is_cold_start`: this replica has followed no other leader since its process started.
   HistoryGuard(GuardedGroup group, ClusterClient& cluster, bool is_cold_start);
 
   proto::HistoryStatus get_status() const;

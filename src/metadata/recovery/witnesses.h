@@ -8,9 +8,10 @@
 
 namespace caldera {
 
-// A write needs as many hosts, and a read as many as must confirm a history.
 inline constexpr size_t kWitnessCount = kFragmentCount;
-inline constexpr size_t kWitnessQuorumSize = kDataFragmentCount;
+
+// All others must confirm a history. A read needs as many hosts.
+inline constexpr size_t kMaxSilentWitnessCount = kParityFragmentCount;
 
 // Returns up to kWitnessCount of `nodes`, on distinct hosts. It prefers nodes that are up, and
 // otherwise depends only on the identifiers, so an outdated node list yields mostly the same ones.

@@ -5,6 +5,7 @@
 
 #include <tuple>
 
+#include "metadata/recovery/recovery.pb.h"
 #include "metadata/shard/prepared_snapshots.h"
 #include "metadata/shard/shard_log.pb.h"
 #include "metadata/shard/shard_state.h"
@@ -20,6 +21,11 @@ Result<proto::Empty> activate_format(ShardState& state,
 
 // recovery_commands.cc
 Result<proto::Empty> change_history(ShardState& state, const proto::ChangeHistoryRequest& request);
+// Ends all sessions and attachments, and skips the identifiers of the states that were given up.
+Result<proto::Empty> start_generation(ShardState& state,
+                                      const proto::BeginRecoveryRequest& request);
+Result<proto::ParentLinks> restore_pins(ShardState& state, const proto::ParentLinks& request);
+Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& request);
 
 // session_commands.cc
 Result<proto::OpenSessionResponse> open_session(ShardState& state,
@@ -148,6 +154,9 @@ inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 inline constexpr Command kPrepareSnapshots{42, prepare_snapshots, kFormatVersion2};
 inline constexpr Command kResolveSnapshots{43, resolve_snapshots, kFormatVersion2};
 inline constexpr Command kChangeHistory{50, change_history, kFormatVersion2};
+inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2};
+inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
+inline constexpr Command kSeverParents{53, sever_parents, kFormatVersion2};
 
 // clang-format off
 inline constexpr std::tuple kAllCommands{
@@ -183,9 +192,12 @@ inline constexpr std::tuple kAllCommands{
     kRepair,
     kResizeVolumes,
     kResolveSnapshots,
+    kRestorePins,
     kRetireNodes,
     kRollbackVolumes,
     kSetVolumeLimits,
+    kSeverParents,
+    kStartGeneration,
     kUnpinSnapshots,
 };
 // clang-format on

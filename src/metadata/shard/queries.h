@@ -1,6 +1,7 @@
 // The read-only requests of a shard. Their contracts are in shard.proto and volume.proto.
 #pragma once
 
+#include "metadata/recovery/recovery.pb.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/snapshot_set.pb.h"
 
@@ -31,6 +32,11 @@ Result<proto::ListSnapshotsResponse> list_snapshots(const ShardState& state,
                                                     size_t page_size);
 Result<proto::FindSnapshotSetResponse> find_snapshot_set(
     const ShardState& state, const proto::FindSnapshotSetRequest& request, size_t page_size);
+
+// recovery_queries.cc
+Result<proto::ListLinksResponse> list_links(const ShardState& state,
+                                            const proto::ListLinksRequest& request,
+                                            size_t page_size);
 
 // Calls `visit_item(key, value)`, which returns an item count, for the keys above `start_after`
 // until the counts reach `page_size`. Returns the last visited key, or 0 if no key is left.

@@ -1,9 +1,94 @@
 #include "metadata/shard/commands.h"
+#include "metadata/shard/mutations.h"
 
 namespace caldera::commands {
+namespace {
+
+template <typename Predicate>
+void detach_if(ShardState& state, Predicate is_selected) {
+  proto::TargetsRequest request;
+  for (const auto& [id, attachment] : state.attachments) {
+    if (is_selected(attachment->target.volume)) {
+      *request.add_targets() = to_proto(attachment->target);
+    }
+  }
+  CALDERA_ASSERT(detach_targets(state, request));
+}
+
+// The shard has taken no write since the state that it continues from, so a version that it retains
+// or shows is the one that the clone was made of.
+bool try_restore_pin(ShardState& state, const proto::ParentLink& link) {
+  const MapReference parent = from_proto(link.parent());
+  const Result<const MapState*> map = state.get_map(parent.map);
+  if (!map || !((*map)->retained_versions.contains(parent.version) ||
+                ((*map)->is_writable && (*map)->version == parent.version))) {
+    return false;
+  }
+  if (const VolumeId clone(link.clone()); !state.pins.contains(clone)) {
+    state.pins.insert(clone, {parent.map, parent.version, (*map)->block_count * kBlockSize});
+    retain_version(state, parent.map, parent.version);
+  }
+  return true;
+}
+
+}  // namespace
 
 Result<proto::Empty> change_history(ShardState& state, const proto::ChangeHistoryRequest& request) {
   state.history.apply_change(request);
+  return proto::Empty();
+}
+
+Result<proto::Empty> start_generation(ShardState& state,
+                                      const proto::BeginRecoveryRequest& request) {
+  state.format_version = std::max(state.format_version, kFormatVersion2);
+  state.history.start_generation(request.generation());
+  while (!state.sessions.empty()) {
+    proto::CloseSessionRequest close;
+    close.set_session(state.sessions.begin()->first.value);
+    CALDERA_ASSERT(close_session(state, close));
+  }
+  detach_if(state, [](VolumeId) { return true; });
+  CALDERA_ASSERT(state.attachments.empty());
+  state.responses.clear();
+
+  // Readers in other shards may have cached ranges under the edit counts of the lost states.
+  const uint64_t first_identifier = get_first_identifier(request.generation());
+  state.last_identifier = first_identifier;
+  std::vector<MapId> maps;
+  for (const auto& [id, map] : state.maps) {
+    maps.push_back(id);
+  }
+  for (const MapId id : maps) {
+    MapState& map = modify_map(state, id);
+    map.edit_count = first_identifier;
+    map.epoch = Epoch(first_identifier);
+  }
+  return proto::Empty();
+}
+
+Result<proto::ParentLinks> restore_pins(ShardState& state, const proto::ParentLinks& request) {
+  proto::ParentLinks lost;
+  for (const proto::ParentLink& link : request.links()) {
+    if (!try_restore_pin(state, link)) {
+      *lost.add_links() = link;
+    }
+  }
+  return lost;
+}
+
+// The parent's shard will give the lost version number to other data.
+Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& request) {
+  std::set<VolumeId> clones;
+  for (const proto::ParentLink& link : request.links()) {
+    if (const MapState* const found = state.maps.find(MapId(link.map()));
+        found != nullptr && found->parent) {
+      MapState& map = modify_map(state, found->id);
+      map.parent.value().map = MapId();
+      ++map.edit_count;
+      clones.insert(map.pin_owner);
+    }
+  }
+  detach_if(state, [&](VolumeId volume) { return clones.contains(volume); });
   return proto::Empty();
 }
 

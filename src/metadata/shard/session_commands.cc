@@ -5,6 +5,10 @@ namespace caldera::commands {
 
 Result<proto::OpenSessionResponse> open_session(ShardState& state,
                                                 const proto::OpenSessionRequest& request) {
+  if (state.history.is_reconciling()) {
+    return make_error(ErrorCode::kOverloaded, "the recovery of shard {} is unfinished",
+                      state.shard);
+  }
   const SessionId id(state.history.get_position());
   state.sessions.insert(id, {.owner = request.owner()});
   proto::OpenSessionResponse response;

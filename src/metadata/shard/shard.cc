@@ -39,7 +39,7 @@ Shard::Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options)
 
 Status Shard::start_replica(raft::Host& host, std::vector<Address> members) {
   RETURN_IF_ERROR(replica_.open_group(host, std::move(members)));
-  tasks_.spawn(detect_other_leader());
+  cold_start_.emplace(replica_.get_group());
   tasks_.spawn(follow_leadership());
   return {};
 }
@@ -296,19 +296,13 @@ Task<Status> Shard::wait_until_drained(AttachmentTarget target) {
   co_return Status();
 }
 
-Task<> Shard::detect_other_leader() {
-  while (!replica_.get_group().can_answer()) {
-    co_await sleep_for(options_.maintenance_interval);
-  }
-  has_followed_leader_ = !replica_.get_group().is_leader();
-}
-
 Task<> Shard::follow_leadership() {
   while (true) {
     if (get_leader_term() == 0) {
       leader_.reset();
       if (replica_.get_leader_term() != 0) {
-        leader_.emplace(replica_, cluster_, options_, holds_changed_, !has_followed_leader_);
+        leader_.emplace(replica_, cluster_, options_, holds_changed_,
+                        cold_start_.value().is_cold_start());
       }
       holds_changed_.notify_all();
     }

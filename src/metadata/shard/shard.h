@@ -55,7 +55,6 @@ class Shard final : public ShardView {
   // replica stops leading first.
   Task<Status> wait_until_drained(AttachmentTarget target);
 
-  Task<> detect_other_leader();
   Task<Result<proto::CommitResponse>> commit_after_delay(proto::CommitRequest request);
   Task<> follow_leadership();
 
@@ -63,7 +62,7 @@ class Shard final : public ShardView {
   const ShardOptions& options_;
   ShardReplica replica_;
   WaitQueue holds_changed_;  // Also notified when leadership changes.
-  bool has_followed_leader_ = false;
+  std::optional<ColdStartDetector> cold_start_;
   FailureDomainMap domains_;
   CommitDelays commit_delays_;
   Semaphore reference_scans_{1};

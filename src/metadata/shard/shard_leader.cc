@@ -16,9 +16,10 @@ Task<Status> propose_history_change(ShardReplica* replica, proto::ChangeHistoryR
   co_return Status();
 }
 
-HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica) {
+HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica, const ShardOptions& options) {
   return {.id = replica.get_state().shard,
           .replica = replica.get_group(),
+          .requires_witnesses = options.requires_witnesses,
           .get_history = [&replica]() -> const History& { return replica.get_state().history; },
           .propose_change = std::bind_front(propose_history_change, &replica)};
 }
@@ -32,7 +33,7 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
       options_(options),
       holds_changed_(holds_changed),
       term_(replica.get_leader_term()),
-      history_guard_(make_guarded_group(replica), cluster, is_cold_start),
+      history_guard_(make_guarded_group(replica, options), cluster, is_cold_start),
       leases_(replica, options),
       deletions_(replica.get_state(), cluster, history_guard_, options),
       destage_advisor_(replica.get_state(), cluster, options) {

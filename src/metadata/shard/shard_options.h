@@ -26,6 +26,8 @@ struct ShardOptions {
   // Above this total, the longest tails are destaged.
   uint64_t tail_entry_budget = 4'000'000;
 
+  bool requires_witnesses = true;  // See ClusterOptions.
+
   // The approximate number of items in a page of a listing.
   size_t page_size = 8192;
   // The volumes whose snapshots one log entry deletes. Commits wait while it is applied, for

@@ -119,6 +119,9 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state, Cluster
                              exposure.by_host_count != 0 ? &domains : nullptr, statistics);
     }
   };
+  statistics.set_lost_object_count(std::ranges::count_if(state.maps, [](const auto& entry) {
+    return entry.second->parent && entry.second->parent->is_severed();
+  }));
   std::optional cursor = TableCursor();
   while ((cursor = scan_tables(state, *cursor, page_size, add_table))) {
     co_await yield_to_loop();

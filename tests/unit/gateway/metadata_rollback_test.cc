@@ -56,7 +56,7 @@ TEST_F(MetadataRollbackTest, OldDisksServeNothingUntilStorageNodesAnswer) {
     get_process(NodeRole::kMetadata, index).restart();
     run_for(5s);
   }
-  expect_problem(Health::kUnavailable, "confirm that the restarted metadata is current");
+  expect_problem(Health::kUnavailable, "confirm that the metadata is current");
   EXPECT_FALSE(stalled);
 
   restart_nodes(NodeRole::kStorage);
@@ -85,13 +85,16 @@ TEST_F(MetadataRollbackTest, BlankDisksFormNoClusterOverExistingStorageNodes) {
   const Images current_images = save_images();
 
   restart_nodes(NodeRole::kMetadata, make_blank_images());
+  const Reply& stalled = start_request(client, nbd::Command::kWrite, kBlockSize, kBlockSize, 'c');
   run_for(60s);
   expect_problem(Health::kUnavailable, "caldera metadata restore");
-  EXPECT_TRUE(has_error(run(management::create_volumes(cluster->make_context(), {"new"}, kMiB)),
-                        ErrorCode::kConflict));
+  management::Context context = cluster->make_context();
+  context.deadline = cluster->get_client().get_clock().get_time() + 10s;
+  EXPECT_TRUE(
+      has_error(run(management::create_volumes(context, {"new"}, kMiB)), ErrorCode::kUnavailable));
 
   expect_block_after_return(current_images, 'b');
-  EXPECT_TRUE(write_block(client, 0, 'c'));
+  EXPECT_TRUE(wait_for_reply(stalled));
 }
 
 }  // namespace

@@ -64,9 +64,10 @@ void ClusterFixture::start_metadata_node(const std::string& name, const std::str
                                 .initial_shard_count = kShardCount,
                                 .raft = {.store = {.checkpoint_interval_bytes = 256 * kKiB}},
                                 .cluster = {.initial_format_version = initial_format_version,
+                                            .requires_witnesses = false,
                                             .node_timeout = node_timeout,
                                             .max_shard_imbalance = max_shard_imbalance_},
-                                .shard = {.page_size = 500}};
+                                .shard = {.requires_witnesses = false, .page_size = 500}};
   start_role(process, [this, options](Runtime runtime) {
     return run_metadata_node(runtime, get_disk(options.name), options,
                              terminations_[options.name] = {});

@@ -1,0 +1,127 @@
+#include "management/recovery.h"
+
+#include <ranges>
+
+#include "metadata/recovery/recovery_methods.h"
+#include "metadata/shard/shard_state_machine.h"
+#include "protocol/history_methods.h"
+
+namespace caldera::management {
+namespace {
+
+constexpr size_t kUploadPageSize = 256 * kKiB;
+constexpr Duration kPollInterval = 100ms;
+
+// The reply to the last request waits for a checkpoint of all groups of the node.
+constexpr Duration kRequestTimeout = 5min;
+
+Task<Status> send_request(Context context, Address node,
+                          const proto::StartGenerationRequest& request) {
+  const Duration timeout = std::min(kRequestTimeout, context.deadline - get_time());
+  CO_RETURN_IF_ERROR(
+      co_await context.cluster.get_rpc().call(node, methods::kStartGeneration, request, {},
+                                              {.timeout = timeout, .lane = rpc::Lane::kBulk}));
+  co_return Status();
+}
+
+Task<Status> upload_state(Context context, Address node, std::vector<std::string_view> pieces,
+                          proto::StartGenerationRequest& request) {
+  request.set_is_restore(true);
+  request.set_transfer_id(context.cluster.get_runtime().random());
+  for (const std::string_view& piece : pieces) {
+    request.add_pieces(piece.data(), piece.size());
+    if (&piece == &pieces.back() || request.ByteSizeLong() >= kUploadPageSize) {
+      CO_RETURN_IF_ERROR(co_await send_request(context, node, request));
+      request.clear_pieces();
+      request.set_page_index(request.page_index() + 1);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> start_generation(Context context, const RecoveryPlan& plan,
+                              const RecoveredGroup& group) {
+  CO_ASSIGN_OR_RETURN(const Address node, parse_address(group.address));
+  proto::StartGenerationRequest request;
+  request.set_group(group.id.value);
+  if (group.source == RecoverySource::kBackup) {
+    CO_RETURN_IF_ERROR(
+        co_await upload_state(context, node, plan.backup->pieces.at(group.id.value), request));
+  } else if (group.source == RecoverySource::kNone) {
+    const auto pieces = raft::read_all_pieces(*ShardStateMachine(group.id).capture_checkpoint());
+    CO_RETURN_IF_ERROR(
+        co_await upload_state(context, node, {pieces.begin(), pieces.end()}, request));
+  }
+  *request.mutable_recovery() = plan.request;
+  CO_RETURN_IF_ERROR(co_await send_request(context, node, request));
+  if (group.id == ShardId()) {
+    context.cluster.get_cluster_group().set_presumed_leader(node);
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> is_reconciling(Context context) {
+  CO_ASSIGN_OR_RETURN(const proto::HistoryStatus history,
+                      co_await context.cluster.get_cluster_group().call(
+                          methods::kGetHistoryStatus, {}, context.get_retry_options()));
+  co_return history.phase() == proto::RECOVERY_PHASE_RECONCILING;
+}
+
+// Until the new leader has reached them, the replicas of the earlier generation may still answer.
+Task<Status> wait_until_reconciled(Context context, uint32_t generation) {
+  const auto is_renewed = [&](const proto::GroupLayout& layout) {
+    return raft::get_generation(layout.layout_version()) >= generation;
+  };
+  while (get_time() < context.deadline) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+    if (std::ranges::any_of(context.cluster.get_group_layouts(), is_renewed)) {
+      CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await is_reconciling(context));
+      if (!is_unfinished) {
+        co_return Status();
+      }
+    }
+    co_await sleep_for(kPollInterval);
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "generation {} has started, but does not serve yet: see 'caldera status'",
+                       generation);
+}
+
+}  // namespace
+
+// The cluster group comes last: it then adds the other replicas to the groups that have started.
+Task<Status> execute_recovery(Context context, RecoveryPlan plan) {
+  if (plan.groups.empty()) {
+    co_return Status();
+  }
+  for (const RecoveredGroup& group : std::views::reverse(plan.groups)) {
+    CO_RETURN_IF_ERROR(co_await start_generation(context, plan, group));
+  }
+  if (!plan.request.replaces_cluster_group()) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.get_cluster_group().call(
+        methods::kBeginRecovery, plan.request, context.get_retry_options()));
+  }
+  co_return co_await wait_until_reconciled(context, plan.request.generation());
+}
+
+Task<Status> resume_reclamation(Context context) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await is_reconciling(context));
+  if (is_unfinished) {
+    co_return make_error(ErrorCode::kConflict, "the recovery is unfinished: see 'caldera status'");
+  }
+  if (context.cluster.get_format_version() < kFormatVersion2) {
+    co_return Status();
+  }
+  const proto::ChangeHistoryRequest change =
+      make_phase_change(proto::RECOVERY_PHASE_SUSPENDED, proto::RECOVERY_PHASE_NONE);
+  for (const ShardId shard : context.cluster.get_shards()) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.call_shard(shard, methods::kChangeShardHistory,
+                                                           change, context.get_retry_options()));
+  }
+  CO_RETURN_IF_ERROR(co_await context.cluster.get_cluster_group().call(
+      methods::kChangeClusterHistory, change, context.get_retry_options()));
+  co_return Status();
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,36 @@
+// Decides from which state each metadata group continues after a disaster. It changes nothing.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "management/metadata_backup.h"
+
+namespace caldera::management {
+
+enum class RecoverySource { kReplica, kBackup, kNone };
+
+// A group that starts the new generation.
+struct RecoveredGroup {
+  ShardId id;  // 0 for the cluster group.
+  RecoverySource source = RecoverySource::kNone;
+  std::string address;  // Of the node that holds or receives the state.
+
+  friend bool operator==(const RecoveredGroup&, const RecoveredGroup&) = default;
+};
+
+struct RecoveryPlan {
+  std::vector<RecoveredGroup> groups;  // Ascending. Empty if all groups work.
+  proto::BeginRecoveryRequest request;
+  const MetadataBackup* backup = nullptr;
+  std::vector<std::string> consequences;  // Sentences that tell the operator what may be lost.
+};
+
+// Continues each group that has no leader, or was rolled back, from its newest running replica. A
+// group without one is taken from `backup`, which may be null, and must outlive the result.
+Task<Result<RecoveryPlan>> plan_forced_quorum(Context context, const MetadataBackup* backup);
+
+// Takes every group from `backup`. Shards that were added later are treated as above.
+Task<Result<RecoveryPlan>> plan_metadata_restore(Context context, const MetadataBackup* backup);
+
+}  // namespace caldera::management

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "metadata/recovery/history_log.pb.h"
+#include "metadata/recovery/recovery.pb.h"
+#include "rpc/method.h"
+
+namespace caldera::methods {
+
+// Of any group.
+inline constexpr rpc::Method<proto::ReadGroupStateRequest, proto::ReadGroupStateResponse>
+    kReadGroupState{701};
+inline constexpr rpc::Method<proto::StartGenerationRequest, proto::Empty> kStartGeneration{702};
+
+// Of the cluster group.
+inline constexpr rpc::Method<proto::BeginRecoveryRequest, proto::Empty> kBeginRecovery{703};
+inline constexpr rpc::Method<proto::ChangeHistoryRequest, proto::Empty> kChangeClusterHistory{704};
+
+// Of a shard.
+inline constexpr rpc::Method<proto::ChangeHistoryRequest, proto::Empty> kChangeShardHistory{705};
+inline constexpr rpc::Method<proto::ListLinksRequest, proto::ListLinksResponse> kListLinks{706};
+inline constexpr rpc::Method<proto::ParentLinks, proto::ParentLinks> kRestorePins{707};
+inline constexpr rpc::Method<proto::ParentLinks, proto::Empty> kSeverParents{708};
+
+}  // namespace caldera::methods

@@ -1,0 +1,32 @@
+#include "metadata/shard/queries.h"
+
+namespace caldera::queries {
+
+Result<proto::ListLinksResponse> list_links(const ShardState& state,
+                                            const proto::ListLinksRequest& request,
+                                            size_t page_size) {
+  proto::ListLinksResponse response;
+  const auto add_pin = [&](VolumeId clone, const PinState& /*pin*/) {
+    response.add_links()->set_clone(clone.value);
+    return 1;
+  };
+  const auto add_map = [&](MapId id, const MapState& map) {
+    if (map.parent && map.pin_owner != VolumeId()) {
+      proto::ParentLink& link = *response.add_links();
+      link.set_clone(map.pin_owner.value);
+      link.set_map(id.value);
+      *link.mutable_parent() = to_proto(*map.parent);
+    }
+    return 1;
+  };
+  response.set_next_start_after(
+      request.lists_pins()
+          ? visit_page(state.pins, VolumeId(request.start_after()), page_size, add_pin)
+          : visit_page(state.maps, MapId(request.start_after()), page_size, add_map));
+  for (const NodeId node : state.retired_nodes) {
+    response.add_retired_nodes(node.value);
+  }
+  return response;
+}
+
+}  // namespace caldera::queries

@@ -1,0 +1,293 @@
+// Forced quorums, and backups of the metadata.
+#include "management/attachments.h"
+#include "management/check.h"
+#include "management/recovery.h"
+#include "management/snapshots.h"
+#include "management/volumes.h"
+#include "unit/gateway/metadata_loss_fixture.h"
+
+namespace caldera {
+namespace {
+
+using namespace management;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+constexpr const char* kIoError = "the server replied with error 5";
+
+class DisasterRecoveryTest : public MetadataLossFixture {
+ protected:
+  template <typename T, typename... Parameters>
+  T execute(Task<Result<T>> (*operation)(Context, Parameters...),
+            std::type_identity_t<Parameters>... arguments) {
+    Result<T> result = run(operation(cluster->make_context(), std::move(arguments)...));
+    EXPECT_TRUE(result) << result.error().message;
+    return std::move(result).value();
+  }
+
+  Status try_back_up() {
+    backup_file.clear();
+    return run(back_up_metadata(cluster->make_context(), [this](std::string_view bytes) {
+      backup_file += bytes;
+      return Status();
+    }));
+  }
+
+  void back_up() {
+    ASSERT_TRUE(try_back_up());
+    backup = parse_metadata_backup(backup_file).value();
+  }
+
+  RecoveryPlan force_quorum() {
+    RecoveryPlan plan = execute(plan_forced_quorum, nullptr);
+    execute(execute_recovery, plan);
+    return plan;
+  }
+
+  uint32_t restore_onto_blank_disks() {
+    restart_nodes(NodeRole::kMetadata, make_blank_images());
+    run_for(10s);
+    const RecoveryPlan plan = execute(plan_metadata_restore, &backup);
+    execute(execute_recovery, plan);
+    return plan.request.generation();
+  }
+
+  // As if `group` alone had lost all of its replicas.
+  void restore_group(ShardId group) {
+    RecoveryPlan plan = execute(plan_metadata_restore, &backup);
+    plan.groups = {plan.groups.at(group.value)};
+    const std::vector layouts{plan.request.groups(static_cast<int>(group.value))};
+    plan.request.mutable_groups()->Assign(layouts.begin(), layouts.end());
+    plan.request.set_replaces_cluster_group(group == ShardId());
+    execute(execute_recovery, plan);
+  }
+
+  void create_volume(const std::string& name) {
+    ASSERT_TRUE(run(create_volumes(cluster->make_context(), {name}, kMiB)));
+  }
+
+  void create_snapshot(const std::string& name) {
+    ASSERT_TRUE(run(create_snapshots(cluster->make_context(), {{kVolume, name}})));
+  }
+
+  void create_clone(const std::string& snapshot, const std::string& name) {
+    ASSERT_TRUE(run(clone_volume(cluster->make_context(), {kVolume, snapshot}, name)));
+  }
+
+  std::vector<std::string> list_volume_names() {
+    std::vector<std::string> names;
+    for (const VolumeInfo& volume : run(list_volumes(cluster->make_context())).value()) {
+      names.push_back(volume.name);
+    }
+    return names;
+  }
+
+  nbd::Client& open_volume(const std::string& name = kVolume) {
+    return connect(attach_volume(name));
+  }
+
+  // Moves the volume's journal into a chunk, and so deletes its segments.
+  void destage_volume() {
+    ASSERT_TRUE(run(detach_volumes(cluster->make_context(), {kVolume})));
+    while (get_status().segment_count != 0) {
+      run_for(10s);
+    }
+    run_for(10s);
+  }
+
+  void resume_and_expect_consistency() {
+    execute(resume_reclamation);
+    run_for(60s);
+    expect_healthy();
+    EXPECT_EQ(execute(check_cluster, {}).orphan_fragment_count, 0);
+  }
+
+  std::string backup_file;
+  MetadataBackup backup;
+};
+
+TEST_F(DisasterRecoveryTest, ForcedQuorumLeavesWorkingGroupsAlone) {
+  start_cluster();
+  get_process(NodeRole::kMetadata, 0).crash();
+  EXPECT_TRUE(force_quorum().groups.empty());
+  EXPECT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+}
+
+TEST_F(DisasterRecoveryTest, ForcedQuorumContinuesFromOneSurvivorAndFencesAttachments) {
+  start_cluster();
+  nbd::Client& fenced = connect(volume_uri);
+  ASSERT_TRUE(write_block(fenced, 0, 'a'));
+  run_for(1s);
+  const Images old_images = save_images();
+  restart_nodes(NodeRole::kMetadata, make_blank_images(6));
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "caldera metadata force-quorum");
+
+  EXPECT_THAT(force_quorum().consequences, Contains(HasSubstr("reached only metadata-0:7000")));
+  EXPECT_FALSE(write_block(fenced, 0, 'x'));
+  nbd::Client& client = open_volume();
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  expect_problem(Health::kDegraded, "caldera metadata resume-reclamation");
+
+  // A majority of the earlier generation returns.
+  run_for(1s);
+  restart_nodes(NodeRole::kMetadata, {old_images.begin(), old_images.begin() + 4});
+  run_for(10s);
+  force_quorum();
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
+  resume_and_expect_consistency();
+}
+
+TEST_F(DisasterRecoveryTest, ForcedQuorumOverridesAMajorityThatWasOnlyPaused) {
+  start_cluster(kFormatVersion1);
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  run_for(1s);
+  for (size_t index = 0; index < 4; ++index) {
+    get_process(NodeRole::kMetadata, index).pause();
+  }
+  run_for(5s);
+  force_quorum();
+  nbd::Client& client = open_volume();
+  ASSERT_TRUE(write_block(client, 1, 'b'));
+
+  for (size_t index = 0; index < 4; ++index) {
+    get_process(NodeRole::kMetadata, index).resume();
+  }
+  run_for(10s);
+  resume_and_expect_consistency();
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+  EXPECT_EQ(read_block(client, 1), make_block('b'));
+}
+
+TEST_F(DisasterRecoveryTest, AcceptedRollbackDeletesNothingUntilReclamationResumes) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  run_for(1s);
+  const Images old_images = save_images();
+  create_volume("later");
+  ASSERT_TRUE(write_block(open_volume("later"), 0, 'b'));
+  run_for(1s);
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(10s);
+  EXPECT_FALSE(try_back_up());
+  force_quorum();
+  EXPECT_THAT(list_volume_names(), UnorderedElementsAre(kVolume));
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+  create_volume("forked");
+  ASSERT_TRUE(write_block(open_volume("forked"), 0, 'c'));
+  run_for(60s);
+
+  restart_nodes(NodeRole::kMetadata, current_images);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  EXPECT_EQ(force_quorum().request.generation(), 2);
+  EXPECT_EQ(read_block(open_volume("later"), 0), make_block('b'));
+  resume_and_expect_consistency();
+}
+
+TEST_F(DisasterRecoveryTest, RestoreReusesNoGenerationAndAdoptsLaterStorageNodes) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  get_process(NodeRole::kWorker).crash();  // It would replace the fragments that the backup names.
+  get_process(NodeRole::kGateway).restart();
+  back_up();
+  restart_nodes(NodeRole::kStorage, make_blank_images(1));
+  run_for(5s);
+  const auto get_node_id = [this] {
+    const ClusterStatus status = get_status();
+    return std::ranges::find_if(
+               status.nodes,
+               [](const NodeInfo& node) { return node.name == "storage-0" && node.is_up; })
+        ->id;
+  };
+  const NodeId later_node = get_node_id();
+
+  EXPECT_EQ(restore_onto_blank_disks(), 1);
+  EXPECT_EQ(restore_onto_blank_disks(), 2);
+  get_process(NodeRole::kWorker).restart();
+  resume_and_expect_consistency();
+  EXPECT_EQ(get_node_id(), later_node);
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
+TEST_F(DisasterRecoveryTest, ReclaimedBlocksOfABackupGiveAnErrorUntilTheyAreOverwritten) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  destage_volume();
+  ASSERT_TRUE(write_block(open_volume(), 1, 'b'));
+  back_up();
+  destage_volume();
+
+  execute(execute_recovery, execute(plan_metadata_restore, &backup));
+  run_for(10s);
+  EXPECT_EQ(get_status().health, Health::kUnavailable);
+  nbd::Client& client = open_volume();
+  EXPECT_EQ(read_block(client, 1), kIoError);
+  EXPECT_EQ(read_block(client, 2), make_block(0));
+  ASSERT_TRUE(write_block(client, 1, 'c'));
+  EXPECT_EQ(read_block(client, 1), make_block('c'));
+}
+
+TEST_F(DisasterRecoveryTest, OlderClusterGroupAdoptsTheVolumesOfTheShards) {
+  start_cluster();
+  create_volume("deleted");
+  back_up();
+  ASSERT_TRUE(run(delete_volumes(cluster->make_context(), {"deleted"})));
+  create_volume("later");
+  nbd::Client& client = open_volume("later");
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+
+  restore_group(ShardId());
+  create_volume("deleted");
+  EXPECT_THAT(list_volume_names(), UnorderedElementsAre(kVolume, "later", "deleted"));
+  EXPECT_EQ(read_block(open_volume("deleted"), 0), make_block(0));
+  EXPECT_EQ(read_block(open_volume("later"), 0), make_block('a'));
+  EXPECT_TRUE(write_block(client, 0, 'b'));
+  resume_and_expect_consistency();
+}
+
+// The clones are in shard 2, and their parent in shard 1.
+TEST_F(DisasterRecoveryTest, CloneOfAnOlderShardKeepsItsParentOrFailsToReadIt) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  destage_volume();
+  create_snapshot("kept");
+  back_up();
+  create_clone("kept", "intact");
+  ASSERT_TRUE(write_block(open_volume(), 0, 'b'));
+  create_snapshot("lost");
+  create_clone("lost", "severed");
+
+  restore_group(ShardId(1));
+  ASSERT_TRUE(write_block(open_volume(), 0, 'x'));
+  create_snapshot("same-version");
+  ASSERT_TRUE(run(delete_snapshots(cluster->make_context(), {{kVolume, "kept"}})));
+  execute(resume_reclamation);
+  destage_volume();
+  EXPECT_EQ(read_block(open_volume("intact"), 0), make_block('a'));
+  EXPECT_EQ(read_block(open_volume("severed"), 0), kIoError);
+  const CheckReport report = execute(check_cluster, {});
+  ASSERT_EQ(report.unreadable_disks.size(), 1);
+  EXPECT_EQ(report.unreadable_disks.front().volume, "severed");
+}
+
+TEST_F(DisasterRecoveryTest, EveryDamagedOrMissingByteOfABackupIsDetected) {
+  start_cluster();
+  back_up();
+  EXPECT_TRUE(verify_metadata_backup(backup));
+  for (size_t offset = 0; offset < backup_file.size(); ++offset) {
+    std::string damaged = backup_file;
+    damaged[offset] ^= 0x10;
+    ASSERT_FALSE(parse_metadata_backup(damaged)) << offset;
+    ASSERT_FALSE(parse_metadata_backup(std::string_view(backup_file).substr(0, offset))) << offset;
+  }
+}
+
+}  // namespace
+}  // namespace caldera

@@ -24,9 +24,11 @@ reader's check that the version is retained would then pass. Reconciliation cuts
 ## What failed
 
 Forcing a group whose other six replicas work, as after a rollback or over a blank cluster, leaves two
-leaders for a moment. The simulator showed two ways in which the new generation then never grew:
+leaders for a moment. The simulator showed three consequences:
 
 - The old shard leader reported the new layout as settled, since it already had all seven members. A
   leader now refuses a layout of a later generation.
 - The forced node kept loading the cluster view from the old leader. Reconciliation now starts by loading
   its own.
+- Reconciliation asked the old shard leader for its pins, missed a lost parent, and a clone read other
+  data. It now first checks that every running replica has joined the generation.

@@ -33,6 +33,9 @@ witnesses, which get the first change after a pause at once. An ordinary failove
   Commands that a halted leader proposes no longer advance the position at that version.
 - A shard that was idle since the copy passed its own check, served, and was then reported as rolled back
   on the current disks. A cold start now also waits for the other groups' checks.
+- Seven blank disks formed a cluster that deleted nothing, but answered "does not exist" within 0.2 s,
+  before any storage node had tried to register (54 of 600 seeds). Lookups on old disks did the same (43 of
+  600). Lookups now wait too, and a cluster with fewer than 4 storage hosts counts as unconfirmed.
 - Version 1 could store a position as the deletion of a fragment that cannot exist, which 0.1.0 ignores.
   That was rejected: it gives an old record a new meaning before the upgrade is finalized.
 

@@ -54,9 +54,10 @@ class DisasterRecoveryTest : public MetadataLossFixture {
   }
 
   // As if `group` alone had lost all of its replicas.
-  void restore_group(ShardId group) {
+  void restore_group(ShardId group, RecoverySource source = RecoverySource::kBackup) {
     RecoveryPlan plan = execute(plan_metadata_restore, &backup);
     plan.groups = {plan.groups.at(group.value)};
+    plan.groups.front().source = source;
     const std::vector layouts{plan.request.groups(static_cast<int>(group.value))};
     plan.request.mutable_groups()->Assign(layouts.begin(), layouts.end());
     plan.request.set_replaces_cluster_group(group == ShardId());
@@ -275,6 +276,50 @@ TEST_F(DisasterRecoveryTest, CloneOfAnOlderShardKeepsItsParentOrFailsToReadIt) {
   const CheckReport report = execute(check_cluster, {});
   ASSERT_EQ(report.unreadable_disks.size(), 1);
   EXPECT_EQ(report.unreadable_disks.front().volume, "severed");
+}
+
+TEST_F(DisasterRecoveryTest, ShardWithoutAnyCopyStartsEmptyWhileTheOtherServes) {
+  start_cluster();
+  create_volume("other");
+  nbd::Client& client = open_volume("other");
+  back_up();
+  restore_group(ShardId(1), RecoverySource::kNone);
+  EXPECT_TRUE(write_block(client, 0, 'a'));
+  EXPECT_THAT(list_volume_names(), UnorderedElementsAre("other"));
+  create_volume(kVolume);
+  resume_and_expect_consistency();
+}
+
+TEST_F(DisasterRecoveryTest, RestoredVolumeYieldsItsNameToANewerOne) {
+  start_cluster();
+  back_up();
+  create_volume("other");
+  execute(detach_volumes, {kVolume});
+  execute(delete_volumes, {kVolume});
+  execute(rename_volume, "other", kVolume);
+  restore_group(ShardId(1));
+  EXPECT_THAT(list_volume_names(), UnorderedElementsAre(kVolume, "volume.recovered-1"));
+  EXPECT_TRUE(write_block(open_volume("volume.recovered-1"), 0, 'a'));
+}
+
+TEST_F(DisasterRecoveryTest, RecoveryThatAPowerLossInterruptsCanBeRepeated) {
+  start_cluster();
+  char value = 'a';
+  for (const Duration delay : {1ms, 3ms, 800ms, 1100ms, 1400ms, 3000ms}) {
+    SCOPED_TRACE(delay.count());
+    ASSERT_TRUE(write_block(open_volume(), 0, ++value));
+    run_for(1s);
+    restart_nodes(NodeRole::kMetadata, make_blank_images(4));
+    const RecoveryPlan plan = execute(plan_forced_quorum, nullptr);
+    const Instant deadline = cluster->get_client().get_clock().get_time() + delay;
+    ASSERT_FALSE(
+        run(run_until_deadline(execute_recovery(cluster->make_context(), plan), deadline)));
+    restart_nodes(NodeRole::kMetadata);
+    run_for(10s);
+    force_quorum();
+    resume_and_expect_consistency();
+    ASSERT_EQ(read_block(open_volume(), 0), make_block(value));
+  }
 }
 
 TEST_F(DisasterRecoveryTest, EveryDamagedOrMissingByteOfABackupIsDetected) {

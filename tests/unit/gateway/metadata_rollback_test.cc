@@ -78,6 +78,16 @@ TEST_F(MetadataRollbackTest, FormatVersion1DetectsTheRollbackFromFragmentNames) 
   expect_block_after_return(current_images, 'b');
 }
 
+TEST_F(MetadataRollbackTest, EmptyDiskThatJoinedBlankMetadataJoinsTheReturningCluster) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  const Images current_images = save_images();
+  restart_nodes(NodeRole::kMetadata, make_blank_images());
+  restart_nodes(NodeRole::kStorage, make_blank_images(1));
+  run_for(10s);
+  expect_block_after_return(current_images, 'b');
+}
+
 TEST_F(MetadataRollbackTest, BlankDisksFormNoClusterOverExistingStorageNodes) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);

@@ -159,7 +159,9 @@ Task<Result<Json>> list_drains(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> remove_nodes(Context context, const Json& arguments) {
-  return run_without_content(management::remove_nodes(context, get_node_selection(arguments)));
+  const auto remove =
+      arguments.value("force", false) ? management::remove_nodes : management::remove_unused_nodes;
+  return run_without_content(remove(context, get_node_selection(arguments)));
 }
 
 Task<Result<Json>> assess_stop(Context context, const Json& arguments) {
@@ -308,7 +310,9 @@ Task<Result<Json>> attach_volume(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> detach_volume(Context context, const Json& arguments) {
-  return run_without_content(management::detach_volumes(context, {get_text(arguments, "volume")}));
+  const auto detach = arguments.value("force", false) ? management::detach_volumes
+                                                      : management::detach_unused_volumes;
+  return run_without_content(detach(context, {get_text(arguments, "volume")}));
 }
 
 Task<Result<Json>> list_snapshots(Context context, const Json& arguments) {

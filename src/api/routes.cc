@@ -20,6 +20,8 @@ constexpr Parameter kGateway{"gateway", kString, false, "A gateway or a group, b
 constexpr Parameter kMember{"gateway", kString, true, "The member that is to serve the volume"};
 constexpr Parameter kDeep{"deep", kBoolean, false, "Also verifies all checksums and parity"};
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
+constexpr Parameter kForceDetach{"force", kBoolean, false, "Also if a writer is connected"};
+constexpr Parameter kForceRemoval{"force", kBoolean, false, "Also a gateway that has volumes"};
 constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
 constexpr Parameter kIops{"iops", kInteger, false, "0 is unlimited"};
 constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0 is unlimited"};
@@ -64,7 +66,7 @@ const std::vector<Route> kRoutes = {
      "Cancel the drain of a storage node", {}, "",
      handlers::cancel_drain},
     {"DELETE", "/v1/nodes/{node}", "remove_node",
-     "Unregister a stopped gateway, worker or drained node", {}, "",
+     "Unregister a stopped gateway, worker or drained node", {kForceRemoval}, "",
      handlers::remove_nodes},
     {"GET", "/v1/nodes/{node}/safe-to-stop", "assess_node_stop",
      "Check that I/O continues without a node", {}, "StopAssessment",
@@ -186,7 +188,7 @@ const std::vector<Route> kRoutes = {
      "Attach a volume, and get its NBD URI", {kGateway, kForce, kShared}, "Attachment",
      handlers::attach_volume},
     {"POST", "/v1/volumes/{volume}/detach", "detach_volume",
-     "Detach a volume, and revoke its URI", {}, "", handlers::detach_volume},
+     "Detach a volume, and revoke its URI", {kForceDetach}, "", handlers::detach_volume},
 
     {"GET", "/v1/snapshots", "list_snapshots",
      "List snapshots", {kVolume, kLimit, kAfter, kSearch}, "SnapshotPage",

@@ -109,6 +109,7 @@ Task<> Gateway::run_volume(std::string key, std::shared_ptr<OpenVolume> open_vol
   co_await open_volume->volume.run(
       [&] { return open_volume.use_count() > 1 || !open_volume->writer.is_idle(); });
   volumes_.erase(key);
+  open_volume->activity.volume = 0;  // Its remaining connections are fenced.
   // The write path refers to the writes in progress, which now end soon.
   co_await open_volume->writer.wait_until_idle();
 }

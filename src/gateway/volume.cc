@@ -163,6 +163,7 @@ Task<Status> Volume::open_hold() {
   request.set_holder_token(holder_token_);
   request.set_is_resume(hold_ != nullptr);
   CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));
+  limiter_.set_limits(opened.description.limits());
   if (hold_ && hold_->epoch == opened.hold->epoch) {
     description_ = std::move(opened.description);
     co_return Status();

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "gateway/rate_limiter.h"
 #include "gateway/shard_session.h"
 #include "gateway/write_path.h"
 #include "protocol/export_name.h"
@@ -34,6 +35,7 @@ class Volume {
 
   // Returns the description as of the last open.
   const proto::OpenAttachmentResponse& get_description() const { return description_; }
+  RateLimiter& get_limiter() { return limiter_; }
   MapContext& get_map_context() const { return context_.maps; }
   ShardId get_shard() const { return export_name_.shard; }
 
@@ -69,6 +71,7 @@ class Volume {
   std::optional<Error> failure_;
 
   proto::OpenAttachmentResponse description_;
+  RateLimiter limiter_;
   bool is_first_holder_ = false;
   std::optional<ClientId> writing_client_;
   uint64_t started_open_count_ = 0;

@@ -68,6 +68,8 @@ Task<Result<proto::VolumeActivity>> get_volume_activity(
     proto::VolumeActivity::Volume& volume = *response.add_volumes();
     volume.set_serial(entry.serial);
     volume.set_name(entry.name);
+    volume.set_volume(activity->volume);
+    volume.set_has_writer(activity->has_writer);
     *volume.mutable_reads() = activity->reads.to_proto();
     *volume.mutable_writes() = activity->writes.to_proto();
   }

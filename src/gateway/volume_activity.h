@@ -33,6 +33,8 @@ class VolumeActivity {
 
   RequestTally reads;
   RequestTally writes;
+  std::atomic<uint64_t> volume;
+  std::atomic<bool> has_writer;
 };
 
 // Returns the counts of all threads of this process.

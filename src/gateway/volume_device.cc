@@ -27,13 +27,26 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
                 description.is_shared() || description.has_snapshot_version()},
       connection_{.client = client} {
   open_volume_->activity.set_name(description.name());
+  open_volume_->activity.volume = description.volume();
+}
+
+VolumeDevice::~VolumeDevice() {
+  if (std::exchange(connection_.has_written, false)) {
+    publish_writer_presence();
+  }
+}
+
+void VolumeDevice::publish_writer_presence() {
+  open_volume_->activity.has_writer = open_volume_->arbiter.has_connected_writer();
 }
 
 Duration VolumeDevice::admit_request(uint32_t payload_size) {
-  const proto::OpenAttachmentResponse& description = open_volume_->volume.get_description();
-  return description.has_limits()
-             ? open_volume_->limiter.admit_request(description.limits(), payload_size, get_time())
-             : Duration();
+  RateLimiter& limiter = open_volume_->volume.get_limiter();
+  return limiter.is_limited() ? limiter.admit_request(payload_size, get_time()) : Duration();
+}
+
+Task<> VolumeDevice::wait_for_admission(uint32_t payload_size, Duration delay) {
+  return open_volume_->volume.get_limiter().wait_for_admission(payload_size, delay);
 }
 
 Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
@@ -64,7 +77,8 @@ Task<Status> VolumeDevice::write_zeroes(uint64_t offset, uint64_t length) {
 }
 
 bool VolumeDevice::may_write() const {
-  return info_.allows_multiple_connections || open_volume_->arbiter.is_writer(connection_);
+  return info_.allows_multiple_connections ? connection_.has_written
+                                           : open_volume_->arbiter.is_writer(connection_);
 }
 
 Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer data) {
@@ -73,7 +87,12 @@ Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer 
   WriterArbiter& arbiter = open_volume_->arbiter;
   Status status;
   if (!may_write()) {
-    status = co_await arbiter.elect_writer(connection_);
+    if (info_.allows_multiple_connections) {
+      connection_.has_written = true;
+    } else {
+      status = co_await arbiter.elect_writer(connection_);
+    }
+    publish_writer_presence();
   }
   if (status) {
     CALDERA_ASSERT(may_write());

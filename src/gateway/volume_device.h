@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "gateway/dirty_bitmap.h"
-#include "gateway/rate_limiter.h"
 #include "gateway/volume_activity.h"
 #include "gateway/volume_writer.h"
 #include "gateway/writer_arbiter.h"
@@ -19,7 +18,6 @@ struct OpenVolume {
   Volume volume;
   WriterArbiter arbiter;
   VolumeWriter writer;
-  RateLimiter limiter;
   VolumeActivity activity;
 };
 
@@ -28,11 +26,13 @@ class VolumeDevice final : public nbd::BlockDevice {
  public:
   VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId client,
                const proto::OpenAttachmentResponse& description);
+  ~VolumeDevice() override;
 
   const nbd::DeviceInfo& get_info() const override { return info_; }
   void begin_transmission() override { open_volume_->arbiter.add_connection(connection_); }
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Duration admit_request(uint32_t payload_size) override;
+  Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
   Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) override;
   Task<Status> write(uint64_t offset, Buffer data) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length) override;
@@ -44,6 +44,7 @@ class VolumeDevice final : public nbd::BlockDevice {
 
  private:
   bool may_write() const;
+  void publish_writer_presence();
 
   // Writes `data`, or zeros if it is empty, and records the request.
   Task<Status> write_range(uint64_t offset, uint64_t length, Buffer data);

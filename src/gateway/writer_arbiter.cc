@@ -1,5 +1,7 @@
 #include "gateway/writer_arbiter.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace caldera {
@@ -7,6 +9,12 @@ namespace caldera {
 void WriterArbiter::add_connection(Connection& connection) {
   connection.serial = ++last_serial_;
   connections_.push_back(connection);
+}
+
+bool WriterArbiter::has_connected_writer() const {
+  return std::ranges::any_of(connections_, [&](const Connection& connection) {
+    return connection.has_written && connection.serial >= writer_serial_;
+  });
 }
 
 Task<Status> WriterArbiter::elect_writer(Connection& connection) {

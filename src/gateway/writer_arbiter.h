@@ -31,6 +31,9 @@ class WriterArbiter {
 
   bool is_writer(const Connection& connection) const { return connection.serial == writer_serial_; }
 
+  // Whether an open connection has written, and has not been displaced.
+  bool has_connected_writer() const;
+
   // Makes `connection` the writer. kPermissionDenied: it has been displaced. kUnavailable: the
   // client must show that it is alive, by repeating the write on a new connection.
   Task<Status> elect_writer(Connection& connection);

@@ -4,6 +4,7 @@
 #include "management/membership.h"
 #include "management/shard_affinity.h"
 #include "management/targets.h"
+#include "management/usage_guards.h"
 #include "protocol/export_name.h"
 
 namespace caldera::management {
@@ -16,6 +17,7 @@ struct NbdEndpoint {
 
 struct Gateways {
   std::map<std::string, NbdEndpoint> endpoints;  // By the name of a gateway or a gateway group.
+  // The group of each running gateway that has one, or else the names of the running gateways.
   std::vector<std::string> running_names;
   size_t shard_count = 0;
 };
@@ -26,12 +28,6 @@ struct ExistingAttachment {
   bool is_shared = false;
 };
 
-Task<Result<proto::Membership>> load_gateway_membership(Context context) {
-  proto::GetMembershipRequest request;
-  request.set_is_limited_to_gateways(true);
-  return load_membership(context, request);
-}
-
 Task<Result<Gateways>> load_gateways(Context context) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership,
                       co_await load_gateway_membership(context));
@@ -41,6 +37,7 @@ Task<Result<Gateways>> load_gateways(Context context) {
       gateways.running_names.push_back(node.name);
     }
   }
+  std::vector<std::string> running_groups;
   for (const proto::Membership::Service& service : membership.services()) {
     const proto::ServiceHeartbeatRequest& gateway = service.registration();
     if (gateway.role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY) {
@@ -49,7 +46,13 @@ Task<Result<Gateways>> load_gateways(Context context) {
     if (!gateway.group().empty()) {
       gateways.endpoints.try_emplace(gateway.group(), gateway.group_address(),
                                      gateway.requires_nbd_tls());
+      if (service.is_up()) {
+        running_groups.push_back(gateway.group());
+      }
     }
+  }
+  if (!running_groups.empty()) {
+    gateways.running_names = std::move(running_groups);
   }
   co_return gateways;
 }
@@ -228,6 +231,11 @@ Task<Status> move_volumes(Context context, std::vector<std::string> names, std::
 Task<Status> detach_volumes(Context context, std::vector<std::string> names) {
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
   co_return co_await apply_to_targets(context, targets, methods::kDetach);
+}
+
+Task<Status> detach_unused_volumes(Context context, std::vector<std::string> names) {
+  CO_RETURN_IF_ERROR(co_await check_no_writer_connected(context, names));
+  co_return co_await detach_volumes(context, std::move(names));
 }
 
 Task<Status> detach_snapshots(Context context, std::vector<SnapshotName> names) {

@@ -11,7 +11,7 @@ namespace caldera::management {
 
 struct AttachOptions {
   // A gateway or a gateway group. Absent: an existing attachment keeps its gateway, and new ones
-  // are spread over the running gateways.
+  // are spread over the groups that have a running member, or else over the running gateways.
   std::optional<std::string> gateway;
   bool is_forced = false;  // Replaces an existing attachment, and fences its holder.
   bool is_shared = false;  // For volumes: all connections may write.
@@ -39,5 +39,8 @@ Task<Status> move_volumes(Context context, std::vector<std::string> names, std::
 // Returns once no gateway can serve the old URIs. Succeeds for those that are already detached.
 Task<Status> detach_volumes(Context context, std::vector<std::string> names);
 Task<Status> detach_snapshots(Context context, std::vector<SnapshotName> names);
+
+// As detach_volumes(), after check_no_writer_connected().
+Task<Status> detach_unused_volumes(Context context, std::vector<std::string> names);
 
 }  // namespace caldera::management

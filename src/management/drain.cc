@@ -6,6 +6,7 @@
 
 #include "management/membership.h"
 #include "management/requests.h"
+#include "management/usage_guards.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/geometry.h"
 
@@ -177,6 +178,12 @@ Task<Result<Names>> remove_nodes(Context context, NodeSelection selection) {
     }
     co_await sleep_for(kStopPollInterval);
   }
+}
+
+Task<Result<Names>> remove_unused_nodes(Context context, NodeSelection selection) {
+  // A host or a rack selects no gateway.
+  CO_RETURN_IF_ERROR(co_await check_no_volume_attached(context, selection.names));
+  co_return co_await remove_nodes(context, std::move(selection));
 }
 
 }  // namespace caldera::management

@@ -32,4 +32,8 @@ Task<Status> wait_until_drained(Context context, std::vector<std::string> names,
 // is still running after a few seconds, or is a storage node that is not retired.
 Task<Result<std::vector<std::string>>> remove_nodes(Context context, NodeSelection selection);
 
+// The same, after check_no_volume_attached().
+Task<Result<std::vector<std::string>>> remove_unused_nodes(Context context,
+                                                           NodeSelection selection);
+
 }  // namespace caldera::management

@@ -114,6 +114,12 @@ Task<Result<proto::Membership>> load_fresh_membership(Context context) {
   }
 }
 
+Task<Result<proto::Membership>> load_gateway_membership(Context context) {
+  proto::GetMembershipRequest request;
+  request.set_is_limited_to_gateways(true);
+  return load_membership(context, request);
+}
+
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard) {
   return shard == ShardId() ? call_cluster_group(context, methods::kGetGroupHealth, {})
                             : call_shard(context, shard, methods::kGetGroupHealth, {});

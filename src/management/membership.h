@@ -19,6 +19,9 @@ Task<proto::Membership> confirm_membership(Context context, proto::Membership me
 Task<Result<proto::Membership>> load_membership(Context context,
                                                 proto::GetMembershipRequest request = {});
 
+// The same, without the other roles.
+Task<Result<proto::Membership>> load_gateway_membership(Context context);
+
 // Shard 0 stands for the cluster group.
 Task<Result<proto::GroupHealth>> load_group_health(Context context, ShardId shard);
 

@@ -53,6 +53,9 @@ class BlockDevice {
   // it must wait. The server does not read from the connection in the meantime.
   virtual Duration admit_request(uint32_t /*payload_size*/) { return {}; }
 
+  // Waits for a positive `delay` from admit_request(), which a change of the limits replaces.
+  virtual Task<> wait_for_admission(uint32_t /*payload_size*/, Duration /*delay*/) { co_return; }
+
   virtual Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) = 0;
 
   // `data` is an allocation of its own, which the device may keep.

@@ -89,7 +89,7 @@ Task<Status> Transmission::receive_requests() {
     const uint32_t size = get_payload_size(request.header, request.error);
     if (request.header.get_command() != Command::kFlush) {
       if (const Duration delay = device_.admit_request(size); delay > Duration::zero()) {
-        co_await sleep_for(delay);
+        co_await device_.wait_for_admission(size, delay);
       }
     }
     if (size > 0) {

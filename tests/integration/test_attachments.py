@@ -69,7 +69,7 @@ def test_every_connection_of_a_shared_attachment_writes(cluster):
 def test_detach_revokes_the_uri_permanently(cluster):
     volume = create_populated_volume(cluster)
 
-    cluster.run("volume", "detach", "vm")
+    cluster.run("volume", "detach", "vm", "--force")
 
     assert_revoked(volume.client, volume.uri)
     new_uri = cluster.attach("vm", "--gateway", "gateway-0")
@@ -141,6 +141,6 @@ def test_resize_grows_an_attached_or_detached_volume(cluster):
     volume.modify(50)
     volume.verify()
 
-    cluster.run("volume", "detach", "vm")
+    cluster.run("volume", "detach", "vm", "--force")
     cluster.run("volume", "resize", "vm", "--size", 32 * MIB)
     assert_contents(cluster.attach("vm"), volume.contents.ljust(32 * MIB, b"\0"))

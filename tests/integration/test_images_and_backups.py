@@ -220,7 +220,7 @@ def test_flattening_survives_crashes_and_frees_the_deleted_parent(cluster: Clust
     image = create_populated_volume(cluster, "image", "64M")
     cluster.run("snapshot", "create", "image@base")
     cluster.run("volume", "clone", "image@base", "vm", "sibling")
-    cluster.run("volume", "detach", "image")
+    cluster.run("volume", "detach", "image", "--force")
     cluster.run("volume", "delete", "image", "sibling", "--yes")
     volume = ModelClient(cluster.attach("vm"), image.contents)
     volume.client.discard(0, 48 * MIB)

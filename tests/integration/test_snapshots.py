@@ -100,7 +100,7 @@ def test_clone_is_independent_and_outlives_its_origin(cluster):
     clone.verify()
 
     cluster.run("snapshot", "delete", "vm@base", "--yes")
-    cluster.run("volume", "detach", "vm")
+    cluster.run("volume", "detach", "vm", "--force")
     cluster.run("volume", "delete", "vm", "--yes")
     cluster.wait_until_consistent()
     cluster.stop_all()
@@ -120,7 +120,7 @@ def test_rollback_accepts_any_snapshot_and_keeps_the_others(cluster):
         volume.modify(50)
 
     for name in ("vm@s0", "vm@s2", "vm@s1"):
-        cluster.run("volume", "detach", "vm")
+        cluster.run("volume", "detach", "vm", "--force")
         cluster.run("snapshot", "rollback", name, "--yes")
         volume = ModelClient(cluster.attach("vm"), images[name])
         volume.modify(50)

@@ -18,6 +18,7 @@ constexpr Duration kProgressInterval = 5s;
 struct Arguments {
   management::NodeSelection selection;
   bool waits = false;
+  bool is_forced = false;
   std::optional<std::string> duration;
 };
 
@@ -93,8 +94,9 @@ Status run_cancel_drain(const GlobalOptions& options, const Arguments& arguments
 }
 
 Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
-  return print_result(options, "Removed",
-                      run_operation(options, management::remove_nodes, arguments.selection));
+  const auto remove =
+      arguments.is_forced ? management::remove_nodes : management::remove_unused_nodes;
+  return print_result(options, "Removed", run_operation(options, remove, arguments.selection));
 }
 
 Status run_safe_to_stop(const GlobalOptions& options, const Arguments& arguments) {
@@ -193,7 +195,8 @@ void add_node_commands(Command& program) {
       .add_flag("--wait", arguments.waits, "Return when no map references the nodes");
   nodes.add_command("drain-status", "Show what is left on each draining node", run_drain_status);
   add_selection_command(nodes, "cancel-drain", "Use draining nodes again", run_cancel_drain);
-  add_selection_command(nodes, "remove", "Unregister stopped nodes that hold no data", run_remove);
+  add_selection_command(nodes, "remove", "Unregister stopped nodes that hold no data", run_remove)
+      .add_flag("--force", arguments.is_forced, "Also gateways at which volumes are attached");
   add_selection_command(nodes, "safe-to-stop", "Check that I/O continues without some nodes",
                         run_safe_to_stop)
       .add_flag("--wait", arguments.waits, "Return when it is safe");

@@ -92,7 +92,9 @@ Status run_attach(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_detach(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::detach_volumes, arguments.names));
+  const auto detach =
+      arguments.attach.is_forced ? management::detach_volumes : management::detach_unused_volumes;
+  RETURN_IF_ERROR(run_operation(options, detach, arguments.names));
   print_change(options, "Detached", "volume", arguments.names);
   return {};
 }
@@ -205,7 +207,8 @@ void add_volume_commands(Command& program) {
       .add_flag("--force", arguments.attach.is_forced, "Fence the holder and revoke its URI")
       .add_flag("--shared", arguments.attach.is_shared, "Let all connections write");
   group.add_command("detach", "Detach volumes, and revoke their URIs", run_detach, arguments)
-      .add_text_list("NAME", arguments.names, "The volumes");
+      .add_text_list("NAME", arguments.names, "The volumes")
+      .add_flag("--force", arguments.attach.is_forced, "Also if a writer is connected");
   group.add_command("move", "Move volumes within their gateway group", run_move, arguments)
       .add_text_list("NAME", arguments.names, "The volumes")
       .add_text("--gateway", arguments.gateway, "The member that is to serve them");

@@ -132,7 +132,7 @@ class Cluster:
 
     def delete_all_volumes(self) -> None:
         names = [volume["name"] for volume in self.run_json("volume", "list")]
-        self.run("volume", "detach", *names)
+        self.run("volume", "detach", *names, "--force")
         self.run("volume", "delete", *names, "--yes")
 
     def get_status(self) -> dict[str, Any]:

@@ -42,7 +42,7 @@ def list_volume_names(cluster: Cluster) -> list[str]:
 
 
 def delete_volume(cluster: Cluster, name: str) -> None:
-    run_until_success(cluster, "volume", "detach", name)
+    run_until_success(cluster, "volume", "detach", name, "--force")
     run_until_success(cluster, "volume", "delete", name, "--yes",
                       is_done=lambda: name not in list_volume_names(cluster))
 

@@ -83,7 +83,7 @@ class VolumeLoad:
         """Rolls back to the current contents, so that it inherits them, and copies under load."""
         start_time = time.monotonic()
         snapshot = f"{self.name}@parent"
-        run_until_success(self._cluster, "volume", "detach", self.name)
+        run_until_success(self._cluster, "volume", "detach", self.name, "--force")
         create_snapshot(self._cluster, snapshot)
         run_until_success(self._cluster, "snapshot", "rollback", snapshot, "--yes")
         delete_snapshot(self._cluster, snapshot)

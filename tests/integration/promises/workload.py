@@ -100,7 +100,7 @@ class Workload:
 
     def delete_volumes(self) -> None:
         """Without other load, it also waits until the cluster is empty."""
-        self.cluster.run("volume", "detach", *self.history.volumes)
+        self.cluster.run("volume", "detach", *self.history.volumes, "--force")
         self.cluster.run("volume", "delete", *self.history.volumes, "--yes")
         wait_until(lambda: self._has_other_load
                    or self.get_used_fraction() < MAX_EMPTY_USED_FRACTION, "space is reclaimed")

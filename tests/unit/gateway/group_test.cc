@@ -32,6 +32,20 @@ class GatewayGroupTest : public GatewayFixture {
   Process& get_member(size_t index) { return get_process(NodeRole::kGateway, index); }
 };
 
+TEST_F(GatewayGroupTest, IsTheDefaultOfAnAttach) {
+  const auto attach = [&](management::AttachOptions options) {
+    return run(management::attach_volumes(cluster->make_context(), {kVolume}, std::move(options)))
+        .value()
+        .front()
+        .gateway;
+  };
+  EXPECT_EQ(attach({.is_forced = true}), "group");
+  const std::string member = get_member(1).get_name();
+  EXPECT_EQ(attach({.gateway = member, .is_forced = true}), member);
+  ASSERT_TRUE(run(management::detach_volumes(cluster->make_context(), {kVolume})));
+  EXPECT_EQ(attach({}), "group");
+}
+
 TEST_F(GatewayGroupTest, ForwardsConnectionsToTheHolder) {
   EXPECT_EQ(volume_uri.address, (Address{"client", 10809}));
   nbd::Client& direct = connect_to_member(0);

@@ -15,23 +15,26 @@ proto::VolumeLimits make_limits(uint32_t iops, uint64_t bytes_per_second, uint32
 }
 
 TEST(RateLimiterTest, AdmitsOneBurstAndThenSpacesRequests) {
-  const proto::VolumeLimits limits = make_limits(10, 0, 2);
   RateLimiter limiter;
+  limiter.set_limits(make_limits(10, 0, 2));
   for (const Instant now : {Instant(1h), Instant(2h)}) {
     for (int index = 0; index <= 20; ++index) {
-      EXPECT_EQ(limiter.admit_request(limits, kMiB, now), 0s);
+      EXPECT_EQ(limiter.admit_request(kMiB, now), 0s);
     }
-    EXPECT_EQ(limiter.admit_request(limits, kMiB, now), 100ms);
-    EXPECT_EQ(limiter.admit_request(limits, kMiB, now), 200ms);
+    EXPECT_EQ(limiter.admit_request(kMiB, now), 100ms);
+    EXPECT_EQ(limiter.admit_request(kMiB, now), 200ms);
   }
 }
 
 TEST(RateLimiterTest, ChargesALargeRequestToTheNextOneUntilTheLimitChanges) {
   RateLimiter limiter;
   const Instant now(1h);
-  EXPECT_EQ(limiter.admit_request(make_limits(1000, kMiB, 1), 32 * kMiB, now), 0s);
-  EXPECT_EQ(limiter.admit_request(make_limits(1000, kMiB, 1), 0, now), 31s);
-  EXPECT_EQ(limiter.admit_request(make_limits(1000, 2 * kMiB, 1), 0, now), 0s);
+  limiter.set_limits(make_limits(1000, kMiB, 1));
+  EXPECT_EQ(limiter.admit_request(32 * kMiB, now), 0s);
+  limiter.set_limits(make_limits(1000, kMiB, 1));
+  EXPECT_EQ(limiter.admit_request(0, now), 31s);
+  limiter.set_limits(make_limits(1000, 2 * kMiB, 1));
+  EXPECT_EQ(limiter.admit_request(0, now), 0s);
 }
 
 class VolumeLimitTest : public GatewayFixture {
@@ -67,6 +70,28 @@ TEST_F(VolumeLimitTest, AppliesToAllOpenConnectionsTogether) {
   EXPECT_LT(limited, 8500ms);
   set_limits({});
   EXPECT_LT(measure_writes(first, second), 1s);
+}
+
+TEST_F(VolumeLimitTest, ChangeAppliesToWaitingRequests) {
+  start_cluster({}, true);
+  std::vector<nbd::Client*> clients(40);
+  std::ranges::generate(clients, [&] { return &connect(volume_uri); });
+  // Returns the reads that still wait one second after the limit has changed from 1 IOPS.
+  const auto count_waiting_reads = [&](management::LimitChange change) {
+    set_limits({.iops = 1});
+    std::vector<const Reply*> replies(clients.size());
+    std::ranges::transform(clients, replies.begin(), [&](nbd::Client* client) {
+      return &start_request(*client, nbd::Command::kRead, 0, kBlockSize);
+    });
+    run_for(100ms);
+    set_limits(change);
+    const auto count = std::ranges::count(replies, false, &Reply::has_value);
+    run_for(1min);
+    return count;
+  };
+  EXPECT_EQ(count_waiting_reads({}), 0);
+  EXPECT_EQ(count_waiting_reads({.iops = 1000}), 0);
+  EXPECT_NEAR(count_waiting_reads({.iops = 10}), 17, 2);  // After a burst of 10, and 10 more.
 }
 
 }  // namespace

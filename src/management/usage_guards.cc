@@ -1,0 +1,129 @@
+#include "management/usage_guards.h"
+
+#include <set>
+
+#include "management/health.h"
+#include "management/membership.h"
+#include "management/statistics_client.h"
+#include "management/targets.h"
+#include "management/volumes.h"
+
+namespace caldera::management {
+namespace {
+
+using VolumeNames = std::map<uint64_t, std::string>;  // By identifier.
+
+// A gateway needs CPU time to notice a closed connection, so the wait counts its responses.
+constexpr int kWriterPollCount = 20;
+constexpr Duration kWriterPollInterval = 100ms;
+constexpr Duration kGatewayQueryTimeout = 1s;
+
+struct WriterSurvey {
+  std::vector<std::string> written_volumes;
+  std::vector<std::string> silent_gateways;
+};
+
+Task<> survey_gateway(StatisticsClient& statistics, NodeInfo gateway, const VolumeNames& volumes,
+                      WriterSurvey& survey) {
+  const auto activity = co_await statistics.fetch_volume_activity(gateway);
+  if (!activity) {
+    survey.silent_gateways.push_back(gateway.name);
+    co_return;
+  }
+  for (const proto::VolumeActivity::Volume& volume : activity->volumes()) {
+    if (volume.has_writer() && volumes.contains(volume.volume())) {
+      survey.written_volumes.push_back(
+          fmt::format("'{}' at {}", volumes.at(volume.volume()), gateway.name));
+    }
+  }
+}
+
+// Asks those of the gateways in `volumes_by_holder` that are up.
+Task<Result<WriterSurvey>> survey_writers(
+    Context context, const std::map<std::string, VolumeNames>& volumes_by_holder) {
+  CO_ASSIGN_OR_RETURN(const auto membership, co_await load_gateway_membership(context));
+  context.query_timeout = kGatewayQueryTimeout;
+  StatisticsClient statistics(context);
+  WriterSurvey survey;
+  TaskScope queries;
+  for (const NodeInfo& node : make_node_list(membership, {})) {
+    if (node.role == NodeRole::kGateway && node.is_up && volumes_by_holder.contains(node.name)) {
+      queries.spawn(survey_gateway(statistics, node, volumes_by_holder.at(node.name), survey));
+    }
+  }
+  co_await queries.join();
+  co_return survey;
+}
+
+// Returns the gateways among the nodes `names`, and the groups that consist only of them.
+std::set<std::string> list_removed_endpoints(const proto::Membership& membership,
+                                             const std::vector<std::string>& names) {
+  std::set<std::string> removed;
+  std::set<std::string> remaining{""};
+  for (const proto::Membership::Service& service : membership.services()) {
+    const proto::ServiceHeartbeatRequest& node = service.registration();
+    if (node.role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY) {
+      const bool is_removed = std::ranges::count(names, node.name()) != 0;
+      (is_removed ? removed : remaining).insert({node.name(), node.group()});
+    }
+  }
+  std::erase_if(removed, [&](const std::string& name) { return remaining.contains(name); });
+  return removed;
+}
+
+}  // namespace
+
+Task<Status> check_no_writer_connected(Context context, std::vector<std::string> names) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+  std::map<std::string, VolumeNames> volumes_by_holder;
+  for (const proto::VolumeInfo& volume : volumes) {
+    if (!volume.holder().empty()) {
+      volumes_by_holder[volume.holder()][volume.volume()] = volume.name();
+    }
+  }
+  for (int poll_count = 1; !volumes_by_holder.empty(); ++poll_count) {
+    CO_ASSIGN_OR_RETURN(const auto survey, co_await survey_writers(context, volumes_by_holder));
+    if (survey.written_volumes.empty() && survey.silent_gateways.empty()) {
+      break;
+    }
+    if (poll_count < kWriterPollCount && get_time() + 2 * kGatewayQueryTimeout < context.deadline) {
+      co_await sleep_for(kWriterPollInterval);
+    } else if (!survey.written_volumes.empty()) {
+      co_return make_error(ErrorCode::kConflict,
+                           "a writer is connected to {}: stop it first, or detach with --force, "
+                           "which fails its I/O",
+                           format_name_list(survey.written_volumes));
+    } else {
+      co_return make_error(ErrorCode::kConflict,
+                           "a writer may be connected, because gateway {} is up and does not "
+                           "answer at its RPC address: try again, or detach with --force",
+                           format_name_list(survey.silent_gateways));
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> check_no_volume_attached(Context context, std::vector<std::string> names) {
+  CO_ASSIGN_OR_RETURN(const auto membership, co_await load_gateway_membership(context));
+  const std::set<std::string> endpoints = list_removed_endpoints(membership, names);
+  if (endpoints.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, co_await list_volumes(context));
+  std::vector<std::string> attachments;
+  for (const VolumeInfo& volume : volumes) {
+    if (volume.gateway && endpoints.contains(*volume.gateway)) {
+      attachments.push_back(fmt::format("'{}' at {}", volume.name, *volume.gateway));
+    }
+  }
+  if (!attachments.empty()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "volumes are still attached: {}. Move them with 'caldera volume attach "
+                         "--force', detach them, or remove the gateway with --force",
+                         format_name_list(attachments));
+  }
+  co_return Status();
+}
+
+}  // namespace caldera::management

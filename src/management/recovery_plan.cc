@@ -299,8 +299,8 @@ class RecoveryPlanner {
   void describe_common_consequences() {
     plan_.consequences.insert(
         plan_.consequences.end(),
-        {"Lost changes include acknowledged writes, snapshots and volumes. A block then returns to "
-         "its earlier content, or gives EIO if that has been reclaimed.",
+        {"Lost changes include acknowledged writes, snapshots and volumes.",
+         "A block returns to its earlier content, or gives EIO if that has been reclaimed.",
          "All volumes and snapshots of these shards are detached, so their guests must restart.",
          "The other replicas of these groups are overwritten, also those that start later.",
          "Reclamation is suspended until 'caldera metadata resume-reclamation'.",

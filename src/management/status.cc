@@ -45,12 +45,14 @@ Task<Status> load_group_reports(Context context, const proto::GroupLayout& layou
 
 // Fails if the cluster group does not answer.
 Task<Result<ClusterReports>> load_reports(Context context) {
+  proto::GetMembershipRequest request;
+  request.set_allows_unconfirmed_history(true);
   CO_ASSIGN_OR_RETURN(
       proto::Membership membership,
       co_await query_group(context, context.cluster.get_cluster_group().get_replicas(),
-                           methods::kGetMembership, {}));
+                           methods::kGetMembership, request));
   ClusterReports reports;
-  reports.membership = co_await confirm_membership(context, std::move(membership));
+  reports.membership = co_await confirm_membership(context, std::move(membership), request);
   const auto& layouts = reports.membership.groups();
   std::vector<Task<Status>> tasks;
   for (const proto::GroupLayout& layout : layouts) {

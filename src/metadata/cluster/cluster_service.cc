@@ -310,6 +310,9 @@ Task<Result<proto::Empty>> ClusterService::record_service_heartbeat(Service requ
 Task<Result<proto::Membership>> ClusterService::get_membership(
     proto::GetMembershipRequest request) {
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  if (!request.allows_unconfirmed_history()) {
+    CO_RETURN_IF_ERROR(history_->check_current());
+  }
   proto::Membership membership = monitor->make_membership(request);
   membership.set_volume_count(context_.get_state().directory.get_volumes().size());
   const ClusterState& state = context_.get_state();

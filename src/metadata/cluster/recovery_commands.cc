@@ -12,10 +12,11 @@ Status validate_groups(const ClusterState& state, const proto::BeginRecoveryRequ
   size_t shard_count = state.shards.size();
   for (const proto::BeginRecoveryRequest::Group& group : request.groups()) {
     RETURN_IF_ERROR(parse_addresses(group.members()));
-    if (group.members().empty() || (group.id() > shard_count && group.id() != ++shard_count)) {
+    if (group.members().empty() || group.id() > shard_count + 1) {
       return make_error(ErrorCode::kInvalidArgument, "group {} has no members, or follows a gap",
                         group.id());
     }
+    shard_count = std::max<size_t>(shard_count, group.id());
   }
   return validate_shard_count(shard_count);
 }

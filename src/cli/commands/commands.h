@@ -5,6 +5,7 @@
 namespace caldera::cli {
 
 void add_volume_commands(Command& program);
+void add_volume_group_commands(Command& program);
 void add_snapshot_commands(Command& program);
 void add_schedule_commands(Command& program);
 void add_volume_content_commands(Command& group);
@@ -27,6 +28,7 @@ void add_credentials_commands(Command& program);
 // In the order of --help.
 inline void add_all_commands(Command& program) {
   add_volume_commands(program);
+  add_volume_group_commands(program);
   add_snapshot_commands(program);
   add_schedule_commands(program);
   add_backup_commands(program);

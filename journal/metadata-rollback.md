@@ -31,6 +31,8 @@ witnesses, which get the first change after a pause at once. An ordinary failove
 - At version 1 the first build detected the rollback, and forgot it 30 s later. The halted shard closed a
   silent session, leadership returned to the preferred node, and the index had passed the witnesses'.
   Commands that a halted leader proposes no longer advance the position at that version.
+- That fix caused a false alarm in 1 of 2,000 seeds: a replica that had loaded a checkpoint published its
+  applied index, which other replicas had skipped. It now only counts that index as included.
 - A shard that was idle since the copy passed its own check, served, and was then reported as rolled back
   on the current disks. A cold start now also waits for the other groups' checks.
 - Seven blank disks formed a cluster that deleted nothing, but answered "does not exist" within 0.2 s,

@@ -43,6 +43,9 @@ class History {
     record_.set_position(index + record_.offset());
   }
 
+  // For a checkpoint of format version 1, whose position is unknown, but not above `applied_index`.
+  void include_until(uint64_t applied_index) { included_position_ = applied_index; }
+
   void apply_change(const proto::ChangeHistoryRequest& change);
 
   // Continues at the first index of `generation`, and includes all lower positions: the operator
@@ -51,6 +54,7 @@ class History {
 
  private:
   proto::HistoryRecord record_;
+  uint64_t included_position_ = 0;
   uint64_t previous_position_ = 0;  // Valid while a command is applied.
 };
 

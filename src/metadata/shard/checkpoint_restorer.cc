@@ -15,7 +15,7 @@ void restore_globals(ShardState& state, const records::Globals& record) {
   state.applied_index = record.applied_index();
   state.history = History(record.history());
   if (!record.has_history()) {
-    state.history.advance_to_index(record.applied_index());
+    state.history.include_until(record.applied_index());
   }
   state.last_identifier = record.last_identifier();
   state.creation_watermark = VolumeId(record.creation_watermark());

@@ -18,6 +18,16 @@ TEST_F(ShardCheckpointTest, EncodingsMatchTheGoldenBytes) {
                                    "\x07\0\0\0\x12\x05\x08\x05\x12\x01g"s));
 }
 
+TEST_F(ShardCheckpointTest, ReplicasOfFormatVersion1IncludeEachOthersPositions) {
+  const SessionId session = open_session();
+  close_session(session);
+  ShardStateMachine restored(kShard);
+  ASSERT_TRUE(restore_pieces(restored, read_pieces(*machine.capture_checkpoint())));
+  const History& history = restored.get_state().history;
+  EXPECT_TRUE(get_state().history.includes_position(history.get_position()));
+  EXPECT_TRUE(history.includes_position(get_state().history.get_position()));
+}
+
 TEST_F(ShardCheckpointTest, LongTailIsCutIntoBoundedPieces) {
   Writer writer = open_volume(1);
   ASSERT_EQ(commit_entries(writer, 1, std::vector(10'000, make_journal_entry(0, 0))), kApplied);

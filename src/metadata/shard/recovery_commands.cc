@@ -31,6 +31,20 @@ bool try_restore_pin(ShardState& state, const proto::ParentLink& link) {
   return true;
 }
 
+// The cluster group may have lost their operations. One that it still has then fails to publish.
+void discard_prepared_snapshots(ShardState& state) {
+  std::vector<VolumeId> volumes;
+  for (const auto& [id, volume] : state.volumes) {
+    if (volume->prepared_snapshot) {
+      volumes.push_back(id);
+    }
+  }
+  for (const VolumeId id : volumes) {
+    discard_prepared_snapshot(state, id);
+    ++state.volumes.get_mutable(id).snapshot_attempt;
+  }
+}
+
 }  // namespace
 
 Result<proto::Empty> change_history(ShardState& state, const proto::ChangeHistoryRequest& request) {
@@ -50,6 +64,7 @@ Result<proto::Empty> start_generation(ShardState& state,
   detach_if(state, [](VolumeId) { return true; });
   CALDERA_ASSERT(state.attachments.empty());
   state.responses.clear();
+  discard_prepared_snapshots(state);
 
   // Readers in other shards may have cached ranges under the edit counts of the lost states.
   const uint64_t first_identifier = get_first_identifier(request.generation());

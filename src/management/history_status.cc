@@ -18,8 +18,7 @@ std::string describe_rollback(const HistoryStatus& history, const ClusterStatus&
   return fmt::format(
       "The metadata was rolled back: storage node {} has seen a state that the metadata disks lack "
       "(group {}, position {}). Volumes stall, and nothing is deleted. Start the metadata nodes on "
-      "their "
-      "current disks. Only if those are lost, accept the rollback with 'caldera metadata "
+      "their current disks. Only if those are lost, accept the rollback with 'caldera metadata "
       "force-quorum'.",
       node != status.nodes.end() ? node->name : std::to_string(history.witness()), history.group(),
       history.witness_position());

@@ -18,6 +18,8 @@ using raft::proto::ReplicaReport;
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kPollTimeout = 1s;
+// A survey is not atomic, so two that are this far apart must agree.
+constexpr Duration kBlockedGroupPollInterval = 3s;
 
 // The replicas of one group without a leader, as its best candidate sees them.
 struct GroupCondition {
@@ -26,6 +28,7 @@ struct GroupCondition {
   Addresses silent;
   Addresses blank;  // Or holding another replica than the member.
   Addresses damaged;
+  Addresses rolled_back;
   Addresses outdated;  // Only if every intact voter lacks a committed entry.
   std::multimap<std::string, uint64_t> awaited_ids;  // By address.
   bool is_empty = false;                             // No replica that answers has an entry.
@@ -33,7 +36,8 @@ struct GroupCondition {
   bool has_admitted_quorum = false;
 
   bool is_waiting() const {
-    return conflict.empty() && has_intact_quorum && !has_admitted_quorum && !awaited_ids.empty();
+    return conflict.empty() && rolled_back.empty() && has_intact_quorum && !has_admitted_quorum &&
+           !awaited_ids.empty();
   }
 };
 
@@ -90,6 +94,9 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
     if (const ReplicaReport* replica = survey.find_replica(address, candidate.group())) {
       condition.conflict = std::max(condition.conflict, replica->conflict());
       commit_index = std::max(commit_index, replica->commit_index());
+      if (replica->is_rolled_back()) {
+        condition.rolled_back.insert(address);
+      }
     } else if (!host && raft::find_member(configuration, address) != nullptr) {
       condition.silent.insert(address);
     }
@@ -171,9 +178,16 @@ std::optional<std::string> describe_condition(const GroupCondition& condition,
   if (!condition.conflict.empty()) {
     return fmt::format(
         "halted, because committed entries conflict: {}. Nothing is served or reclaimed. Stop all "
-        "metadata nodes, put the current disks back or move the disks of one history aside, and "
-        "start them.",
+        "metadata nodes, put the current disks back, and start them. If any of those is lost, "
+        "'caldera metadata force-quorum' shows how to continue from one history.",
         condition.conflict);
+  }
+  if (!condition.rolled_back.empty() && !condition.has_admitted_quorum) {
+    return fmt::format(
+        "was rolled back, and waits until {} restart too, on their current disks. Only if those "
+        "are "
+        "lost, use 'caldera metadata force-quorum'.",
+        fmt::join(condition.rolled_back, ", "));
   }
   if (condition.silent.size() == condition.member_count) {
     return std::nullopt;  // The cause may be this client's network or credentials.
@@ -212,11 +226,7 @@ Task<> send_declaration(Context context, const ReplicaSurvey& survey,
   co_await wait_for_all(std::move(calls));
 }
 
-}  // namespace
-
-Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
-  const ReplicaSurvey survey = co_await survey_replicas(context);
-  const std::map<uint32_t, GroupCondition> conditions = assess_groups(survey);
+std::vector<std::string> list_problems(const std::map<uint32_t, GroupCondition>& conditions) {
   Addresses awaited;
   for (const auto& [group, condition] : conditions) {
     for (const auto& [address, replica_id] : condition.awaited_ids) {
@@ -237,7 +247,29 @@ Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
           fmt::format("Metadata group {}: {}", format_name_list(names), *description));
     }
   }
-  co_return problems;
+  return problems;
+}
+
+}  // namespace
+
+Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
+  co_return list_problems(assess_groups(co_await survey_replicas(context)));
+}
+
+Task<Error> wait_for_blocked_group(Context context) {
+  const auto is_blocked = [](const auto& entry) {
+    const GroupCondition& condition = entry.second;
+    return condition.silent.empty() && !condition.is_empty && describe_condition(condition, {});
+  };
+  for (bool was_blocked = false;;) {
+    co_await sleep_for(kBlockedGroupPollInterval);
+    const auto conditions = assess_groups(co_await survey_replicas(context));
+    const bool has_blocked_group = std::ranges::any_of(conditions, is_blocked);
+    if (std::exchange(was_blocked, has_blocked_group) && has_blocked_group) {
+      co_return Error{ErrorCode::kConflict,
+                      fmt::format("{}", fmt::join(list_problems(conditions), " "))};
+    }
+  }
 }
 
 Task<Status> declare_replicas_lost(Context context, std::vector<std::string> addresses) {

@@ -12,6 +12,10 @@ namespace caldera::management {
 // the groups that have a leader or can elect one, and are empty if no metadata node answers.
 Task<std::vector<std::string>> diagnose_metadata_groups(Context context);
 
+// Returns those sentences once all members of a group answer, and still only an operator can give
+// it a leader.
+Task<Error> wait_for_blocked_group(Context context);
+
 // Lets the groups that wait only for the metadata nodes at `addresses` elect a leader without them,
 // and returns once they have. An entry that only those nodes hold is lost. kConflict: no such group
 // waits for one of `addresses`.

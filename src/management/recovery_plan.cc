@@ -23,6 +23,43 @@ std::string format_group(uint32_t id) {
   return id == 0 ? "The cluster group" : fmt::format("Shard {}", id);
 }
 
+// An election prefers the log with the highest term, which a history that has forked from old disks
+// has too. Names the group whose logs differ most.
+Status check_single_history(const ReplicaSurvey& survey) {
+  std::map<uint64_t, std::string> descriptions;  // By the difference of the log lengths.
+  for (const auto& [id, newest] : survey.find_newest_replicas()) {
+    bool is_rolled_back = false;
+    bool has_conflict = false;
+    uint64_t other_index = 0;  // The highest last index of a log that ends in another term.
+    std::vector<std::string> log_ends;
+    for (const std::string& address : std::views::keys(survey.hosts)) {
+      if (const ReplicaReport* replica = survey.find_replica(address, id)) {
+        is_rolled_back |= replica->is_rolled_back();
+        has_conflict |= !replica->conflict().empty();
+        if (replica->last_term() != newest->last_term()) {
+          other_index = std::max(other_index, replica->last_index());
+        }
+        log_ends.push_back(fmt::format("{} index={} term={}", address, replica->last_index(),
+                                       replica->last_term()));
+      }
+    }
+    if ((has_conflict && other_index != 0) ||
+        (is_rolled_back && other_index > newest->last_index())) {
+      const auto [low, high] = std::minmax({other_index, newest->last_index()});
+      descriptions[high - low] = fmt::format("{} has several histories, whose logs end at: {}.",
+                                             format_group(id), fmt::join(log_ends, ", "));
+    }
+  }
+  if (descriptions.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "{} Stop the metadata nodes of the terms to give up, repeat this command, and "
+                    "start them again. A history that was rolled back serves nothing, so the one "
+                    "to keep normally has the highest index",
+                    descriptions.rbegin()->second);
+}
+
 class RecoveryPlanner {
  public:
   RecoveryPlanner(Context context, const MetadataBackup* backup, bool is_restore)
@@ -39,6 +76,7 @@ class RecoveryPlanner {
     }
     survey_ = co_await survey_replicas_at(context_, std::move(addresses));
     read_survey();
+    CO_RETURN_IF_ERROR(is_restore_ ? Status() : check_single_history(survey_));
     CO_RETURN_IF_ERROR(co_await query_leaders_and_witnesses());
     plan_.request.set_generation(last_generation_ + 1);
     for (uint32_t id = 0; id < group_count_; ++id) {

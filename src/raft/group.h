@@ -70,6 +70,15 @@ class Group {
 
   virtual uint64_t get_applied_index() const = 0;
 
+  // Whether this leader won a recovery election, or succeeds a leader that may have won one and has
+  // committed no command. Too many old disks may then have rolled the log back. Meaningful until
+  // the first command of this term is applied.
+  virtual bool may_follow_recovery() const = 0;
+
+  // Tells the leader whether its log is known to lack committed entries. While it does, a replica
+  // that restarts ignores all that have not, so a disk that holds those entries keeps them.
+  virtual void set_rolled_back(bool is_rolled_back) = 0;
+
   // Whether the applied state includes everything committed before this process started. It may
   // still lag the leader. A replica answers no request from its state unless this holds. It
   // turns false if the group halts because its committed entries conflict.

@@ -103,6 +103,7 @@ void HostedGroup::apply_entries() {
     const Entry& entry = state.log.get_entry(++applied_index_);
     byte_count += entry.get_data().size();
     if (entry.get_type() == EntryType::kCommand) {
+      last_command_term_ = entry.get_term();
       std::string result = state_machine_.apply(applied_index_, entry.get_data());
       if (!proposals_.empty() && proposals_.front().index == applied_index_) {
         finish_proposal(std::move(result));

@@ -39,6 +39,8 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Task<> wait_for_leadership_change() override;
   Error make_not_leader_error() const override;
   uint64_t get_applied_index() const override { return applied_index_; }
+  bool may_follow_recovery() const override;
+  void set_rolled_back(bool is_rolled_back) override { replica_.set_rolled_back(is_rolled_back); }
   bool can_answer() const override;
   GroupStatus get_status() const override;
   Task<Status> transfer_leadership(Address target) override;
@@ -89,6 +91,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   StateMachine& state_machine_;
   Replica replica_;
   uint64_t applied_index_;
+  uint64_t last_command_term_ = 0;      // Of the last command that this boot has applied.
   uint64_t announced_leader_term_ = 0;  // Zero if is_leader() was false.
   IntrusiveList<Proposal> proposals_;   // In index order.
   WaitQueue output_processed_;

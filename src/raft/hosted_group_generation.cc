@@ -52,7 +52,7 @@ uint32_t HostedGroup::get_known_generation() const {
 bool HostedGroup::admit_generation(const proto::Message& message) {
   if (message.generation() > get_known_generation()) {
     announced_generation_ = message.generation();
-    replica_.clear_conflict();
+    replica_.accept_new_generation();
   }
   return message.generation() == get_known_generation() || message.has_append_response() ||
          message.has_vote_response() || message.body_case() == proto::Message::BODY_NOT_SET;

@@ -15,6 +15,11 @@ bool HostedGroup::is_leader() const {
   return leadership != nullptr && applied_index_ >= leadership->get_first_index();
 }
 
+bool HostedGroup::may_follow_recovery() const {
+  const Leadership* leadership = replica_.get_leadership();
+  return leadership == nullptr || leadership->get_predecessor_term() != last_command_term_;
+}
+
 bool HostedGroup::can_answer() const {
   const ReplicaState& state = replica_.get_state();
   return !state.is_recovering && state.conflict.empty() &&
@@ -144,6 +149,7 @@ proto::ReplicaReport HostedGroup::make_report() const {
   std::ranges::move(list_recovery_members(state.log),
                     RepeatedFieldBackInserter(report.mutable_recovery_members()));
   report.set_conflict(state.conflict);
+  report.set_is_rolled_back(state.is_rolled_back);
   return report;
 }
 

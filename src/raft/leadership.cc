@@ -29,6 +29,9 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
       quorum_time_(now) {
   CALDERA_ASSERT(state_.log.get_last_term() < state_.hard_state.term() && !state_.is_disk_damaged &&
                  state_.conflict.empty());
+  if (outcome != Election::Outcome::kWonByRecovery) {
+    predecessor_term_ = state_.log.get_last_term();
+  }
   if (state_.log.empty()) {
     proto::Configuration configuration = election.get_configuration();
     for (proto::Member& member : *configuration.mutable_members()) {

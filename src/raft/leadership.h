@@ -19,6 +19,9 @@ class Leadership {
   uint64_t get_first_index() const { return first_index_; }
   bool has_committed_entry() const { return state_.commit_index >= first_index_; }
 
+  // The term of the entry before the first one. Absent after a recovery election.
+  std::optional<uint64_t> get_predecessor_term() const { return predecessor_term_; }
+
   const std::vector<FollowerProgress>& get_followers() const { return followers_; }
   const FollowerProgress* find_follower(std::string_view address) const;
 
@@ -93,6 +96,7 @@ class Leadership {
   bool has_unconfirmed_removal_ = false;
 
   uint64_t first_index_;
+  std::optional<uint64_t> predecessor_term_;
   uint64_t durable_index_ = 0;
   bool is_self_trusted_;
   uint64_t read_round_ = 0;

@@ -3,15 +3,25 @@
 namespace caldera::raft {
 namespace {
 
-constexpr size_t kMaxDiscardedTermCount = 256;
+constexpr size_t kMaxKnownTermCount = 256;
 
 }  // namespace
 
 Log::Log(const proto::LogPrefix& prefix)
     : prefix_index_(prefix.index()),
       prefix_term_(prefix.term()),
-      configurations_{{prefix.index(), prefix.configuration()}},
-      discarded_terms_{{prefix.index(), prefix.term()}} {}
+      configurations_{{prefix.index(), prefix.configuration()}} {
+  for (const proto::LogPrefix::TermStart& start : prefix.term_starts()) {
+    record_term(start.index(), start.term());
+  }
+  record_term(prefix.index(), prefix.term());
+}
+
+void Log::record_term(uint64_t index, uint64_t term) {
+  if (terms_.empty() || terms_.rbegin()->second != term) {
+    terms_.emplace(index, term);
+  }
+}
 
 const Log::Slot& Log::get_slot(uint64_t index) const {
   CALDERA_ASSERT(index > prefix_index_ && index <= get_last_index());
@@ -26,8 +36,8 @@ bool Log::lacks_entry(uint64_t index, uint64_t term) const {
   if (index >= prefix_index_) {
     return !has_entry(index, term);
   }
-  const auto next = discarded_terms_.upper_bound(index);
-  return next == discarded_terms_.begin() ? term > next->second : term != std::prev(next)->second;
+  const auto next = terms_.upper_bound(index);
+  return next == terms_.begin() ? term > next->second : term != std::prev(next)->second;
 }
 
 proto::LogPrefix Log::get_prefix(uint64_t index) const {
@@ -35,6 +45,12 @@ proto::LogPrefix Log::get_prefix(uint64_t index) const {
   prefix.set_index(index);
   prefix.set_term(get_term(index));
   *prefix.mutable_configuration() = std::prev(configurations_.upper_bound(index))->second;
+  for (const auto& [first_index, term] :
+       std::ranges::subrange(terms_.begin(), terms_.upper_bound(index))) {
+    proto::LogPrefix::TermStart& start = *prefix.add_term_starts();
+    start.set_index(first_index);
+    start.set_term(term);
+  }
   return prefix;
 }
 
@@ -53,6 +69,7 @@ void Log::append(Entry entry) {
   if (entry.get_type() == EntryType::kConfiguration) {
     configurations_.emplace(get_last_index() + 1, entry.get_configuration());
   }
+  record_term(get_last_index() + 1, entry.get_term());
   const uint64_t end_offset = get_end_offset(get_last_index()) + entry.get_encoded().size();
   slots_.push_back({std::move(entry), end_offset});
 }
@@ -61,6 +78,7 @@ void Log::truncate_after(uint64_t index) {
   CALDERA_ASSERT(index >= prefix_index_);
   while (get_last_index() > index) {
     configurations_.erase(get_last_index());
+    terms_.erase(get_last_index());
     slots_.pop_back();
   }
 }
@@ -71,12 +89,8 @@ void Log::discard_first_entry() {
     configurations_.erase(configurations_.begin(),
                           std::prev(configurations_.find(prefix_index_ + 1)));
   }
-  if (slot.entry.get_term() != prefix_term_) {
-    CALDERA_ASSERT(slot.entry.get_term() > prefix_term_);
-    discarded_terms_.emplace(prefix_index_ + 1, slot.entry.get_term());
-    if (discarded_terms_.size() > kMaxDiscardedTermCount) {
-      discarded_terms_.erase(discarded_terms_.begin());
-    }
+  if (terms_.size() > kMaxKnownTermCount && std::next(terms_.begin())->first <= prefix_index_) {
+    terms_.erase(terms_.begin());
   }
   prefix_term_ = slot.entry.get_term();
   prefix_end_offset_ = slot.end_offset;

@@ -29,7 +29,7 @@ class Log {
   }
 
   // Whether the log provably lacks an entry with `index` and `term`. The terms of discarded entries
-  // are known back to the prefix that this Log started with, for a bounded number of terms.
+  // are known for a bounded number of terms.
   bool lacks_entry(uint64_t index, uint64_t term) const;
 
   // `index` is in (prefix index, last index].
@@ -69,6 +69,7 @@ class Log {
   Configurations::const_iterator find_previous_configuration() const {
     return std::ranges::prev(configurations_.end(), 2, configurations_.begin());
   }
+  void record_term(uint64_t index, uint64_t term);
   const Slot& get_slot(uint64_t index) const;
   uint64_t get_end_offset(uint64_t index) const {
     return index <= prefix_index_ ? prefix_end_offset_ : get_slot(index).end_offset;
@@ -78,8 +79,8 @@ class Log {
   uint64_t prefix_term_;
   uint64_t prefix_end_offset_ = 0;
   std::deque<Slot> slots_;
-  Configurations configurations_;  // One or two of them are at or before the prefix index.
-  std::map<uint64_t, uint64_t> discarded_terms_;  // By the first index known to have the term.
+  Configurations configurations_;       // One or two of them are at or before the prefix index.
+  std::map<uint64_t, uint64_t> terms_;  // By the first index known to have the term.
 };
 
 }  // namespace caldera::raft

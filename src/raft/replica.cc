@@ -52,6 +52,9 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
 
 void Replica::receive_message(const Envelope& envelope, Instant now) {
   const proto::Message& message = envelope.message;
+  if (message.is_rolled_back() && state_.is_recovering) {
+    return;  // This disk may be the current one, which the sender would overwrite.
+  }
   if (!state_.conflict.empty()) {
     if (!message.has_conflict()) {
       send_conflict(envelope.peer);
@@ -110,6 +113,7 @@ void Replica::handle_append(const Envelope& envelope, Instant now) {
   election_.reset();
   leader_address_ = envelope.peer;
   leader_contact_time_ = now;
+  state_.is_rolled_back = envelope.message.is_rolled_back();
   reset_election_timer(now);
 
   const proto::AppendRequest& request = envelope.message.append_request();
@@ -134,7 +138,7 @@ void Replica::handle_append(const Envelope& envelope, Instant now) {
   response.set_previous_index(request.previous_index());
   response.set_read_round(request.read_round());
   response.set_follower_nonce(request.follower_nonce());
-  if (request.follower_nonce() != state_.boot_nonce) {
+  if (envelope.entries.empty() || request.follower_nonce() != state_.boot_nonce) {
     response.set_commit_index(state_.commit_index);
     response.set_commit_term(state_.log.get_term(state_.commit_index));
   }
@@ -200,6 +204,7 @@ void Replica::discard_state(uint64_t removal_version) {
   state_.log = Log();
   state_.commit_index = written_index_ = replicated_index_ = 0;
   state_.is_recovering = true;
+  state_.is_rolled_back = false;
   leader_address_.clear();
   phase_ = Phase::kNone;
   election_.reset();
@@ -207,7 +212,7 @@ void Replica::discard_state(uint64_t removal_version) {
 
 void Replica::start_generation(uint64_t first_index, Instant now) {
   become_follower(now);
-  clear_conflict();
+  accept_new_generation();
   discard_state(0);
   set_term(first_index);
   proto::LogPrefix prefix;

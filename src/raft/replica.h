@@ -68,6 +68,7 @@ class Replica {
   void declare_lost(uint64_t replica_id);
 
   void set_disk_damaged(bool is_damaged) { state_.is_disk_damaged = is_damaged; }
+  void set_rolled_back(bool is_rolled_back) { state_.is_rolled_back = is_rolled_back; }
 
   // Offers a checkpoint that the leader of `term` has sent. Returns true if it has replaced the
   // log: the driver must then restore it, and store it before the next Write.
@@ -82,8 +83,11 @@ class Replica {
   // store the new state before the next Write.
   void start_generation(uint64_t first_index, Instant now);
 
-  // A later generation replaces both histories of the conflict.
-  void clear_conflict() { state_.conflict.clear(); }
+  // A later generation replaces a history that was rolled back, and both histories of a conflict.
+  void accept_new_generation() {
+    state_.conflict.clear();
+    state_.is_rolled_back = false;
+  }
 
   // Frees the applied entries that are written, except those kept for lagging followers.
   void discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now);

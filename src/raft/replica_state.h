@@ -36,6 +36,9 @@ struct ReplicaState {
   // halted, so that neither history overwrites the other or decides what is garbage.
   std::string conflict;
 
+  // See Group::set_rolled_back(). A follower copies it from its leader.
+  bool is_rolled_back = false;
+
   // Returns a message without a body that identifies this replica.
   Envelope make_envelope(const std::string& recipient) const {
     Envelope envelope{.peer = recipient};
@@ -43,6 +46,7 @@ struct ReplicaState {
     envelope.message.set_replica_id(hard_state.replica_id());
     envelope.message.set_boot_nonce(boot_nonce);
     envelope.message.set_is_recovering(is_recovering);
+    envelope.message.set_is_rolled_back(is_rolled_back);
     return envelope;
   }
 };

@@ -153,6 +153,9 @@ Task<Status> Store::write_checkpoint() {
     description.set_id(id);
     *description.mutable_hard_state() = capture.hard_state;
     *description.mutable_prefix() = capture.prefix;
+    if (requested_format_version_ == kFormatVersion1) {
+      description.mutable_prefix()->clear_term_starts();
+    }
     GroupRecord& group = groups_.at(id);
     if (capture.prefix.index() != group.state_index || (rewrites_all_blobs && capture.state)) {
       CO_ASSIGN_OR_RETURN(group.state_blob, co_await write_blob(log_->get_space(), *capture.state));

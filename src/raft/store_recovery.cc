@@ -26,6 +26,19 @@ wal::Checkpoint make_damage_checkpoint() {
   return {.header = header.SerializeAsString(), .blobs = std::vector<wal::Blob>(kBlobsPerGroup)};
 }
 
+// A leader proposes commands only after the first entry of its term has committed. Format version 1
+// stores no commit index, so this lower bound is what keeps another history from replacing `log`.
+uint64_t infer_commit_index(const Log& log) {
+  uint64_t index = log.get_last_index();
+  while (index > log.get_prefix_index() && log.get_entry(index).get_type() != EntryType::kCommand) {
+    --index;
+  }
+  while (index > log.get_prefix_index() && log.get_term(index - 1) == log.get_term(index)) {
+    --index;
+  }
+  return index;
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Store>>> Store::open(Disk& disk, Random& random, StoreOptions options,
@@ -68,6 +81,10 @@ Task<Status> Store::recover_groups() {
     co_return Status();
   }
   CO_RETURN_IF_ERROR(outcome);
+  for (auto& [id, group] : groups_) {
+    DurableState& state = group.stored.state;
+    state.commit_index = std::max(state.commit_index, infer_commit_index(state.log));
+  }
   if (*outcome == wal::ReplayOutcome::kDamaged) {
     damage_ = Error{ErrorCode::kCorrupt, "durable records of the Raft log are lost"};
   }

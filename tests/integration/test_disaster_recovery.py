@@ -61,7 +61,9 @@ def test_forced_quorum_and_restore_recover_the_volumes(cluster):
     data = write_volume(cluster.create_attached_volume("vm", SIZE), "kept")
 
     move_metadata_disks(cluster, cluster.directory / "majority", count=4)
-    start_without_waiting(cluster)
+    startup = cluster.run("dev", "up", "--dir", cluster.directory, expected_status=1)
+    assert "caldera: Metadata group" in startup.stderr
+    assert "4 of 7 replicas have a blank" in startup.stderr
     wait_for_problem(cluster, "caldera metadata force-quorum")
     assert "is lost" in cluster.run("metadata", "force-quorum", expected_status=2).stderr
     assert cluster.run_json("metadata", "force-quorum", "--yes")["generation"] == 1

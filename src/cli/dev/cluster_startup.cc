@@ -12,7 +12,6 @@ namespace caldera::cli {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kDiagnosisDelay = 10s;
 
 // Waits for `started`, and then for `host_count` storage hosts, which may include nodes that a
 // concurrent command has started.
@@ -36,24 +35,21 @@ Task<Status> wait_until_writable(management::Context context, std::span<const St
   }
 }
 
-// A group that waits for an operator would otherwise go unreported until the timeout.
-Task<> print_metadata_problems(management::Context context) {
-  co_await sleep_for(kDiagnosisDelay);
-  for (const std::string& problem : co_await management::diagnose_metadata_groups(context)) {
-    print_notice(problem);
-  }
-}
-
-// Like wait_until_writable(), but fails as soon as one of `started` exits.
+// Like wait_until_writable(), but fails as soon as one of `started` exits, or a metadata group
+// needs an operator.
 Task<Status> supervise_startup(management::Context context, std::span<const StartedNode> started,
                                uint32_t host_count) {
   std::optional<Status> status;
+  std::optional<Error> group_error;
   TaskScope scope;
   scope.spawn(store_result(wait_until_writable(context, started, host_count), status));
-  scope.spawn(print_metadata_problems(context));
+  scope.spawn(store_result(management::wait_for_blocked_group(context), group_error));
   while (!status) {
     co_await scope.wait_for_next(get_time() + kPollInterval);
     CO_RETURN_IF_ERROR(check_nodes_running(started));
+    if (group_error) {
+      co_return std::unexpected(*std::move(group_error));
+    }
   }
   co_return *std::move(status);
 }

@@ -86,7 +86,8 @@ Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known
 
 Task<> HistoryGuard::guard_history(bool is_cold_start) {
   // Format version 1 cannot record that an earlier leader had a confirmation.
-  const bool needs_confirmation = is_cold_start || group_.get_history().needs_confirmation() ||
+  const bool needs_confirmation = is_cold_start || group_.replica.may_follow_recovery() ||
+                                  group_.get_history().needs_confirmation() ||
                                   group_.replica.get_format_version() < kFormatVersion2;
   if (!needs_confirmation) {
     advance_state(HistoryStatus::STATE_CURRENT);
@@ -110,6 +111,9 @@ Task<> HistoryGuard::guard_history(bool is_cold_start) {
 
 void HistoryGuard::advance_state(HistoryStatus::State state) {
   status_.set_state(std::max(status_.state(), state));
+  if (status_.state() >= HistoryStatus::STATE_CURRENT) {
+    group_.replica.set_rolled_back(!check_not_rolled_back());
+  }
 }
 
 Task<> HistoryGuard::commit_change(proto::ChangeHistoryRequest change) {
@@ -218,10 +222,16 @@ Task<> HistoryGuard::wait_for_other_groups() {
       }
     }
     const auto statuses = co_await wait_for_all(std::move(calls));
-    if (!check_not_rolled_back() || std::ranges::none_of(statuses, [](const auto& status) {
-          return status && (status->state() == HistoryStatus::STATE_AWAITING_WITNESSES ||
-                            status->state() == HistoryStatus::STATE_ROLLED_BACK);
-        })) {
+    const auto has_state = [&](HistoryStatus::State state) {
+      return std::ranges::any_of(
+          statuses, [&](const auto& status) { return status && status->state() == state; });
+    };
+    if (!check_not_rolled_back()) {
+      co_return;
+    }
+    if (has_state(HistoryStatus::STATE_ROLLED_BACK)) {
+      group_.replica.set_rolled_back(true);
+    } else if (!has_state(HistoryStatus::STATE_AWAITING_WITNESSES)) {
       co_return;
     }
     co_await sleep_for(kRetryInterval * statuses.size());

@@ -334,5 +334,30 @@ TEST_F(DisasterRecoveryTest, EveryDamagedOrMissingByteOfABackupIsDetected) {
   }
 }
 
+TEST_F(DisasterRecoveryTest, ForcedQuorumLetsTheOperatorChooseBetweenConflictingHistories) {
+  start_cluster();
+  prepare_forked_history();
+  run_for(10s);
+  for (const size_t index : {0, 1, 2}) {
+    get_process(NodeRole::kMetadata, index).restart();
+  }
+  run_for(10s);
+  ASSERT_TRUE(
+      has_error(run(plan_forced_quorum(cluster->make_context(), nullptr)), ErrorCode::kConflict));
+  restart_nodes(NodeRole::kMetadata);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "committed entries conflict");
+  ASSERT_TRUE(
+      has_error(run(plan_forced_quorum(cluster->make_context(), nullptr)), ErrorCode::kConflict));
+
+  for (const size_t index : {3, 4, 5, 6}) {
+    get_process(NodeRole::kMetadata, index).crash();
+  }
+  force_quorum();
+  restart_nodes(NodeRole::kMetadata);
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
+  resume_and_expect_consistency();
+}
+
 }  // namespace
 }  // namespace caldera

@@ -46,6 +46,43 @@ class MetadataLossFixture : public GatewayFixture {
     }
   }
 
+  void replace_metadata_disk(size_t index, const Images& images) {
+    const simulation::Node& node = cluster->get_node(NodeRole::kMetadata, index);
+    node.process.crash();
+    node.disk->restore_image(images[index]);
+    node.process.restart();
+  }
+
+  // Writes 'b' to block 0, and stops nodes 0 to 2. Nodes 3 to 5 then get the disks of a time at
+  // which those were vacant. With node 6, which is stale but never restarts, they need no other
+  // vote.
+  void prepare_forked_history() {
+    SimulatedLinks& links = cluster->get_simulator().get_links();
+    const auto apply_to_first_nodes = [this](void (Process::*action)()) {
+      for (const size_t index : {0, 1, 2}) {
+        (get_process(NodeRole::kMetadata, index).*action)();
+      }
+    };
+    apply_to_first_nodes(&Process::lose_power);
+    run_for(30s);
+    const Images old_images = save_images();
+    nbd::Client& client = connect(volume_uri);
+    ASSERT_TRUE(write_block(client, 0, 'a'));
+    links.isolate_host(get_process(NodeRole::kMetadata, 6).get_name());
+    apply_to_first_nodes(&Process::restart);
+    run_for(5s);
+    for (int write_count = 0; write_count < 50; ++write_count) {
+      ASSERT_TRUE(write_block(client, 0, 'b'));
+    }
+    run_for(1s);
+    apply_to_first_nodes(&Process::lose_power);
+    for (const size_t index : {3, 4, 5}) {
+      get_process(NodeRole::kMetadata, index).lose_power();
+      replace_metadata_disk(index, old_images);
+    }
+    links.heal();
+  }
+
   management::ClusterStatus get_status() {
     return run(management::get_status(cluster->make_context()));
   }

@@ -1,5 +1,6 @@
 // All metadata nodes start on old or blank disks, and later on their current ones.
 #include "management/volumes.h"
+#include "protocol/history_methods.h"
 #include "unit/gateway/metadata_loss_fixture.h"
 
 namespace caldera {
@@ -76,6 +77,62 @@ TEST_F(MetadataRollbackTest, FormatVersion1DetectsTheRollbackFromFragmentNames) 
   run_for(60s);
   expect_problem(Health::kUnavailable, "was rolled back");
   expect_block_after_return(current_images, 'b');
+}
+
+TEST_F(MetadataRollbackTest, WinnerOfARecoveryElectionAsksTheWitnessesAlthoughItNeverRestarted) {
+  start_cluster();
+  prepare_forked_history();
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.pause();
+  }
+  run_for(5s);
+  expect_problem(Health::kUnavailable, "confirm that the metadata is current");
+  const auto history = run(
+      cluster->make_context().cluster.call_group(ShardId(1), methods::kGetHistoryStatus, {}, {}));
+  EXPECT_EQ(history.value().state(), proto::HistoryStatus::STATE_AWAITING_WITNESSES);
+}
+
+class DiskReturnTest : public MetadataRollbackTest,
+                       public testing::WithParamInterface<FormatVersion> {};
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, DiskReturnTest,
+                         testing::Values(kFormatVersion1, kFormatVersion2));
+
+TEST_P(DiskReturnTest, CurrentDisksMayReturnOneAtATime) {
+  start_cluster(GetParam());
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  run_for(1s);
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  for (size_t index = 0; index < kMetadataNodeCount; ++index) {
+    run_for(10s);
+    expect_problem(Health::kUnavailable, "was rolled back");
+    replace_metadata_disk(index, current_images);
+  }
+  run_for(60s);
+  ASSERT_THAT(get_status().problems, testing::IsEmpty());
+  EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
+}
+
+TEST_P(DiskReturnTest, ClusterOnBlankDisksOverwritesNoDiskThatIsMountedLate) {
+  start_cluster(GetParam());
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  run_for(1s);
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, make_blank_images());
+  for (size_t index = 0; index < kMetadataNodeCount; ++index) {
+    run_for(10s);
+    replace_metadata_disk(index, current_images);
+  }
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "Stop all metadata nodes");
+  restart_nodes(NodeRole::kMetadata);
+  run_for(60s);
+  ASSERT_THAT(get_status().problems, testing::IsEmpty());
+  EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
 }
 
 TEST_F(MetadataRollbackTest, EmptyDiskThatJoinedBlankMetadataJoinsTheReturningCluster) {

@@ -190,6 +190,11 @@ TEST_F(QuorumDiagnosisTest, ConflictHaltsTheGroupsAndTheirGarbageVerdicts) {
   swap_disks({0});
   restart_nodes({0});
   simulator.run_for(10s);
+  EXPECT_THAT(run(get_status).problems, Contains(HasSubstr("was rolled back")));
+  EXPECT_TRUE(std::ranges::none_of(all_nodes, gives_verdicts));
+
+  restart_nodes(all_nodes);
+  simulator.run_for(10s);
   EXPECT_THAT(run(get_status).problems, Contains(HasSubstr("committed entries conflict")));
   EXPECT_TRUE(std::ranges::none_of(all_nodes, gives_verdicts));
 

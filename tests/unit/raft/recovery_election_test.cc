@@ -260,6 +260,23 @@ TEST_P(RaftConflict, ReturnOfMembersThatWereWronglyDeclaredLostHaltsTheGroup) {
   expect_halted_group();
 }
 
+TEST_P(RaftConflict, ConflictBeforeTheCheckpointOfARestartedLeaderHaltsTheGroup) {
+  commit_on_last_four_nodes();
+  cluster.disable_checks();
+  restart_nodes({3}, old_disks);
+  cluster.connect_only({0, 1, 2, 3});
+  cluster.run_for(3s);
+  declare_nodes_lost({4, 5, 6});
+  extend_history();
+  for (const size_t node : {0, 1, 2, 3}) {
+    cluster.write_checkpoint(node);
+  }
+  restart_nodes({0, 1, 2, 3});
+  extend_history();
+  cluster.connect_all();
+  expect_halted_group();
+}
+
 TEST_P(RaftConflict, CurrentDiskIsNotOverwrittenByAGroupOfOldDisks) {
   cluster.expect_commit(0s);
   cluster.expect_commit(0s);
@@ -278,6 +295,21 @@ TEST_P(RaftConflict, CurrentDiskIsNotOverwrittenByAGroupOfOldDisks) {
   restart_nodes({0});
   restart_nodes({1, 2, 3, 4, 5, 6}, current_disks);
   EXPECT_TRUE(cluster.wait_for_leader(2s));
+}
+
+TEST_P(RaftConflict, CurrentDiskIsNotOverwrittenByTheCheckpointOfALeaderThatItHasVotedFor) {
+  cluster.expect_commit(0s);
+  cluster.expect_commit(0s);
+  const std::vector current_disks{cluster.get_node(0).disk};
+  cluster.disable_checks();
+  restart_nodes(all_nodes, old_disks);
+  extend_history();
+  for (const size_t node : all_nodes) {
+    cluster.write_checkpoint(node);
+  }
+  restart_nodes(all_nodes);
+  restart_nodes({0}, current_disks);
+  expect_halted_group();
 }
 
 }  // namespace

@@ -38,14 +38,23 @@ constexpr Parameter kKeepCount{"keep_count", kInteger, false, "For each volume: 
 constexpr Parameter kPeriod{"interval_seconds", kInteger, false, "By default 86400"};
 constexpr Parameter kOffset{"offset_seconds", kInteger, false, "After midnight UTC on Monday"};
 constexpr Parameter kPrefix{"volume_prefix", kString, false, "Selects volumes by their names"};
+constexpr Parameter kTimeout{"timeout_seconds", kInteger, false, "Up to 86400, default 30"};
+constexpr Parameter kOtherNodes{"other_nodes", kStringList, false, "Further nodes, all or none"};
+constexpr Parameter kAddresses{"addresses", kStringList, true, "As the status names them"};
+constexpr Parameter kDryRun{"dry_run", kBoolean, true, "Only says what may be lost"};
+constexpr Parameter kSomeVolumes{"volumes", kStringList, false, "By default every volume"};
+constexpr Parameter kAtomic{"atomic", kBoolean, false, "Takes `volumes` at one instant, or fails"};
+constexpr Parameter kBase{"base", kString, true, "The snapshot to compare with: VOLUME@SNAPSHOT"};
+constexpr Parameter kKeepTime{"keep_seconds", kInteger, false, "Until it expires, default 7 days"};
+constexpr Parameter kRestoredName{"name", kString, false, "By default the former name"};
 
 // clang-format off
 const std::vector<Route> kRoutes = {
     {"GET", "/v1/status", "get_status",
      "Get the health and the space of the cluster", {}, "Status", handlers::get_status},
     {"GET", "/v1/check", "check_cluster",
-     "Find missing and corrupt fragments, and unreadable byte ranges", {kDeep}, "CheckReport",
-     handlers::check_cluster},
+     "Find missing and corrupt fragments, and unreadable byte ranges", {kDeep, kTimeout},
+     "CheckReport", handlers::check_cluster},
     {"GET", "/v1/metrics", "get_metrics",
      "Get the metrics of the cluster and its nodes", {kRole}, kMetricsSchema,
      handlers::get_metrics},
@@ -60,22 +69,24 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/nodes", "list_nodes",
      "List nodes", {kLimit, kAfter, kSearch}, "NodePage", handlers::list_nodes},
     {"POST", "/v1/nodes/{node}/drain", "drain_node",
-     "Start to move all fragments off a storage node", {}, "",
+     "Start to move all fragments off a storage node", {kOtherNodes}, "",
      handlers::drain_nodes},
     {"DELETE", "/v1/nodes/{node}/drain", "cancel_node_drain",
-     "Cancel the drain of a storage node", {}, "",
+     "Cancel the drain of a storage node", {kOtherNodes}, "",
      handlers::cancel_drain},
     {"DELETE", "/v1/nodes/{node}", "remove_node",
-     "Unregister a stopped gateway, worker or drained node", {kForceRemoval}, "",
+     "Unregister a stopped gateway, worker or drained node", {kForceRemoval, kOtherNodes}, "",
      handlers::remove_nodes},
     {"GET", "/v1/nodes/{node}/safe-to-stop", "assess_node_stop",
-     "Check that I/O continues without a node", {}, "StopAssessment",
+     "Check that I/O continues without a node", {kOtherNodes}, "StopAssessment",
      handlers::assess_stop},
+    {"GET", "/v1/nodes/{node}/wait", "wait_for_node",
+     "Return when a restarted node is up", {kOtherNodes}, "", handlers::wait_until_up},
     {"PUT", "/v1/nodes/{node}/maintenance", "start_node_maintenance",
-     "Defer the repair of a storage node", {kDuration}, "",
+     "Defer the repair of a storage node", {kDuration, kOtherNodes}, "",
      handlers::start_maintenance},
     {"DELETE", "/v1/nodes/{node}/maintenance", "end_node_maintenance",
-     "End the maintenance of a storage node", {}, "",
+     "End the maintenance of a storage node", {kOtherNodes}, "",
      handlers::end_maintenance},
 
     {"POST", "/v1/hosts/{host}/drain", "drain_host",
@@ -90,6 +101,8 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/hosts/{host}/safe-to-stop", "assess_host_stop",
      "Check that I/O continues without a host", {}, "StopAssessment",
      handlers::assess_stop},
+    {"GET", "/v1/hosts/{host}/wait", "wait_for_host",
+     "Return when a restarted host is up", {}, "", handlers::wait_until_up},
     {"PUT", "/v1/hosts/{host}/maintenance", "start_host_maintenance",
      "Defer the repair of a host", {kDuration}, "",
      handlers::start_maintenance},
@@ -109,6 +122,8 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/racks/{rack}/safe-to-stop", "assess_rack_stop",
      "Check that I/O continues without a rack", {}, "StopAssessment",
      handlers::assess_stop},
+    {"GET", "/v1/racks/{rack}/wait", "wait_for_rack",
+     "Return when a restarted rack is up", {}, "", handlers::wait_until_up},
     {"PUT", "/v1/racks/{rack}/maintenance", "start_rack_maintenance",
      "Defer the repair of a rack", {kDuration}, "",
      handlers::start_maintenance},
@@ -145,6 +160,14 @@ const std::vector<Route> kRoutes = {
      "Start to even out replicas and leaders", {kReplicaCount}, "", handlers::rebalance_metadata},
     {"POST", "/v1/metadata/shards", "add_shards",
      "Add shards", {kShardCount}, "", handlers::add_shards},
+    {"POST", "/v1/metadata/declare-lost", "declare_metadata_nodes_lost",
+     "Stop waiting for nodes that did not survive a power loss", {kAddresses}, "",
+     handlers::declare_replicas_lost},
+    {"POST", "/v1/metadata/force-quorum", "force_quorum",
+     "Continue halted groups from their surviving replicas", {kDryRun}, "Recovery",
+     handlers::force_quorum},
+    {"POST", "/v1/metadata/resume-reclamation", "resume_reclamation",
+     "Free space again after a recovery", {}, "", handlers::resume_reclamation},
 
     {"GET", "/v1/schedules", "list_schedules",
      "List snapshot schedules", {kLimit, kAfter, kSearch}, "SchedulePage",
@@ -189,13 +212,35 @@ const std::vector<Route> kRoutes = {
      handlers::attach_volume},
     {"POST", "/v1/volumes/{volume}/detach", "detach_volume",
      "Detach a volume, and revoke its URI", {kForceDetach}, "", handlers::detach_volume},
+    {"PUT", "/v1/volumes/{volume}/protection", "protect_volume",
+     "Protect a volume from deletion", {}, "", handlers::protect_volume},
+    {"DELETE", "/v1/volumes/{volume}/protection", "unprotect_volume",
+     "Allow the deletion of a volume", {}, "", handlers::unprotect_volume},
+
+    {"POST", "/v1/volumes/{volume}/trash", "move_to_trash",
+     "Move a detached volume with its snapshots to the trash", {kKeepTime}, "",
+     handlers::move_to_trash},
+    {"GET", "/v1/trash", "list_trash",
+     "List the volumes in the trash", {kLimit, kAfter, kSearch}, "TrashPage", handlers::list_trash},
+    {"POST", "/v1/trash/{entry}/restore", "restore_from_trash",
+     "Restore a volume with its snapshots", {kRestoredName}, "", handlers::restore_from_trash},
+    {"DELETE", "/v1/trash/{entry}", "delete_from_trash",
+     "Delete a volume in the trash at once", {}, "", handlers::delete_from_trash},
+
+    {"GET", "/v1/volumes/{volume}/usage", "list_volume_usage",
+     "Measure a volume and its snapshots", {}, "UsagePage", handlers::list_volume_usage},
+    {"GET", "/v1/usage", "list_cluster_usage",
+     "List the owners of all data, as last measured", {kLimit, kAfter, kSearch}, "UsagePage",
+     handlers::list_cluster_usage},
+    {"GET", "/v1/usage/total", "get_usage_total",
+     "Get the sums of that list", {}, "UsageTotal", handlers::get_usage_total},
 
     {"GET", "/v1/snapshots", "list_snapshots",
      "List snapshots", {kVolume, kLimit, kAfter, kSearch}, "SnapshotPage",
      handlers::list_snapshots},
     {"POST", "/v1/snapshots", "create_snapshot_of_all_volumes",
-     "Take a snapshot of every volume", {kName, kResume}, "SnapshotSet",
-     handlers::create_snapshot_of_all_volumes},
+     "Take a snapshot of every volume, or of several", {kName, kResume, kSomeVolumes, kAtomic},
+     "SnapshotSet", handlers::create_snapshot_set},
     {"DELETE", "/v1/snapshots/{snapshot}", "delete_snapshot_of_all_volumes",
      "Delete a snapshot of every volume that has it", {}, "SnapshotSet",
      handlers::delete_snapshot_of_all_volumes},
@@ -203,6 +248,9 @@ const std::vector<Route> kRoutes = {
      "Take a snapshot", {kName}, "", handlers::create_snapshot},
     {"DELETE", "/v1/volumes/{volume}/snapshots/{snapshot}", "delete_snapshot",
      "Delete a detached snapshot; clones keep their data", {}, "", handlers::delete_snapshot},
+    {"GET", "/v1/volumes/{volume}/snapshots/{snapshot}/diff", "list_changed_ranges",
+     "List the ranges in which two snapshots differ", {kBase}, "ChangedRangePage",
+     handlers::list_changed_ranges},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/clone", "clone_snapshot",
      "Create a volume from a snapshot", {kName, kForGateway, kShardOf}, "",
      handlers::clone_snapshot},

@@ -18,6 +18,7 @@ struct Command::Invocation {
 
 namespace {
 
+constexpr const char* kGlobalGroup = "Global options";
 constexpr uint32_t kMaxTimeoutSeconds = 30 * 24 * 3600;
 
 int report_usage_error(const CLI::App& program, const CLI::ParseError& error) {
@@ -65,6 +66,23 @@ uint32_t parse_count_option(const std::string& name, const std::string& text, ui
   return value;
 }
 
+void collect_commands(const CLI::App& group, const std::string& prefix,
+                      std::map<std::string, std::vector<std::string>>& commands) {
+  for (const CLI::App* const command : group.get_subcommands(nullptr)) {
+    const std::string name = prefix + command->get_name();
+    if (!command->get_subcommands(nullptr).empty()) {
+      collect_commands(*command, name + " ", commands);
+      continue;
+    }
+    std::vector<std::string>& arguments = commands[name];
+    for (const CLI::Option* const option : command->get_options()) {
+      if (option != command->get_help_ptr() && option->get_group() != kGlobalGroup) {
+        arguments.push_back(option->get_name());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Result<std::string> GlobalOptions::get_config_path() const {
@@ -99,13 +117,13 @@ void Command::add_global_options() {
   app_->add_option("--config", options.config_path,
                    "The configuration file (default: $CALDERA_CONFIG)")
       ->type_name("FILE")
-      ->group("Global options");
+      ->group(kGlobalGroup);
   app_->add_flag_callback(
           "--json", [&options] { options.prints_json = true; }, "Print one JSON document")
-      ->group("Global options");
+      ->group(kGlobalGroup);
   add_count("--timeout", options.timeout_seconds, "How many seconds to wait for the cluster", 1,
             kMaxTimeoutSeconds);
-  app_->get_option("--timeout")->group("Global options");
+  app_->get_option("--timeout")->group(kGlobalGroup);
 }
 
 void Command::retain_object(std::shared_ptr<void> object) {
@@ -188,6 +206,17 @@ Command& Command::add_optional_count(const std::string& name, std::optional<uint
   };
   app_->add_option_function<std::string>(name, store_value, description)->type_name("N");
   return *this;
+}
+
+std::map<std::string, std::vector<std::string>> Command::list_commands(
+    const std::function<void(Command&)>& add_commands) {
+  CLI::App program;
+  Invocation invocation;
+  Command root(program, invocation);
+  add_commands(root);
+  std::map<std::string, std::vector<std::string>> commands;
+  collect_commands(program, "", commands);
+  return commands;
 }
 
 int Command::run_program(const std::function<void(Command&)>& add_commands,

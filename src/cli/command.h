@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -90,6 +91,10 @@ class Command {
   // program name), prints any error, and returns the exit status.
   static int run_program(const std::function<void(Command&)>& add_commands,
                          const std::vector<std::string>& arguments);
+
+  // Returns the arguments of each command, such as "volume create", without the global options.
+  static std::map<std::string, std::vector<std::string>> list_commands(
+      const std::function<void(Command&)>& add_commands);
 
  private:
   struct Invocation;

@@ -1,4 +1,4 @@
-// What snapshots and volumes contain, computed from their maps alone.
+// How snapshots differ, computed from their maps alone.
 #pragma once
 
 #include <string>
@@ -21,15 +21,5 @@ struct ChangedRange {
 // order and of any volumes. `base` counts as zeros past its size.
 Task<Result<std::vector<ChangedRange>>> list_changed_ranges(Context context, SnapshotName base,
                                                             SnapshotName target);
-
-struct Usage {
-  std::string name;  // VOLUME or VOLUME@SNAPSHOT.
-  uint64_t size_bytes = 0;
-  uint64_t allocated_bytes = 0;  // The blocks that have data, including inherited ones.
-  uint64_t used_bytes = 0;       // Those of them that the previous Usage does not share.
-};
-
-// Returns the usage of each snapshot of `volume`, oldest first, and then that of the volume.
-Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume);
 
 }  // namespace caldera::management

@@ -2,10 +2,16 @@
 
 #include <fmt/chrono.h>
 
+#include "management/recovery_plan.h"
+
 namespace caldera::management {
 
 Json make_attachment_json(const Attachment& attachment) {
   return {{"name", attachment.name}, {"gateway", attachment.gateway}, {"uri", attachment.uri}};
+}
+
+Json make_changed_range_json(const ChangedRange& range) {
+  return {{"offset", range.offset}, {"length", range.length}, {"zero", range.is_zero}};
 }
 
 Json make_check_json(const CheckReport& report) {
@@ -74,6 +80,20 @@ Json make_rebalance_json(const RebalanceStatus& status) {
           {"max_used_fraction", status.max_used_fraction}};
 }
 
+Json make_recovery_json(const RecoveryPlan& plan, bool is_executed) {
+  constexpr std::array kSourceNames{"replica", "backup", "none"};
+  Json groups = Json::array();
+  for (const RecoveredGroup& group : plan.groups) {
+    groups.push_back({{"id", group.id.value},
+                      {"source", kSourceNames.at(std::to_underlying(group.source))},
+                      {"address", group.address}});
+  }
+  return {{"is_executed", is_executed},
+          {"generation", plan.request.generation()},
+          {"groups", groups},
+          {"consequences", plan.consequences}};
+}
+
 Json make_schedule_json(const ScheduleInfo& schedule) {
   return {{"name", schedule.name},
           {"interval_seconds", schedule.interval_seconds},
@@ -119,6 +139,39 @@ Json make_stop_assessment_json(const StopAssessment& assessment) {
           {"warnings", assessment.warnings}};
 }
 
+Json make_trash_entry_json(const TrashEntry& entry) {
+  return {{"name", entry.name},
+          {"volume", entry.former_name},
+          {"size_bytes", entry.volume.size_bytes},
+          {"snapshot_count", entry.volume.snapshot_count},
+          {"used_bytes", entry.volume.usage.used_bytes},
+          {"snapshot_used_bytes", entry.volume.snapshot_used_bytes},
+          {"deleted_at", format_time(entry.deletion_time)},
+          {"expires_at", format_time(entry.expiry_time)}};
+}
+
+Json make_usage_json(const Usage& usage) {
+  return {{"name", usage.name},
+          {"volume", to_json_or_null(usage.volume)},
+          {"deleted", usage.is_deleted},
+          {"size_bytes", usage.size_bytes},
+          {"allocated_bytes", usage.figures.exclusive_bytes + usage.figures.shared_bytes},
+          {"exclusive_bytes", usage.figures.exclusive_bytes},
+          {"shared_bytes", usage.figures.shared_bytes},
+          {"used_bytes", usage.figures.used_bytes},
+          {"usage_current", usage.figures.is_current},
+          {"dependents", usage.dependents}};
+}
+
+Json make_usage_total_json(const UsageTotal& total) {
+  return {{"exclusive_bytes", total.exclusive_bytes},
+          {"shared_bytes", total.shared_bytes},
+          {"used_bytes", total.exclusive_bytes + total.shared_bytes},
+          {"deleted_snapshot_bytes", total.deleted_snapshot_bytes},
+          {"trash_bytes", total.trash_bytes},
+          {"usage_current", total.is_current}};
+}
+
 Json make_volume_json(const VolumeInfo& volume) {
   return {{"name", volume.name},
           {"size_bytes", volume.size_bytes},
@@ -128,6 +181,12 @@ Json make_volume_json(const VolumeInfo& volume) {
           {"shard", volume.shard.value},
           {"snapshot_count", volume.snapshot_count},
           {"stored_bytes", volume.stored_bytes},
+          {"exclusive_bytes", volume.usage.exclusive_bytes},
+          {"shared_bytes", volume.usage.shared_bytes},
+          {"used_bytes", volume.usage.used_bytes},
+          {"snapshot_used_bytes", volume.snapshot_used_bytes},
+          {"usage_current", volume.usage.is_current},
+          {"protected", volume.is_protected},
           {"chain_depth", volume.chain_depth},
           {"flattening", volume.is_flattening},
           {"limits",

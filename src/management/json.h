@@ -6,6 +6,7 @@
 #include <string>
 
 #include "management/attachments.h"
+#include "management/changes.h"
 #include "management/check.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
@@ -14,24 +15,33 @@
 #include "management/schedules.h"
 #include "management/snapshots.h"
 #include "management/status.h"
+#include "management/trash.h"
+#include "management/usage.h"
 #include "management/volume_groups.h"
 #include "management/volumes.h"
 
 namespace caldera::management {
 
+struct RecoveryPlan;
+
 using Json = nlohmann::ordered_json;
 
 Json make_attachment_json(const Attachment& attachment);
+Json make_changed_range_json(const ChangedRange& range);
 Json make_check_json(const CheckReport& report);
 Json make_drain_json(const DrainProgress& drain);
 Json make_group_json(const GroupInfo& group);
 Json make_metadata_node_json(const MetadataNodeInfo& node);
 Json make_node_json(const NodeInfo& node);
 Json make_rebalance_json(const RebalanceStatus& status);
+Json make_recovery_json(const RecoveryPlan& plan, bool is_executed);
 Json make_schedule_json(const ScheduleInfo& schedule);
 Json make_snapshot_json(const SnapshotInfo& snapshot);
 Json make_status_json(const ClusterStatus& status);
 Json make_stop_assessment_json(const StopAssessment& assessment);
+Json make_trash_entry_json(const TrashEntry& entry);
+Json make_usage_json(const Usage& usage);
+Json make_usage_total_json(const UsageTotal& total);
 Json make_volume_group_json(const VolumeGroup& group);
 Json make_volume_json(const VolumeInfo& volume);
 

@@ -25,15 +25,6 @@ Task<Result<MappedDisk>> MapScanner::load_snapshot(SnapshotName name) {
   co_return MappedDisk{std::move(view), snapshots.front().size_bytes()};
 }
 
-Task<Result<MappedDisk>> MapScanner::load_volume(std::string name) {
-  CO_ASSIGN_OR_RETURN(const Targets targets,
-                      co_await resolve_volumes(context_.renew_deadline(), {name}));
-  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context_.renew_deadline(), targets));
-  CO_ASSIGN_OR_RETURN(auto view, co_await MapView::load_head(maps_, targets.front().shard,
-                                                             MapId(volumes.front().map())));
-  co_return MappedDisk{std::move(view), volumes.front().size_bytes()};
-}
-
 Task<Status> MapScanner::compare_disks(MappedDisk base, MappedDisk target,
                                        std::function<void(const ComparedRange&)> visit_range) {
   const uint64_t block_count = divide_round_up(target.size_bytes, kBlockSize);

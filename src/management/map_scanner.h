@@ -11,7 +11,7 @@
 
 namespace caldera::management {
 
-// A volume or a snapshot. It must not outlive the MapScanner that loaded it.
+// A snapshot. It must not outlive the MapScanner that loaded it.
 struct MappedDisk {
   std::shared_ptr<MapView> view;
   uint64_t size_bytes = 0;
@@ -31,9 +31,6 @@ class MapScanner {
   explicit MapScanner(Context context);
 
   Task<Result<MappedDisk>> load_snapshot(SnapshotName name);
-
-  // Writes during a scan may or may not be visible. A scan fails if a gateway opens the volume.
-  Task<Result<MappedDisk>> load_volume(std::string name);
 
   // Passes ascending ranges that cover `target` to `visit_range`. An empty `base` stands for zeros.
   static Task<Status> compare_disks(MappedDisk base, MappedDisk target,

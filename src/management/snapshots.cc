@@ -10,6 +10,7 @@
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/spanning_groups.h"
 #include "protocol/staggered_calls.h"
+#include "protocol/trash_name.h"
 #include "protocol/volume_group_methods.h"
 
 namespace caldera::management {
@@ -164,6 +165,9 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
                                   SnapshotsByVolume& snapshots) {
   CO_ASSIGN_OR_RETURN(const auto listed, co_await load_shard_snapshots(context, shard, volume));
   for (const proto::SnapshotInfo& snapshot : listed) {
+    if (is_trash_name(snapshot.volume_name())) {
+      continue;
+    }
     snapshots[snapshot.volume_name()].push_back(
         {.volume = snapshot.volume_name(),
          .name = snapshot.name(),

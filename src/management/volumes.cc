@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "base/hash_map.h"
 #include "management/nodes.h"
 #include "management/shard_affinity.h"
 #include "management/targets.h"
-#include "protocol/cluster_management_methods.h"
+#include "management/volume_changes.h"
+#include "protocol/trash_name.h"
 
 namespace caldera::management {
 namespace {
@@ -26,20 +26,10 @@ VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
           .stored_bytes = message.stored_bytes(),
           .limits = make_volume_limits(message.limits()),
           .chain_depth = message.chain_depth(),
-          .is_flattening = message.is_flattening()};
-}
-
-// Applies the change in `prototype` to `names`, as one cluster operation for each batch.
-Task<Status> change_volumes(Context context, std::span<const std::string> names,
-                            proto::ChangeVolumesRequest prototype) {
-  for (const auto batch : split_into_batches(names, kMaxVolumeBatchSize)) {
-    proto::ChangeVolumesRequest request = prototype;
-    request.set_request_id(assign_request_id(context, ShardId(), methods::kChangeVolumes.id));
-    request.mutable_names()->Add(batch.begin(), batch.end());
-    CO_RETURN_IF_ERROR(
-        co_await call_cluster_group(context, methods::kChangeVolumes, std::move(request)));
-  }
-  co_return Status();
+          .is_flattening = message.is_flattening(),
+          .is_protected = message.is_protected(),
+          .usage = make_usage_figures(message.usage()),
+          .snapshot_used_bytes = message.snapshot_used_bytes()};
 }
 
 Task<Status> check_volumes_absent(Context context, std::span<const std::string> names) {
@@ -87,39 +77,12 @@ Task<Result<proto::ChangeVolumesRequest>> make_creation_request(Context context,
   co_return request;
 }
 
-// Checks the snapshots of `volumes`, which belong to `shard`.
-Task<Status> check_snapshots_detached(Context context, ShardId shard, HashSet<uint64_t> volumes) {
-  const uint64_t only_volume = volumes.size() == 1 ? *volumes.begin() : 0;
-  CO_ASSIGN_OR_RETURN(const auto snapshots,
-                      co_await load_shard_snapshots(context, shard, only_volume));
-  for (const proto::SnapshotInfo& snapshot : snapshots) {
-    if (volumes.contains(snapshot.volume())) {
-      CO_RETURN_IF_ERROR(check_detached(
-          format_snapshot_name({snapshot.volume_name(), snapshot.name()}), snapshot.gateway()));
-    }
-  }
-  co_return Status();
-}
-
-Task<Status> check_volumes_deletable(Context context, std::vector<std::string> names) {
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
-  CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
-  std::map<ShardId, HashSet<uint64_t>> volumes_with_snapshots;
-  for (size_t index = 0; index < targets.size(); ++index) {
-    CO_RETURN_IF_ERROR(check_detached(targets[index].name, volumes[index].gateway()));
-    if (volumes[index].snapshot_count() != 0) {
-      volumes_with_snapshots[targets[index].shard].insert(volumes[index].volume());
-    }
-  }
-  std::vector<Task<Status>> tasks;
-  tasks.reserve(volumes_with_snapshots.size());
-  for (auto& [shard, shard_volumes] : volumes_with_snapshots) {
-    tasks.push_back(check_snapshots_detached(context, shard, std::move(shard_volumes)));
-  }
-  co_return co_await run_all(std::move(tasks));
-}
-
 }  // namespace
+
+UsageFigures make_usage_figures(const proto::UsageFigures& message) {
+  return {message.exclusive_bytes(), message.shared_bytes(), message.used_bytes(),
+          message.is_current()};
+}
 
 Task<Status> create_volumes(Context context, std::vector<std::string> names, uint64_t size_bytes) {
   return create_volumes_in_shard(context, std::move(names), size_bytes, {});
@@ -156,9 +119,7 @@ Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
 }
 
 Task<Status> delete_volumes(Context context, std::vector<std::string> names) {
-  if (!context.is_repeated()) {
-    CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
-  }
+  CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
   proto::ChangeVolumesRequest request;
   request.mutable_remove();
   co_return co_await change_volumes(context, names, std::move(request));
@@ -213,7 +174,21 @@ Task<Status> rename_volume(Context context, std::string name, std::string new_na
   co_return co_await change_volumes(context, {&name, 1}, std::move(request));
 }
 
+Task<Status> set_volumes_protected(Context context, std::vector<std::string> names,
+                                   bool is_protected) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  proto::ProtectVolumesRequest request;
+  request.set_is_protected(is_protected);
+  co_return co_await apply_to_targets(context, targets, methods::kProtectVolumes, request);
+}
+
 Task<Result<std::vector<VolumeInfo>>> list_volumes(Context context) {
+  CO_ASSIGN_OR_RETURN(auto volumes, co_await list_volumes_with_trash(context));
+  std::erase_if(volumes, [](const VolumeInfo& volume) { return is_trash_name(volume.name); });
+  co_return volumes;
+}
+
+Task<Result<std::vector<VolumeInfo>>> list_volumes_with_trash(Context context) {
   std::vector<VolumeInfo> volumes;
   CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
     return read_pages(context, shard, methods::kListVolumes, {}, [&, shard](const auto& page) {

@@ -6,6 +6,7 @@
 
 #include "management/context.h"
 #include "management/names.h"
+#include "protocol/usage.pb.h"
 
 namespace caldera::management {
 
@@ -20,6 +21,18 @@ struct VolumeLimits {
   uint32_t burst_seconds = 1;  // An idle volume accumulates credit for this long.
 };
 
+// docs/usage.md defines these.
+struct UsageFigures {
+  uint64_t exclusive_bytes = 0;
+  uint64_t shared_bytes = 0;
+  uint64_t used_bytes = 0;
+  bool is_current = false;
+
+  friend bool operator==(const UsageFigures&, const UsageFigures&) = default;
+};
+
+UsageFigures make_usage_figures(const proto::UsageFigures& message);
+
 struct VolumeInfo {
   std::string name;
   uint64_t size_bytes = 0;
@@ -32,6 +45,11 @@ struct VolumeInfo {
   VolumeLimits limits;
   uint32_t chain_depth = 0;  // An upper bound for the ancestors that remain after flattening.
   bool is_flattening = false;
+  bool is_protected = false;
+  UsageFigures usage;  // As last measured. `is_current` also covers the snapshots.
+  uint64_t snapshot_used_bytes = 0;
+
+  uint64_t get_total_used_bytes() const { return usage.used_bytes + snapshot_used_bytes; }
 };
 
 Task<Status> create_volumes(Context context, std::vector<std::string> names, uint64_t size_bytes);
@@ -52,9 +70,13 @@ Task<Status> create_volumes_in_shard(Context context, std::vector<std::string> n
 Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
                                     std::vector<std::string> names, ShardSelection selection);
 
-// Deletes volumes with their snapshots. Clones keep their data. kConflict: a volume or one of its
-// snapshots is attached.
+// Deletes volumes with their snapshots. Clones keep their data. kConflict: a volume is protected,
+// or it or one of its snapshots is attached.
 Task<Status> delete_volumes(Context context, std::vector<std::string> names);
+
+// A protected volume cannot be deleted, or moved to the trash.
+Task<Status> set_volumes_protected(Context context, std::vector<std::string> names,
+                                   bool is_protected);
 
 // Fails if `size_bytes` is below the current size.
 Task<Status> resize_volume(Context context, std::string name, uint64_t size_bytes);
@@ -71,8 +93,9 @@ Task<Status> set_volume_limits(Context context, std::string name, LimitChange ch
 
 Task<Status> rename_volume(Context context, std::string name, std::string new_name);
 
-// Sorted by name.
+// Sorted by name. Only the second includes the names of protocol/trash_name.h.
 Task<Result<std::vector<VolumeInfo>>> list_volumes(Context context);
+Task<Result<std::vector<VolumeInfo>>> list_volumes_with_trash(Context context);
 
 Task<Result<VolumeInfo>> get_volume_info(Context context, std::string name);
 

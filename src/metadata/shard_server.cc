@@ -5,10 +5,12 @@
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
+#include "metadata/shard/usage_queries.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/usage_methods.h"
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
 #include "rpc/server.h"
@@ -140,6 +142,10 @@ void ShardServer::register_management_methods() {
   route_command(methods::kResizeVolumes, commands::kResizeVolumes);
   route_command(methods::kRenameVolumes, commands::kRenameVolumes);
   route_command(methods::kSetVolumeLimits, commands::kSetVolumeLimits);
+  route_command(methods::kProtectVolumes, commands::kProtectVolumes);
+  route_query(methods::kListUsage, queries::list_usage);
+  route_command(methods::kRecordUsage, commands::kRecordUsage);
+  route_method(methods::kListHiddenVersions, &Shard::list_hidden_versions);
   route_command(methods::kRollbackVolumes, commands::kRollbackVolumes);
   route_command(methods::kFlattenVolumes, commands::kFlattenVolumes);
   route_command(methods::kCreateSnapshots, commands::kCreateSnapshots);

@@ -23,6 +23,15 @@ inline Status from_item_status(const proto::ItemStatus& message) {
   return std::unexpected(Error{decode_error_code(message.error_code()), message.message()});
 }
 
+inline Status check_unprotected(std::string_view volume_name, bool is_protected) {
+  if (is_protected) {
+    return make_error(ErrorCode::kConflict,
+                      "volume '{0}' is protected from deletion: run 'caldera volume unprotect {0}'",
+                      volume_name);
+  }
+  return {};
+}
+
 namespace methods {
 
 inline constexpr rpc::Method<proto::CreateVolumesRequest, proto::BatchResponse> kCreateVolumes{500};
@@ -52,6 +61,8 @@ inline constexpr rpc::Method<proto::SetVolumeLimitsRequest, proto::Empty> kSetVo
 inline constexpr rpc::Method<proto::TargetsRequest, proto::BatchResponse> kFlattenVolumes{530};
 inline constexpr rpc::Method<proto::MoveAttachmentsRequest, proto::BatchResponse> kMoveAttachments{
     531};
+inline constexpr rpc::Method<proto::ProtectVolumesRequest, proto::BatchResponse> kProtectVolumes{
+    583};
 
 }  // namespace methods
 }  // namespace caldera

@@ -21,6 +21,8 @@ std::pair<std::string_view, uint64_t> get_kind_and_map(const proto::Job& job) {
       return {"destage", job.destage().map()};
     case proto::Job::kFlatten:
       return {"flatten", job.flatten().map()};
+    case proto::Job::kMeasure:
+      return {"measure", job.measure().map()};
     case proto::Job::kRepair:
       return {"repair", job.repair().map()};
     case proto::Job::KIND_NOT_SET:

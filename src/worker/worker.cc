@@ -7,9 +7,11 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "blockmap/destage.h"
+#include "blockmap/map_measurement.h"
 #include "chunk/chunk_repair.h"
 #include "chunk/fragment_mask.h"
 #include "protocol/shard_methods.h"
+#include "protocol/usage_methods.h"
 #include "runtime/semaphore.h"
 #include "worker/compaction.h"
 #include "worker/flatten.h"
@@ -23,8 +25,12 @@ const StageHistogram kCompactionStage("compaction");
 const StageHistogram kDestageStage("destage");
 const StageHistogram kRepairStage("repair");
 const StageHistogram kFlattenStage("flatten");
+const StageHistogram kMeasureStage("measure");
 
 const StageHistogram& get_stage(const proto::Job& job) {
+  if (job.has_measure()) {
+    return kMeasureStage;
+  }
   if (job.has_flatten()) {
     return kFlattenStage;
   }
@@ -74,12 +80,21 @@ class Worker final : public JobExecutor {
         co_return co_await destage_detached_map(io_, session, MapId(job.destage().map()));
       case proto::Job::kFlatten:
         co_return co_await run_flatten_job(io_, session, job.flatten(), options_.compaction);
+      case proto::Job::kMeasure:
+        co_return co_await record_usage(session.get_shard(), job.measure());
       case proto::Job::kRepair:
         co_return co_await repair_chunk(session, job.repair());
       case proto::Job::KIND_NOT_SET:
         break;
     }
     co_return make_error(ErrorCode::kUnsupported, "job {} has an unknown kind", job.id());
+  }
+
+  Task<Status> record_usage(ShardId shard, const proto::MeasureJob& job) {
+    CO_ASSIGN_OR_RETURN(auto request, co_await measure_map(io_, shard, job));
+    CO_RETURN_IF_ERROR(
+        co_await cluster_.call_shard(shard, methods::kRecordUsage, std::move(request)));
+    co_return Status();
   }
 
   Task<> send_heartbeats() {

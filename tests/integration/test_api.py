@@ -70,6 +70,46 @@ def test_volume_lifecycle(cluster: Cluster) -> None:
     assert_error(other_api, 409, "worker-0", "DELETE", "/v1/nodes/worker-0")
 
 
+def test_usage_trash_and_protection_match_the_command_line(cluster: Cluster) -> None:
+    api = ApiClient(cluster)
+    data = generate_data(MIB, "first")
+    Client(cluster.create_attached_volume("vm", MIB)).write(0, data)
+    api.call("POST", "/v1/snapshots", name="first", volumes=["vm"], atomic=True)
+    api.call("POST", f"{SNAPSHOT}/clone", name="clone")
+    Client(cluster.attach("clone")).write(0, generate_data(4096, "second"))
+    expected = {"exclusive_bytes": 4096, "shared_bytes": MIB - 4096, "used_bytes": 4096}
+    for document in (cluster.run_json("volume", "usage", "clone")[0],
+                     cluster.run_json("volume", "info", "clone"),
+                     cluster.run_json("volume", "list")[0], cluster.run_json("volume", "usage")[0],
+                     api.call("GET", "/v1/volumes/clone"),
+                     api.call("GET", "/v1/volumes/clone/usage")["items"][0]):
+        assert document.items() >= expected.items()
+    cluster.run("volume", "usage", "vm")
+    assert cluster.run_json("volume", "usage", "--total")["used_bytes"] == MIB + 4096
+    cluster.run("snapshot", "create", "clone@second")
+    assert api.call("GET", "/v1/volumes/clone/snapshots/second/diff?base=vm@first")["items"] == [
+        {"offset": 0, "length": 4096, "zero": False}]
+    assert len(api.call("GET", "/v1/nodes/storage-0/safe-to-stop?other_nodes=%5B%22storage-1%22%5D"
+                        )["nodes"]) == 2
+    api.call("GET", "/v1/nodes/storage-0/wait")
+
+    assert_error(api, 409, "attached", "POST", f"{VOLUME}/trash")
+    api.call("POST", f"{VOLUME}/detach", force=True)
+    api.call("PUT", f"{VOLUME}/protection")
+    assert "unprotect" in cluster.run("volume", "delete", "vm", "--yes", expected_status=1).stderr
+    cluster.run("volume", "unprotect", "vm")
+    cluster.run("trash", "move", "vm", "--keep", "0s", expected_status=2)
+    cluster.run("trash", "move", "vm")
+    entries = cluster.run_json("trash", "list")
+    assert api.call("GET", "/v1/trash")["items"] == entries
+    cluster.run("check")
+    headers = {"Authorization": f"Bearer {api.token}", "Idempotency-Key": "restore"}
+    for _ in range(2):
+        path = f"/v1/trash/{entries[0]['name']}/restore"
+        assert api.send_request("POST", path, "{}", headers).status == 204
+    assert_contents(api.call("POST", f"{SNAPSHOT}/attach")["uri"], data)
+
+
 @pytest.mark.sanitized
 def test_idempotency_key_holds_across_servers_and_leaders(cluster: Cluster) -> None:
     def send_request(node_name: str, key: str, path: str, body: str) -> tuple[int, str]:
@@ -181,6 +221,11 @@ def test_paging_and_schemas(cluster: Cluster) -> None:
     for name in ("Node", "Snapshot", "Volume"):
         examples[f"{name}Page"] = api.call("GET", f"/v1/{name.lower()}s?limit=20")
         examples[name] = examples[f"{name}Page"]["items"][0]
+    api.call("POST", "/v1/volumes/vm-0001/trash")
+    examples |= {"TrashEntry": api.call("GET", "/v1/trash")["items"][0],
+                 "Usage": api.call("GET", "/v1/usage")["items"][0],
+                 "UsageTotal": api.call("GET", "/v1/usage/total"),
+                 "Recovery": api.call("POST", "/v1/metadata/force-quorum", dry_run=True)}
     for name, example in examples.items():
         jsonschema.validate(example, schemas[name] | {"components": document["components"]})
         assert example.keys() == schemas[name]["properties"].keys(), "update assets/schemas.json"

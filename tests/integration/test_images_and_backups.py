@@ -50,7 +50,7 @@ def test_import_and_export_skip_zeros(cluster: Cluster, scratch_directory: Path)
 
     assert "exists" in cluster.run("volume", "export", "vm", source, expected_status=1).stderr
     assert "exists" in cluster.run("volume", "import", source, "vm", expected_status=1).stderr
-    assert cluster.run_json("volume", "usage", "vm")[0]["used_bytes"] == 20 * MIB + KIB
+    assert cluster.run_json("volume", "usage", "vm")[0]["used_bytes"] == 20 * MIB + 4 * KIB
     absent = scratch_directory / "absent"
     cluster.run("volume", "export", "vm@absent", absent, expected_status=1)
     assert not list(scratch_directory.glob("absent*"))

@@ -8,6 +8,7 @@ void add_volume_commands(Command& program);
 void add_volume_group_commands(Command& program);
 void add_snapshot_commands(Command& program);
 void add_schedule_commands(Command& program);
+void add_trash_commands(Command& program);
 void add_volume_content_commands(Command& group);
 void add_snapshot_content_commands(Command& group);
 void add_volume_transfer_commands(Command& group);
@@ -31,6 +32,7 @@ inline void add_all_commands(Command& program) {
   add_volume_group_commands(program);
   add_snapshot_commands(program);
   add_schedule_commands(program);
+  add_trash_commands(program);
   add_backup_commands(program);
   add_guest_commands(program);
   add_health_commands(program);

@@ -14,25 +14,48 @@ using management::Usage;
 struct Arguments {
   std::string name;
   std::string base;
+  std::optional<std::string> volume;
+  bool prints_total = false;
 };
 
 TableRow make_usage_row(const Usage& usage) {
-  return {usage.name, format_size(usage.size_bytes), format_size(usage.allocated_bytes),
-          format_size(usage.used_bytes)};
+  return {usage.name,
+          format_size(usage.size_bytes),
+          format_size(usage.figures.exclusive_bytes),
+          format_size(usage.figures.shared_bytes),
+          format_size(usage.figures.used_bytes),
+          usage.figures.is_current ? "yes" : "no",
+          usage.dependents.empty() ? "-" : describe_names("volume", usage.dependents)};
 }
 
-Json make_usage_json(const Usage& usage) {
-  return {{"name", usage.name},
-          {"size_bytes", usage.size_bytes},
-          {"allocated_bytes", usage.allocated_bytes},
-          {"used_bytes", usage.used_bytes}};
+void print_total(const GlobalOptions& options, const management::UsageTotal& total) {
+  if (options.prints_json) {
+    print_json(management::make_usage_total_json(total));
+    return;
+  }
+  print_table({{"Exclusive:", format_size(total.exclusive_bytes)},
+               {"Shared:", format_size(total.shared_bytes)},
+               {"Used:", format_size(total.exclusive_bytes + total.shared_bytes)},
+               {"  by deleted snapshots:", format_size(total.deleted_snapshot_bytes)},
+               {"  by the trash:", format_size(total.trash_bytes)},
+               {"Current:", total.is_current ? "yes" : "no"}});
 }
 
 Status run_usage(const GlobalOptions& options, const Arguments& arguments) {
+  if (arguments.volume && arguments.prints_total) {
+    return make_error(ErrorCode::kInvalidArgument, "NAME and --total exclude each other");
+  }
   ASSIGN_OR_RETURN(const auto usage,
-                   run_operation(options, management::list_usage, arguments.name));
-  print_list(options, usage, {"NAME", "SIZE", "ALLOCATED", "USED"}, make_usage_row,
-             make_usage_json);
+                   arguments.volume
+                       ? run_operation(options, management::list_usage, *arguments.volume)
+                       : run_operation(options, management::list_cluster_usage));
+  if (arguments.prints_total) {
+    print_total(options, management::sum_usage(usage));
+  } else {
+    print_list(options, usage,
+               {"NAME", "SIZE", "EXCLUSIVE", "SHARED", "USED", "CURRENT", "DEPENDENTS"},
+               make_usage_row, management::make_usage_json);
+  }
   return {};
 }
 
@@ -41,16 +64,13 @@ TableRow make_range_row(const ChangedRange& range) {
           range.is_zero ? "zero" : "data"};
 }
 
-Json make_range_json(const ChangedRange& range) {
-  return {{"offset", range.offset}, {"length", range.length}, {"zero", range.is_zero}};
-}
-
 Status run_diff(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto base, management::parse_snapshot_name(arguments.base));
   ASSIGN_OR_RETURN(const auto target, management::parse_snapshot_name(arguments.name));
   ASSIGN_OR_RETURN(const auto ranges,
                    run_operation(options, management::list_changed_ranges, base, target));
-  print_list(options, ranges, {"OFFSET", "LENGTH", "TYPE"}, make_range_row, make_range_json);
+  print_list(options, ranges, {"OFFSET", "LENGTH", "TYPE"}, make_range_row,
+             management::make_changed_range_json);
   return {};
 }
 
@@ -58,8 +78,10 @@ Status run_diff(const GlobalOptions& options, const Arguments& arguments) {
 
 void add_volume_content_commands(Command& group) {
   Arguments& arguments = group.make_arguments<Arguments>();
-  group.add_command("usage", "Measure the data of a volume and its snapshots", run_usage, arguments)
-      .add_text("NAME", arguments.name, "The volume");
+  group.add_command("usage", "Show the space of volumes and snapshots", run_usage, arguments)
+      .add_optional_text("NAME", arguments.volume,
+                         "The volume to measure (default: all, as last measured)")
+      .add_flag("--total", arguments.prints_total, "Print only the sums of the cluster");
 }
 
 void add_snapshot_content_commands(Command& group) {

@@ -68,17 +68,7 @@ Status run_backup(const GlobalOptions& options, const Arguments& arguments) {
 
 void print_outcome(const GlobalOptions& options, const RecoveryPlan& plan, bool is_executed) {
   if (options.prints_json) {
-    constexpr std::array kSourceNames{"replica", "backup", "none"};
-    Json groups = Json::array();
-    for (const management::RecoveredGroup& group : plan.groups) {
-      groups.push_back({{"id", group.id.value},
-                        {"source", kSourceNames.at(std::to_underlying(group.source))},
-                        {"address", group.address}});
-    }
-    print_json({{"is_executed", is_executed},
-                {"generation", plan.request.generation()},
-                {"groups", groups},
-                {"consequences", plan.consequences}});
+    print_json(management::make_recovery_json(plan, is_executed));
   } else if (is_executed) {
     print_line(
         fmt::format("Generation {} serves. Run 'caldera check', attach the volumes again, "

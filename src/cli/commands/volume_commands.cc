@@ -115,7 +115,7 @@ Status run_list(const GlobalOptions& options) {
 
 Status run_info(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const VolumeInfo volume,
-                   run_operation(options, management::get_volume_info, arguments.name));
+                   run_operation(options, management::describe_volume, arguments.name));
   if (options.prints_json) {
     print_json(make_volume_json(volume));
     return {};
@@ -129,6 +129,12 @@ Status run_info(const GlobalOptions& options, const Arguments& arguments) {
        {"Snapshots:", std::to_string(volume.snapshot_count)},
        {"Shard:", std::to_string(volume.shard.value)},
        {"Stored:", format_size(volume.stored_bytes)},
+       {"Exclusive:", format_size(volume.usage.exclusive_bytes)},
+       {"Shared:", format_size(volume.usage.shared_bytes)},
+       {"Used:", format_size(volume.usage.used_bytes)},
+       {"Used by snapshots:", format_size(volume.snapshot_used_bytes)},
+       {"Usage is current:", volume.usage.is_current ? "yes" : "no"},
+       {"Protected:", volume.is_protected ? "yes" : "no"},
        {"Limits:", format_limits(volume.limits)}});
   return {};
 }
@@ -170,6 +176,14 @@ Status run_rename(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(
       run_operation(options, management::rename_volume, arguments.source, arguments.name));
   print_change(options, fmt::format("Renamed {} to", arguments.source), "volume", {arguments.name});
+  return {};
+}
+
+template <bool kIsProtected>
+Status run_protect(const GlobalOptions& options, const Arguments& arguments) {
+  RETURN_IF_ERROR(
+      run_operation(options, management::set_volumes_protected, arguments.names, kIsProtected));
+  print_change(options, kIsProtected ? "Protected" : "Unprotected", "volume", arguments.names);
   return {};
 }
 
@@ -239,7 +253,11 @@ void add_volume_commands(Command& program) {
   group.add_command("rename", "Rename a volume", run_rename, arguments)
       .add_text("NAME", arguments.source, "The volume")
       .add_text("NEW_NAME", arguments.name, "Its new name");
-  group.add_command("delete", "Delete volumes with their snapshots", run_delete, arguments)
+  group.add_command("protect", "Protect volumes from deletion", run_protect<true>, arguments)
+      .add_text_list("NAME", arguments.names, "The volumes");
+  group.add_command("unprotect", "Allow the deletion of volumes", run_protect<false>, arguments)
+      .add_text_list("NAME", arguments.names, "The volumes");
+  group.add_command("delete", "Delete volumes with their snapshots at once", run_delete, arguments)
       .add_text_list("NAME", arguments.names, "The volumes, which must be detached")
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");
   add_volume_transfer_commands(group);

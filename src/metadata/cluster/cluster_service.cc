@@ -10,6 +10,7 @@
 #include "metadata/cluster/recovery_executor.h"
 #include "metadata/cluster/registry_capacity.h"
 #include "metadata/cluster/schedule_executor.h"
+#include "metadata/cluster/trash.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
@@ -172,6 +173,7 @@ Task<> ClusterService::run_background_work() {
   tasks.spawn(supervise_rebalances(context_));
   tasks.spawn(execute_volume_operations(context_));
   tasks.spawn(execute_snapshot_schedules(context_));
+  tasks.spawn(delete_expired_volumes(context_));
   tasks.spawn(retire_nodes_in_shards(context_));
   co_await tasks.join();
 }
@@ -314,7 +316,9 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
     CO_RETURN_IF_ERROR(history_->check_current());
   }
   proto::Membership membership = monitor->make_membership(request);
-  membership.set_volume_count(context_.get_state().directory.get_volumes().size());
+  const VolumeDirectory& directory = context_.get_state().directory;
+  membership.set_volume_count(directory.get_volumes().size() -
+                              std::ranges::distance(directory.get_trashed_volumes()));
   const ClusterState& state = context_.get_state();
   *membership.add_groups() = state.cluster_group;
   membership.set_format_version(state.format_version);
@@ -416,6 +420,12 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
     CO_RETURN_IF_ERROR(get_monitor());
     CO_RETURN_IF_ERROR(require_format_version(context_.get_state().format_version, kFormatVersion2,
                                               "an atomic snapshot in several shards"));
+  }
+  if (request.rename().trash_seconds() != 0) {
+    CO_RETURN_IF_ERROR(get_monitor());
+    CO_RETURN_IF_ERROR(
+        require_format_version(context_.get_state().format_version, kFormatVersion2, "the trash"));
+    assign_trash_name(request, static_cast<uint32_t>(context_.cluster.get_runtime().random()));
   }
   const std::string request_id = request.request_id();
   const Instant deadline = get_time() + kOperationWaitTimeout;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/trash_name.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -71,6 +72,12 @@ VolumeLocation from_proto(const proto::VolumeLocation& message) {
 }
 
 bool is_creation(const Request& request) { return request.has_create() || request.has_clone(); }
+
+std::ranges::subrange<std::map<std::string, VolumeLocation>::const_iterator>
+VolumeDirectory::get_trashed_volumes() const {
+  const std::string prefix(kTrashPrefix);
+  return {volumes_.lower_bound(prefix), volumes_.lower_bound(prefix + '\x7f')};
+}
 
 const proto::ItemStatus* VolumeDirectory::find_outcome(const std::string& request_id) const {
   const Outcome* const outcome = outcomes_.find(request_id);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ class VolumeDirectory {
   static constexpr size_t kMaxOutcomeCount = 65536;
 
   const std::map<std::string, VolumeLocation>& get_volumes() const { return volumes_; }
+  // The part of get_volumes() that is in the trash.
+  std::ranges::subrange<std::map<std::string, VolumeLocation>::const_iterator> get_trashed_volumes()
+      const;
   bool is_locked(const std::string& name) const { return locked_names_.contains(name); }
 
   // The unfinished operations, by request identifier.
@@ -65,7 +69,8 @@ class VolumeDirectory {
   // Starts the next attempt of a snapshot operation, or records that the current one is confirmed.
   void advance_snapshot(uint64_t index, const proto::ClusterCommand::AdvanceSnapshot& command);
 
-  // A volume keeps its group through a rename, and leaves it when it is deleted.
+  // A volume keeps its group through a rename, and leaves it when it is deleted. While it is in
+  // the trash, list_groups() omits it.
   Status set_group(const proto::SetVolumeGroupRequest& request);
   std::string get_group(const std::string& volume_name) const;  // Empty if it has none.
   proto::VolumeGroupList list_groups() const;

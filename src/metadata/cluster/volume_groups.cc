@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "metadata/cluster/volume_directory.h"
+#include "protocol/trash_name.h"
 
 namespace caldera {
 
@@ -40,6 +41,9 @@ std::string VolumeDirectory::get_group(const std::string& volume_name) const {
 proto::VolumeGroupList VolumeDirectory::list_groups() const {
   std::map<std::string, proto::VolumeGroup> groups_by_name;
   for (const auto& [volume_name, group_name] : groups_) {
+    if (is_trash_name(volume_name)) {
+      continue;
+    }
     proto::VolumeGroup& group = groups_by_name[group_name];
     group.set_name(group_name);
     group.add_volumes(volume_name);

@@ -41,6 +41,7 @@ void JobScheduler::record_map_changes(std::span<const MapId> maps) {
     compactions_.record_map_change(map);
     destages_.record_map_change(map);
     flattenings_.record_map_change(map);
+    measurements_.record_map_change(map);
   }
 }
 
@@ -118,6 +119,8 @@ std::optional<proto::Job> JobScheduler::find_map_job() {
     job.mutable_destage()->set_map(detached->id.value);
   } else if (const MapState* const child = may_flatten ? flattenings_.claim_map() : nullptr) {
     *job.mutable_flatten() = make_flatten_job(*child, cluster_);
+  } else if (auto measure = measurements_.claim_job()) {
+    *job.mutable_measure() = *std::move(measure);
   } else if (auto compaction = may_compact ? compactions_.claim_job() : std::nullopt) {
     *job.mutable_compaction() = *std::move(compaction);
   } else {
@@ -134,6 +137,8 @@ void JobScheduler::release_job(const proto::Job& job, bool has_failed) {
     repairs_.release_job(job.repair(), has_failed);
   } else if (job.has_destage()) {
     destages_.release_map(MapId(job.destage().map()), has_failed);
+  } else if (job.has_measure()) {
+    measurements_.release_job(MapId(job.measure().map()), has_failed);
   } else if (job.has_flatten()) {
     flattenings_.release_map(MapId(job.flatten().map()), has_failed);
   } else {

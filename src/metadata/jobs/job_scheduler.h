@@ -6,6 +6,7 @@
 
 #include "metadata/jobs/compaction_planner.h"
 #include "metadata/jobs/map_job_planner.h"
+#include "metadata/jobs/measure_planner.h"
 #include "metadata/jobs/rebalance_planner.h"
 #include "metadata/jobs/repair_planner.h"
 #include "metadata/jobs/spread_planner.h"
@@ -66,6 +67,7 @@ class JobScheduler {
   CompactionPlanner compactions_{state_, cluster_, repairs_, options_};
   MapJobPlanner destages_;
   MapJobPlanner flattenings_;
+  MeasurePlanner measurements_{state_};
   SpreadPlanner spreads_{state_, cluster_.get_domains(), options_};
   RebalancePlanner moves_{state_, cluster_.get_domains(), options_};
   std::map<SessionId, Worker> workers_;

@@ -77,6 +77,9 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
   if (header.has_parent()) {
     map.parent = from_proto(header.parent());
   }
+  for (const proto::Measurement& measurement : record.measurements()) {
+    map.measurements[Version(measurement.version())] = measurement;
+  }
   if (record.has_flattening()) {
     map.flattening = {Version(record.flattening().version()),
                       record.flattening().next_range_index()};
@@ -141,6 +144,7 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
                                               .size_bytes = record.size_bytes(),
                                               .map = MapId(record.map()),
                                               .attachment = AttachmentId(record.attachment())});
+  volume.is_protected = record.is_protected();
   if (record.has_limits()) {
     volume.limits = record.limits();
   }

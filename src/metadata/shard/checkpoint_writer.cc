@@ -67,6 +67,9 @@ CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
   output.set_holder(map.holder.value);
   output.set_release_count(map.release_count);
   output.set_chain_depth(map.chain_depth);
+  for (const auto& [version, measurement] : map.measurements) {
+    *output.add_measurements() = measurement;
+  }
   if (map.flattening) {
     output.mutable_flattening()->set_version(map.flattening->version.value);
     output.mutable_flattening()->set_next_range_index(map.flattening->next_range_index);
@@ -117,6 +120,7 @@ CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
   output.set_size_bytes(volume.size_bytes);
   output.set_map(volume.map.value);
   output.set_attachment(volume.attachment.value);
+  output.set_is_protected(volume.is_protected);
   if (volume.limits) {
     *output.mutable_limits() = *volume.limits;
   }

@@ -69,6 +69,7 @@ Result<proto::Empty> compact_runs(ShardState& state, const proto::CompactRequest
 // flatten_commands.cc
 Result<proto::BatchResponse> flatten_volumes(ShardState& state,
                                              const proto::TargetsRequest& request);
+Result<proto::Empty> flatten_maps(ShardState& state, const proto::FlattenMapsRequest& request);
 Result<proto::Empty> advance_flattening(ShardState& state, const proto::FlattenRequest& request);
 
 // repair_commands.cc
@@ -88,6 +89,9 @@ Result<proto::BatchResponse> resize_volumes(ShardState& state,
                                             const proto::ResizeVolumesRequest& request);
 Result<proto::BatchResponse> rename_volumes(ShardState& state,
                                             const proto::RenameVolumesRequest& request);
+Result<proto::BatchResponse> protect_volumes(ShardState& state,
+                                             const proto::ProtectVolumesRequest& request);
+Result<proto::Empty> record_usage(ShardState& state, const proto::RecordUsageRequest& request);
 Result<proto::BatchResponse> rollback_volumes(ShardState& state,
                                               const proto::TargetsRequest& request);
 
@@ -157,6 +161,9 @@ inline constexpr Command kChangeHistory{50, change_history, kFormatVersion2};
 inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2};
 inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
 inline constexpr Command kSeverParents{53, sever_parents, kFormatVersion2};
+inline constexpr Command kRecordUsage{80, record_usage, kFormatVersion2};
+inline constexpr Command kFlattenMaps{81, flatten_maps, kFormatVersion2};
+inline constexpr Command kProtectVolumes{82, protect_volumes, kFormatVersion2};
 
 // clang-format off
 inline constexpr std::tuple kAllCommands{
@@ -180,6 +187,7 @@ inline constexpr std::tuple kAllCommands{
     kDropUnusedRanges,
     kExpireHolds,
     kFlatten,
+    kFlattenMaps,
     kFlattenVolumes,
     kMarkMissing,
     kMoveAttachments,
@@ -187,6 +195,8 @@ inline constexpr std::tuple kAllCommands{
     kOpenSession,
     kPinSnapshots,
     kPrepareSnapshots,
+    kProtectVolumes,
+    kRecordUsage,
     kReleaseHold,
     kRenameVolumes,
     kRepair,

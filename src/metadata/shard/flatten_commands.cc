@@ -46,6 +46,15 @@ Result<proto::BatchResponse> flatten_volumes(ShardState& state,
   return apply_batch(state, request.targets(), flatten_volume);
 }
 
+Result<proto::Empty> flatten_maps(ShardState& state, const proto::FlattenMapsRequest& request) {
+  for (const uint64_t map : request.maps()) {
+    if (state.get_map(MapId(map))) {
+      start_flattening(state, MapId(map));
+    }
+  }
+  return proto::Empty();
+}
+
 Result<proto::Empty> advance_flattening(ShardState& state, const proto::FlattenRequest& request) {
   RETURN_IF_ERROR(state.get_session(SessionId(request.session())));
   const MapState* const current = state.maps.find(MapId(request.map()));

@@ -9,6 +9,7 @@
 #include "metadata/shard/copy_on_write_table.h"
 #include "metadata/shard/paged_queue.h"
 #include "protocol/map_types.h"
+#include "protocol/usage.pb.h"
 
 namespace caldera {
 
@@ -76,6 +77,8 @@ struct MapState {
   boost::container::flat_map<Version, uint32_t> retained_versions;
   // Incremented when a version stops being retained, or the map stops being writable.
   uint64_t release_count = 0;
+  // By their version. Only list_version_usage() knows which are current.
+  boost::container::flat_map<Version, proto::Measurement> measurements;
 
   PagedQueue<MapEntry> tail;  // Element I has version destaged_version + I + 1.
   std::vector<TailSegment> segments;

@@ -277,6 +277,12 @@ Task<Result<proto::ShardStatistics>> Shard::get_statistics(
                                         options_.page_size);
 }
 
+Task<Result<proto::ListHiddenVersionsResponse>> Shard::list_hidden_versions(
+    proto::ListHiddenVersionsRequest /*request*/) {
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  co_return leader->get_reclaimer().get_hidden_versions();
+}
+
 Result<ShardLeader*> Shard::get_leader() {
   if (get_leader_term() == 0) {
     return std::unexpected(replica_.get_group().make_not_leader_error());

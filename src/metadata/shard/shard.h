@@ -42,6 +42,8 @@ class Shard final : public ShardView {
   Task<Result<proto::AttachResponse>> attach_targets(proto::AttachRequest request);
   Task<Result<proto::BatchResponse>> detach_targets(proto::TargetsRequest request);
   Task<Result<proto::ShardStatistics>> get_statistics(proto::GetShardStatisticsRequest request);
+  Task<Result<proto::ListHiddenVersionsResponse>> list_hidden_versions(
+      proto::ListHiddenVersionsRequest request);
 
  private:
   // Fails with kNotLeader. The result is valid until the next suspension.

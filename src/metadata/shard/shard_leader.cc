@@ -36,7 +36,8 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
       history_guard_(make_guarded_group(replica, options), cluster, is_cold_start),
       leases_(replica, options),
       deletions_(replica.get_state(), cluster, history_guard_, options),
-      destage_advisor_(replica.get_state(), cluster, options) {
+      destage_advisor_(replica.get_state(), cluster, options),
+      reclaimer_(replica, cluster, options) {
   replica_.set_observer(this);
   tasks_.spawn(follow_format_version());
   tasks_.spawn(run_advisor_loop());

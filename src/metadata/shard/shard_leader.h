@@ -2,6 +2,7 @@
 
 #include "metadata/shard/deletion_pusher.h"
 #include "metadata/shard/destage_advisor.h"
+#include "metadata/shard/hidden_version_reclaimer.h"
 #include "metadata/shard/lease_tracker.h"
 #include "metadata/shard/range_pager.h"
 
@@ -21,6 +22,7 @@ class ShardLeader final : private ShardObserver {
   RangePager& get_range_pager() { return range_pager_; }
   LeaseTracker& get_leases() { return leases_; }
   const DestageAdvisor& get_destage_advisor() const { return destage_advisor_; }
+  const HiddenVersionReclaimer& get_reclaimer() const { return reclaimer_; }
 
   // See ShardView.
   std::vector<MapId> take_changed_maps();
@@ -48,6 +50,7 @@ class ShardLeader final : private ShardObserver {
   LeaseTracker leases_;
   DeletionPusher deletions_;
   DestageAdvisor destage_advisor_;
+  HiddenVersionReclaimer reclaimer_;
   RangePager range_pager_;
   TaskScope tasks_;
 };

@@ -28,6 +28,11 @@ struct ShardOptions {
 
   bool requires_witnesses = true;  // See ClusterOptions.
 
+  // Between the searches for maps whose flattening saves space: the first duration, plus the second
+  // for each map of the shard.
+  Duration hidden_version_interval = 1s;
+  Duration hidden_version_interval_per_map = 1ms;
+
   // The approximate number of items in a page of a listing.
   size_t page_size = 8192;
   // The volumes whose snapshots one log entry deletes. Commits wait while it is applied, for

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/trash_name.h"
+
 namespace caldera {
 
 const SnapshotState* VolumeState::find_snapshot(std::string_view snapshot_name) const {
@@ -85,7 +87,8 @@ Result<const MapState*> ShardState::get_map(MapId id) const {
 }
 
 Result<const VolumeState*> ShardState::get_volume(VolumeId id) const {
-  if (const VolumeState* const volume = volumes.find(id)) {
+  if (const VolumeState* const volume = volumes.find(id);
+      volume != nullptr && !is_trash_name(volume->name)) {
     return volume;
   }
   return make_error(ErrorCode::kNotFound, "volume {} does not exist in shard {}", id, shard);

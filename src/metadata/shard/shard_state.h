@@ -36,6 +36,7 @@ struct VolumeState {
   AttachmentId attachment;               // 0 if detached.
   std::vector<SnapshotState> snapshots;  // Oldest first.
   std::optional<proto::VolumeLimits> limits;
+  bool is_protected = false;  // From deletion.
   // The newest attempt of a snapshot in several shards, and its snapshot until it is resolved.
   uint64_t snapshot_attempt = 0;
   std::shared_ptr<const SnapshotState> prepared_snapshot;
@@ -175,7 +176,7 @@ struct ShardState : ShardTables {
   // Fails with kSessionClosed.
   Result<const SessionState*> get_session(SessionId id) const;
 
-  // These fail with kNotFound. An unused map counts as absent.
+  // These fail with kNotFound. An unused map and a volume in the trash count as absent.
   Result<const MapState*> get_map(MapId id) const;
   Result<const VolumeState*> get_volume(VolumeId id) const;
   Result<const SnapshotState*> get_snapshot(const proto::Target& target) const;

@@ -4,6 +4,7 @@
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/queries.h"
+#include "protocol/trash_name.h"
 
 namespace caldera::commands {
 namespace {
@@ -45,6 +46,9 @@ Status delete_snapshot(ShardState& state, const proto::Target& target) {
 void select_snapshots(VolumeId id, const VolumeState& volume,
                       const proto::DeleteSnapshotSetRequest& request,
                       std::vector<proto::Target>& targets) {
+  if (is_trash_name(volume.name)) {
+    return;
+  }
   const auto& expired = request.expired();
   uint32_t newer_count = 0;
   for (const SnapshotState& snapshot : std::views::reverse(volume.snapshots)) {
@@ -131,14 +135,15 @@ Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
     newest_run = request.run().run();
   } else {
     for (const auto& [id, volume] : state.volumes) {
-      RETURN_IF_ERROR(check_snapshot_count(state, *volume));
+      RETURN_IF_ERROR(is_trash_name(volume->name) ? Status()
+                                                  : check_snapshot_count(state, *volume));
     }
   }
   const SnapshotState snapshot{.name = request.name(),
                                .created_at_ms = request.created_at_ms(),
                                .schedule = request.run().schedule()};
   for (const auto& [id, volume] : state.volumes) {
-    if (!volume->name.starts_with(request.volume_prefix()) ||
+    if (is_trash_name(volume->name) || !volume->name.starts_with(request.volume_prefix()) ||
         std::ranges::binary_search(request.excluded_volumes(), id.value)) {
       continue;
     }

@@ -1,5 +1,7 @@
 #include "metadata/shard/commands.h"
+#include "metadata/shard/map_usage.h"
 #include "metadata/shard/mutations.h"
+#include "protocol/trash_name.h"
 
 namespace caldera::commands {
 namespace {
@@ -65,13 +67,19 @@ Status create_volume(ShardState& state, const proto::CreateVolumesRequest::Item&
   return {};
 }
 
+Status check_deletable(const ShardState& state, const VolumeState& volume) {
+  RETURN_IF_ERROR(check_unprotected(volume.name, volume.is_protected));
+  RETURN_IF_ERROR(state.check_detached(volume.attachment));
+  for (const SnapshotState& snapshot : volume.snapshots) {
+    RETURN_IF_ERROR(state.check_detached(snapshot.attachment));
+  }
+  return {};
+}
+
 Status delete_volume(ShardState& state, uint64_t identifier) {
   const VolumeId id(identifier);
   if (const VolumeState* const volume = state.volumes.find(id)) {
-    RETURN_IF_ERROR(state.check_detached(volume->attachment));
-    for (const SnapshotState& snapshot : volume->snapshots) {
-      RETURN_IF_ERROR(state.check_detached(snapshot.attachment));
-    }
+    RETURN_IF_ERROR(check_deletable(state, *volume));
     for (const SnapshotState& snapshot : volume->snapshots) {
       release_version(state, snapshot.map, snapshot.version);
     }
@@ -98,7 +106,12 @@ Status resize_volume(ShardState& state, const proto::ResizeVolumesRequest::Item&
 
 Status rename_volume(ShardState& state, const proto::RenameVolumesRequest::Item& item) {
   const VolumeId id(item.volume());
-  RETURN_IF_ERROR(state.get_volume(id));
+  if (!state.volumes.contains(id)) {
+    return make_error(ErrorCode::kNotFound, "volume {} does not exist", id);
+  }
+  if (is_trash_name(item.name())) {
+    RETURN_IF_ERROR(check_deletable(state, state.volumes.get(id)));
+  }
   state.volumes.get_mutable(id).name = item.name();
   return {};
 }
@@ -155,6 +168,24 @@ Result<proto::BatchResponse> resize_volumes(ShardState& state,
 Result<proto::BatchResponse> rename_volumes(ShardState& state,
                                             const proto::RenameVolumesRequest& request) {
   return apply_batch(state, request.items(), rename_volume);
+}
+
+Result<proto::BatchResponse> protect_volumes(ShardState& state,
+                                             const proto::ProtectVolumesRequest& request) {
+  return apply_batch(state, request.targets(),
+                     [&](ShardState& modified, const proto::Target& target) -> Status {
+                       const VolumeId id(target.volume());
+                       RETURN_IF_ERROR(modified.get_volume(id));
+                       modified.volumes.get_mutable(id).is_protected = request.is_protected();
+                       return {};
+                     });
+}
+
+Result<proto::Empty> record_usage(ShardState& state, const proto::RecordUsageRequest& request) {
+  if (state.get_map(MapId(request.map()))) {
+    add_measurements(modify_map(state, MapId(request.map())), request);
+  }
+  return proto::Empty();
 }
 
 Result<proto::BatchResponse> rollback_volumes(ShardState& state,

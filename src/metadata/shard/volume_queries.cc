@@ -1,22 +1,12 @@
 #include <algorithm>
 
 #include "metadata/shard/queries.h"
+#include "metadata/shard/usage_queries.h"
+#include "protocol/trash_name.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera::queries {
 namespace {
-
-uint64_t compute_stored_bytes(const ShardState& state, const VolumeState& volume) {
-  std::set<MapId> maps{volume.map};
-  for (const SnapshotState& snapshot : volume.snapshots) {
-    maps.insert(snapshot.map);
-  }
-  uint64_t block_count = 0;
-  for (const MapId map : maps) {
-    block_count += state.maps.get(map).get_stored_block_count();
-  }
-  return block_count * kBlockSize;
-}
 
 proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const VolumeState& volume) {
   proto::VolumeInfo info;
@@ -31,7 +21,8 @@ proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const Vo
     }
   }
   info.set_snapshot_count(volume.snapshots.size());
-  info.set_stored_bytes(compute_stored_bytes(state, volume));
+  info.set_is_protected(volume.is_protected);
+  describe_volume_usage(state, volume, info);
   info.set_map(volume.map.value);
   info.set_chain_depth(state.maps.get(volume.map).chain_depth);
   info.set_is_flattening(std::ranges::any_of(state.list_inheriting_maps(volume), [&](MapId map) {
@@ -142,7 +133,8 @@ Result<proto::FindSnapshotSetResponse> find_snapshot_set(
   constexpr size_t kComparisonsPerItem = 8;
   proto::FindSnapshotSetResponse response;
   const auto examine_volume = [&](VolumeId /*id*/, const VolumeState& volume) {
-    if (const SnapshotState* const snapshot = volume.find_snapshot(request.name())) {
+    if (const SnapshotState* const snapshot = volume.find_snapshot(request.name());
+        snapshot != nullptr && !is_trash_name(volume.name)) {
       if (snapshot->attachment != AttachmentId()) {
         response.set_volume(volume.name);
         response.set_gateway(state.attachments.get(snapshot->attachment).gateway);

@@ -3,6 +3,7 @@
 #include "management/check.h"
 #include "management/recovery.h"
 #include "management/snapshots.h"
+#include "management/trash.h"
 #include "management/volumes.h"
 #include "unit/gateway/metadata_loss_fixture.h"
 
@@ -107,6 +108,19 @@ class DisasterRecoveryTest : public MetadataLossFixture {
   std::string backup_file;
   MetadataBackup backup;
 };
+
+TEST_F(DisasterRecoveryTest, TrashOfABackupDoesNotExpireWhileReclamationIsSuspended) {
+  start_cluster();
+  create_volume("trashed");
+  ASSERT_TRUE(run(move_to_trash(cluster->make_context(), {"trashed"}, 30)));
+  back_up();
+  ASSERT_TRUE(run(restore_from_trash(cluster->make_context(), "trashed", std::nullopt)));
+  run_for(60s);
+  restore_onto_blank_disks();
+  run_for(60s);
+  ASSERT_TRUE(run(restore_from_trash(cluster->make_context(), "trashed", std::nullopt)));
+  EXPECT_THAT(list_volume_names(), UnorderedElementsAre("trashed", kVolume));
+}
 
 TEST_F(DisasterRecoveryTest, ForcedQuorumLeavesWorkingGroupsAlone) {
   start_cluster();

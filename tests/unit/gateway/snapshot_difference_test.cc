@@ -3,6 +3,7 @@
 #include "management/attachments.h"
 #include "management/changes.h"
 #include "management/snapshots.h"
+#include "management/usage.h"
 #include "management/volumes.h"
 #include "unit/gateway/gateway_fixture.h"
 
@@ -89,6 +90,37 @@ class SnapshotDifferenceTest : public GatewayFixture {
     }
   }
 
+  // A write's block is exclusive to a disk that alone shows it, and is used by one disk that does.
+  void check_usage() {
+    std::map<std::string, WriteSerials> disks{{kVolume, head}};
+    for (const auto& [name, serials] : snapshots) {
+      disks[management::format_snapshot_name({kVolume, name})] = serials;
+    }
+    std::map<std::pair<uint64_t, uint32_t>, size_t> disk_counts;
+    for (const auto& [name, serials] : disks) {
+      for (uint64_t block = 0; block < kBlockCount; ++block) {
+        if (serials[block] != 0) {
+          ++disk_counts[{block, serials[block]}];
+        }
+      }
+    }
+    const auto rows = run(management::list_usage(cluster->make_context(), kVolume)).value();
+    ASSERT_EQ(rows.size(), disks.size());
+    uint64_t used_bytes = 0;
+    for (const management::Usage& row : rows) {
+      management::UsageFigures expected{.used_bytes = row.figures.used_bytes, .is_current = true};
+      for (uint64_t block = 0; block < kBlockCount; ++block) {
+        if (const uint32_t serial = disks.at(row.name)[block]; serial != 0) {
+          (disk_counts[{block, serial}] == 1 ? expected.exclusive_bytes : expected.shared_bytes) +=
+              kBlockSize;
+        }
+      }
+      EXPECT_EQ(row.figures, expected) << row.name;
+      used_bytes += row.figures.used_bytes;
+    }
+    EXPECT_EQ(used_bytes, disk_counts.size() * kBlockSize);
+  }
+
   WriteSerials head{};
   std::map<std::string, WriteSerials> snapshots;
   uint32_t write_count = 0;
@@ -110,6 +142,20 @@ TEST_F(SnapshotDifferenceTest, IsExactAcrossCompactionDeletionAndRollback) {
   }
 }
 
+TEST_F(SnapshotDifferenceTest, UsageIsExactAcrossCompactionAndDeletion) {
+  for (int round = 0; round < 12; ++round) {
+    modify_volume(std::array{40, 5, 0, 20}[round % 4]);
+    check_usage();
+    create_snapshot(fmt::format("s{}", round));
+    check_usage();
+    if (round % 3 == 2) {
+      delete_snapshot(fmt::format("s{}", round - 1));
+      run_for(round % 2 * 10s);
+      check_usage();
+    }
+  }
+}
+
 TEST_F(SnapshotDifferenceTest, UsageCountsASharedBlockOnce) {
   nbd::Client& client = connect(volume_uri);
   for (uint64_t block = 0; block < 3; ++block) {
@@ -121,9 +167,10 @@ TEST_F(SnapshotDifferenceTest, UsageCountsASharedBlockOnce) {
   const auto usage = run(management::list_usage(cluster->make_context(), kVolume)).value();
   ASSERT_EQ(usage.size(), 2);
   EXPECT_EQ(usage[0].name, "volume@first");
-  EXPECT_EQ(usage[0].used_bytes, 3 * kBlockSize);
-  EXPECT_EQ(usage[1].allocated_bytes, 2 * kBlockSize);
-  EXPECT_EQ(usage[1].used_bytes, kBlockSize);
+  EXPECT_EQ(usage[0].figures.used_bytes, 3 * kBlockSize);
+  EXPECT_EQ(usage[1].figures.exclusive_bytes, kBlockSize);
+  EXPECT_EQ(usage[1].figures.shared_bytes, kBlockSize);
+  EXPECT_EQ(usage[1].figures.used_bytes, kBlockSize);
 }
 
 }  // namespace

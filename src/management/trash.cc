@@ -1,0 +1,98 @@
+#include "management/trash.h"
+
+#include <map>
+
+#include "management/requests.h"
+#include "management/volume_changes.h"
+#include "protocol/trash_name.h"
+
+namespace caldera::management {
+namespace {
+
+// Each volume is one operation of the cluster group, which limits the unfinished ones.
+constexpr size_t kMaxConcurrentMoveCount = 64;
+
+Task<Result<std::vector<TrashEntry>>> resolve_entries(Context context,
+                                                      std::span<const std::string> names) {
+  CO_ASSIGN_OR_RETURN(const std::vector<TrashEntry> trash, co_await list_trash(context));
+  std::multimap<std::string_view, const TrashEntry*> index;
+  for (const TrashEntry& entry : trash) {
+    index.insert({{entry.name, &entry}, {entry.former_name, &entry}});
+  }
+  std::vector<TrashEntry> entries;
+  for (const std::string& name : names) {
+    const size_t match_count = index.count(name);
+    if (match_count > 1) {
+      co_return make_error(ErrorCode::kConflict,
+                           "the trash has {} volumes named '{}': select one from 'caldera trash "
+                           "list', such as '{}'",
+                           match_count, name, index.find(name)->second->name);
+    }
+    if (match_count == 0 && !context.is_repeated()) {
+      co_return make_error(ErrorCode::kNotFound, "volume {:?} is not in the trash", name);
+    }
+    // The cluster group answers a repeated request with its first outcome, or with kNotFound.
+    entries.push_back(match_count == 0
+                          ? TrashEntry{.volume = {.name = std::string(kTrashPrefix) + name}}
+                          : *index.find(name)->second);
+  }
+  co_return entries;
+}
+
+}  // namespace
+
+Task<Status> move_to_trash(Context context, std::vector<std::string> names, uint32_t keep_seconds) {
+  if (keep_seconds == 0) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the time in the trash is 0 seconds, expected at least 1");
+  }
+  CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
+  proto::ChangeVolumesRequest request;
+  request.mutable_rename()->set_trash_seconds(keep_seconds);
+  for (const auto batch : split_into_batches<std::string>(names, kMaxConcurrentMoveCount)) {
+    std::vector<Task<Status>> moves;
+    for (const std::string& name : batch) {
+      moves.push_back(change_volumes(context, {&name, 1}, request));
+    }
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(moves)));
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<TrashEntry>>> list_trash(Context context) {
+  CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await list_volumes_with_trash(context));
+  std::vector<TrashEntry> entries;
+  for (VolumeInfo& volume : volumes) {
+    if (const std::optional<TrashName> parsed = parse_trash_name(volume.name)) {
+      entries.push_back({.name = fmt::format("{}:{}", parsed->volume, parsed->id),
+                         .former_name = parsed->volume,
+                         .deletion_time = WallTime(parsed->deletion_time * 1s),
+                         .expiry_time = WallTime(parsed->expiry_time * 1s),
+                         .volume = std::move(volume)});
+    }
+  }
+  co_return entries;
+}
+
+Task<Status> restore_from_trash(Context context, std::string entry,
+                                std::optional<std::string> new_name) {
+  if (new_name) {
+    CO_RETURN_IF_ERROR(validate_name("volume", *new_name));
+  }
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await resolve_entries(context, {&entry, 1}));
+  proto::ChangeVolumesRequest request;
+  request.mutable_rename()->set_new_name(new_name.value_or(entries.front().former_name));
+  co_return co_await change_volumes(context, {&entries.front().volume.name, 1}, request);
+}
+
+Task<Status> delete_from_trash(Context context, std::vector<std::string> entries) {
+  CO_ASSIGN_OR_RETURN(const auto resolved, co_await resolve_entries(context, entries));
+  std::vector<std::string> names;
+  std::ranges::transform(resolved, std::back_inserter(names),
+                         [](const TrashEntry& entry) { return entry.volume.name; });
+  proto::ChangeVolumesRequest request;
+  request.mutable_remove();
+  co_return co_await change_volumes(context, names, request);
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,135 @@
+#include "management/usage.h"
+
+#include <algorithm>
+
+#include "blockmap/map_measurement.h"
+#include "management/targets.h"
+#include "protocol/trash_name.h"
+#include "protocol/usage_methods.h"
+
+namespace caldera::management {
+namespace {
+
+// describe_volume() stays fast for large volumes, and works while storage nodes are unreachable.
+constexpr uint64_t kMaxPromptlyMeasuredBytes = 4 * kGiB;
+constexpr Duration kPromptMeasurementTimeout = 2s;
+
+class UsageListing {
+ public:
+  void add_page(ShardId shard, const proto::ListUsageResponse& page) {
+    for (const proto::MapUsage& map : page.maps()) {
+      for (const proto::MapUsage::Row& row : map.rows()) {
+        indexes_.try_emplace({shard, MapId(map.map()), Version(row.version())}, rows_.size());
+        rows_.push_back(make_usage(shard, map, row));
+      }
+      if (map.has_parent() && !map.rows().empty()) {
+        dependents_[from_proto(map.parent())].insert(
+            rows_.back().volume.value_or(rows_.back().name));
+      }
+    }
+  }
+
+  std::vector<Usage> take_rows() {
+    for (const auto& [parent, names] : dependents_) {
+      if (const auto position = indexes_.find(parent); position != indexes_.end()) {
+        rows_[position->second].dependents.assign(names.begin(), names.end());
+      }
+    }
+    std::multimap<std::optional<std::string>, Usage*> rows_by_volume;
+    for (Usage& row : rows_) {
+      rows_by_volume.emplace(row.volume, &row);
+    }
+    std::vector<Usage> sorted;
+    sorted.reserve(rows_.size());
+    for (const auto& [volume, row] : rows_by_volume) {
+      sorted.push_back(std::move(*row));
+    }
+    return sorted;
+  }
+
+ private:
+  static Usage make_usage(ShardId shard, const proto::MapUsage& map,
+                          const proto::MapUsage::Row& row) {
+    const std::string& volume = map.volume_name();
+    const std::string snapshot =
+        row.is_deleted() ? fmt::format("deleted:{}.{}.{}", shard, map.map(), row.version())
+                         : row.snapshot();
+    return {.name = snapshot.empty() ? volume : format_snapshot_name({volume, snapshot}),
+            .volume = volume.empty() ? std::nullopt : std::optional(volume),
+            .is_deleted = row.is_deleted(),
+            .size_bytes = row.size_bytes(),
+            .figures = make_usage_figures(row.figures())};
+  }
+
+  std::vector<Usage> rows_;
+  std::map<MapReference, size_t> indexes_;  // Of the oldest row of each version.
+  std::map<MapReference, std::set<std::string>> dependents_;
+};
+
+Task<Status> load_shard_usage(Context context, ShardId shard, UsageListing& listing) {
+  const auto add_page = [&](const auto& page) { listing.add_page(shard, page); };
+  proto::ListUsageRequest request;
+  CO_RETURN_IF_ERROR(co_await read_pages(context, shard, methods::kListUsage, request, add_page));
+  request.set_lists_maps_without_volume(true);
+  co_return co_await read_pages(context, shard, methods::kListUsage, request, add_page);
+}
+
+}  // namespace
+
+Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume) {
+  const RenewableContext steps(context);
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {volume}));
+  const ShardId shard = targets.front().shard;
+  proto::ListUsageRequest request;
+  request.set_volume(targets.front().id.volume());
+  CO_ASSIGN_OR_RETURN(auto page, co_await call_shard(context, shard, methods::kListUsage, request));
+  ObjectIo io(context.cluster);
+  for (const proto::MapUsage& map : page.maps()) {
+    if (!map.job().measurements().empty()) {
+      CO_ASSIGN_OR_RETURN(auto record, co_await measure_map(io, shard, map.job()));
+      if (!co_await call_shard(steps.renew_deadline(), shard, methods::kRecordUsage, record)) {
+        *request.add_unrecorded() = std::move(record);
+      }
+    }
+  }
+  CO_ASSIGN_OR_RETURN(
+      page, co_await call_shard(steps.renew_deadline(), shard, methods::kListUsage, request));
+  UsageListing listing;
+  listing.add_page(shard, page);
+  co_return listing.take_rows();
+}
+
+Task<Result<std::vector<Usage>>> list_cluster_usage(Context context) {
+  UsageListing listing;
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+      context, [&](ShardId shard) { return load_shard_usage(context, shard, listing); }));
+  co_return listing.take_rows();
+}
+
+UsageTotal sum_usage(const std::vector<Usage>& rows) {
+  UsageTotal total;
+  for (const Usage& row : rows) {
+    total.exclusive_bytes += row.figures.exclusive_bytes;
+    total.shared_bytes += row.figures.used_bytes - row.figures.exclusive_bytes;
+    if (is_trash_name(row.name)) {
+      total.trash_bytes += row.figures.used_bytes;
+    } else if (row.is_deleted) {
+      total.deleted_snapshot_bytes += row.figures.used_bytes;
+    }
+    total.is_current &= row.figures.is_current;
+  }
+  return total;
+}
+
+Task<Result<VolumeInfo>> describe_volume(Context context, std::string name) {
+  CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await get_volume_info(context, name));
+  if (volume.usage.is_current || volume.stored_bytes > kMaxPromptlyMeasuredBytes ||
+      context.cluster.get_format_version() < kFormatVersion2) {
+    co_return volume;
+  }
+  const Duration timeout = std::min(kPromptMeasurementTimeout, (context.deadline - get_time()) / 2);
+  (void)co_await run_until_deadline(list_usage(context, name), get_time() + timeout);
+  co_return co_await get_volume_info(context, name);
+}
+
+}  // namespace caldera::management

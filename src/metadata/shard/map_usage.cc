@@ -1,0 +1,112 @@
+#include "metadata/shard/map_usage.h"
+
+#include <algorithm>
+#include <span>
+
+namespace caldera {
+namespace {
+
+// A flattening is not a holder: it shows its version to nobody.
+std::vector<VersionUsage> list_held_versions(const MapState& map) {
+  std::vector<VersionUsage> versions;
+  versions.reserve(map.retained_versions.size() + 1);
+  for (const auto& [version, retention_count] : map.retained_versions) {
+    const bool is_flattened = map.flattening && map.flattening->version == version;
+    if (const uint32_t count = retention_count - (is_flattened ? 1 : 0); count != 0) {
+      versions.push_back({version, count});
+    }
+  }
+  if (map.is_writable) {
+    if (versions.empty() || versions.back().version != map.version) {
+      versions.push_back({map.version});
+    }
+    ++versions.back().holder_count;
+  }
+  return versions;
+}
+
+uint64_t get_older_version(std::span<const VersionUsage> versions, size_t index, size_t distance) {
+  return index < distance ? 0 : versions[index - distance].version.value;
+}
+
+// Returns the newest measurement of a version in (`previous_version`, `version`], or null.
+const proto::Measurement* find_measurement(const MapState& map, uint64_t previous_version,
+                                           Version version) {
+  const auto end = map.measurements.upper_bound(version);
+  return end == map.measurements.begin() || std::prev(end)->first.value <= previous_version
+             ? nullptr
+             : &std::prev(end)->second;
+}
+
+}  // namespace
+
+std::vector<VersionUsage> list_version_usage(const MapState& map) {
+  std::vector<VersionUsage> versions = list_held_versions(map);
+  for (size_t index = 0; index < versions.size(); ++index) {
+    VersionUsage& usage = versions[index];
+    const uint64_t previous_version = get_older_version(versions, index, 1);
+    usage.measurement = find_measurement(map, previous_version, usage.version);
+    if (usage.measurement == nullptr) {
+      usage.is_current = usage.version == Version();
+      usage.allocated_block_count = index == 0 ? 0 : versions[index - 1].allocated_block_count;
+      continue;
+    }
+    const proto::Measurement& measured = *usage.measurement;
+    const bool has_same_predecessors =
+        measured.previous_version() == previous_version &&
+        measured.second_previous_version() == get_older_version(versions, index, 2) &&
+        measured.has_parent() == map.parent.has_value();
+    usage.is_current = has_same_predecessors && measured.version() == usage.version.value &&
+                       !measured.may_include_later_writes();
+    usage.allocated_block_count = measured.allocated_block_count();
+    usage.written_block_count = measured.written_block_count();
+    if (index > 0 && has_same_predecessors) {
+      VersionUsage& previous = versions[index - 1];
+      previous.unique_block_count =
+          previous.written_block_count -
+          std::min(previous.written_block_count, measured.kept_block_count());
+    }
+  }
+  if (!versions.empty()) {
+    versions.back().unique_block_count = versions.back().written_block_count;
+  }
+  return versions;
+}
+
+proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_count) {
+  proto::MeasureJob job;
+  job.set_map(map.id.value);
+  job.set_map_block_count(map.block_count);
+  const std::vector<VersionUsage> versions = list_version_usage(map);
+  for (size_t index = 0; index < versions.size(); ++index) {
+    if (!versions[index].is_current &&
+        std::cmp_less(job.measurements_size(), max_measurement_count)) {
+      proto::Measurement& missing = *job.add_measurements();
+      missing.set_version(versions[index].version.value);
+      missing.set_previous_version(get_older_version(versions, index, 1));
+      missing.set_second_previous_version(get_older_version(versions, index, 2));
+      missing.set_has_parent(map.parent.has_value());
+      missing.set_may_include_later_writes(
+          !map.retained_versions.contains(versions[index].version));
+    }
+  }
+  return job;
+}
+
+void add_measurements(MapState& map, const proto::RecordUsageRequest& request) {
+  for (const proto::Measurement& measurement : request.measurements()) {
+    proto::Measurement& added = map.measurements[Version(measurement.version())] = measurement;
+    if (measurement.version() == map.version.value) {
+      added.set_may_include_later_writes(false);
+    }
+  }
+  decltype(map.measurements) needed;
+  for (const VersionUsage& usage : list_version_usage(map)) {
+    if (usage.measurement != nullptr) {
+      needed.emplace(Version(usage.measurement->version()), *usage.measurement);
+    }
+  }
+  map.measurements = std::move(needed);
+}
+
+}  // namespace caldera

@@ -1,0 +1,165 @@
+#include "metadata/shard/usage_queries.h"
+
+#include <algorithm>
+
+#include "metadata/shard/map_usage.h"
+#include "metadata/shard/queries.h"
+
+namespace caldera::queries {
+namespace {
+
+// Includes the maps from before a rollback that no snapshot shows any more.
+std::set<MapId> list_volume_maps(const ShardState& state, const VolumeState& volume) {
+  std::set<MapId> maps;
+  const auto add_chain = [&](MapId id) {
+    while (maps.insert(id).second) {
+      if (const MapState& map = state.maps.get(id); map.parent && map.pin_owner == VolumeId()) {
+        id = map.parent->map;
+      }
+    }
+  };
+  add_chain(volume.map);
+  for (const SnapshotState& snapshot : volume.snapshots) {
+    add_chain(snapshot.map);
+  }
+  return maps;
+}
+
+// The oldest holder of a version is the owner of its written blocks.
+proto::UsageFigures make_figures(const VersionUsage& usage, bool is_owner, bool is_deleted) {
+  const uint64_t exclusive_count =
+      usage.holder_count == 1 && !is_deleted ? usage.unique_block_count : 0;
+  proto::UsageFigures figures;
+  figures.set_exclusive_bytes(exclusive_count * kBlockSize);
+  figures.set_shared_bytes((usage.allocated_block_count - exclusive_count) * kBlockSize);
+  figures.set_used_bytes(is_owner ? usage.written_block_count * kBlockSize : 0);
+  figures.set_is_current(usage.is_current);
+  return figures;
+}
+
+// `volume` is null if the map belongs to none.
+proto::MapUsage describe_map(const MapState& map, const VolumeState* volume) {
+  proto::MapUsage result;
+  result.set_map(map.id.value);
+  if (map.parent) {
+    *result.mutable_parent() = to_proto(*map.parent);
+  }
+  std::map<Version, std::vector<proto::MapUsage::Row>> rows_by_version;
+  const auto add_row = [&](Version version, uint64_t size_bytes) -> proto::MapUsage::Row& {
+    proto::MapUsage::Row& row = rows_by_version[version].emplace_back();
+    row.set_version(version.value);
+    row.set_size_bytes(size_bytes);
+    return row;
+  };
+  if (volume != nullptr) {
+    result.set_volume_name(volume->name);
+    for (const SnapshotState& snapshot : volume->snapshots) {
+      if (snapshot.map == map.id) {
+        add_row(snapshot.version, snapshot.size_bytes).set_snapshot(snapshot.name);
+      }
+    }
+    if (volume->map == map.id) {
+      add_row(map.version, volume->size_bytes);
+    }
+  }
+  const std::vector<VersionUsage> versions = list_version_usage(map);
+  for (const VersionUsage& usage : versions) {
+    if (!rows_by_version.contains(usage.version)) {
+      add_row(usage.version, map.block_count * kBlockSize).set_is_deleted(true);
+    }
+    // The next version determines which blocks are exclusive.
+    const bool is_successor_current = &usage == &versions.back() || std::next(&usage)->is_current;
+    for (bool is_owner = true; proto::MapUsage::Row & row : rows_by_version.at(usage.version)) {
+      *row.mutable_figures() =
+          make_figures(usage, std::exchange(is_owner, false), row.is_deleted());
+      row.mutable_figures()->set_is_current(usage.is_current && is_successor_current);
+      *result.add_rows() = std::move(row);
+    }
+  }
+  return result;
+}
+
+Result<proto::ListUsageResponse> list_one_volume(const ShardState& state,
+                                                 const proto::ListUsageRequest& request,
+                                                 size_t page_size) {
+  ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(VolumeId(request.volume())));
+  proto::ListUsageResponse response;
+  for (const MapId id : list_volume_maps(state, *volume)) {
+    MapState map = state.maps.get(id);
+    for (const proto::RecordUsageRequest& unrecorded : request.unrecorded()) {
+      if (unrecorded.map() == id.value) {
+        add_measurements(map, unrecorded);
+      }
+    }
+    proto::MapUsage& usage = *response.add_maps() = describe_map(map, volume);
+    *usage.mutable_job() = make_measure_job(map, page_size);
+  }
+  return response;
+}
+
+proto::ListUsageResponse list_maps_without_volume(const ShardState& state, MapId start_after,
+                                                  size_t page_size) {
+  HashSet<MapId> volume_maps;
+  for (const auto& [id, volume] : state.volumes) {
+    const std::set<MapId> maps = list_volume_maps(state, *volume);
+    volume_maps.insert(maps.begin(), maps.end());
+  }
+  proto::ListUsageResponse response;
+  const auto add_map = [&](MapId id, const MapState& map) {
+    return volume_maps.contains(id)
+               ? 0
+               : (*response.add_maps() = describe_map(map, nullptr)).rows_size();
+  };
+  response.set_next_start_after(visit_page(state.maps, start_after, page_size, add_map));
+  return response;
+}
+
+}  // namespace
+
+void describe_volume_usage(const ShardState& state, const VolumeState& volume,
+                           proto::VolumeInfo& info) {
+  uint64_t stored_count = 0;
+  uint64_t written_count = 0;
+  bool is_current = true;
+  for (const MapId id : list_volume_maps(state, volume)) {
+    const MapState& map = state.maps.get(id);
+    stored_count += map.get_stored_block_count();
+    const std::vector<VersionUsage> versions = list_version_usage(map);
+    for (const VersionUsage& usage : versions) {
+      written_count += usage.written_block_count;
+      is_current &= usage.is_current;
+    }
+    if (id == volume.map) {
+      const bool is_owner = std::ranges::none_of(volume.snapshots, [&](const auto& snapshot) {
+        return snapshot.map == id && snapshot.version == map.version;
+      });
+      *info.mutable_usage() = make_figures(versions.back(), is_owner, /*is_deleted=*/false);
+    }
+  }
+  info.set_stored_bytes(stored_count * kBlockSize);
+  info.set_snapshot_used_bytes(written_count * kBlockSize - info.usage().used_bytes());
+  info.mutable_usage()->set_is_current(is_current);
+}
+
+Result<proto::ListUsageResponse> list_usage(const ShardState& state,
+                                            const proto::ListUsageRequest& request,
+                                            size_t page_size) {
+  if (request.has_volume()) {
+    return list_one_volume(state, request, page_size);
+  }
+  if (request.lists_maps_without_volume()) {
+    return list_maps_without_volume(state, MapId(request.start_after()), page_size);
+  }
+  proto::ListUsageResponse response;
+  const auto add_volume = [&](VolumeId /*id*/, const VolumeState& volume) {
+    for (const MapId map : list_volume_maps(state, volume)) {
+      *response.add_maps() = describe_map(state.maps.get(map), &volume);
+    }
+    return 1 + volume.snapshots.size();
+  };
+  response.set_next_start_after(
+      visit_page(state.volumes, VolumeId(request.start_after()), page_size, add_volume));
+  return response;
+}
+
+}  // namespace caldera::queries

@@ -1,0 +1,16 @@
+// Assigns the usage of maps to volumes and snapshots. The contracts are in usage.proto.
+#pragma once
+
+#include "metadata/shard/shard_state.h"
+
+namespace caldera::queries {
+
+// Sets `stored_bytes`, `usage` and `snapshot_used_bytes` of `info`.
+void describe_volume_usage(const ShardState& state, const VolumeState& volume,
+                           proto::VolumeInfo& info);
+
+Result<proto::ListUsageResponse> list_usage(const ShardState& state,
+                                            const proto::ListUsageRequest& request,
+                                            size_t page_size);
+
+}  // namespace caldera::queries

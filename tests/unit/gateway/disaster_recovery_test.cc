@@ -213,20 +213,27 @@ TEST_F(DisasterRecoveryTest, RestoreReusesNoGenerationAndAdoptsLaterStorageNodes
   back_up();
   restart_nodes(NodeRole::kStorage, make_blank_images(1));
   run_for(5s);
-  const auto get_node_id = [this] {
+  const auto get_node = [this] {
     const ClusterStatus status = get_status();
-    return std::ranges::find_if(
-               status.nodes,
-               [](const NodeInfo& node) { return node.name == "storage-0" && node.is_up; })
-        ->id;
+    return *std::ranges::find_if(
+        status.nodes, [](const NodeInfo& node) { return node.name == "storage-0" && node.is_up; });
   };
-  const NodeId later_node = get_node_id();
+  // Only a disk with fragments keeps its identifier.
+  for (int index = 0; get_node().used_bytes == 0; ++index) {
+    ASSERT_LT(index, 20);
+    const std::string name = fmt::format("later-{}", index);
+    create_volume(name);
+    ASSERT_TRUE(
+        wait_for_reply(start_request(open_volume(name), nbd::Command::kWrite, 0, kMiB, 'b')));
+    run_for(2s);
+  }
+  const NodeId later_node = get_node().id;
 
   EXPECT_EQ(restore_onto_blank_disks(), 1);
   EXPECT_EQ(restore_onto_blank_disks(), 2);
   get_process(NodeRole::kWorker).restart();
   resume_and_expect_consistency();
-  EXPECT_EQ(get_node_id(), later_node);
+  EXPECT_EQ(get_node().id, later_node);
   EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
 }
 

@@ -17,7 +17,7 @@ The cluster view shows a node's space seconds late, and every shard plans by its
 | Each shard balances its own bytes | Placement balances only the sum, so this moves data on a balanced cluster. |
 | The view, plus the shard's moves of the last 4 s, times the shard count | Chosen. It has no durable state, and an error makes it slower but never reverses a move. |
 
-It runs only on command, because it competes with guests and mixes copysets. A move is a repair job
+It first ran only on command (see [space-policy.md](space-policy.md)), because it competes with guests and mixes copysets. A move is a repair job
 with a destination, so it needs no new edit in the shard.
 
 On one loaded machine, 2 empty nodes joined 14 of 256 MiB that were 40% full. The rebalance ended

@@ -80,11 +80,13 @@ groups:
           summary: "{{ $value }} chunks await repair, and the count does not fall."
           runbook: docs/runbooks.md#calderarepairstalled
       - alert: CalderaSpaceLow
-        expr: max by (job) (caldera_raw_used_bytes / caldera_raw_capacity_bytes) > 0.8
+        expr: >
+          max by (job) ((caldera_writable_after_failures_bytes + caldera_dead_bytes)
+            / (caldera_writable_after_failures_bytes + caldera_stored_bytes)) < 0.2
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the capacity is in use."
+          summary: "{{ $value | humanizePercentage }} of the space is writable after host failures."
           runbook: docs/runbooks.md#calderaspacelow
       - alert: CalderaReclamationStalled
         expr: max by (job) (caldera_unreferenced_bytes / caldera_raw_capacity_bytes) > 0.2

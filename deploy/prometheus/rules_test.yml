@@ -81,3 +81,19 @@ tests:
             exp_annotations:
               summary: c is much slower than the other storage nodes.
               runbook: docs/runbooks.md#calderanodeslow
+
+  - name: low space counts what stripes can use, and what compaction will free
+    interval: 1m
+    input_series:
+      - {series: 'caldera_writable_after_failures_bytes{job="caldera"}', values: 5+0x40}
+      - {series: 'caldera_stored_bytes{job="caldera"}', values: 95+0x40}
+      - {series: 'caldera_dead_bytes{job="caldera"}', values: 20+0x20 5+0x19}
+    alert_rule_test:
+      - {alertname: CalderaSpaceLow, eval_time: 20m}
+      - alertname: CalderaSpaceLow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: caldera, severity: warning}
+            exp_annotations:
+              summary: 10% of the space is writable after host failures.
+              runbook: docs/runbooks.md#calderaspacelow

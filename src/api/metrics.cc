@@ -49,6 +49,11 @@ void add_cluster_metrics(MetricWriter& writer, const ClusterStatus& status) {
   add_gauge(writer, "raw_capacity_bytes", "Capacity of the storage nodes.",
             status.raw_capacity_bytes);
   add_gauge(writer, "raw_used_bytes", "Space allocated to fragments.", status.raw_used_bytes);
+  add_gauge(writer, "writable_bytes", "Client data that still fits on 11 hosts.",
+            status.writable_bytes);
+  add_gauge(writer, "writable_after_failures_bytes",
+            "Client data that fits after the tolerated host failures.",
+            status.writable_bytes_after_failures);
   add_gauge(writer, "stored_bytes", "Data that maps reference, before coding.",
             status.stored_bytes);
   add_gauge(writer, "unreferenced_bytes", "Estimate of allocated space that no map references.",

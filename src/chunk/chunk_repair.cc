@@ -42,7 +42,8 @@ bool is_codeword(const StripeRequest& request, const StripeData& data, uint32_t 
 }  // namespace
 
 Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
-                                             FragmentMask targets, NodeId destination) {
+                                             FragmentMask targets, proto::SpaceClass space_class,
+                                             NodeId destination) {
   if (targets == 0 || targets > kAllFragmentsMask) {
     co_return make_error(ErrorCode::kInvalidArgument, "fragment mask {:#x} is not in [0x1, {:#x}]",
                          targets, kAllFragmentsMask);
@@ -78,8 +79,9 @@ Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
   if (destination != NodeId()) {
     chunk.placement[std::countr_zero(targets)] = destination;
   }
-  CO_ASSIGN_OR_RETURN(WrittenChunk written, co_await io.writer.replace_fragments(
-                                                session, std::move(chunk), std::move(fragments)));
+  CO_ASSIGN_OR_RETURN(WrittenChunk written,
+                      co_await io.writer.replace_fragments(session, std::move(chunk),
+                                                           std::move(fragments), space_class));
   co_return RebuiltChunk{std::move(written), targets, std::move(status)};
 }
 

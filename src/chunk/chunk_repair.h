@@ -18,8 +18,9 @@ struct RebuiltChunk : WrittenChunk {
 // row.
 //
 // A `destination` moves the only target to that node, unless it does not accept writes.
-Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
-                                             FragmentMask targets, NodeId destination = NodeId());
+Task<Result<RebuiltChunk>> rebuild_fragments(
+    ObjectIo& io, Session& session, Chunk chunk, FragmentMask targets,
+    proto::SpaceClass space_class = proto::SPACE_CLASS_REPAIR, NodeId destination = NodeId());
 
 struct ParityReport {
   FragmentMask lost_fragments = 0;  // Absent, or with a row whose checksum does not match.

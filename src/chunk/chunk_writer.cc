@@ -91,11 +91,13 @@ class ChunkWriter::Upload {
       }
       failed_nodes_.push_back(node);
       const Result<NodeId> replacement = choose_replacement(index);
-      if (!replacement || is_last_attempt) {
-        status_ = make_error(
-            has_error(status, ErrorCode::kNoSpace) ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
-            "cannot store fragment {} of chunk {}: node={} attempt_count={}: {}", index,
-            output_.chunk.id, node, attempt_count, status.error());
+      const bool is_full = has_error(status, ErrorCode::kNoSpace);
+      // A put to a node that is down would outlast the shortage of space.
+      if (!replacement || is_last_attempt ||
+          (is_full && !writer_.cluster_.find_storage_node(*replacement)->info.is_up())) {
+        status_ = make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+                             "cannot store fragment {} of chunk {}: node={} attempt_count={}: {}",
+                             index, output_.chunk.id, node, attempt_count, status.error());
         co_return;
       }
       redirect_fragment(index, *replacement);
@@ -137,7 +139,8 @@ class ChunkWriter::Upload {
     append_record(*request.mutable_fragment(), output_.chunk.get_fragment_id(shard, index));
     request.set_fragment_seed(compute_fragment_seed(shard, output_.chunk.id, index));
     request.set_space_class(space_class_);
-    request.set_cluster_used_fraction(static_cast<float>(1 - nodes_.get_free_space_fraction()));
+    request.set_cluster_used_fraction(
+        static_cast<float>(1 - nodes_.get_space().get_free_fraction()));
     const rpc::Lane lane = is_foreground() ? rpc::Lane::kForeground : rpc::Lane::kBulk;
     const PutResult result = co_await writer_.cluster_.call_node(
         node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});
@@ -183,8 +186,9 @@ Task<Result<WrittenChunk>> ChunkWriter::write_chunk(Session& session, std::vecto
 }
 
 Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chunk chunk,
-                                                          FragmentBuffers fragments) {
-  Upload upload(*this, session, {.chunk = chunk}, fragments, proto::SPACE_CLASS_RECLAIM);
+                                                          FragmentBuffers fragments,
+                                                          proto::SpaceClass space_class) {
+  Upload upload(*this, session, {.chunk = chunk}, fragments, space_class);
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
     if (fragments[index].empty()) {
       continue;

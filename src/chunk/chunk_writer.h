@@ -26,10 +26,11 @@ class ChunkWriter {
   Task<Result<WrittenChunk>> write_chunk(Session& session, std::vector<Buffer> blocks,
                                          proto::SpaceClass space_class);
 
-  // Stores the nonempty `fragments` of an existing chunk under new names, with SPACE_CLASS_RECLAIM.
+  // Stores the nonempty `fragments` of an existing chunk under new names, with `space_class`.
   // Each goes to its present node if that accepts writes, and otherwise to another node.
   Task<Result<WrittenChunk>> replace_fragments(Session& session, Chunk chunk,
-                                               FragmentBuffers fragments);
+                                               FragmentBuffers fragments,
+                                               proto::SpaceClass space_class);
 
  private:
   class Upload;

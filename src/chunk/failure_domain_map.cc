@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "chunk/copysets.h"
 #include "protocol/rack_spread.h"
+#include "protocol/space_policy.h"
 
 namespace caldera {
 namespace {
@@ -42,7 +43,7 @@ bool is_in_service(const proto::StorageNodeInfo& info) {
 }
 
 bool is_move_destination(const proto::StorageNodeInfo& info) {
-  return is_in_service(info) && info.space().user_available_bytes() > 0;
+  return is_in_service(info) && has_space_for(proto::SPACE_CLASS_MOVE, info.space());
 }
 
 uint64_t FailureDomainMap::hash_layout(NodeId node, const proto::StorageNodeInfo& info) {

@@ -90,9 +90,14 @@ bool NodeSelector::accepts_writes(NodeId node) const {
          !is_suspect(node);
 }
 
-double NodeSelector::get_free_space_fraction() const {
+ClusterSpace NodeSelector::get_space() const {
   table_.update(cluster_);
-  return table_.get_free_space_fraction();
+  return table_.get_space();
+}
+
+bool NodeSelector::has_outage() const {
+  table_.update(cluster_);
+  return table_.has_outage(cluster_);
 }
 
 void NodeSelector::record_write(NodeId node,

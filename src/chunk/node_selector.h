@@ -38,9 +38,11 @@ class NodeSelector {
   // Whether `node` is active and not suspect.
   bool accepts_writes(NodeId node) const;
 
-  // The free share of the space that SPACE_CLASS_USER may use, in [0, 1], over the nodes that are
-  // up. It is 1 while no space is known.
-  double get_free_space_fraction() const;
+  // With fewer than 11 hosts, this is the sum of their space: writes then wait for hosts.
+  ClusterSpace get_space() const;
+
+  // See is_outage().
+  bool has_outage() const;
 
   // Makes `node` suspect until it answers a probe, whose delay grows with repeated failures.
   void record_failure(NodeId node) { failures_.record_failure(node); }

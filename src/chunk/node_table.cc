@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/geometry.h"
-#include "protocol/space_balance.h"
+#include "protocol/cluster_space.h"
 
 namespace caldera {
 namespace {
@@ -27,6 +26,9 @@ bool NodeTable::Node::has_space(proto::SpaceClass space_class, Instant now) cons
   if (now < rejection_expiry && space_class <= rejected_class) {
     return false;
   }
+  if (space_class < proto::SPACE_CLASS_USER && space.capacity_bytes() > 0) {
+    return has_space_for(space_class, space);
+  }
   // `user_available_bytes` may be 0 for a moment, and the next report may take seconds.
   return get_free_bytes() > 0 || space.capacity_bytes() == 0;
 }
@@ -39,7 +41,8 @@ void NodeTable::update(const ClusterClient& cluster) {
   bool has_new_members = false;
   size_t active_count = 0;
   available_bytes_ = used_bytes_ = 0;
-  std::vector<uint64_t> node_available_bytes;
+  has_outage_.reset();
+  HostSpaces hosts;
   for (const auto& [id, storage_node] : cluster.get_storage_nodes()) {
     const proto::StorageNodeInfo& info = storage_node.info;
     if (info.state() != proto::NODE_STATE_ACTIVE) {
@@ -54,18 +57,16 @@ void NodeTable::update(const ClusterClient& cluster) {
       node.space = info.space();
     }
     adjust_totals(node, 1);
-    if (node.is_up && node.space.capacity_bytes() > 0) {
-      node_available_bytes.push_back(node.space.user_available_bytes());
+    if (node.is_up) {
+      hosts.add_node(get_host_domain(id, info), node.space);
     }
     has_new_members |= is_new || node.rack != info.rack() ||
                        node.location.host != get_host_domain(id, info) ||
                        node.copyset_capacity_bytes != node.space.capacity_bytes();
   }
-  // With fewer than 11 nodes, writes wait for nodes and not for space.
-  surplus_bytes_ =
-      node_available_bytes.size() < kFragmentCount
-          ? 0
-          : available_bytes_ - compute_stripe_capacity(std::move(node_available_bytes));
+  surplus_bytes_ = hosts.get_host_count() < kFragmentCount
+                       ? 0
+                       : available_bytes_ - hosts.measure_space().available_bytes;
   if (has_new_members || active_count != nodes_.size()) {
     update_members(cluster);
   }
@@ -108,10 +109,15 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
   }
 }
 
-double NodeTable::get_free_space_fraction() const {
-  const uint64_t usable_bytes = subtract_saturating(available_bytes_, surplus_bytes_);
-  const uint64_t total_bytes = usable_bytes + used_bytes_;
-  return total_bytes == 0 ? 1 : static_cast<double>(usable_bytes) / total_bytes;
+ClusterSpace NodeTable::get_space() const {
+  return {used_bytes_, subtract_saturating(available_bytes_, surplus_bytes_)};
+}
+
+bool NodeTable::has_outage(const ClusterClient& cluster) {
+  if (!has_outage_) {
+    has_outage_ = is_outage(find_absent_nodes(cluster.get_storage_nodes()).fraction);
+  }
+  return *has_outage_;
 }
 
 void NodeTable::adjust_totals(const Node& node, int sign) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "chunk/copysets.h"
 #include "protocol/cluster_client.h"
+#include "protocol/space_policy.h"
 
 namespace caldera {
 
@@ -38,8 +40,9 @@ class NodeTable {
   const std::vector<Copyset>& get_copysets() const { return copysets_; }
   size_t get_rack_count() const { return rack_count_; }
 
-  // See NodeSelector::get_free_space_fraction().
-  double get_free_space_fraction() const;
+  // See NodeSelector.
+  ClusterSpace get_space() const;
+  bool has_outage(const ClusterClient& cluster);
 
  private:
   // Removes the nodes that are no longer active, and derives the copysets.
@@ -54,6 +57,7 @@ class NodeTable {
   uint64_t available_bytes_ = 0;  // Totals of the nodes that are up.
   uint64_t used_bytes_ = 0;
   uint64_t surplus_bytes_ = 0;  // The available bytes that no stripe can fill, as of the last view.
+  std::optional<bool> has_outage_;  // Computed on demand, once for each view.
   std::vector<Copyset> copysets_;
 };
 

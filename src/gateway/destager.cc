@@ -15,12 +15,6 @@ const StageHistogram kDestageStage("destage");
 // Destaging starts at this share of a budget, and writes wait at the whole budget.
 constexpr double kStartPressure = 0.85;
 
-// Below these shares of free space, the journal's target size and its limit shrink in proportion.
-// The target shrinks first, so that writes do not wait when the free space drops suddenly.
-constexpr double kTargetSpaceFraction = 0.3;
-constexpr double kLimitSpaceFraction = 0.1;
-constexpr double kMinJournalBudgetFraction = 0.05;
-
 // Zero and chunk entries cost little memory, but delay the reclamation of what they replace.
 constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
 
@@ -57,8 +51,9 @@ void Destager::add_hold(std::shared_ptr<Hold> hold) { entries_.push_back({std::m
 bool Destager::has_capacity(const Hold& hold) const {
   const TailUsage& usage = get_tail(hold).get_usage();
   return get_admitted_entry_count(hold) < options_.max_tail_entry_count &&
-         (get_pressure(context_.head_usage, max_entry_count_) < 1 ||
-          get_pressure(usage, max_entry_count_) * static_cast<double>(entries_.size()) <
+         (get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1 ||
+          get_pressure(usage, journal_budget_.max_block_count) *
+                  static_cast<double>(entries_.size()) <
               1 - kStartPressure);
 }
 
@@ -108,7 +103,7 @@ double Destager::get_pressure(const TailUsage& usage, double entry_budget) const
 }
 
 double Destager::get_destage_pressure() const {
-  return get_pressure(context_.head_usage, target_entry_count_);
+  return get_pressure(context_.head_usage, journal_budget_.target_block_count);
 }
 
 bool Destager::is_due(const Hold& hold, Instant now) const {
@@ -219,7 +214,9 @@ Task<> Destager::run_destage(Entry& entry) {
       co_await destage_prefix(*hold.view, hold.session->get_session(), last_version);
   kDestageStage.add(get_time() - start_time);
   is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
-  if (!status) {
+  if (status) {
+    last_success_time_ = get_time();
+  } else {
     entry.retry_time = get_time() + kRetryDelay;
     if (!hold.is_ended && !is_out_of_space_) {
       log_warning("destage failed: map={}: {}", hold.view->get_map(), status.error());
@@ -227,20 +224,10 @@ Task<> Destager::run_destage(Entry& entry) {
   }
   entry.is_running = false;
   hold.capacity_changed.notify_all();
-  if (is_out_of_space_ || get_pressure(context_.head_usage, max_entry_count_) < 1) {
+  if (is_out_of_space_ || get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1) {
     wake_throttled_writes();
   }
   start_callback_.schedule_last();
-}
-
-void Destager::update_budgets() {
-  const double free_fraction = context_.io.nodes.get_free_space_fraction();
-  const auto scale_budget = [&](double full_budget_fraction) {
-    return static_cast<double>(buffer_block_budget_ * options_.journal_to_buffer_ratio) *
-           std::clamp(free_fraction / full_budget_fraction, kMinJournalBudgetFraction, 1.0);
-  };
-  target_entry_count_ = scale_budget(kTargetSpaceFraction);
-  max_entry_count_ = scale_budget(kLimitSpaceFraction);
 }
 
 // The read cache borrows what the write buffer leaves unused. It follows each write, because a
@@ -254,7 +241,8 @@ void Destager::resize_read_cache() {
 
 Task<> Destager::run_timer() {
   while (true) {
-    update_budgets();
+    journal_budget_ = compute_journal_budget(
+        context_.io.nodes.get_space(), buffer_block_budget_ * options_.journal_to_buffer_ratio);
     resize_read_cache();
     start_destages();
     wake_throttled_writes();

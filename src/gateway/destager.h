@@ -33,6 +33,9 @@ class Destager {
   // Whether the last destage failed for lack of space.
   bool is_out_of_space() const { return is_out_of_space_; }
 
+  // When a destage last released journal space.
+  Instant get_last_success_time() const { return last_success_time_; }
+
   // Call after a commit to `hold`. Starts a destage if a budget is nearly used.
   void check_budgets(const Hold& hold);
 
@@ -56,7 +59,6 @@ class Destager {
   double get_pressure(const TailUsage& usage, double entry_budget) const;
   double get_destage_pressure() const;
   size_t choose_prefix_entry_count(const Hold& hold) const;
-  void update_budgets();
   void resize_read_cache();
   bool is_due(const Hold& hold, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
@@ -73,10 +75,10 @@ class Destager {
   DestageOptions options_;
   uint64_t buffer_block_budget_;
   uint64_t read_cache_size_;
-  double target_entry_count_ = 0;  // Destaging keeps the journal below this.
-  double max_entry_count_ = 0;     // Writes wait at this.
+  JournalBudget journal_budget_;  // Each entry of a tail counts as one block.
   std::list<Entry> entries_;
   bool is_out_of_space_ = false;
+  Instant last_success_time_;
   Instant next_pressure_scan_time_;
   std::array<Ranking, 2> rankings_;  // Without and with pressure.
   std::vector<std::weak_ptr<Hold>> waiting_holds_;

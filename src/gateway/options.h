@@ -55,7 +55,7 @@ struct GatewayOptions {
 
   // A write of at least this many blocks skips the journal.
   uint32_t direct_write_block_count = 64;
-  // How long a write waits for reclamation before it fails with ENOSPC.
+  // A write fails with ENOSPC once reclamation has made no progress for this long.
   Duration no_space_timeout = 10s;
   // How long a volume stays open without a connection.
   Duration idle_volume_timeout = 30s;

@@ -13,12 +13,6 @@ using Outcome = PendingWrite::Outcome;
 const StageHistogram kBackpressureStage("write_backpressure");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
-
-// Below this share of free space, the write rate falls about in proportion to the free space, until
-// it equals the rate of reclamation. The lower bound lets a full cluster reach ENOSPC.
-constexpr double kThrottleSpaceFraction = 0.02;
-constexpr double kMinThrottleSpaceFraction = 0.002;
-constexpr Duration kTimePerBlock = 100us;    // At half of kThrottleSpaceFraction.
 constexpr Duration kMinThrottleDelay = 2ms;  // Shorter delays accumulate.
 
 }  // namespace
@@ -41,10 +35,10 @@ void WritePath::add_hold(std::shared_ptr<Hold> hold) {
 Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
   Hold& hold = *write.hold;
   CALDERA_ASSERT(write.block_count > 0 && hold.owner_executor == &executor_);
-  if (!write.data.empty() && nodes_.get_free_space_fraction() < kThrottleSpaceFraction) {
+  if (!write.data.empty() && is_critical(nodes_.get_space())) {
     co_await throttle_write(write);
   }
-  for (std::optional<Instant> no_space_deadline; !hold.is_ended;) {
+  for (SpaceWait space_wait; !hold.is_ended;) {
     if (destager_.has_capacity(hold) ||
         (write.data.empty() && destager_.has_reserve_for_zeros(hold))) {
       submit(write);
@@ -65,15 +59,7 @@ Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
       continue;
     }
 
-    const Instant now = get_time();
-    if (now < fail_fast_end_time_) {
-      co_return Outcome::kNoSpace;
-    }
-    if (!no_space_deadline) {
-      no_space_deadline = now + no_space_timeout_;
-      destager_.request_all();
-    } else if (now >= *no_space_deadline) {
-      fail_fast_end_time_ = now + no_space_timeout_ / 10;
+    if (!co_await should_wait_for_space(write, space_wait)) {
       co_return Outcome::kNoSpace;
     }
     co_await sleep_for(kNoSpaceRetryDelay);
@@ -101,8 +87,41 @@ void WritePath::submit(PendingWrite& write) {
   }
 }
 
+// An overwrite adds no live data, so in an outage it lacks only the space of the absent nodes.
+Task<bool> WritePath::is_overwrite_in_outage(const PendingWrite& write) {
+  if (!nodes_.has_outage()) {
+    co_return false;
+  }
+  const auto locations = co_await write.hold->view->find_locations(
+      write.first_block, write.first_block + write.block_count);
+  co_return locations&& std::ranges::none_of(
+      *locations, [](const Location& location) { return location.entry.kind == EntryKind::kZero; });
+}
+
+// The timeout restarts whenever reclamation makes progress.
+Task<bool> WritePath::should_wait_for_space(const PendingWrite& write, SpaceWait& wait) {
+  const bool waits_for_nodes = co_await is_overwrite_in_outage(write);
+  const Instant now = get_time();
+  if (now < fail_fast_end_time_ && !waits_for_nodes) {
+    co_return false;
+  }
+  if (!wait.min_used_bytes) {
+    destager_.request_all();
+  }
+  const uint64_t used_bytes = nodes_.get_space().used_bytes;
+  if (waits_for_nodes || used_bytes < wait.min_used_bytes.value_or(UINT64_MAX)) {
+    wait = {used_bytes, now};
+  }
+  if (now < std::max(wait.progress_time, destager_.get_last_success_time()) + no_space_timeout_) {
+    co_return true;
+  }
+  fail_fast_end_time_ = now + no_space_timeout_ / 10;
+  co_return false;
+}
+
 // Each delay is computed when its write is next, so the queue speeds up as soon as space returns.
 Task<> WritePath::throttle_write(const PendingWrite& write) {
+  const bool conserves_space = co_await is_overwrite_in_outage(write);
   const Semaphore::Permit lock = co_await throttle_lock_.acquire();
   if (write.hold->is_ended || get_time() < fail_fast_end_time_) {
     co_return;
@@ -110,12 +129,9 @@ Task<> WritePath::throttle_write(const PendingWrite& write) {
   if (next_admission_time_ > get_time() + kMinThrottleDelay) {
     co_await sleep_until(next_admission_time_);
   }
-  const double free_fraction = std::clamp(nodes_.get_free_space_fraction(),
-                                          kMinThrottleSpaceFraction, kThrottleSpaceFraction);
-  const double scarcity = kThrottleSpaceFraction / free_fraction - 1;
   next_admission_time_ =
       std::max(next_admission_time_, get_time()) +
-      std::chrono::duration_cast<Duration>(kTimePerBlock * write.block_count * scarcity);
+      compute_write_delay(nodes_.get_space(), write.block_count, conserves_space);
 }
 
 }  // namespace caldera

@@ -24,7 +24,15 @@ class WritePath {
   bool is_out_of_space() const { return destager_.is_out_of_space(); }
 
  private:
+  // Of a write that has found no space.
+  struct SpaceWait {
+    std::optional<uint64_t> min_used_bytes;
+    Instant progress_time;
+  };
+
   void submit(PendingWrite& write);
+  Task<bool> is_overwrite_in_outage(const PendingWrite& write);
+  Task<bool> should_wait_for_space(const PendingWrite& write, SpaceWait& wait);
   Task<> throttle_write(const PendingWrite& write);
 
   NodeSelector& nodes_;

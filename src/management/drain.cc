@@ -4,11 +4,12 @@
 #include <map>
 #include <set>
 
+#include "chunk/failure_domain_map.h"
 #include "management/membership.h"
 #include "management/requests.h"
 #include "management/usage_guards.h"
 #include "protocol/cluster_management_methods.h"
-#include "protocol/geometry.h"
+#include "protocol/cluster_space.h"
 
 namespace caldera::management {
 namespace {
@@ -30,9 +31,9 @@ int64_t get_stop_poll_count(const ClusterClient& cluster) {
 Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names) {
   const std::set<std::string> names(drained_names.begin(), drained_names.end());
   std::set<HostDomain> usable_hosts;
+  HostSpaces spaces;
   bool drains_usable_node = false;
-  uint64_t moved_bytes = 0;
-  uint64_t available_bytes = 0;
+  uint64_t required_bytes = 0;
   for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
     const proto::StorageNodeInfo& info = node.info();
     const bool is_usable = info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
@@ -40,24 +41,28 @@ Status check_remaining_nodes(const proto::Membership& membership, const Names& d
       continue;
     }
     if (info.state() == proto::NODE_STATE_DRAINING || names.contains(info.name())) {
-      moved_bytes += info.space().used_bytes();
+      required_bytes += info.space().used_bytes();
       drains_usable_node |= is_usable;
-    } else if (is_usable) {
-      usable_hosts.insert(get_host_domain(NodeId(info.id()), info));
-      available_bytes += info.space().user_available_bytes();
+    } else if (is_in_service(info)) {
+      const HostDomain host = get_host_domain(NodeId(info.id()), info);
+      usable_hosts.insert(host);
+      spaces.add_node(host, info.space());
+      required_bytes += info.space().used_bytes();
     }
   }
   // Draining a node that is down removes no usable host and no usable space.
   if (drains_usable_node && usable_hosts.size() < kFragmentCount) {
     return make_error(ErrorCode::kConflict,
-                      "cannot drain: {} hosts with a node that is active and up would remain, and "
-                      "writes need {}",
+                      "cannot drain: {} hosts with a node that is active, up and not in "
+                      "maintenance would remain, and writes need {}",
                       usable_hosts.size(), kFragmentCount);
   }
-  if (drains_usable_node && moved_bytes > available_bytes) {
+  if (const uint64_t capacity_bytes = spaces.compute_balanced_capacity();
+      drains_usable_node && !has_working_space(required_bytes, capacity_bytes)) {
     return make_error(ErrorCode::kConflict,
-                      "cannot drain: {} bytes must move, and the other nodes have space for {}",
-                      moved_bytes, available_bytes);
+                      "cannot drain: the remaining nodes would hold {} bytes, and have space for "
+                      "{} in stripes of {} hosts, which leaves too little for writes",
+                      required_bytes, capacity_bytes, kFragmentCount);
   }
   return {};
 }

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "management/history_status.h"
 #include "management/membership.h"
+#include "management/space_health.h"
 #include "management/storage_health.h"
 #include "protocol/geometry.h"
 
@@ -14,7 +15,6 @@ namespace caldera::management {
 namespace {
 
 constexpr size_t kMaxListedNameCount = 12;
-constexpr uint64_t kLowSpacePercent = 80;
 
 void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status) {
   status.shard_count = reports.shards.size() + reports.unavailable_shards.size();
@@ -201,14 +201,6 @@ bool has_running_node(const ClusterStatus& status, NodeRole role) {
 }
 
 void add_warnings(ClusterStatus& status) {
-  const uint64_t used_percent =
-      status.raw_used_bytes * 100 / std::max<uint64_t>(status.raw_capacity_bytes, 1);
-  if (used_percent >= kLowSpacePercent) {
-    status.warnings.push_back(
-        fmt::format("{}% of the space is in use, and writes fail when it is full. Add storage "
-                    "nodes, or delete snapshots and volumes.",
-                    used_percent));
-  }
   if (status.usable_host_count == kFragmentCount) {
     status.warnings.emplace_back(
         "Writes stall if one more storage host fails. Start or add storage nodes.");
@@ -249,6 +241,7 @@ ClusterStatus assess_health(const ClusterReports& reports) {
   assess_metadata_groups(reports, status);
   assess_storage(status);
   assess_redundancy(reports, status);
+  assess_space(reports, status);
   assess_failure_domains(reports, status);
   assess_replaced_disks(reports, status);
   assess_racks(status);

@@ -118,6 +118,8 @@ Json make_status_json(const ClusterStatus& status) {
   return {{"health", format_health(status.health)},
           {"raw_capacity_bytes", status.raw_capacity_bytes},
           {"raw_used_bytes", status.raw_used_bytes},
+          {"writable_bytes", status.writable_bytes},
+          {"writable_bytes_after_failures", status.writable_bytes_after_failures},
           {"degraded_chunk_count", status.degraded_chunk_count},
           {"exposed_chunk_count", status.exposed_chunk_count},
           {"volume_count", status.volume_count},

@@ -28,6 +28,11 @@ struct ClusterStatus {
   uint64_t raw_capacity_bytes = 0;
   uint64_t raw_used_bytes = 0;
 
+  // The client data that still fits on 11 hosts: now, and without the emptiest
+  // `tolerated_write_failure_count` hosts, or at most 3.
+  uint64_t writable_bytes = 0;
+  uint64_t writable_bytes_after_failures = 0;
+
   uint64_t degraded_chunk_count = 0;  // Chunks and segments with fewer than 11 usable fragments.
   uint64_t exposed_chunk_count = 0;   // Those with too many fragments on one host or in one rack.
   uint64_t stored_bytes = 0;          // The data that maps reference, before coding.

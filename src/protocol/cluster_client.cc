@@ -125,6 +125,9 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
     RETURN_IF_ERROR(check_format_supported(view.format_version(), "the cluster"));
     format_version_ = view.format_version();
   }
+  if (view.live_bytes() != 0) {
+    live_bytes_ = view.live_bytes();
+  }
   if (!view.shards().empty()) {  // A delta omits unchanged layouts.
     RETURN_IF_ERROR(apply_group_layouts(view));
   }

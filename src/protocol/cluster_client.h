@@ -71,6 +71,9 @@ class ClusterClient {
   const HashMap<NodeId, StorageNode>& get_storage_nodes() const { return storage_nodes_; }
   const StorageNode* find_storage_node(NodeId node) const;
 
+  // The last nonzero ClusterView::live_bytes, or 0.
+  uint64_t get_live_bytes() const { return live_bytes_; }
+
   // Changes whenever a new view has been loaded.
   uint64_t get_view_count() const { return view_count_; }
 
@@ -126,6 +129,7 @@ class ClusterClient {
   FormatVersion format_version_ = kFormatVersion1;
   Status view_status_;  // Of the last attempt to load a view.
   HashMap<NodeId, StorageNode> storage_nodes_;
+  uint64_t live_bytes_ = 0;
   uint64_t view_count_ = 0;
   uint64_t started_refresh_count_ = 0;
   uint64_t required_refresh_count_ = 0;

@@ -1,27 +1,10 @@
 #include "protocol/space_balance.h"
 
 #include <algorithm>
-#include <functional>
-#include <numeric>
 
 #include "protocol/geometry.h"
 
 namespace caldera {
-
-uint64_t compute_stripe_capacity(std::vector<uint64_t> free_bytes) {
-  if (free_bytes.size() < kFragmentCount) {
-    return 0;
-  }
-  std::ranges::partial_sort(free_bytes, free_bytes.begin() + kFragmentCount, std::greater());
-  uint64_t remaining_bytes = std::reduce(free_bytes.begin(), free_bytes.end());
-  uint64_t remaining_fragment_count = kFragmentCount;
-  // A node with more than its share takes one fragment of every stripe, and does not fill up.
-  for (auto node = free_bytes.begin(); *node * remaining_fragment_count > remaining_bytes; ++node) {
-    remaining_bytes -= *node;
-    --remaining_fragment_count;
-  }
-  return remaining_bytes * kFragmentCount / remaining_fragment_count;
-}
 
 SpaceBalance::SpaceBalance(std::span<const proto::NodeSpace* const> spaces) {
   uint64_t used_bytes = 0;

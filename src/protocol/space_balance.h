@@ -2,15 +2,10 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "protocol/storage.pb.h"
 
 namespace caldera {
-
-// Returns how many of the nodes' `free_bytes` stripes can fill. A stripe needs 11 nodes, so a few
-// empty nodes among full ones add little.
-uint64_t compute_stripe_capacity(std::vector<uint64_t> free_bytes);
 
 // Compares the used space of nodes with what they would hold if all were equally full.
 class SpaceBalance {

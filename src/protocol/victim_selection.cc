@@ -29,6 +29,15 @@ double compute_age_weight(const Chunk& chunk, const proto::RelocationPolicy& pol
   return std::clamp(age_seconds, kMinAgeSeconds, kMaxAgeSeconds) / kReferenceAgeSeconds;
 }
 
+// Returns the blocks by which relocating `chunk` lowers the used space of the present nodes. It is
+// negative if they get more fragments of the copy than they lose.
+int64_t count_freed_blocks(const Chunk& chunk, const proto::RelocationPolicy& policy) {
+  const int64_t present_count = std::ranges::count_if(chunk.placement, [&](NodeId node) {
+    return !std::ranges::binary_search(policy.absent_nodes(), node.value);
+  });
+  return chunk.block_count * present_count / kFragmentCount - chunk.live_block_count;
+}
+
 }  // namespace
 
 VictimSelection select_victims(std::span<const Chunk> chunks, const proto::CompactionJob& job) {
@@ -51,14 +60,13 @@ VictimSelection select_victims(std::span<const Chunk> chunks, const proto::Compa
       candidates.push_back({&chunk, static_cast<double>(hash)});
       continue;
     }
-    const uint32_t dead_count =
-        chunk.block_count - std::min(chunk.live_block_count, chunk.block_count);
-    const double gain = static_cast<double>(dead_count) / chunk.live_block_count;
+    const int64_t freed_count = count_freed_blocks(chunk, policy);
+    const double gain = static_cast<double>(freed_count) / chunk.live_block_count;
     const double score = gain * compute_age_weight(chunk, policy);
-    if (dead_count > 0 && gain >= policy.min_gain() && score >= policy.min_score()) {
+    if (freed_count > 0 && gain >= policy.min_gain() && score >= policy.min_score()) {
       candidates.push_back({&chunk, score});
-      selection.reclaimable_block_count += dead_count;
-    } else if (chunk.block_count < policy.small_chunk_block_count()) {
+      selection.reclaimable_block_count += freed_count;
+    } else if (freed_count >= 0 && chunk.block_count < policy.small_chunk_block_count()) {
       small_chunks.push_back(&chunk);
     }
   }

@@ -15,7 +15,7 @@ inline constexpr size_t kMinCoalescedChunkCount = 8;
 
 struct VictimSelection {
   std::vector<const Chunk*> victims;
-  // The dead blocks of all chunks that qualify, including those beyond the policy's block limit.
+  // The blocks freed by all chunks that qualify, including those beyond the policy's block limit.
   uint64_t reclaimable_block_count = 0;
   bool coalesces_small_chunks = false;
 };

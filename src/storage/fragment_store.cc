@@ -111,6 +111,9 @@ Status FragmentStore::check_space(proto::SpaceClass space_class, uint64_t size) 
       static_cast<double>(space.get_available_bytes(proto::SPACE_CLASS_USER)) /
       static_cast<double>(space.capacity_bytes));
   const uint64_t available_bytes = space.get_available_bytes(space_class);
+  if (space_class == proto::SPACE_CLASS_USER) {
+    rejected_write_size_ = size > available_bytes ? size : 0;
+  }
   if (size > available_bytes) {
     return make_error(ErrorCode::kNoSpace,
                       "node {} is full: space_class={} requested_bytes={} available_bytes={}",
@@ -262,6 +265,7 @@ proto::NodeSpace FragmentStore::get_space() const {
   space.set_capacity_bytes(state.capacity_bytes);
   space.set_used_bytes(state_->index.get_used_bytes());
   space.set_user_available_bytes(state.get_available_bytes(proto::SPACE_CLASS_USER));
+  space.set_rejects_writes(rejected_write_size_ > space.user_available_bytes());
   return space;
 }
 

@@ -103,6 +103,7 @@ class FragmentStore {
   FragmentReader reader_;
   Observers observers_;
   HashSet<FragmentId> damaged_fragments_;
+  uint64_t rejected_write_size_ = 0;  // Of the last write of SPACE_CLASS_USER, if it did not fit.
   HashMap<FragmentId, uint32_t> request_lengths_;  // Reused by validate_extents().
   TaskScope operations_;                           // Those that outlive a cancelled caller.
   LogCleaner cleaner_;

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "protocol/space_policy.h"
 #include "runtime/semaphore.h"
 
 namespace caldera::storage {
@@ -40,8 +41,8 @@ class IoPacer {
   // For checkpoints and log cleaning. Their transfers are sequential, so on a disk that is short of
   // space each one must not wait for a backlog of destages.
   IoPriority get_cleaning_priority() const {
-    return disk_free_fraction_ < 2 * kUrgentFreeFraction ? IoPriority::kLargeWrite
-                                                         : IoPriority::kDestage;
+    return compute_pause_weight(disk_free_fraction_) < 0.5 ? IoPriority::kLargeWrite
+                                                           : IoPriority::kDestage;
   }
 
   // Runs `transfer`, which moves `size` bytes, once `priority` allows it.
@@ -81,8 +82,6 @@ class IoPacer {
   };
 
   static constexpr Duration kContentionPeriod = 100ms;
-  static constexpr double kUrgentFreeFraction = 0.03;
-  static constexpr double kAmpleFreeFraction = 0.1;
   static constexpr double kDestagePauseFactor = 3;
   static constexpr double kBackgroundPauseFactor = 11;
   static constexpr Duration kUrgentDestageDelay = 100ms;
@@ -92,10 +91,7 @@ class IoPacer {
     if (priority == IoPriority::kRepair) {
       return 1;
     }
-    const double free_fraction = std::min(disk_free_fraction_, cluster_free_fraction_);
-    return std::clamp(
-        (free_fraction - kUrgentFreeFraction) / (kAmpleFreeFraction - kUrgentFreeFraction), 0.0,
-        1.0);
+    return compute_pause_weight(std::min(disk_free_fraction_, cluster_free_fraction_));
   }
 
   // Transfers that share the window also share one pause.

@@ -7,7 +7,7 @@
 #include "storage/io_pacer.h"
 #include "storage/options.h"
 #include "storage/records.h"
-#include "storage/space_policy.h"
+#include "storage/space_state.h"
 #include "wal/log.h"
 
 namespace caldera::storage {

@@ -181,9 +181,11 @@ Task<Status> Relocator::append_extent(const Extent& extent) {
 
 Task<Status> Relocator::write_chunk(Output& output, size_t size) {
   std::vector blocks{std::exchange(output.unwritten_chunk, {}).get_slice(0, size)};
-  CO_ASSIGN_OR_RETURN(
-      WrittenChunk written,
-      co_await io_.writer.write_chunk(session_, std::move(blocks), proto::SPACE_CLASS_RECLAIM));
+  // A salvage frees no space.
+  const proto::SpaceClass space_class =
+      options_.is_salvage ? proto::SPACE_CLASS_MOVE : proto::SPACE_CLASS_RECLAIM;
+  CO_ASSIGN_OR_RETURN(WrittenChunk written,
+                      co_await io_.writer.write_chunk(session_, std::move(blocks), space_class));
   written.chunk.relocation_count = &output - outputs_.data();
   output.chunks.push_back(std::move(written));
   co_return Status();

@@ -130,7 +130,7 @@ class Worker final : public JobExecutor {
     co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(job.fragments())));
     CO_ASSIGN_OR_RETURN(const RebuiltChunk repaired,
                         co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
-                                                   NodeId(job.destination())));
+                                                   job.space_class(), NodeId(job.destination())));
     // A chunk that was deleted during the job also looks lost. The shard then answers kConflict.
     if (repaired.rebuilt_fragments != 0 ||
         (repaired.chunk.has_lost_rows && !job.chunk().has_lost_rows())) {

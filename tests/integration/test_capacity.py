@@ -71,7 +71,8 @@ def fill_until_refused(client: Client, write_size: int) -> int:
 @pytest.mark.parametrize("disk_size, write_size, min_fraction", [
     ("256M", 32 * KIB, 0.6),
     ("256M", 4 * MIB, 0.6),
-    pytest.param("2G", 32 * KIB, 0.85, marks=pytest.mark.large),
+    pytest.param("1G", 32 * KIB, 0.88, marks=pytest.mark.large),
+    pytest.param("1G", 4 * MIB, 0.88, marks=pytest.mark.large),
 ])
 def test_full_cluster_restarts_reads_discards_and_deletes(start_cluster, disk_size, write_size,
                                                           min_fraction):
@@ -82,6 +83,7 @@ def test_full_cluster_restarts_reads_discards_and_deletes(start_cluster, disk_si
     stored_size = fill_until_refused(Client(uri), write_size)
 
     assert stored_size >= min_fraction * USABLE_FRACTION * capacity
+    wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the status shows it")
     cluster.kill_nodes(*cluster.get_node_names())
     cluster.start_all()
     client = Client(uri)

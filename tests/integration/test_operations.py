@@ -36,10 +36,11 @@ def test_operator_adds_drains_and_restarts_nodes_under_load(scratch_directory: P
         idle_volume = create_populated_volume(cluster, "idle", "192M")
         volume = create_populated_volume(cluster, "busy", "8M")
 
-        # Without a load, only the rebalance can bring data to the new node.
+        # Without a load, only rebalancing can bring data to the new node.
         cluster.append_nodes("storage", 1, rack_count=5)
         cluster.deploy_inventory("join")
-        assert cluster.run_json("rebalance", "status")["imbalance_bytes"] > 0
+        wait_until(lambda: get_node(cluster, "storage-12")["used_bytes"] > 0,
+                   "fragments move without a command")
         assert cluster.run_json("rebalance", "start", "--wait")["imbalance_bytes"] < MIB
         assert get_node(cluster, "storage-12")["used_bytes"] > 12 * MIB
 

@@ -50,6 +50,9 @@ void print_summary(const ClusterStatus& status) {
     rows.push_back({"Volumes:", std::to_string(status.volume_count)});
     rows.push_back({"Raw space:", fmt::format("{} of {} used", format_size(status.raw_used_bytes),
                                               format_size(status.raw_capacity_bytes))});
+    rows.push_back({"Writable:", fmt::format("{}, or {} after the tolerated failures",
+                                             format_size(status.writable_bytes),
+                                             format_size(status.writable_bytes_after_failures))});
   }
   if (status.is_metadata_available) {
     rows.push_back({"To repair:", fmt::format("{} chunks", status.degraded_chunk_count)});

@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "metadata/cluster/format_support.h"
 #include "metadata/cluster/leader_announcer.h"
+#include "metadata/cluster/live_data_monitor.h"
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
 #include "metadata/cluster/rebalance_supervisor.h"
@@ -171,6 +172,7 @@ Task<> ClusterService::run_background_work() {
   }
   TaskScope tasks;
   tasks.spawn(supervise_rebalances(context_));
+  tasks.spawn(monitor_live_data(context_, live_bytes_));
   tasks.spawn(execute_volume_operations(context_));
   tasks.spawn(execute_snapshot_schedules(context_));
   tasks.spawn(delete_expired_volumes(context_));
@@ -234,6 +236,7 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
   }
   view.set_format_version(context_.get_state().format_version);
   monitor->fill_view(request, view);
+  view.set_live_bytes(live_bytes_);
   co_return view;
 }
 

@@ -62,6 +62,7 @@ class ClusterService {
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
   size_t view_reload_count_ = 0;
+  uint64_t live_bytes_ = 0;
   TaskScope tasks_;
 };
 

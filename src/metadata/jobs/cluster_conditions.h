@@ -1,9 +1,10 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "chunk/failure_domain_map.h"
-#include "protocol/cluster_client.h"
+#include "protocol/cluster_space.h"
 
 namespace caldera {
 
@@ -14,38 +15,42 @@ class ClusterConditions {
     proto::NodeState state = proto::NODE_STATE_ACTIVE;
     std::optional<Instant> down_time;  // The first of the consecutive samples in which it was down.
     bool is_in_maintenance = false;
+    bool is_absent = false;  // See AbsentNodes.
     HostDomain host;
 
     bool is_healthy() const { return state == proto::NODE_STATE_ACTIVE && !down_time; }
   };
 
-  void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
+  void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
+                     uint64_t live_bytes);
 
   // A node that is newer than the view counts as healthy.
   Node get_node(NodeId node) const;
 
   const FailureDomainMap& get_domains() const { return domains_; }
 
-  // The hosts that have a healthy node.
-  const HashSet<HostDomain>& get_healthy_hosts() const { return healthy_hosts_; }
+  // The hosts with a healthy node that has space for `space_class`. From SPACE_CLASS_USER on, the
+  // view does not show the space, and every healthy node counts.
+  const HashSet<HostDomain>& get_hosts_with_space(proto::SpaceClass space_class) const {
+    return hosts_by_class_[std::min(space_class, proto::SPACE_CLASS_USER)];
+  }
 
-  // The free share of the space that user writes may fill, in [0, 1].
-  double get_free_fraction() const { return free_fraction_; }
+  const std::vector<NodeId>& get_absent_nodes() const { return absent_.nodes; }
+  const ClusterSpace& get_space() const { return space_; }
 
-  // The blocks that user writes may still fill.
-  uint64_t get_available_block_count() const { return available_block_count_; }
+  // Whether overwrites can continue after all fragments of the absent nodes have been rebuilt.
+  bool can_hold_all_data() const { return can_hold_all_data_; }
 
   // The blocks that one shard's compactions may write at once, reserves included.
   uint64_t get_relocation_capacity() const { return relocation_capacity_; }
 
  private:
-  void record_space(std::span<const proto::NodeSpace* const> spaces, size_t shard_count);
-
   HashMap<NodeId, Node> nodes_;
   FailureDomainMap domains_;
-  HashSet<HostDomain> healthy_hosts_;
-  double free_fraction_ = 1;
-  uint64_t available_block_count_ = 0;
+  std::array<HashSet<HostDomain>, proto::SPACE_CLASS_USER + 1> hosts_by_class_;
+  AbsentNodes absent_;
+  ClusterSpace space_;
+  bool can_hold_all_data_ = true;
   uint64_t relocation_capacity_ = 0;
 };
 

@@ -93,7 +93,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
 }
 
 void CompactionPlanner::pace_sweep() {
-  if (!is_idle() && cluster_.get_free_fraction() >= options_.ample_free_fraction &&
+  if (!is_idle() && is_ample(cluster_.get_space()) &&
       ++deferrable_job_count_ % options_.max_deferrable_job_count == 0) {
     sweep_resume_time_ = get_time() + options_.refresh_interval;
   }
@@ -133,11 +133,10 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
                                                                 const RangeState& range,
                                                                 const TrackedRange& tracked) const {
   // Thorough reclamation would take half of the disks' bandwidth from the repairs.
-  const double free_fraction = cluster_.get_free_fraction();
-  const bool yields_to_repairs =
-      repairs_.has_jobs() && free_fraction >= options_.critical_free_fraction;
+  const ClusterSpace& space = cluster_.get_space();
+  const bool yields_to_repairs = repairs_.has_jobs() && !is_critical(space);
   const ReclaimThresholds thresholds =
-      compute_reclaim_thresholds(free_fraction, is_idle() && !yields_to_repairs, options_);
+      compute_reclaim_thresholds(space, is_idle() && !yields_to_repairs);
   proto::CompactionJob job;
   job.set_map(key.map.value);
   job.set_range_index(key.index);
@@ -149,6 +148,9 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
   policy.set_min_gain(thresholds.min_gain);
   policy.set_min_score(thresholds.min_score);
   policy.set_small_chunk_block_count(options_.small_chunk_block_count);
+  for (const NodeId node : cluster_.get_absent_nodes()) {
+    policy.add_absent_nodes(node.value);
+  }
   activity_.set_age_estimate(key.map, policy);
 
   // While other jobs hold the space for relocation, a scan waits for them.
@@ -157,7 +159,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
       get_time() >= tracked.next_salvage_time) {
     policy.set_salvage_round(tracked.salvage_count + 1);
     // Salvaging frees no space, because a chunk stays referenced for its lost blocks.
-    if (free_fraction < options_.critical_free_fraction) {
+    if (is_critical(space)) {
       policy.set_max_block_count(0);
     }
     return job;

@@ -21,21 +21,17 @@ constexpr size_t kMinConcurrentMergeRunCount = 3;
 
 }  // namespace
 
-ReclaimThresholds compute_reclaim_thresholds(double free_fraction, bool is_idle,
-                                             const JobOptions& options) {
-  const double free_space_weight =
-      std::clamp((free_fraction - options.critical_free_fraction) /
-                     (options.ample_free_fraction - options.critical_free_fraction),
-                 0.0, 1.0);
+ReclaimThresholds compute_reclaim_thresholds(const ClusterSpace& space, bool is_idle) {
+  const double selectivity = compute_victim_selectivity(space);
   ReclaimThresholds thresholds = kCriticalThresholds;
   if (is_idle) {
     thresholds = kIdleThresholds;
     thresholds.min_gain =
-        std::lerp(kCriticalThresholds.min_gain, kIdleThresholds.min_gain, free_space_weight);
+        std::lerp(kCriticalThresholds.min_gain, kIdleThresholds.min_gain, selectivity);
   } else {
-    thresholds.min_score = kAmpleMinScore * free_space_weight * free_space_weight;
+    thresholds.min_score = kAmpleMinScore * selectivity * selectivity;
     thresholds.min_scan_yield =
-        std::lerp(thresholds.min_scan_yield, kAmpleMinScanYield, free_space_weight);
+        std::lerp(thresholds.min_scan_yield, kAmpleMinScanYield, selectivity);
   }
   return thresholds;
 }

@@ -3,9 +3,9 @@
 
 #include <optional>
 
-#include "metadata/jobs/job_options.h"
 #include "metadata/shard/map_state.h"
 #include "protocol/job.pb.h"
+#include "protocol/space_policy.h"
 
 namespace caldera {
 
@@ -18,8 +18,7 @@ struct ReclaimThresholds {
   uint64_t scan_overhead_entry_count = 0;  // The fixed cost of a job.
 };
 
-ReclaimThresholds compute_reclaim_thresholds(double free_fraction, bool is_idle,
-                                             const JobOptions& options);
+ReclaimThresholds compute_reclaim_thresholds(const ClusterSpace& space, bool is_idle);
 
 // Whether any thresholds could lead to a job for `range` while it does not change.
 bool may_need_compaction(const MapState& map, const RangeState& range);

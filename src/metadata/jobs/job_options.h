@@ -22,10 +22,6 @@ struct JobOptions {
   size_t max_examined_chunk_count = 50'000;  // In one step of a sweep over the shard.
 
   size_t max_run_count = 8;
-  // Reclamation is least aggressive at and above the first share of free user space, and most
-  // aggressive at and below the second.
-  double ample_free_fraction = 0.15;
-  double critical_free_fraction = 0.02;
   // Reclamation is thorough once the shard has had no commit for this long.
   Duration idle_delay = 5s;
   // Before that, and with ample space, this many jobs in `refresh_interval` start for ranges that

@@ -19,7 +19,7 @@ proto::FlattenJob make_flatten_job(const MapState& map, const ClusterConditions&
   job.set_version(map.flattening.value().version.value);
   job.set_first_range_index(map.flattening.value().next_range_index);
   job.set_map_block_count(map.block_count);
-  job.set_available_block_count(cluster.get_available_block_count());
+  job.set_available_block_count(cluster.get_space().get_writable_bytes() / kBlockSize);
   return job;
 }
 
@@ -45,13 +45,13 @@ void JobScheduler::record_map_changes(std::span<const MapId> maps) {
   }
 }
 
-void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
-                                      size_t shard_count) {
+void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
+                                      uint64_t live_bytes) {
   if (get_time() < next_refresh_time_) {
     return;
   }
   next_refresh_time_ = get_time() + options_.refresh_interval;
-  cluster_.record_sample(nodes, shard_count);
+  cluster_.record_sample(nodes, shard_count, live_bytes);
   remove_silent_workers();
   repairs_.advance_sweep();
   spreads_.advance_sweep(nodes);
@@ -107,7 +107,10 @@ std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& re
 std::optional<proto::RepairJob> JobScheduler::find_repair_job() {
   std::optional<proto::RepairJob> job = repairs_.claim_job(!compactions_.is_idle());
   job = job ? job : spreads_.claim_job();
-  return job || state_.history.is_reclamation_suspended() ? job : moves_.claim_job();
+  // Repair fills the emptiest nodes, so only writes without space justify moves beside it.
+  const bool may_rebalance = !state_.history.is_reclamation_suspended() &&
+                             (!repairs_.has_jobs() || is_critical(cluster_.get_space()));
+  return job || !may_rebalance ? job : moves_.claim_job();
 }
 
 std::optional<proto::Job> JobScheduler::find_map_job() {

@@ -27,7 +27,8 @@ class JobScheduler {
 
   // Samples the nodes, ends timed-out claims and advances the repair sweep, unless it did so
   // recently.
-  void refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
+  void refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
+                          uint64_t live_bytes);
 
   // Extends and ends the claims of a session, unless a later poll has superseded `request`.
   void record_poll(const proto::PollJobRequest& request);

@@ -39,7 +39,8 @@ Status JobService::refresh_scheduler(SessionId session) {
     scheduler_.emplace(state, term, options_);
   }
   scheduler_->record_map_changes(shard_.take_changed_maps());
-  scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size());
+  scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size(),
+                                 cluster_.get_live_bytes());
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "metadata/jobs/spread_planner.h"
 #include "protocol/space_balance.h"
+#include "protocol/space_policy.h"
 
 namespace caldera {
 namespace {
@@ -31,12 +32,13 @@ void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   }
   emptier_participants_.clear();
   for (const auto& [id, node] : nodes_) {
-    if (node.surplus_bytes < 0) {
+    if (node.surplus_bytes < 0 && is_move_destination(nodes.at(id).info)) {
       emptier_participants_.push_back(id);
     }
   }
   std::ranges::sort(emptier_participants_);
-  if (!is_active()) {
+  if (std::ranges::none_of(nodes_,
+                           [](const auto& entry) { return entry.second.is_off_target(); })) {
     queue_.clear();
   } else if (queue_.empty()) {
     const auto enqueue_chunks = [&](auto /*segments*/, const ChunkTable& chunks) {
@@ -50,22 +52,36 @@ void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes,
 
 void RebalancePlanner::load_nodes(const HashMap<NodeId, StorageNode>& nodes) {
   nodes_.clear();
+  is_requested_ = std::ranges::any_of(
+      nodes, [](const auto& entry) { return entry.second.info.is_rebalancing(); });
+  const auto takes_part = [&](const proto::StorageNodeInfo& info) {
+    return is_in_service(info) && (info.is_rebalancing() || !is_requested_);
+  };
   std::vector<const proto::NodeSpace*> spaces;
+  ClusterSpace total;
   for (const auto& [id, node] : nodes) {
-    if (node.info.is_rebalancing() && is_in_service(node.info)) {
+    if (takes_part(node.info)) {
       spaces.push_back(&node.info.space());
+      total.used_bytes += node.info.space().used_bytes();
+      total.available_bytes += node.info.space().user_available_bytes();
     }
-  }
-  if (spaces.empty()) {
-    return;
   }
   const SpaceBalance balance(spaces);
   for (const auto& [id, node] : nodes) {
-    if (const proto::StorageNodeInfo& info = node.info; is_in_service(info)) {
-      nodes_[id] = {
-          .surplus_bytes = info.is_rebalancing() ? balance.get_surplus_bytes(info.space()) : 0,
-          .tolerance_bytes = SpaceBalance::get_tolerance_bytes(info.space())};
+    if (!is_in_service(node.info)) {
+      continue;
     }
+    const proto::NodeSpace& space = node.info.space();
+    const int64_t surplus_bytes = takes_part(node.info) ? balance.get_surplus_bytes(space) : 0;
+    // Half of the tolerance, so that concurrent writes do not prolong a requested rebalance.
+    const int64_t tolerance_bytes =
+        is_requested_ ? SpaceBalance::get_tolerance_bytes(space) / 2
+                      : compute_imbalance_limit(space.capacity_bytes(), total.get_free_fraction());
+    const int64_t free_bytes = space.capacity_bytes() - space.used_bytes();
+    nodes_[id] = {.surplus_bytes = surplus_bytes,
+                  .tolerance_bytes = tolerance_bytes,
+                  .balanced_free_bytes = free_bytes + surplus_bytes,
+                  .is_provisional = node.info.is_provisional()};
   }
 }
 
@@ -102,9 +118,11 @@ void RebalancePlanner::release_job(const proto::RepairJob& job) {
 }
 
 std::optional<proto::RepairJob> RebalancePlanner::plan_move(const Chunk& chunk) {
-  // A degraded chunk is left to repair.
+  // A damaged chunk, or one without redundancy, is left to repair. Others must move during an
+  // outage too, because the fullest of the remaining nodes limits the writes.
+  const auto is_out_of_service = [&](NodeId id) { return !nodes_.contains(id); };
   if (chunk.missing_fragments != 0 ||
-      !std::ranges::all_of(chunk.placement, [&](NodeId id) { return nodes_.contains(id); })) {
+      std::ranges::count_if(chunk.placement, is_out_of_service) >= kParityFragmentCount) {
     return std::nullopt;
   }
   const std::vector<NodeId>& destinations = emptier_participants_;
@@ -124,23 +142,39 @@ std::optional<proto::RepairJob> RebalancePlanner::plan_move(const Chunk& chunk) 
 std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk,
                                                         NodeId destination_id) const {
   const Node& destination = nodes_.at(destination_id);
-  const auto reduces_imbalance = [&](const Node& source) {
+  const int64_t fragment_size = get_fragment_size(chunk);
+  const auto reduces_imbalance = [&](NodeId id) {
+    const auto position = nodes_.find(id);
+    if (position == nodes_.end()) {
+      return false;
+    }
+    // Placement evens out free bytes, and would undo a move from a large disk to a small one.
+    const Node& source = position->second;
     return source.surplus_bytes > 0 && destination.surplus_bytes < 0 &&
-           source.surplus_bytes - destination.surplus_bytes > get_fragment_size(chunk) &&
-           (source.is_off_target() || destination.is_off_target());
+           source.surplus_bytes - destination.surplus_bytes > fragment_size &&
+           (source.is_off_target() || destination.is_off_target()) &&
+           (is_requested_ ||
+            destination.get_free_bytes() - source.get_free_bytes() > fragment_size);
   };
-  if (std::ranges::none_of(chunk.placement,
-                           [&](NodeId id) { return reduces_imbalance(nodes_.at(id)); })) {
+  if (std::ranges::none_of(chunk.placement, reduces_imbalance)) {
     return std::nullopt;  // The common case, which is cheaper than find_moves().
+  }
+  // The chunk must stay readable if all provisional nodes vanish.
+  const auto is_unreliable = [&](NodeId id) {
+    return !nodes_.contains(id) || nodes_.at(id).is_provisional;
+  };
+  if (destination.is_provisional &&
+      std::ranges::count_if(chunk.placement, is_unreliable) >= kParityFragmentCount) {
+    return std::nullopt;
   }
   std::optional<uint32_t> source_index;
   int64_t max_surplus = INT64_MIN;
   for (const uint32_t index :
        list_fragments(domains_.find_moves(chunk.placement, destination_id).harmless)) {
-    const Node& source = nodes_.at(chunk.placement[index]);
-    if (source.surplus_bytes > max_surplus && reduces_imbalance(source)) {
+    const NodeId source = chunk.placement[index];
+    if (reduces_imbalance(source) && nodes_.at(source).surplus_bytes > max_surplus) {
       source_index = index;
-      max_surplus = source.surplus_bytes;
+      max_surplus = nodes_.at(source).surplus_bytes;
     }
   }
   return source_index;

@@ -10,8 +10,9 @@
 
 namespace caldera {
 
-// Moves single fragments from nodes that are fuller than the average to emptier ones, among the
-// nodes that take part in a rebalance. See journal/maintenance.md.
+// Moves single fragments from nodes that are fuller than the average to emptier ones. It does so
+// beyond compute_imbalance_limit(), and more thoroughly among the nodes that take part in an
+// operator's rebalance. See journal/maintenance.md and journal/space-policy.md.
 class RebalancePlanner {
  public:
   RebalancePlanner(const ShardState& state, const FailureDomainMap& domains,
@@ -20,7 +21,7 @@ class RebalancePlanner {
 
   // Adopts the nodes' space, and finds more chunks to examine.
   void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
-  bool is_active() const { return !nodes_.empty(); }
+  bool is_active() const { return is_requested_ || !recent_moves_.empty(); }
 
   // The job has a destination. Its chunk stays claimed until release_job().
   std::optional<proto::RepairJob> claim_job();
@@ -31,9 +32,11 @@ class RebalancePlanner {
   struct Node {
     int64_t surplus_bytes = 0;  // With the effect of `recent_moves_`.
     int64_t tolerance_bytes = 0;
+    int64_t balanced_free_bytes = 0;  // What it would have with a surplus of 0.
+    bool is_provisional = false;
 
-    // Half of the tolerance, so that concurrent writes do not prolong a rebalance.
-    bool is_off_target() const { return 2 * std::abs(surplus_bytes) > tolerance_bytes; }
+    bool is_off_target() const { return std::abs(surplus_bytes) > tolerance_bytes; }
+    int64_t get_free_bytes() const { return balanced_free_bytes - surplus_bytes; }
   };
 
   struct Move {
@@ -52,8 +55,9 @@ class RebalancePlanner {
   const FailureDomainMap& domains_;
   const JobOptions& options_;
   size_t shard_count_ = 1;
+  bool is_requested_ = false;  // By an operator.
   HashMap<NodeId, Node> nodes_;
-  std::vector<NodeId> emptier_participants_;  // Those below the average.
+  std::vector<NodeId> emptier_participants_;  // Those below the average that have space.
   size_t destination_cursor_ = 0;
   std::deque<Move> recent_moves_;  // Those that the cluster view may not show yet.
   TableCursor sweep_;

@@ -1,6 +1,7 @@
 #include "metadata/jobs/repair_planner.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "chunk/fragment_mask.h"
 
@@ -32,17 +33,18 @@ std::optional<proto::RepairJob> RepairPlanner::claim_job(bool has_writes) {
   if (claimed_chunks_.size() >= options_.max_repair_job_count || get_time() < resume_time_) {
     return std::nullopt;
   }
-  const bool is_throttled = has_writes && !claimed_chunks_.empty() &&
-                            cluster_.get_free_fraction() < options_.critical_free_fraction;
+  const bool is_throttled =
+      has_writes && !claimed_chunks_.empty() && is_critical(cluster_.get_space());
   while (!queue_.empty() && (!is_throttled || queue_.begin()->first < kFragmentCount - 1)) {
     const ObjectId id = queue_.extract(queue_.begin()).value().second;
     const std::optional<Chunk> chunk = state_.find_chunk(id);
-    const FragmentMask targets = !chunk ? 0 : diagnose_chunk(*chunk).targets;
-    if (targets != 0 && !retry_times_.contains(id) && claimed_chunks_.insert(id).second) {
+    const Diagnosis diagnosis = chunk ? diagnose_chunk(*chunk) : Diagnosis();
+    if (diagnosis.targets != 0 && !retry_times_.contains(id) && claimed_chunks_.insert(id).second) {
       proto::RepairJob job;
       job.set_map(state_.references.find_owner(id)->map.value);
       *job.mutable_chunk() = to_proto(*chunk);
-      job.set_fragments(targets);
+      job.set_fragments(diagnosis.targets);
+      job.set_space_class(diagnosis.space_class);
       return job;
     }
   }
@@ -114,15 +116,43 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
   // A fragment that is marked missing or retired may be readable in part, so only the worker can
   // tell that such a chunk is lost.
   const bool is_repairable = targets != 0 && count_fragments(down) <= kParityFragmentCount;
+  Diagnosis diagnosis = is_repairable ? limit_to_space(chunk, unavailable, targets) : Diagnosis();
   // A chunk with lost rows goes last, because its repair is likely to fail again.
-  return {chunk.has_lost_rows ? kFragmentCount : kFragmentCount - unavailable_count,
-          is_repairable ? limit_to_spare_hosts(chunk, unavailable, targets) : FragmentMask{0}};
+  diagnosis.available_fragment_count =
+      chunk.has_lost_rows ? kFragmentCount : kFragmentCount - unavailable_count;
+  return diagnosis;
+}
+
+// Takes the first rule that has a target and a host with space for it.
+RepairPlanner::Diagnosis RepairPlanner::limit_to_space(const Chunk& chunk, FragmentMask unavailable,
+                                                       FragmentMask targets) const {
+  FragmentMask displaced = 0;  // The other targets only take the space that they had before.
+  for (const uint32_t index : list_fragments(targets)) {
+    displaced |= cluster_.get_node(chunk.placement[index]).is_absent ? to_fragment_mask(index) : 0;
+  }
+  const bool has_capacity = cluster_.can_hold_all_data();
+  const FragmentMask affordable = has_capacity ? targets : targets & ~(displaced & unavailable);
+  const FragmentMask urgent =
+      count_fragments(unavailable) >= kParityFragmentCount ? targets & unavailable : 0;
+  const std::initializer_list<std::pair<FragmentMask, proto::SpaceClass>> rules = {
+      {(affordable & displaced) != 0 ? affordable : 0, proto::SPACE_CLASS_MOVE},
+      {targets & ~displaced, proto::SPACE_CLASS_REPAIR},
+      {std::bit_floor(urgent),
+       has_capacity ? proto::SPACE_CLASS_REPAIR : proto::SPACE_CLASS_PARTIAL_REPAIR}};
+  for (const auto& [fragments, space_class] : rules) {
+    if (const FragmentMask feasible =
+            fragments == 0 ? 0 : limit_to_spare_hosts(chunk, unavailable, fragments, space_class)) {
+      return {.targets = feasible, .space_class = space_class};
+    }
+  }
+  return {};
 }
 
 // A target on a healthy host can stay there. Any other needs a healthy host without a fragment.
 FragmentMask RepairPlanner::limit_to_spare_hosts(const Chunk& chunk, FragmentMask unavailable,
-                                                 FragmentMask targets) const {
-  const HashSet<HostDomain>& hosts = cluster_.get_healthy_hosts();
+                                                 FragmentMask targets,
+                                                 proto::SpaceClass space_class) const {
+  const HashSet<HostDomain>& hosts = cluster_.get_hosts_with_space(space_class);
   FragmentMask on_healthy_hosts = 0;
   size_t spare_count = hosts.size();
   std::array<HostDomain, kFragmentCount> used_hosts;

@@ -32,13 +32,16 @@ class RepairPlanner {
   struct Diagnosis {
     uint32_t available_fragment_count = 0;
     FragmentMask targets = 0;  // The fragments that can and should be rebuilt now.
+    proto::SpaceClass space_class = proto::SPACE_CLASS_REPAIR;
   };
 
   bool has_unhealthy_fragments() const;
   void enqueue_chunks(const ChunkTable& chunks);
   Diagnosis diagnose_chunk(const Chunk& chunk) const;
+  Diagnosis limit_to_space(const Chunk& chunk, FragmentMask unavailable,
+                           FragmentMask targets) const;
   FragmentMask limit_to_spare_hosts(const Chunk& chunk, FragmentMask unavailable,
-                                    FragmentMask targets) const;
+                                    FragmentMask targets, proto::SpaceClass space_class) const;
 
   const ShardState& state_;
   const ClusterConditions& cluster_;

@@ -22,6 +22,7 @@ proto::RepairJob make_move_job(const ShardState& state, const Chunk& chunk, uint
   *job.mutable_chunk() = to_proto(chunk);
   job.set_fragments(to_fragment_mask(index));
   job.set_destination(destination.value);
+  job.set_space_class(proto::SPACE_CLASS_MOVE);
   return job;
 }
 

@@ -17,8 +17,8 @@ constexpr uint64_t kMaxCopiedBlocksPerSavedBlock = 16;
 
 uint64_t count_writable_blocks(const ClusterClient& cluster) {
   ClusterConditions conditions;
-  conditions.record_sample(cluster.get_storage_nodes(), 1);
-  return conditions.get_available_block_count();
+  conditions.record_sample(cluster.get_storage_nodes(), 1, cluster.get_live_bytes());
+  return conditions.get_space().get_writable_bytes() / kBlockSize;
 }
 
 bool has_lost_data(const MapState& map) {

@@ -89,6 +89,15 @@ TEST(ChunkWriterTest, FailsWithTenHosts) {
   EXPECT_TRUE(has_error(fixture.write_chunk(), ErrorCode::kUnavailable));
 }
 
+TEST(ChunkWriterTest, DoesNotReplaceAFullNodeWithOneThatIsDown) {
+  ObjectIoFixture fixture(20, {.node_count = 12});
+  fixture.nodes[0].process.pause();
+  fixture.get_node_info(fixture.nodes[0].id).set_is_up(false);
+  fixture.simulator.run_for(2s);
+  fixture.nodes[1].capacity_bytes = 1;
+  EXPECT_TRUE(has_error(fixture.write_chunk(), ErrorCode::kNoSpace));
+}
+
 TEST(ChunkWriterTest, WritesAndReadsSurviveAnyThreeFaultyNodes) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);

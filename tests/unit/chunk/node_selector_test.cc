@@ -52,7 +52,8 @@ double fill_cluster(FakeCluster& cluster) {
     }
   }
   EXPECT_TRUE(has_error(placement, ErrorCode::kNoSpace));
-  return 1 - cluster.client.execute([&] { return cluster.io.nodes.get_free_space_fraction(); });
+  return 1 -
+         cluster.client.execute([&] { return cluster.io.nodes.get_space().get_free_fraction(); });
 }
 
 bool contains_node(const Placement& placement, NodeId node) {
@@ -192,8 +193,9 @@ TEST(NodeSelectorTest, FreeSpaceCountsOnlyWhatStripesCanFill) {
   }
   cluster.refresh_view();
   // The empty node takes one fragment of each stripe, and so adds a tenth.
-  EXPECT_NEAR(cluster.client.execute([&] { return cluster.io.nodes.get_free_space_fraction(); }),
-              0.011, 0.0001);
+  EXPECT_NEAR(
+      cluster.client.execute([&] { return cluster.io.nodes.get_space().get_free_fraction(); }),
+      0.011, 0.0001);
 }
 
 TEST(NodeSelectorTest, RetriesAFullNodeBeforeItsNextReport) {

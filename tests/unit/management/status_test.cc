@@ -67,13 +67,15 @@ TEST(HealthTest, NamesFailedRackAndRisks) {
     node.set_rack(fmt::format("rack-{}", index / 2));
     node.set_state(proto::NODE_STATE_ACTIVE);
     node.set_is_up(index >= 2);
-    node.mutable_space()->set_capacity_bytes(100);
-    node.mutable_space()->set_used_bytes(85);
+    node.mutable_space()->set_capacity_bytes(100 * kGiB);
+    node.mutable_space()->set_used_bytes(85 * kGiB);
+    node.mutable_space()->set_user_available_bytes(15 * kGiB);
   }
   const ClusterStatus status = assess_health(reports);
   EXPECT_THAT(status.problems, testing::ElementsAre(HasSubstr("racks are down: rack-0."),
                                                     HasSubstr("storage-0, storage-1. Start")));
-  for (const char* text : {"85% of the space", "one more storage host", "No worker"}) {
+  for (const char* text :
+       {"122880 MiB (15%) can still be written", "one more storage host", "No worker"}) {
     EXPECT_THAT(status.warnings, Contains(HasSubstr(text)));
   }
 }

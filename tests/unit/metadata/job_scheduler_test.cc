@@ -25,6 +25,7 @@ class JobSchedulerTest : public testing::Test {
     state.sessions.insert(SessionId(2), {});
     for (uint32_t host = 1; host <= 12; ++host) {
       nodes[get_node(host)].info.set_is_up(true);
+      get_info(host).set_name(std::to_string(host));
     }
     set_free_percent(50);
   }
@@ -63,7 +64,7 @@ class JobSchedulerTest : public testing::Test {
     request.set_accepts_map_job(true);
     request.set_accepts_repair(true);
     scheduler.record_map_changes({&kMap, 1});
-    scheduler.refresh_conditions(nodes, 1);
+    scheduler.refresh_conditions(nodes, 1, live_bytes);
     scheduler.record_poll(request);
     std::optional<proto::Job> job = scheduler.claim_job(request);
     if (job) {
@@ -77,6 +78,7 @@ class JobSchedulerTest : public testing::Test {
   Scheduler::Activation activation{event_scheduler};
   ShardState state{kShard};
   JobOptions options;
+  uint64_t live_bytes = 0;
   HashMap<NodeId, StorageNode> nodes;
   JobScheduler scheduler{state, 1, options};
   std::map<uint64_t, proto::PollJobRequest> requests;
@@ -156,8 +158,10 @@ TEST_F(JobSchedulerTest, ReclaimsWhenSpaceIsScarce) {
 TEST_F(JobSchedulerTest, RelocationFitsTheReserveOfAFullCluster) {
   set_free_percent(0);
   ClusterConditions conditions;
-  conditions.record_sample(nodes, 1);
-  const uint64_t reserve_bytes = nodes.size() * get_info(1).space().capacity_bytes() / 50;
+  conditions.record_sample(nodes, 1, live_bytes);
+  const uint64_t reserve_bytes =
+      nodes.size() *
+      get_reserved_bytes(proto::SPACE_CLASS_DESTAGE, get_info(1).space().capacity_bytes());
   EXPECT_GT(conditions.get_relocation_capacity(), 0);
   EXPECT_LT(conditions.get_relocation_capacity() * kCellSize * kFragmentCount, reserve_bytes);
 }
@@ -281,6 +285,70 @@ TEST_F(JobSchedulerTest, MaintenanceDefersRepairOfItsNodesOnly) {
   EXPECT_EQ(poll_job(options.repair_sweep_interval).value().repair().fragments(), 0b1);
 }
 
+class OutageTest : public JobSchedulerTest {
+ protected:
+  OutageTest() {
+    for (const uint32_t host : {13, 14}) {
+      nodes[get_node(host)].info.set_is_up(true);
+      get_info(host).set_name(std::to_string(host));
+    }
+    set_free_percent(20);
+    options.repair_delay = 0s;
+  }
+
+  void stop_hosts(uint32_t host_count, bool does_data_fit) {
+    for (uint32_t host = 1; host <= host_count; ++host) {
+      get_info(host).set_is_up(false);
+    }
+    live_bytes = to_data_bytes((nodes.size() - host_count) * (does_data_fit ? 94 : 96) * kGiB);
+  }
+};
+
+TEST_F(OutageTest, RebuildsEverythingOutsideTheReservesIfTheDataFits) {
+  add_run(1);
+  stop_hosts(3, true);
+  const proto::RepairJob job = poll_job().value().repair();
+  EXPECT_EQ(job.fragments(), 0b111);
+  EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_MOVE);
+}
+
+TEST_F(OutageTest, RebuildsOnlyANinthFragmentIfTheDataDoesNotFit) {
+  add_run(1);
+  stop_hosts(2, false);
+  EXPECT_FALSE(poll_job());
+  stop_hosts(3, false);
+  const proto::RepairJob job = poll_job(options.repair_sweep_interval).value().repair();
+  EXPECT_EQ(job.fragments(), 0b100);
+  EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_PARTIAL_REPAIR);
+}
+
+TEST_F(OutageTest, NinthFragmentUsesTheReserveWhileGarbageFillsTheNodes) {
+  add_run(1);
+  set_free_percent(0);
+  stop_hosts(3, true);
+  const proto::RepairJob job = poll_job().value().repair();
+  EXPECT_EQ(job.fragments(), 0b100);
+  EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_REPAIR);
+}
+
+TEST_F(OutageTest, DamagedFragmentUsesTheReserve) {
+  add_run(1, 8000, 0b1000);
+  set_free_percent(0);
+  stop_hosts(1, false);
+  const proto::RepairJob job = poll_job().value().repair();
+  EXPECT_EQ(job.fragments(), 0b1000);
+  EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_REPAIR);
+}
+
+TEST_F(OutageTest, CompactsOnlyChunksThatFreeSpaceOnTheRemainingNodes) {
+  set_free_percent(1);
+  stop_hosts(2, false);
+  add_run(1, 6600);  // Over 9/11 of its blocks.
+  EXPECT_FALSE(poll_job());
+  add_run(1, 6000);
+  EXPECT_TRUE(poll_job().value().has_compaction());
+}
+
 class RebalanceTest : public JobSchedulerTest {
  protected:
   // Host 12 is empty, and host 3 is the fullest. Hosts 1 to 3 form rack 0, and so on.
@@ -320,10 +388,34 @@ TEST_F(RebalanceTest, MovesOutOfARackWithFourFragmentsEvenToAFullerNode) {
   EXPECT_EQ(move.destination(), get_node(12).value);
 }
 
-TEST_F(RebalanceTest, LeavesDegradedChunksAndOtherNodesAlone) {
-  get_info(1).set_is_up(false);
+TEST_F(RebalanceTest, MovesWithoutACommandBeyondTheImbalanceLimit) {
+  for (auto& [id, node] : nodes) {
+    node.info.set_is_rebalancing(false);
+  }
+  set_free_percent(50);
+  get_info(12).mutable_space()->set_used_bytes(46 * kGiB);
   EXPECT_FALSE(poll_job());
-  get_info(1).set_is_up(true);
+  get_info(12).mutable_space()->set_used_bytes(40 * kGiB);
+  EXPECT_EQ(poll_job().value().repair().destination(), get_node(12).value);
+}
+
+TEST_F(RebalanceTest, PutsAtMostThreeFragmentsOnProvisionalNodes) {
+  for (const uint32_t host : {9, 10, 11, 12}) {
+    get_info(host).set_is_provisional(true);
+  }
+  EXPECT_FALSE(poll_job());
+  get_info(9).set_is_provisional(false);
+  EXPECT_TRUE(poll_job());
+}
+
+TEST_F(RebalanceTest, LeavesChunksWithoutRedundancyAndOtherNodesAlone) {
+  for (const uint32_t host : {4, 5, 6}) {
+    get_info(host).set_is_up(false);
+  }
+  EXPECT_FALSE(poll_job());
+  for (const uint32_t host : {4, 5, 6}) {
+    get_info(host).set_is_up(true);
+  }
   get_info(12).set_is_rebalancing(false);
   EXPECT_FALSE(poll_job());
 }

@@ -272,9 +272,10 @@ TEST(FragmentStoreSpaceTest, ReservesKeepAFullDiskWorking) {
   const proto::NodeSpace empty_space = harness.store->get_space();
   const Buffer rows = draw_rows(harness.random, 256);
   std::vector<FragmentId> fragments;
-  uint64_t expected_minimum = 200 * kMiB;
+  uint64_t expected_minimum = 225 * kMiB;
   for (const auto space_class :
-       {proto::SPACE_CLASS_USER, proto::SPACE_CLASS_DESTAGE, proto::SPACE_CLASS_RECLAIM}) {
+       {proto::SPACE_CLASS_PARTIAL_REPAIR, proto::SPACE_CLASS_MOVE, proto::SPACE_CLASS_USER,
+        proto::SPACE_CLASS_REPAIR, proto::SPACE_CLASS_DESTAGE, proto::SPACE_CLASS_RECLAIM}) {
     Status status;
     while (status) {
       fragments.push_back(make_fragment_id(fragments.size()));
@@ -282,7 +283,7 @@ TEST(FragmentStoreSpaceTest, ReservesKeepAFullDiskWorking) {
     }
     EXPECT_TRUE(has_error(status, ErrorCode::kNoSpace));
     EXPECT_GT(harness.store->get_space().used_bytes(), expected_minimum);
-    expected_minimum = harness.store->get_space().used_bytes() + 15 * kMiB;
+    expected_minimum = harness.store->get_space().used_bytes() + 2 * kMiB;
   }
   EXPECT_TRUE(has_error(harness.append_data(fragments.back(), 0, rows), ErrorCode::kNoSpace));
   EXPECT_TRUE(harness.process.run(harness.store->store_identity({NodeId(1), "cluster"})));

@@ -1,5 +1,5 @@
 // Divides the free space of a disk. From the last byte upward, it is reserved for the next
-// checkpoint and for deletions, for the log cleaner, for compaction and repair, and for destaging.
+// checkpoint and for deletions, for the log cleaner, and then as protocol/space_policy.h says.
 #pragma once
 
 #include <cstdint>

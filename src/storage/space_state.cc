@@ -1,9 +1,10 @@
-#include "storage/space_policy.h"
+#include "storage/space_state.h"
 
 #include <algorithm>
 #include <bit>
 
 #include "base/units.h"
+#include "protocol/space_policy.h"
 
 namespace caldera::storage {
 namespace {
@@ -16,14 +17,6 @@ constexpr uint64_t kMaxZoneSize = 4 * kMiB;
 constexpr uint64_t kDeletionReserveZones = 2;
 constexpr uint64_t kCleanerReserveZones = 4;
 
-// Room for four fragments of the largest chunk.
-constexpr uint64_t kMinClassReserve = 17 * kMiB;
-
-// 2% of a large disk, and at most 1/14 of a small one.
-uint64_t get_class_reserve(uint64_t capacity_bytes) {
-  return std::max(capacity_bytes / 50, std::min(capacity_bytes / 14, kMinClassReserve));
-}
-
 }  // namespace
 
 uint32_t choose_zone_size(uint64_t capacity_bytes) {
@@ -31,10 +24,9 @@ uint32_t choose_zone_size(uint64_t capacity_bytes) {
 }
 
 uint64_t SpaceState::get_available_bytes(proto::SpaceClass space_class) const {
-  const uint64_t higher_class_count = proto::SPACE_CLASS_RECLAIM - space_class;
   return subtract_saturating(
       get_relocation_budget(),
-      kCleanerReserveZones * zone_size + higher_class_count * get_class_reserve(capacity_bytes));
+      kCleanerReserveZones * zone_size + get_reserved_bytes(space_class, capacity_bytes));
 }
 
 uint64_t SpaceState::get_relocation_budget() const {

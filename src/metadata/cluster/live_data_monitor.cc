@@ -1,0 +1,28 @@
+#include "metadata/cluster/live_data_monitor.h"
+
+#include "metadata/cluster/shard_calls.h"
+#include "protocol/cluster_space.h"
+#include "protocol/volume_methods.h"
+
+namespace caldera {
+
+Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
+  const proto::GetShardStatisticsRequest request;
+  live_bytes = 0;
+  while (true) {
+    co_await sleep_for(
+        context.cluster.scale_heartbeat_interval(context.options.heartbeat_interval));
+    if (!is_outage(find_absent_nodes(context.cluster.get_storage_nodes()).fraction)) {
+      continue;
+    }
+    if (const auto responses =
+            co_await call_every_shard(context, methods::kGetShardStatistics, request)) {
+      live_bytes = 0;
+      for (const proto::ShardStatistics& statistics : *responses) {
+        live_bytes += statistics.stored_bytes() - statistics.dead_bytes();
+      }
+    }
+  }
+}
+
+}  // namespace caldera

@@ -1,0 +1,83 @@
+#include "protocol/cluster_space.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace caldera {
+namespace {
+
+// Returns how many of `host_bytes` stripes can fill.
+uint64_t compute_stripe_capacity(std::vector<uint64_t> host_bytes) {
+  if (host_bytes.size() < kFragmentCount) {
+    return 0;
+  }
+  std::ranges::partial_sort(host_bytes, host_bytes.begin() + kFragmentCount, std::greater());
+  uint64_t remaining_bytes = std::reduce(host_bytes.begin(), host_bytes.end());
+  uint64_t remaining_fragment_count = kFragmentCount;
+  // A host with more than its share takes one fragment of every stripe, and does not fill up.
+  for (auto host = host_bytes.begin(); *host * remaining_fragment_count > remaining_bytes; ++host) {
+    remaining_bytes -= *host;
+    --remaining_fragment_count;
+  }
+  return remaining_bytes * kFragmentCount / remaining_fragment_count;
+}
+
+}  // namespace
+
+void HostSpaces::add_node(HostDomain host, const proto::NodeSpace& space) {
+  if (space.capacity_bytes() > 0) {
+    ClusterSpace& sum = hosts_[host];
+    sum.used_bytes += space.used_bytes();
+    sum.available_bytes += space.user_available_bytes();
+  }
+}
+
+ClusterSpace HostSpaces::measure_space(size_t failure_count) const {
+  std::vector<ClusterSpace> hosts;
+  for (const auto& [id, host] : hosts_) {
+    hosts.push_back(host);
+  }
+  const auto survivors = hosts.begin() + std::min(failure_count, hosts.size());
+  std::ranges::partial_sort(hosts, survivors, std::greater(), &ClusterSpace::available_bytes);
+  uint64_t used_bytes = 0;
+  std::vector<uint64_t> available_bytes;
+  for (const ClusterSpace& host : std::span(survivors, hosts.end())) {
+    used_bytes += host.used_bytes;
+    available_bytes.push_back(host.available_bytes);
+  }
+  return {used_bytes, compute_stripe_capacity(std::move(available_bytes))};
+}
+
+uint64_t HostSpaces::compute_balanced_capacity() const {
+  std::vector<uint64_t> total_bytes;
+  for (const auto& [id, host] : hosts_) {
+    total_bytes.push_back(host.get_total_bytes());
+  }
+  return compute_stripe_capacity(std::move(total_bytes));
+}
+
+AbsentNodes find_absent_nodes(const HashMap<NodeId, StorageNode>& nodes) {
+  const auto is_present = [](const proto::StorageNodeInfo& info) {
+    return info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
+  };
+  HashSet<std::string_view> present_names;
+  for (const auto& [id, node] : nodes) {
+    if (is_present(node.info)) {
+      present_names.insert(node.info.name());
+    }
+  }
+  AbsentNodes absent;
+  size_t unretired_count = 0;
+  for (const auto& [id, node] : nodes) {
+    if (!is_present(node.info) && !present_names.contains(node.info.name())) {
+      absent.nodes.push_back(id);
+      unretired_count += node.info.state() != proto::NODE_STATE_RETIRED ? 1 : 0;
+    }
+  }
+  std::ranges::sort(absent.nodes);
+  absent.fraction = static_cast<double>(unretired_count) /
+                    std::max<size_t>(unretired_count + present_names.size(), 1);
+  return absent;
+}
+
+}  // namespace caldera

@@ -1,0 +1,40 @@
+// Measures the space of storage nodes as stripes can use it. space_policy.h decides from it.
+#pragma once
+
+#include <vector>
+
+#include "protocol/cluster_client.h"
+#include "protocol/failure_domain.h"
+#include "protocol/space_policy.h"
+
+namespace caldera {
+
+// Sums the space of nodes by host. A stripe needs 11 hosts, so a few empty hosts among full ones
+// add little, and fewer than 11 have no space.
+class HostSpaces {
+ public:
+  // Ignores a node that has not reported its space.
+  void add_node(HostDomain host, const proto::NodeSpace& space);
+
+  size_t get_host_count() const { return hosts_.size(); }
+
+  // Omits the `failure_count` hosts with the most available bytes.
+  ClusterSpace measure_space(size_t failure_count = 0) const;
+
+  // The raw bytes that client data can occupy once the hosts are balanced.
+  uint64_t compute_balanced_capacity() const;
+
+ private:
+  HashMap<HostDomain, ClusterSpace> hosts_;
+};
+
+// The nodes whose fragments need space on other nodes: those that are not both active and up,
+// unless a disk that is both has replaced them.
+struct AbsentNodes {
+  std::vector<NodeId> nodes;  // Ascending.
+  double fraction = 0;        // Of the nodes that are not retired.
+};
+
+AbsentNodes find_absent_nodes(const HashMap<NodeId, StorageNode>& nodes);
+
+}  // namespace caldera

@@ -1,0 +1,252 @@
+// Clusters that are nearly full, with the production code and the default options of every role.
+#include <gmock/gmock.h>
+
+#include "gateway_fixture.h"
+#include "management/drain.h"
+#include "management/maintenance.h"
+#include "management/snapshots.h"
+#include "management/status.h"
+#include "management/volumes.h"
+#include "simulation/nbd_requests.h"
+
+namespace caldera {
+namespace {
+
+using management::ClusterStatus;
+using management::Health;
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr uint32_t kOverwriteSize = 16 * kKiB;
+constexpr size_t kQueueDepth = 32;
+
+class SpaceTest : public GatewayFixture {
+ protected:
+  static constexpr const char* kLargeVolume = "large";
+
+  // The last `large_disk_count` disks have four times the size.
+  void start_nodes(uint32_t node_count, uint64_t disk_size, uint32_t large_disk_count = 0) {
+    simulation::ClusterConfiguration configuration{.storage_node_count = node_count,
+                                                   .rack_count = node_count,
+                                                   .gateway_count = 1,
+                                                   .disk = {.size = disk_size}};
+    for (uint32_t index = node_count - large_disk_count; index < node_count; ++index) {
+      configuration.storage_disk_sizes[index] = 4 * disk_size;
+    }
+    start_cluster(configuration);
+    fill_write_size = disk_size / 16;
+    ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {kLargeVolume}, kTiB)));
+    volume_uri = attach_volume(kLargeVolume);
+    client = &connect(volume_uri);
+  }
+
+  ClusterStatus get_status() { return run(management::get_status(cluster->make_context())); }
+
+  Result<Buffer> append_data() {
+    Result<Buffer> result = run(client->call(nbd::Command::kWrite, filled_size, fill_write_size,
+                                             Buffer::allocate_zeroed(fill_write_size)));
+    filled_size += result ? fill_write_size : 0;
+    return result;
+  }
+
+  void fill_usable_capacity(uint64_t percent) {
+    const uint64_t capacity = get_status().raw_capacity_bytes * kDataFragmentCount / kFragmentCount;
+    while (filled_size < capacity * percent / 100) {
+      ASSERT_TRUE(append_data()) << "at " << filled_size << " of " << capacity;
+    }
+    run_for(3s);
+  }
+
+  void fill_until_refused() {
+    Result<Buffer> result;
+    while (result) {
+      result = append_data();
+    }
+    EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
+    run_for(3s);
+  }
+
+  struct Load {
+    uint64_t remaining_bytes = 0;
+    Instant end_time;
+    Instant last_success_time;
+    Duration max_stall{};
+    uint64_t error_count = 0;
+  };
+
+  Task<> send_overwrites(Load& load) {
+    while (load.remaining_bytes >= kOverwriteSize && get_time() < load.end_time) {
+      load.remaining_bytes -= kOverwriteSize;
+      const uint64_t offset = random.draw_below(filled_size / kOverwriteSize) * kOverwriteSize;
+      if (!co_await client->call(nbd::Command::kWrite, offset, kOverwriteSize,
+                                 Buffer::allocate_zeroed(kOverwriteSize))) {
+        ++load.error_count;
+        co_return;
+      }
+      load.max_stall = std::max(load.max_stall, get_time() - load.last_success_time);
+      load.last_success_time = get_time();
+    }
+  }
+
+  Task<Load> run_load(uint64_t byte_count, Duration duration) {
+    Load load{byte_count, get_time() + duration, get_time()};
+    TaskScope writers;
+    for (size_t index = 0; index < kQueueDepth; ++index) {
+      writers.spawn(send_overwrites(load));
+    }
+    co_await writers.join();
+    co_return load;
+  }
+
+  // Overwrites random extents without a pause, until either limit is reached.
+  void expect_overwrites_to_succeed(uint64_t byte_count, Duration duration = 45s) {
+    const Load load = run(run_load(byte_count, duration));
+    EXPECT_EQ(load.error_count, 0);
+    EXPECT_LT(load.max_stall, GatewayOptions().no_space_timeout);
+  }
+
+  void apply_to_nodes(size_t node_count, void (Process::*action)()) {
+    for (size_t index = 0; index < node_count; ++index) {
+      (get_process(NodeRole::kStorage, index).*action)();
+    }
+  }
+
+  // Returns the difference between the used fractions of the fullest and the emptiest node.
+  double measure_imbalance() {
+    std::vector<double> fractions;
+    for (const management::NodeInfo& node : get_status().nodes) {
+      if (node.role == NodeRole::kStorage) {
+        fractions.push_back(static_cast<double>(node.used_bytes) / node.capacity_bytes);
+      }
+    }
+    return std::ranges::max(fractions) - std::ranges::min(fractions);
+  }
+
+  Result<std::vector<std::string>> drain_three_nodes() {
+    return run(management::start_drain(cluster->make_context(),
+                                       {.names = {"storage-0", "storage-1", "storage-2"}}));
+  }
+
+  nbd::Client* client = nullptr;
+  uint32_t fill_write_size = 0;
+  uint64_t filled_size = 0;
+  SeededRandom random{1};
+};
+
+struct Outage {
+  uint32_t node_count;
+  uint32_t down_count;
+};
+
+class SpaceOutageTest : public SpaceTest, public testing::WithParamInterface<Outage> {};
+
+INSTANTIATE_TEST_SUITE_P(Sizes, SpaceOutageTest, testing::Values(Outage{14, 3}, Outage{12, 1}));
+
+TEST_P(SpaceOutageTest, OverwritesContinueThroughAPauseAndAfterIt) {
+  start_nodes(GetParam().node_count, 64 * kMiB);
+  fill_usable_capacity(78);
+  apply_to_nodes(GetParam().down_count, &Process::pause);
+  run_for(45s);
+  EXPECT_EQ(get_status().health, Health::kDegraded);
+  EXPECT_GE(get_status().tolerated_data_failure_count, 1);
+  expect_overwrites_to_succeed(filled_size / 4);
+  apply_to_nodes(GetParam().down_count, &Process::resume);
+  expect_overwrites_to_succeed(filled_size / 16);
+  run_for(10s);
+  EXPECT_THAT(get_status().problems, testing::IsEmpty());
+}
+
+TEST_F(SpaceTest, OverwritesOutlastTheLossOfThreeDisksUntilTheyAreReplaced) {
+  start_nodes(14, 64 * kMiB);
+  fill_usable_capacity(78);
+  expect_overwrites_to_succeed(filled_size / 16);
+  apply_to_nodes(3, &Process::crash);
+  // 11 disks cannot hold all data, so this load must wait at some point.
+  std::optional<Load> load;
+  cluster->get_client().spawn(store_result(run_load(filled_size / 8, 1h), load));
+  run_for(5min);
+  ASSERT_FALSE(load);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster->get_node(NodeRole::kStorage, index).swap_disk({{.size = 64 * kMiB}});
+  }
+  apply_to_nodes(3, &Process::restart);
+  ASSERT_TRUE(cluster->run_until([&] { return load.has_value(); }, 5min));
+  EXPECT_EQ(load.value().error_count, 0);
+  run_for(30s);
+  EXPECT_THAT(get_status().problems, testing::IsEmpty());
+}
+
+TEST_F(SpaceTest, RepairCompletesIfOnlyGarbageOccupiesItsSpace) {
+  start_nodes(14, 16 * kMiB);
+  fill_usable_capacity(55);
+  expect_overwrites_to_succeed(filled_size);
+  apply_to_nodes(3, &Process::crash);
+  run_for(2min);
+  EXPECT_EQ(get_status().degraded_chunk_count, 0);
+
+  apply_to_nodes(3, &Process::restart);
+  run_for(2min);
+  EXPECT_LT(measure_imbalance(), 0.15);
+}
+
+TEST_F(SpaceTest, DiscardsFreeAFullClusterThatLacksThreeNodes) {
+  start_nodes(14, 32 * kMiB);
+  fill_until_refused();
+  apply_to_nodes(3, &Process::pause);
+  run_for(45s);
+  constexpr uint32_t kExtentSize = 64 * kKiB;
+  for (uint64_t offset = 0; offset < filled_size; offset += uint64_t{2} * kExtentSize) {
+    ASSERT_TRUE(run(client->call(nbd::Command::kTrim, offset, kExtentSize)));
+  }
+  run_for(1min);
+  for (const uint64_t end = filled_size + filled_size / 8; filled_size < end;) {
+    ASSERT_TRUE(append_data());
+  }
+}
+
+TEST_F(SpaceTest, StatusWarnsEarlyAndReportsFailingWritesOnUnequalDisks) {
+  start_nodes(14, 16 * kMiB, 4);
+  EXPECT_THAT(get_status().warnings, testing::IsEmpty());
+  fill_usable_capacity(43);
+  const ClusterStatus early_status = get_status();
+  const uint64_t early_size = filled_size;
+  EXPECT_EQ(early_status.health, Health::kOk);
+  EXPECT_THAT(early_status.warnings, Contains(HasSubstr("can still be written")));
+
+  fill_until_refused();
+  EXPECT_NEAR(early_status.writable_bytes, filled_size - early_size, 2 * fill_write_size);
+  EXPECT_LT(early_status.writable_bytes_after_failures, early_status.writable_bytes * 3 / 4);
+  EXPECT_EQ(get_status().writable_bytes, 0);
+  EXPECT_EQ(get_status().health, Health::kUnavailable);
+  EXPECT_THAT(get_status().problems, Contains(HasSubstr("Writes fail")));
+}
+
+TEST_F(SpaceTest, DrainIsRefusedWhileTheSpareHostsAreInMaintenance) {
+  start_nodes(14, 16 * kMiB);
+  ASSERT_TRUE(run(management::start_maintenance(
+      cluster->make_context(), {.names = {"storage-3", "storage-4", "storage-5"}}, 1h)));
+  EXPECT_TRUE(has_error(drain_three_nodes(), ErrorCode::kConflict));
+}
+
+TEST_F(SpaceTest, DrainIsRefusedIfOnlyOneHostHasSpaceForIt) {
+  start_nodes(14, 16 * kMiB, 1);
+  fill_usable_capacity(55);
+  EXPECT_TRUE(has_error(drain_three_nodes(), ErrorCode::kConflict));
+}
+
+TEST_F(SpaceTest, WritesSucceedAfterTheRestartOfAGatewayWithALargeJournal) {
+  start_nodes(12, 32 * kMiB);
+  fill_usable_capacity(55);
+  expect_overwrites_to_succeed(filled_size * 2 / 5);
+  // The new process must read the journal to destage it.
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->disk->set_latency(5ms, 20ms);
+  }
+  get_process(NodeRole::kGateway).crash();
+  get_process(NodeRole::kGateway).restart();
+  client = &connect(volume_uri);
+  expect_overwrites_to_succeed(filled_size / 2);
+}
+
+}  // namespace
+}  // namespace caldera

@@ -1,0 +1,115 @@
+#include "protocol/space_policy.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/cluster_space.h"
+
+namespace caldera {
+namespace {
+
+constexpr uint64_t kTotalBytes = 100 * kGiB;
+
+ClusterSpace make_space(double free_percent) {
+  const auto available_bytes = static_cast<uint64_t>(free_percent * kGiB);
+  return {kTotalBytes - available_bytes, available_bytes};
+}
+
+void add_hosts(HostSpaces& hosts, uint32_t first_host, uint32_t host_count, uint64_t used_bytes,
+               uint64_t available_bytes) {
+  proto::NodeSpace space;
+  space.set_capacity_bytes(used_bytes + available_bytes);
+  space.set_used_bytes(used_bytes);
+  space.set_user_available_bytes(available_bytes);
+  for (uint32_t host = first_host; host < first_host + host_count; ++host) {
+    hosts.add_node(HostDomain(host), space);
+  }
+}
+
+TEST(SpacePolicyTest, EachClassHasSpaceThatEarlierClassesCannotTake) {
+  for (uint64_t capacity = kMiB; capacity <= 64 * kTiB; capacity *= 2) {
+    for (int value = proto::SpaceClass_MIN; value < proto::SpaceClass_MAX; ++value) {
+      EXPECT_GT(get_reserved_bytes(static_cast<proto::SpaceClass>(value), capacity),
+                get_reserved_bytes(static_cast<proto::SpaceClass>(value + 1), capacity));
+    }
+  }
+}
+
+TEST(SpacePolicyTest, ReservesHoldTheLargestVictimAndDoNotGrowWithLargeDisks) {
+  EXPECT_GT(get_reserved_bytes(proto::SPACE_CLASS_DESTAGE, 256 * kMiB),
+            get_row_count(kMaxChunkBlockCount) * kRowSize);
+  EXPECT_EQ(get_reserved_bytes(proto::SPACE_CLASS_USER, 4 * kGiB), 128 * kMiB);
+  EXPECT_EQ(get_reserved_bytes(proto::SPACE_CLASS_USER, 16 * kTiB), 128 * kMiB);
+}
+
+TEST(SpacePolicyTest, JournalShrinksWithTheFreeBytesAndNotWithTheirFraction) {
+  constexpr uint64_t kConfiguredCount = 256 * kMiB / kBlockSize;
+  EXPECT_EQ(compute_journal_budget({}, kConfiguredCount).target_block_count, kConfiguredCount);
+  EXPECT_EQ(compute_journal_budget(make_space(3), kConfiguredCount).target_block_count,
+            kConfiguredCount);
+  const ClusterSpace small{.used_bytes = 100 * kMiB, .available_bytes = 100 * kMiB};
+  const JournalBudget budget = compute_journal_budget(small, kConfiguredCount);
+  EXPECT_LT(budget.target_block_count, budget.max_block_count);
+  EXPECT_LT(budget.max_block_count * kBlockSize, small.get_writable_bytes());
+  EXPECT_GE(compute_journal_budget({.used_bytes = 1}, kConfiguredCount).max_block_count, 1);
+}
+
+TEST(SpacePolicyTest, WritesSlowDownOnlyWithCriticalSpace) {
+  for (const bool conserves_space : {false, true}) {
+    EXPECT_EQ(compute_write_delay(make_space(3), 1, conserves_space), 0s);
+    Duration previous_delay{};
+    for (const double free_percent : {1.5, 1.0, 0.5, 0.0}) {
+      const Duration delay = compute_write_delay(make_space(free_percent), 1, conserves_space);
+      EXPECT_GT(delay, std::exchange(previous_delay, delay));
+    }
+    EXPECT_LE(compute_write_delay(make_space(0), kMaxChunkBlockCount, conserves_space), 1s);
+  }
+}
+
+TEST(SpacePolicyTest, ConservedSpaceLastsForMinutesAtAnyClusterSize) {
+  for (const uint64_t total_bytes : {kGiB, kTotalBytes}) {
+    ClusterSpace space{total_bytes - total_bytes / 50, total_bytes / 50};
+    for (Duration elapsed{}; elapsed < 5min; elapsed += compute_write_delay(space, 1, true)) {
+      ASSERT_GE(space.get_writable_bytes(), kBlockSize);
+      space.available_bytes -= to_raw_bytes(kBlockSize);
+      space.used_bytes += to_raw_bytes(kBlockSize);
+    }
+  }
+}
+
+TEST(SpacePolicyTest, DeadBytesAreNoReasonToAddSpace) {
+  EXPECT_FALSE(is_low(make_space(21), 0));
+  EXPECT_TRUE(is_low(make_space(5), 14 * kGiB));
+  EXPECT_FALSE(is_low(make_space(5), 16 * kGiB));
+}
+
+TEST(HostSpacesTest, StripesNeedSpaceOnElevenHosts) {
+  HostSpaces hosts;
+  add_hosts(hosts, 1, 10, 0, 1000);
+  add_hosts(hosts, 1, 10, 0, 1000);
+  EXPECT_EQ(hosts.measure_space().available_bytes, 0);
+  add_hosts(hosts, 11, 2, 90, 10);
+  EXPECT_EQ(hosts.measure_space().available_bytes, 11 * 20);
+  EXPECT_EQ(hosts.measure_space(1).available_bytes, 11 * 10);
+  EXPECT_EQ(hosts.measure_space(2).available_bytes, 0);
+  EXPECT_EQ(hosts.compute_balanced_capacity(), 11 * 200);
+}
+
+TEST(AbsentNodesTest, ReplacedDisksAreNotAbsentAndRetiredNodesAreNoOutage) {
+  HashMap<NodeId, StorageNode> nodes;
+  const auto add_node = [&](const char* name, proto::NodeState state, bool is_up) {
+    const NodeId id(nodes.size() + 1);
+    nodes[id].info.set_name(name);
+    nodes[id].info.set_state(state);
+    nodes[id].info.set_is_up(is_up);
+  };
+  add_node("replaced", proto::NODE_STATE_DRAINING, false);
+  add_node("replaced", proto::NODE_STATE_ACTIVE, true);
+  add_node("retired", proto::NODE_STATE_RETIRED, false);
+  EXPECT_FALSE(is_outage(find_absent_nodes(nodes).fraction));
+  add_node("down", proto::NODE_STATE_ACTIVE, false);
+  EXPECT_THAT(find_absent_nodes(nodes).nodes, testing::ElementsAre(NodeId(3), NodeId(4)));
+  EXPECT_EQ(find_absent_nodes(nodes).fraction, 0.5);
+}
+
+}  // namespace
+}  // namespace caldera

@@ -11,6 +11,9 @@ constexpr uint32_t kZoneSize = 4 * kMiB;
 
 std::string encode_index(const FragmentIndex& index) {
   std::string records;
+  for (const auto& [group, position] : index.get_history_positions()) {
+    records += encode_history_record(group, position);
+  }
   for (const auto& [id, chunk] : index.get_chunks()) {
     append_fragment_record(records, id, chunk);
   }

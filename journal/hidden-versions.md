@@ -19,5 +19,7 @@ full ancestor.
 With one child, flattening never increases the stored data. With N children, an early copy frees nothing
 until the last one follows, and costs at most 1/N of the parent.
 
+On real processes, the six cycles returned to 88 MiB raw within 8 s, where 0.1.0 stayed at 616 MiB (one run each).
+
 What stays: blocks that all children have overwritten, while each still inherits more than its share.
 Three clones that overwrote the same half keep the whole parent. It is listed, with its dependents.

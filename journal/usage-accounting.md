@@ -25,4 +25,7 @@ Exclusive and shared bytes alone cannot add up, since a shared block appears in 
 among its holders would change one customer's bill when another deletes a clone. So the oldest holder
 uses it. A clone counts as keeping all of its parent snapshot, because its pin does.
 
-The pauses in `measure_planner.cc` bound the cost. They were not tuned by measurement.
+The pauses in `measure_planner.cc` bound the cost. They were not tuned. With 40,000 clones of one
+snapshot, each with a snapshot, in 2 shards of a development build on a busy machine, `volume list --json`
+took 0.50-0.61 s and `volume usage --total` 0.22-0.29 s in three runs. The workers made about 350 rows current in
+20 s, so that cluster would lag for over an hour.

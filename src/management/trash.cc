@@ -82,7 +82,11 @@ Task<Status> restore_from_trash(Context context, std::string entry,
   CO_ASSIGN_OR_RETURN(const auto entries, co_await resolve_entries(context, {&entry, 1}));
   proto::ChangeVolumesRequest request;
   request.mutable_rename()->set_new_name(new_name.value_or(entries.front().former_name));
-  co_return co_await change_volumes(context, {&entries.front().volume.name, 1}, request);
+  Status status = co_await change_volumes(context, {&entries.front().volume.name, 1}, request);
+  if (has_error(status, ErrorCode::kAlreadyExists)) {
+    status.error().message += ": restore the entry under another name, with --as";
+  }
+  co_return status;
 }
 
 Task<Status> delete_from_trash(Context context, std::vector<std::string> entries) {

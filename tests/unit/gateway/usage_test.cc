@@ -71,7 +71,7 @@ class UsageTest : public GatewayFixture {
                           .value()
                           .stored_bytes();
     }
-    EXPECT_NEAR(stored_bytes, bytes, kEighth / 2);
+    EXPECT_NEAR(stored_bytes, bytes, kEighth / 2.0);
     const auto total =
         management::sum_usage(run(management::list_cluster_usage(make_context())).value());
     EXPECT_TRUE(total.is_current);

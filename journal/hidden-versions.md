@@ -16,6 +16,10 @@ bound, and flattening is always correct, so a wrong figure costs only a copy. A 
 version adds its own share of its parent. Without that, an empty map between two rollbacks would hide a
 full ancestor.
 
+The first version judged each deleted snapshot alone. Two snapshots of a deleted volume that share most
+blocks then each seemed to free nothing, and both stayed. Children now also share the whole map once all of
+its versions are hidden.
+
 With one child, flattening never increases the stored data. With N children, an early copy frees nothing
 until the last one follows, and costs at most 1/N of the parent.
 

@@ -104,21 +104,39 @@ proto::ListHiddenVersionsResponse HiddenVersionReclaimer::find_hidden_versions()
     }
   }
   proto::ListHiddenVersionsResponse result;
-  for (auto& [id, counts] : child_counts) {
-    const MapState& map = state_.maps.get(id);
-    const std::vector<VersionUsage> versions = list_version_usage(map);
-    // With its last version, a map also releases its parent. Each round covers one more ancestor.
-    const uint64_t parent_share = versions.size() == 1 ? get_parent_share(map) : 0;
-    for (const VersionUsage& usage : versions) {
-      if (counts[usage.version] == usage.holder_count && usage.is_current && !has_lost_data(map)) {
-        auto& item = *result.add_items();
-        *item.mutable_reference() = to_proto(MapReference{state_.shard, id, usage.version});
-        item.set_block_count_per_child(
-            divide_round_up(usage.unique_block_count + parent_share, usage.holder_count));
-      }
-    }
+  for (const auto& [id, counts] : child_counts) {
+    add_hidden_versions(state_.maps.get(id), counts, result);
   }
   return result;
+}
+
+void HiddenVersionReclaimer::add_hidden_versions(const MapState& map,
+                                                 const std::map<Version, uint32_t>& child_counts,
+                                                 proto::ListHiddenVersionsResponse& result) const {
+  std::vector<VersionUsage> versions = list_version_usage(map);
+  const size_t visible_count = std::erase_if(versions, [&](const VersionUsage& usage) {
+    const auto position = child_counts.find(usage.version);
+    return position == child_counts.end() || position->second != usage.holder_count;
+  });
+  if (versions.empty() || !std::ranges::all_of(versions, &VersionUsage::is_current) ||
+      has_lost_data(map)) {
+    return;
+  }
+  // If all versions are hidden, their children together keep the whole map, and its share of its
+  // parent. Each round thus covers one more ancestor.
+  uint64_t block_count = get_parent_share(map);
+  uint64_t child_count = 0;
+  for (const VersionUsage& usage : versions) {
+    block_count += usage.written_block_count;
+    child_count += usage.holder_count;
+  }
+  const uint64_t map_share = visible_count == 0 ? divide_round_up(block_count, child_count) : 0;
+  for (const VersionUsage& usage : versions) {
+    auto& item = *result.add_items();
+    *item.mutable_reference() = to_proto(MapReference{state_.shard, map.id, usage.version});
+    item.set_block_count_per_child(std::max<uint64_t>(
+        map_share, divide_round_up(usage.unique_block_count, usage.holder_count)));
+  }
 }
 
 // A copy takes space before it frees any. The copies of all shards get half of the free space, and

@@ -24,6 +24,8 @@ class HiddenVersionReclaimer {
   void add_shares(const proto::ListHiddenVersionsResponse& versions);
   uint64_t get_parent_share(const MapState& map) const;
   proto::ListHiddenVersionsResponse find_hidden_versions() const;
+  void add_hidden_versions(const MapState& map, const std::map<Version, uint32_t>& child_counts,
+                           proto::ListHiddenVersionsResponse& result) const;
   proto::FlattenMapsRequest select_maps() const;
 
   ShardReplica& replica_;

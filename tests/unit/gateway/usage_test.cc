@@ -125,6 +125,20 @@ TEST_F(UsageTest, DeletedParentIsListedWhileSharingItSavesSpaceAndFreedAfterward
   EXPECT_EQ(read_contents("second"), "aacccccc");
 }
 
+TEST_F(UsageTest, DeletedParentIsFreedIfItsClonesInheritFromDifferentSnapshots) {
+  start_cluster();
+  create_clones({"first"});
+  ASSERT_TRUE(run(management::delete_snapshots(make_context(), {{kVolume, "base"}})));
+  write_range(kVolume, 0, kBlockSize, 'b');
+  create_clones({"second"});
+  ASSERT_TRUE(run(management::delete_volumes(make_context(), {kVolume})));
+  write_range("first", kEighth, 7 * kEighth, 'c');
+  write_range("second", kEighth, 7 * kEighth, 'd');
+  expect_cluster_bytes(2 * kMiB);
+  EXPECT_EQ(read_contents("first"), "accccccc");
+  EXPECT_EQ(read_contents("second"), "bddddddd");
+}
+
 TEST_F(UsageTest, CloneHasTheSameFiguresInEveryListing) {
   start_cluster();
   create_clones({"clone"});

@@ -77,6 +77,11 @@ class Compaction {
     if (run_status || !edit.removed_chunks().empty()) {
       CO_RETURN_IF_ERROR(co_await publish(std::move(edit)));
     }
+    // Such victims stay, so after a success the shard would at once plan the same job again.
+    if (relocator_ && relocator_->has_skipped_blocks() && job_.relocation().salvage_round() == 0) {
+      co_return make_error(ErrorCode::kDataLost, "lost blocks in range {} of map {} were not moved",
+                           job_.range_index(), job_.map());
+    }
     co_return run_status ? relocation_status : run_status;
   }
 

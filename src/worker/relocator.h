@@ -41,6 +41,8 @@ class Relocator {
   // The new chunks, which stay reserved while this object exists.
   std::vector<Chunk> get_written_chunks() const;
 
+  bool has_skipped_blocks() const { return !skipped_offsets_.empty(); }
+
  private:
   // The value is also the `relocation_count` of the class's chunks.
   enum Lifetime : uint8_t {

@@ -133,7 +133,8 @@ class Worker final : public JobExecutor {
                                                    job.space_class(), NodeId(job.destination())));
     // A chunk that was deleted during the job also looks lost. The shard then answers kConflict.
     if (repaired.rebuilt_fragments != 0 ||
-        (repaired.chunk.has_lost_rows && !job.chunk().has_lost_rows())) {
+        (repaired.chunk.has_lost_rows && !job.chunk().has_lost_rows() &&
+         cluster_.get_format_version() >= kFormatVersion2)) {
       proto::RepairRequest request;
       request.set_map(job.map());
       *request.mutable_expected() = job.chunk();

@@ -251,6 +251,12 @@ ClusterStatus assess_health(const ClusterReports& reports) {
                 "A new metadata leader has not heard from every node yet. No action is needed.");
   }
   add_warnings(status);
+  // Old or blank metadata disks say nothing about the data that the cluster really holds.
+  if (std::ranges::any_of(reports.histories, [](const proto::HistoryStatus& history) {
+        return history.state() != proto::HistoryStatus::STATE_CURRENT;
+      })) {
+    status.tolerated_data_failure_count = 0;
+  }
   return status;
 }
 

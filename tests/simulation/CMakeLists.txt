@@ -9,12 +9,15 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       client.write_fenced client.write_on_older_connection client.write_with_unknown_outcome
       client.write_without_space commit.FENCED commit.OUT_OF_ORDER commit.REJECTED
       log.closing_silent_session log.damaged_fragment_found log.raft_checkpoint_installed
-      log.raft_log_formatted log.raft_replica_discarded operation.metadata_change
+      log.raft_log_repairing log.raft_replica_discarded operation.metadata_change
       node.exit_after_failed_write node.metadata_disk_damaged node.storage_disk_damaged
       log.NBD_connection_forwarded operation.atomic_snapshot operation.diff
       operation.limit operation.move operation.rename rpc.flatten.conflict rpc.flatten.ok
       operation.drain process.journal_hedges rpc.commit.session_closed rpc.compact.conflict
-      rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok operation.cancel_drain)
+      rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok operation.cancel_drain
+      audit.1_storage_hosts audit.3_storage_hosts audit.metadata_hosts audit.rack client.lost_block
+      client.read_without_cells client.surviving_block fault.finalize_upgrade node.disk_returned
+      fault.temporary_blank_metadata_disks fault.temporary_old_metadata_disks)
   add_test(NAME cluster_simulation
            COMMAND cluster_simulation --seeds 1-500 --require ${required_counters})
 else()

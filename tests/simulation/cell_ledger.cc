@@ -196,6 +196,13 @@ CellList CellLedger::find_batch_cells(std::string_view host, std::string_view ba
   return cells;
 }
 
+bool CellLedger::has_commit_since(Instant time) const {
+  return std::ranges::any_of(std::views::values(fragments_), [&](const Fragment& fragment) {
+    const Cell& cell = fragment.cells.rbegin()->second;
+    return cell.durable_time > time && cell.reference_time != kNever;
+  });
+}
+
 bool CellLedger::is_recoverable_without(const CellList& cells) const {
   const std::set<const Cell*> destroyed(cells.begin(), cells.end());
   const std::vector<Stripe> stripes = list_stripes();

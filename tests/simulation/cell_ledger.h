@@ -70,6 +70,8 @@ class CellLedger {
   // Returns the stripes that are not known to be garbage, with the cells that they may reference.
   std::vector<Stripe> list_stripes() const;
 
+  // Whether a shard has referenced a cell that was stored after `time`.
+  bool has_commit_since(Instant time) const;
   // Whether every row keeps 8 cells if `cells` are destroyed.
   bool is_recoverable_without(const CellList& cells) const;
 

@@ -76,6 +76,14 @@ bool Cluster::run_until(const std::function<bool()>& predicate, Duration timeout
   return predicate();
 }
 
+void Cluster::accept_data_loss() {
+  if (!std::exchange(configuration_.storage.accepts_data_loss, true)) {
+    for (Node* node : get_nodes(NodeRole::kStorage)) {
+      node->process.restart();
+    }
+  }
+}
+
 std::vector<Node*> Cluster::get_nodes(NodeRole role) {
   std::vector<Node*> nodes;
   for (Node& node : nodes_) {

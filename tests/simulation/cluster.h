@@ -59,7 +59,8 @@ struct Node {
   WaitQueue termination_requested;  // A gateway then releases its volumes and exits.
   Future<Status> termination;       // A metadata node then hands over its groups and exits.
   std::unique_ptr<MonitoredDisk> monitored_disk;  // The role's view of `disk`.
-  bool has_multiple_bit_flips = false;            // They may have hit every copy of a structure.
+  bool has_substitute_disk = false;     // A metadata node restarts when its own disk returns.
+  bool has_multiple_bit_flips = false;  // They may have hit every copy of a structure.
 };
 
 using NodeList = std::vector<Node*>;
@@ -80,6 +81,9 @@ class Cluster {
   // Runs the simulation until `predicate` holds, a violation is recorded, or `timeout` passes.
   // Returns whether `predicate` holds.
   bool run_until(const std::function<bool()>& predicate, Duration timeout);
+
+  // Restarts the storage nodes with `accepts_data_loss`, so that no read waits for a replaced disk.
+  void accept_data_loss();
 
   // Returns a Context without a deadline, for Tasks of the client process.
   management::Context make_context() { return {client_.get_role<ClusterClient>(), Instant::max()}; }

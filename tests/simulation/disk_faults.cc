@@ -82,7 +82,7 @@ bool FaultInjector::restore_old_disks_in_power_loss() {
       }
     }
   }
-  run_actions_until(cluster_.get_simulator().get_time() + draw_log_uniform(random_, 1ms, 1s));
+  run_actions_for(draw_log_uniform(random_, 1ms, 1s));
   wait_for_disk_write();
   if (!cut_all_power()) {
     return false;

@@ -72,13 +72,13 @@ void FaultInjector::run_for(Duration duration) {
   const Simulator& simulator = cluster_.get_simulator();
   const Instant end_time = simulator.get_time() + duration;
   while (simulator.get_time() < end_time && !cluster_.get_report().get_violation()) {
-    run_actions_until(simulator.get_time() + random_.draw_duration(0s, options_.max_interval));
+    run_actions_for(random_.draw_duration(0s, options_.max_interval));
     if (random_.draw_bool(0.7)) {
       wait_for_disk_write();
     }
     inject_random_fault();
   }
-  run_actions_until(simulator.get_time() + draw_duration() / 2);
+  run_actions_for(draw_duration() / 2);
 }
 
 void FaultInjector::reduce_redundancy() {
@@ -91,7 +91,7 @@ void FaultInjector::reduce_redundancy() {
                 &FaultInjector::mount_old_disks, &FaultInjector::erase_disk,
                 &FaultInjector::damage_stripe, &FaultInjector::cut_gateway_and_storage_power});
   (this->*inject)();
-  run_actions_until(cluster_.get_simulator().get_time() + 3s);
+  run_actions_for(3s);
 }
 
 void FaultInjector::end_faults() {
@@ -126,7 +126,15 @@ void FaultInjector::wait_for_disk_write() {
   const SimulatedDisk::Counters& counters = draw_node_with_disk().disk->get_counters();
   cluster_.run_until([&, count = counters.write_count] { return counters.write_count != count; },
                      kDiskWriteTimeout);
-  run_actions_until(cluster_.get_simulator().get_time() + draw_log_uniform(random_, 10us, 5ms));
+  run_actions_for(draw_log_uniform(random_, 10us, 5ms));
+}
+
+bool FaultInjector::wait_until_faults_end() {
+  const Instant deadline = cluster_.get_simulator().get_time() + options_.max_duration;
+  while (!actions_.empty() && actions_.rbegin()->first <= deadline) {
+    run_actions_until(actions_.rbegin()->first);
+  }
+  return actions_.empty();
 }
 
 void FaultInjector::run_actions_until(Instant time) {
@@ -140,13 +148,17 @@ void FaultInjector::run_actions_until(Instant time) {
   run_cluster_until(time);
 }
 
+void FaultInjector::run_actions_for(Duration duration) {
+  run_actions_until(cluster_.get_simulator().get_time() + duration);
+}
+
 void FaultInjector::schedule_action(Duration delay, Action action) {
   actions_.emplace(cluster_.get_simulator().get_time() + delay, std::move(action));
 }
 
 void FaultInjector::schedule_fault(Duration delay, Action fault) {
   schedule_action(delay, [this, fault = std::move(fault)] {
-    if (!is_ending_) {
+    if (!is_ending_ && !cluster_.get_report().get_violation()) {
       fault();
     }
   });

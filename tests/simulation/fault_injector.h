@@ -50,7 +50,10 @@ class FaultInjector {
 
   void inject_random_fault();
   void wait_for_disk_write();
+  // Returns false after a timeout, because the budget may defer the return of a disk without end.
+  bool wait_until_faults_end();
   void run_actions_until(Instant time);
+  void run_actions_for(Duration duration);
   void schedule_action(Duration delay, Action action);
   // Like schedule_action(), but end_faults() discards `fault`.
   void schedule_fault(Duration delay, Action fault);

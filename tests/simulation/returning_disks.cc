@@ -27,61 +27,68 @@ bool FaultInjector::mount_old_disks() {
   return true;
 }
 
+// The other nodes are a minority of each group.
 bool FaultInjector::mount_blank_metadata_disks() {
+  const size_t count = cluster_.get_nodes(NodeRole::kMetadata).size() -
+                       draw_between(random_, 0, budget_.get_metadata_failure_limit());
   ImageList images;
-  for (Node* node : draw_metadata_majority()) {
+  for (Node* node : draw_nodes(NodeRole::kMetadata, count)) {
     images.emplace_back(node, node->monitored_disk->make_blank_image());
   }
   return mount_metadata_substitutes(images);
 }
 
-// Only the storage nodes can tell that the copies are old, so the newer history must reach them.
-// They store it from format version 2 on.
+// Only the storage nodes can tell that the copies are old, from format version 2 on. So the copies
+// must lack a write, and the storage nodes get a second without faults to learn of its commit.
 bool FaultInjector::mount_old_metadata_disks() {
   if (!has_newest_format()) {
     return false;
   }
   ImageList images;
-  for (Node* node : draw_metadata_majority()) {
+  for (Node* node : cluster_.get_nodes(NodeRole::kMetadata)) {
     images.emplace_back(node, node->monitored_disk->save_image());
   }
-  while (!actions_.empty()) {
-    run_actions_until(actions_.rbegin()->first);
+  if (!wait_until_faults_end()) {
+    return false;
   }
-  run_actions_until(cluster_.get_simulator().get_time() + random_.draw_duration(3s, 5s));
+  run_actions_for(random_.draw_duration(1s, 4s));
+  if (!ledger_.has_commit_since(images.front().second.time)) {
+    return false;
+  }
+  run_actions_for(1s);
   wait_for_disk_write();
   const bool is_injected = mount_metadata_substitutes(images);
   cut_power(draw_nodes(NodeRole::kStorage, draw_one_of(random_, {0, 100})));
   return is_injected;
 }
 
-// The other nodes are a minority of each group.
-NodeList FaultInjector::draw_metadata_majority() {
-  return draw_nodes(NodeRole::kMetadata,
-                    cluster_.get_nodes(NodeRole::kMetadata).size() -
-                        draw_between(random_, 0, budget_.get_metadata_failure_limit()));
-}
-
-// All disks leave and return at one instant, so that no group commits in between.
+// All disks leave and return at one instant, so that no group commits in between. Only the storage
+// nodes show that the substitutes are wrong, so at most three of them run on substitutes too.
 bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
   const auto keys = std::views::keys(images);
   const NodeList nodes(keys.begin(), keys.end());
-  if (!budget_.may_impair(nodes) || std::ranges::any_of(nodes, [&](const Node* node) {
+  if (unmounted_disks_.size() > kParityFragmentCount || !budget_.may_impair(nodes) ||
+      std::ranges::any_of(nodes, [&](const Node* node) {
         return controlled_processes_.contains(node->get_name());
       })) {
     return false;
   }
   const Duration duration = 2 * draw_duration();
   for (const auto& [node, substitute] : images) {
-    control_process(
-        *node, duration, [] {},
-        [node, image = node->swap_disk(substitute)] { node->swap_disk(image); });
+    node->has_substitute_disk = true;
+    const auto end = [node, image = node->swap_disk(substitute)] {
+      node->has_substitute_disk = false;
+      node->swap_disk(image);
+    };
+    control_process(*node, duration, [] {}, end);
   }
   return true;
 }
 
 bool FaultInjector::mount_substitute(Node& node, const MonitoredDisk::Image& image) {
-  if (!may_damage(node, {})) {
+  if (!may_damage(node, {}) ||
+      (unmounted_disks_.size() >= kParityFragmentCount &&
+       std::ranges::any_of(cluster_.get_nodes(), &Node::has_substitute_disk))) {
     return false;
   }
   cluster_.get_report().record_event("disk unmounted: node={}", node.get_name());

@@ -56,6 +56,9 @@ class Run {
       return false;
     }
     injector.return_disks();
+    if (ledger_.has_lost_rows()) {
+      cluster_.accept_data_loss();
+    }
     return run_step("completion of operations", workload_.stop()) && verify_recovery();
   }
 
@@ -64,6 +67,7 @@ class Run {
       return false;
     }
     if (ledger_.has_lost_rows()) {
+      run_for(kNodeDetectionPeriod);  // The status may still show the nodes before their restart.
       restart_gateways();
       return run_step("return of the nodes", cluster_.wait_until_ready()) &&
              run_step("read of surviving blocks", workload_.verify_surviving_content());
@@ -104,7 +108,7 @@ class Run {
       scrub_start_time = cluster_.get_simulator().get_time();
       run_scrub_pass();
     }
-    run_for(draw_one_of<Duration>(random_, {0s, 6s, 6s}));
+    run_for(draw_one_of<Duration>(random_, {0s, kNodeDetectionPeriod, kNodeDetectionPeriod}));
     return ledger_.has_lost_rows() ? std::nullopt : choose_failures(scrub_start_time);
   }
 

@@ -168,13 +168,6 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.cluster.metadata.cluster.initial_format_version = kFormatVersion1;
     scenario.faults.weights["finalize_upgrade"] = draw_one_of(random, {0, 2, 8});
   }
-  // The system does not survive these faults yet.
-  scenario.faults.limit = FaultLimit::kFaultModel;
-  scenario.audits_status_under_faults = false;
-  for (const std::string_view name :
-       {"temporary_blank_metadata_disks", "temporary_old_metadata_disks"}) {
-    scenario.faults.weights.erase(name);
-  }
   return scenario;
 }
 

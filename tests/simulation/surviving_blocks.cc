@@ -7,9 +7,6 @@
 namespace caldera::simulation {
 namespace {
 
-// A read waits while an absent disk may still hold the cells that it lacks.
-constexpr Duration kLostBlockTimeout = 3s;
-
 bool may_be_lost(CellRange range, const std::set<std::string>& lost_blocks, VolumeModel& model) {
   return std::ranges::any_of(lost_blocks, [&](const std::string& block) {
     const auto values = decode_cells(range, to_bytes(block));
@@ -39,13 +36,12 @@ Task<Status> verify_block(nbd::Client& client, std::string subject, CellRange ra
 }
 
 Task<Status> verify_block_unless_lost(Report& report, Task<Status> verification) {
-  const auto status =
-      co_await run_until_deadline(std::move(verification), get_time() + kLostBlockTimeout);
-  if (!status || has_error(*status, ErrorCode::kIo)) {
+  const Status status = co_await verification;
+  if (has_error(status, ErrorCode::kIo)) {
     report.increment_counter("client.lost_block");
     co_return Status();
   }
-  co_return *status;
+  co_return status;
 }
 
 }  // namespace
@@ -67,7 +63,8 @@ Task<Status> verify_surviving_blocks(WorkloadContext& context, std::string name,
     } else {
       co_return make_error(
           ErrorCode::kDataLost,
-          "check reports {} as unreadable, but the faults have left 8 of its cells", subject);
+          "check reports {} as unreadable, but the faults have left 8 of its cells. {}", subject,
+          fmt::join(check.problems, " "));
     }
   }
   co_return co_await run_all(std::move(uncertain_reads));

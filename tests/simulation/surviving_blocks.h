@@ -8,7 +8,7 @@
 namespace caldera::simulation {
 
 // Reads each block of the volume or snapshot `name`, after the faults have destroyed rows. A block
-// must have a content that `model` permits. Its read may fail or wait only if one of those rows
+// must have a content that `model` permits. Its read may fail only if one of those rows
 // held such a content or a page of a block map, and if `check` names the block.
 Task<Status> verify_surviving_blocks(WorkloadContext& context, std::string name, nbd::Uri uri,
                                      VolumeModel& model, const management::CheckReport& check);

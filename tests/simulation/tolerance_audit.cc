@@ -11,9 +11,6 @@ using Cell = CellLedger::Cell;
 using Row = CellLedger::CellList;
 using HostSet = std::set<std::string>;
 
-// The node timeout of 3 s, a heartbeat that a fault delays by up to 2 s, and the clocks' drift.
-constexpr Duration kDetectionPeriod = 5500ms;
-
 class ToleranceAudit {
  public:
   ToleranceAudit(Cluster& cluster, const management::ClusterStatus& status, Instant request_time,
@@ -35,7 +32,12 @@ class ToleranceAudit {
   }
 
   std::optional<NodeList> choose_failures() {
-    std::optional<HostSet> hosts = choose_storage_hosts();
+    std::optional<HostSet> hosts = random_.draw_bool(0.5) ? choose_rack() : std::nullopt;
+    if (!hosts || hosts->size() <= kParityFragmentCount) {
+      hosts = choose_storage_hosts();
+    } else {
+      cluster_.get_report().increment_counter("audit.rack");
+    }
     if (!hosts) {
       return std::nullopt;
     }
@@ -49,7 +51,7 @@ class ToleranceAudit {
 
  private:
   bool is_detectable(Instant fault_time) const {
-    return fault_time < request_time_ - kDetectionPeriod;
+    return fault_time <= request_time_ - kNodeDetectionPeriod;
   }
 
   bool is_detectably_down(const Node& node) const {
@@ -135,6 +137,39 @@ class ToleranceAudit {
     return hosts;
   }
 
+  std::optional<HostSet> choose_rack() {
+    if (status_.tolerated_data_failure_count < kParityFragmentCount ||
+        status_.exposed_chunk_count != 0 ||
+        std::ranges::any_of(
+            status_.warnings,
+            [](const std::string& warning) { return warning.contains("if a rack fails"); })) {
+      return std::nullopt;
+    }
+    std::map<std::string, HostSet> racks;
+    for (const Node* node : cluster_.get_nodes(NodeRole::kStorage)) {
+      racks[node->rack].insert(node->get_name());
+    }
+    std::optional<HostSet> worst_rack;
+    uint32_t max_failure_count = 0;
+    for (const HostSet& hosts : std::views::values(racks)) {
+      const auto has_no_other_failure = [&](const Row& row) {
+        return std::ranges::all_of(row, [&](const Cell* cell) {
+          return !cell->is_removed() || is_detectably_absent(*cell) || hosts.contains(cell->host);
+        });
+      };
+      if (!is_claimed(hosts, has_no_other_failure)) {
+        continue;
+      }
+      for (const Row& row : rows_) {
+        if (const uint32_t count = count_failures(row, hosts); count > max_failure_count) {
+          max_failure_count = count;
+          worst_rack = hosts;
+        }
+      }
+    }
+    return worst_rack;
+  }
+
   // A replica that has just restarted, or is about to, counts in no quorum yet.
   NodeList choose_metadata_nodes() {
     NodeList failed_nodes;
@@ -143,7 +178,8 @@ class ToleranceAudit {
     for (Node* node : cluster_.get_nodes(NodeRole::kMetadata)) {
       if (is_detectably_down(*node)) {
         failed_nodes.push_back(node);
-      } else if (node->may_exit || !is_detectable(node->process.get_state_change_time())) {
+      } else if (node->may_exit || node->has_substitute_disk ||
+                 !is_detectable(node->process.get_state_change_time())) {
         count = subtract_saturating(count, 1);
       } else {
         candidates.push_back(node);

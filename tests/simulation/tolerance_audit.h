@@ -5,6 +5,9 @@
 
 namespace caldera::simulation {
 
+// The node timeout of 3 s, a heartbeat that a fault delays by up to 2 s, and the clocks' drift.
+inline constexpr Duration kNodeDetectionPeriod = 5500ms;
+
 // Returns the worst set of nodes whose failure `status` claims to tolerate, including those that it
 // should have found to be down. `status` was requested at `request_time`, and has just arrived. All
 // data must be readable without these nodes, once the other processes run and the network is whole.

@@ -1,0 +1,78 @@
+# Oracles for faults beyond the fault model
+
+60,000 seeds passed on 0.1.0, which loses data in at least eight ways. The simulation never damaged
+more than three storage disks, never brought a replaced disk back, never impaired a majority while a
+metadata disk was old, and used `status` only to wait for `ok`.
+
+## Deciding what must survive
+
+| Option | Verdict |
+|---|---|
+| Ask `check` what is lost. | It reports what the product has deleted as lost, which is the defect to find. |
+| Search the disk images for each cell. | Freed zones hold stale copies that no index can find. |
+| Count damaged hosts. | Any fourth damaged disk then excuses every loss. |
+| A ledger of cells, from the RPC frames and the injector. | Chosen. |
+
+The ledger needs no block map. It keeps each cell's bytes, and a block may fail only if a destroyed row
+held a content that the volume's model permits there. A destroyed page of a run excuses every block that
+`check` names, which is its weakest rule. A garbage verdict only removes an excuse, so a wrong verdict
+is a violation.
+
+Without a limit, a few erased disks destroy nearly every row, and the oracle checks little. So 45% of
+the seeds refuse a fault that would destroy a row's fourth cell.
+
+A bad sector is charged with the chunk rows in it, or with the records of its log batch. A batch is the
+set of durable writes that started at one instant, so the injector parses no disk format.
+
+## Deciding whether the status is true
+
+Comparing the claim with the ledger would need a lower bound on the damage, and the ledger is an upper
+bound: after a lost response it cannot tell which copy of a fragment is referenced. The run therefore
+cuts the power of the claimed hosts and reads. The ledger only chooses the victims, and spares as many
+as there are faults within their detection period. That is at most two samples a round.
+
+## Hit rates on 0.1.0
+
+Seeds 1 to 100, with the named fault at weight 3 beside the usual process and network faults, and no
+other disk damage.
+
+| Defect | Fault | Failing seeds |
+|---|---|---|
+| Silence completes a recovery election | `old_metadata_disk_in_partition` | 9 |
+| A returning disk is a new node | `temporary_blank_disks` | 37 |
+| A damaged fragment is deleted before its repair | `damaged_stripe`, bit flips only | 31 |
+| One bad bit formats a disk or truncates its log | `damaged_sectors`, bit flips only | 3 |
+| Old metadata serves and deletes | `temporary_old_metadata_disks` | 39 |
+| An unreadable sector stops a node | `damaged_sectors` | 62 |
+| Stripes stay crowded in one rack | `rack_power_loss`, then a rack is cut at `ok` | 2 |
+| A node is up before it has reconciled | `old_storage_disks_in_partition`, then 3 hosts are cut | 5 |
+| None | None of these | 0 |
+
+The last defect first had 1 hit, when the nodes were cut from random metadata nodes. They are now cut
+from the host that answered the last commit.
+
+## Defects found in the fixes
+
+| Symptom | Cause |
+|---|---|
+| EIO with unreadable sectors in different rows (8 of 100 seeds). | The single-range read path ignored the salvage flag. |
+| Guests got EPERM, and volumes "did not exist", while all metadata disks were blank (54 of 600). | The new, empty cluster answered before a storage node had confirmed it. |
+| Commands failed with definite, wrong errors on old metadata disks (43 of 600). | Lookups were exempt from the halt. |
+| A disk could never join after the current metadata returned. | The old metadata had given it an identifier. |
+| Three tolerated failures on old or blank metadata (2 of 500). | The status counted the fragments of another history. |
+| Reads of lost blocks never failed, and one seed ran 16,286 compactions (4 of 500). | A job that skipped its victims' lost blocks succeeded, and was planned again at once. Each edit restarted the gateway's retries. |
+
+## Wrong faults
+
+- Old copies on a majority, and not all, of the metadata nodes. The others catch them up, so the return
+  of the "current" disks is a real rollback.
+- A flipped bit on a disk that is still blank. The node rightly refuses it.
+- `check` at the instant when the disks returned. It names blocks that need an unreachable node.
+
+## Not covered
+
+- More than three storage nodes on wrong disks while the metadata nodes are too. No node can then tell.
+- At format version 1: old copies of all metadata disks, and unreadable sectors outside of chunks.
+- A forced quorum and a restore. They may lose writes, so `disaster_recovery_test.cc` tests them.
+- The soak has no ledger. Its faults leave 8 cells of each row by construction, and it cannot make a
+  sector unreadable.

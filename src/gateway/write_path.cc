@@ -89,7 +89,7 @@ void WritePath::submit(PendingWrite& write) {
 
 // An overwrite adds no live data, so in an outage it lacks only the space of the absent nodes.
 Task<bool> WritePath::is_overwrite_in_outage(const PendingWrite& write) {
-  if (!nodes_.has_outage()) {
+  if (write.data.empty() || !nodes_.has_outage()) {
     co_return false;
   }
   const auto locations = co_await write.hold->view->find_locations(

@@ -13,7 +13,7 @@ constexpr uint64_t kZonesPerDisk = 256;
 constexpr uint64_t kMinZoneSize = 32 * kKiB;
 constexpr uint64_t kMaxZoneSize = 4 * kMiB;
 
-// The log takes whole zones, so a write may exceed its class's limit by one.
+// The log takes whole zones, so a class may exceed its limit by one.
 constexpr uint64_t kDeletionReserveZones = 2;
 constexpr uint64_t kCleanerReserveZones = 4;
 
@@ -25,7 +25,7 @@ uint32_t choose_zone_size(uint64_t capacity_bytes) {
 
 uint64_t SpaceState::get_available_bytes(proto::SpaceClass space_class) const {
   return subtract_saturating(
-      get_relocation_budget(),
+      get_relocation_budget() + open_zone_bytes,
       kCleanerReserveZones * zone_size + get_reserved_bytes(space_class, capacity_bytes));
 }
 

@@ -15,6 +15,9 @@ struct SpaceState {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   uint64_t zone_size = 0;
+  // What the log can append before it takes another zone. Counting it keeps the available bytes
+  // from falling in steps of a zone, which on a small disk exceed the range of the write throttle.
+  uint64_t open_zone_bytes = 0;
   uint64_t checkpoint_size = 0;  // Of a checkpoint that is written now.
 
   // Returns how much a write of `space_class` may take.

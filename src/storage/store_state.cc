@@ -12,9 +12,12 @@ SpaceState StoreState::get_space_state() const {
   const uint64_t checkpoint_size = get_checkpoint_size(index);
   // Chunks and segments share no part. Each part has padding and a parity page.
   const uint64_t part_count = divide_round_up(checkpoint_size, options.checkpoint_part_size) + 1;
+  const wal::ZoneTable& zones = log->get_zones();
   return {.capacity_bytes = log->get_space().get_disk().get_size(),
           .free_bytes = log->get_space().get_allocator().get_free_bytes(),
-          .zone_size = log->get_zones().get_zone_size(),
+          .zone_size = zones.get_zone_size(),
+          .open_zone_bytes =
+              subtract_saturating(zones.get_end(), log->get_end() + zones.get_zone_size()),
           .checkpoint_size = checkpoint_size + 2 * part_count * wal::kPageSize};
 }
 

@@ -235,12 +235,12 @@ TEST_F(SpaceTest, DrainIsRefusedIfOnlyOneHostHasSpaceForIt) {
 }
 
 TEST_F(SpaceTest, WritesSucceedAfterTheRestartOfAGatewayWithALargeJournal) {
-  start_nodes(12, 32 * kMiB);
-  fill_usable_capacity(55);
-  expect_overwrites_to_succeed(filled_size * 2 / 5);
+  start_nodes(14, 16 * kMiB);
+  fill_usable_capacity(70);
+  expect_overwrites_to_succeed(40 * kMiB);  // A quarter of the usable capacity.
   // The new process must read the journal to destage it.
   for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
-    node->disk->set_latency(5ms, 20ms);
+    node->disk->set_latency(10ms, 20ms);
   }
   get_process(NodeRole::kGateway).crash();
   get_process(NodeRole::kGateway).restart();

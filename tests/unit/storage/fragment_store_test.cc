@@ -295,6 +295,17 @@ TEST(FragmentStoreSpaceTest, ReservesKeepAFullDiskWorking) {
             empty_space.user_available_bytes() - 3 * kMiB);
 }
 
+TEST(FragmentStoreSpaceTest, AppendsLowerTheAvailableBytesSmoothly) {
+  StoreHarness harness(1, {.size = 256 * kMiB});
+  const Buffer cells = harness.random.draw_buffer(64 * kKiB);
+  ASSERT_TRUE(harness.append_data(make_fragment_id(0), 0, cells));
+  for (uint64_t sequence = 1; sequence < 40; ++sequence) {
+    const uint64_t previous_bytes = harness.store->get_space().user_available_bytes();
+    ASSERT_TRUE(harness.append_data(make_fragment_id(sequence), 0, cells));
+    EXPECT_LT(previous_bytes - harness.store->get_space().user_available_bytes(), 2 * cells.size());
+  }
+}
+
 TEST(FragmentStoreSpaceTest, UsersMayFillMoreThanNineTenthsOfTwoGibibytes) {
   const StoreHarness harness(1, {.size = 2 * kGiB});
   EXPECT_GT(harness.store->get_space().user_available_bytes(), 2 * kGiB * 93 / 100);

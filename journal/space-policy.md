@@ -38,3 +38,29 @@ critical: an overwrite waits, and a write that adds data fails.
 The first pacing had a time constant of 30 s and the throttle's minimum rate. On 14 disks of 256 MiB
 under a saturating load, the space ran out after 50 to 60 s, and the longest write took 14.7 s. It is now
 2 minutes, without a minimum.
+
+On disks of 1 GiB that still reached `unavailable` after 60 s, with a longest write of 6.1 s. The
+available bytes fell in steps of one 4 MiB zone, and with 11 nodes the first node to step decides. They
+now include the rest of the open zone.
+
+## Other findings
+
+- A fragment that a full node rejected was sent to a paused node, because the selector prefers a node that
+  is down to failing. The put then waited for its timeout.
+- The journal's budget followed the free fraction, so it could exceed the free bytes of a small cluster
+  several times, and a write failed after 10 s even while destages were freeing space. The budget now
+  follows the bytes, and the timeout restarts with each destage and each new minimum of the used bytes. Of 12
+  simulated gateway restarts (disks of 16 and 32 MiB, 50% and 70% full, three latencies), 4 had `ENOSPC` before.
+  One still has: 16 MiB, 70% and 40 to 80 ms for each disk request. Compactions succeed there, but each frees
+  far less than its own copies occupy while it runs, so the gateway sees no progress.
+- The first outage test filled with writes of 1 MiB, whose padding made 78% of data 80.6% of the disks. One
+  chunk then missed its ninth fragment at the 2% limit. It now fills with writes of 4 MiB.
+
+## Cost
+
+Uniform writes at 4,000 a second on 12 disks of 256 MiB, 70% live, one run each on a loaded machine: 11.8
+disk bytes for each written byte before, and 8.6 after, with 28 moves. The gain is that of the smaller
+reserves, which shrink much less on disks of 1 GiB. The write p99 was 0.23 and 3.0 s, and the cause was not examined.
+
+Under a saturating load the free share is about 2% when nodes fail, so chunks with 8 fragments may get no
+ninth until the load falls. A lower limit for them would have halved the space of the overwrites.

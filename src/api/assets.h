@@ -1,13 +1,18 @@
 // The files of the directory assets, which the build embeds in the executable.
 #pragma once
 
+#include <span>
 #include <string_view>
 
 namespace caldera::api {
 
-extern const std::string_view kDashboardPage;
-extern const std::string_view kDashboardScript;
-extern const std::string_view kDashboardStyle;
+struct Asset {
+  std::string_view file_name;
+  std::string_view content_type;
+  std::string_view contents;
+};
+
+extern const std::span<const Asset> kDashboardAssets;
 extern const std::string_view kResponseSchemas;
 
 }  // namespace caldera::api

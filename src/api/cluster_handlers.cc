@@ -46,7 +46,7 @@ Task<Result<Json>> get_metrics(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> get_activity(Context context, const Json& arguments) {
-  management::ActivityOptions options;
+  management::ActivityOptions options{.is_gateways_only = arguments.value("gateways_only", false)};
   CO_RETURN_IF_ERROR(
       read_optional_integer(arguments, "interval_seconds", options.interval_seconds));
   CO_RETURN_IF_ERROR(read_optional_integer(arguments, "rows", options.max_row_count));

@@ -14,6 +14,8 @@ constexpr Parameter kVolume{"volume", kString, false, "Lists only the snapshots 
 constexpr Parameter kRole{"role", kString, false, "Limits the series of nodes to this role"};
 constexpr Parameter kInterval{"interval_seconds", kInteger, false, "1 to 20, default 2"};
 constexpr Parameter kRows{"rows", kInteger, false, "The most volumes and nodes, default 10"};
+constexpr Parameter kGatewaysOnly{"gateways_only", kBoolean, false, "Measures no other nodes"};
+constexpr Parameter kGatewayFilter{"gateway", kString, false, "A volume's gateway or holder"};
 constexpr Parameter kName{"name", kString, true, "The new name"};
 constexpr Parameter kSize{"size_bytes", kInteger, true, "A positive multiple of 512"};
 constexpr Parameter kGateway{"gateway", kString, false, "A gateway or a group, by default any"};
@@ -59,8 +61,8 @@ const std::vector<Route> kRoutes = {
      "Get the metrics of the cluster and its nodes", {kRole}, kMetricsSchema,
      handlers::get_metrics},
     {"GET", "/v1/top", "get_activity",
-     "Measure the busiest volumes and the slowest nodes", {kInterval, kRows}, "Activity",
-     handlers::get_activity},
+     "Measure the busiest volumes and the slowest nodes", {kInterval, kRows, kGatewaysOnly},
+     "Activity", handlers::get_activity},
     {"POST", "/v1/cluster/finalize-upgrade", "finalize_upgrade",
      "Activate the newest format version", {}, "", handlers::finalize_upgrade},
     {"GET", "/v1/openapi.json", "get_openapi_document",
@@ -189,7 +191,8 @@ const std::vector<Route> kRoutes = {
      "Delete a group, and keep its volumes", {}, "", handlers::delete_volume_group},
 
     {"GET", "/v1/volumes", "list_volumes",
-     "List volumes", {kLimit, kAfter, kSearch}, "VolumePage", handlers::list_volumes},
+     "List volumes", {kLimit, kAfter, kSearch, kGatewayFilter}, "VolumePage",
+     handlers::list_volumes},
     {"POST", "/v1/volumes", "create_volume",
      "Create an empty volume", {kName, kSize, kForGateway, kShardOf}, "", handlers::create_volume},
     {"GET", "/v1/volumes/{volume}", "get_volume",

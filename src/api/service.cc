@@ -21,12 +21,9 @@ const Counter kUnauthorizedRequests("api_requests_unauthorized");
 
 // The files of the dashboard hold no data of the cluster, so they need no token.
 std::optional<HttpResponse> find_dashboard_file(std::string_view target) {
-  for (const auto& [path, content_type, contents] :
-       {std::tuple("/", "text/html; charset=utf-8", kDashboardPage),
-        std::tuple("/dashboard.js", "text/javascript; charset=utf-8", kDashboardScript),
-        std::tuple("/dashboard.css", "text/css; charset=utf-8", kDashboardStyle)}) {
-    if (target == path) {
-      return HttpResponse{.content_type = content_type, .body = std::string(contents)};
+  for (const auto& [file_name, content_type, contents] : kDashboardAssets) {
+    if (target == fmt::format("/{}", file_name == "index.html" ? "" : file_name)) {
+      return HttpResponse{.content_type = std::string(content_type), .body = std::string(contents)};
     }
   }
   return std::nullopt;

@@ -58,6 +58,16 @@ Task<Result<uint64_t>> take_snapshot_set(Context context, const Json& arguments)
   co_return names.size();
 }
 
+// Lists all volumes if `gateway` is absent.
+Task<Result<std::vector<management::VolumeInfo>>> list_gateway_volumes(
+    Context context, std::optional<std::string> gateway) {
+  CO_ASSIGN_OR_RETURN(auto volumes, co_await management::list_volumes(context));
+  std::erase_if(volumes, [&](const management::VolumeInfo& volume) {
+    return gateway && volume.gateway != gateway && volume.holder != gateway;
+  });
+  co_return volumes;
+}
+
 }  // namespace
 
 Task<Result<Json>> list_schedules(Context context, const Json& arguments) {
@@ -94,7 +104,8 @@ Task<Result<Json>> delete_volume_group(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> list_volumes(Context context, const Json& arguments) {
-  return load_page(management::list_volumes(context), management::make_volume_json, arguments);
+  return load_page(list_gateway_volumes(context, find_text(arguments, "gateway")),
+                   management::make_volume_json, arguments);
 }
 
 Task<Result<Json>> get_volume(Context context, const Json& arguments) {

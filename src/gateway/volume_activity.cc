@@ -32,17 +32,37 @@ void increase_value(std::atomic<uint64_t>& value, uint64_t amount) {
 
 }  // namespace
 
-void RequestTally::add_request(Duration duration, uint64_t byte_count) {
-  increase_value(count_, 1);
-  increase_value(byte_count_, byte_count);
-  increase_value(nanoseconds_, duration.count());
+RequestStatistics::InFlightRequest::InFlightRequest(RequestStatistics& statistics)
+    : statistics_(statistics) {
+  if (statistics_.in_flight_count_++ == 0) {
+    statistics_.progress_time_.store(start_time_, std::memory_order_relaxed);
+  }
 }
 
-proto::VolumeActivity::Requests RequestTally::to_proto() const {
+RequestStatistics::InFlightRequest::~InFlightRequest() {
+  if (--statistics_.in_flight_count_ == 0) {
+    statistics_.progress_time_.store(Instant::max(), std::memory_order_relaxed);
+  }
+}
+
+Duration RequestStatistics::InFlightRequest::record_completion(uint64_t byte_count) {
+  const Instant end_time = get_time();
+  const Duration duration = end_time - start_time_;
+  increase_value(statistics_.count_, 1);
+  increase_value(statistics_.byte_count_, byte_count);
+  increase_value(statistics_.nanoseconds_, duration.count());
+  statistics_.progress_time_.store(end_time, std::memory_order_relaxed);
+  return duration;
+}
+
+proto::VolumeActivity::Requests RequestStatistics::to_proto() const {
   proto::VolumeActivity::Requests requests;
   requests.set_count(count_.load(std::memory_order_relaxed));
   requests.set_byte_count(byte_count_.load(std::memory_order_relaxed));
   requests.set_nanoseconds(nanoseconds_.load(std::memory_order_relaxed));
+  const Instant now = get_time();
+  const Instant progress_time = std::min(now, progress_time_.load(std::memory_order_relaxed));
+  requests.set_stall_nanoseconds((now - progress_time).count());
   return requests;
 }
 
@@ -72,6 +92,7 @@ Task<Result<proto::VolumeActivity>> get_volume_activity(
     volume.set_has_writer(activity->has_writer);
     *volume.mutable_reads() = activity->reads.to_proto();
     *volume.mutable_writes() = activity->writes.to_proto();
+    *volume.mutable_discards() = activity->discards.to_proto();
   }
   co_return response;
 }

@@ -7,21 +7,39 @@
 
 #include "base/result.h"
 #include "protocol/activity.pb.h"
-#include "runtime/clock.h"
+#include "runtime/scheduler.h"
 #include "runtime/task.h"
 
 namespace caldera {
 
 // One thread adds, without a lock or an atomic read-modify-write. Any thread may read.
-class RequestTally {
+class RequestStatistics {
  public:
-  void add_request(Duration duration, uint64_t byte_count);
+  // A request is in flight for the lifetime of this object, so cancellation also ends it.
+  class InFlightRequest {
+   public:
+    explicit InFlightRequest(RequestStatistics& statistics);
+    InFlightRequest(const InFlightRequest&) = delete;
+    InFlightRequest& operator=(const InFlightRequest&) = delete;
+    ~InFlightRequest();
+
+    // Returns the duration of the request.
+    Duration record_completion(uint64_t byte_count);
+
+   private:
+    RequestStatistics& statistics_;
+    Instant start_time_ = get_time();
+  };
+
   proto::VolumeActivity::Requests to_proto() const;
 
  private:
   std::atomic<uint64_t> count_;
   std::atomic<uint64_t> byte_count_;
   std::atomic<uint64_t> nanoseconds_;
+  uint64_t in_flight_count_ = 0;
+  // The last completion, or the end of the last idle period. The maximum while idle.
+  std::atomic<Instant> progress_time_{Instant::max()};
 };
 
 // get_volume_activity() lists it from set_name() until its destruction.
@@ -31,8 +49,9 @@ class VolumeActivity {
 
   void set_name(const std::string& name);
 
-  RequestTally reads;
-  RequestTally writes;
+  RequestStatistics reads;
+  RequestStatistics writes;
+  RequestStatistics discards;
   std::atomic<uint64_t> volume;
   std::atomic<bool> has_writer;
 };

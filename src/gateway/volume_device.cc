@@ -51,12 +51,10 @@ Task<> VolumeDevice::wait_for_admission(uint32_t payload_size, Duration delay) {
 
 Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
   const uint64_t end = offset + length;
-  const Instant start_time = get_time();
+  RequestStatistics::InFlightRequest request(open_volume_->activity.reads);
   Result<BufferChain> result = co_await open_volume_->volume.read_blocks(
       offset / kBlockSize, divide_round_up(end, kBlockSize));
-  const Duration duration = get_time() - start_time;
-  kReads.add(duration, length, result.has_value());
-  open_volume_->activity.reads.add_request(duration, length);
+  kReads.add(request.record_completion(length), length, result.has_value());
   CO_ASSIGN_OR_RETURN(BufferChain blocks, std::move(result));
   if (const size_t last_length = end % kBlockSize; last_length != 0) {
     blocks.back() = blocks.back().get_slice(0, last_length);
@@ -82,8 +80,9 @@ bool VolumeDevice::may_write() const {
 }
 
 Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer data) {
-  const size_t payload_size = data.size();
-  const Instant start_time = get_time();
+  const bool is_discard = data.empty();
+  VolumeActivity& activity = open_volume_->activity;
+  RequestStatistics::InFlightRequest request(is_discard ? activity.discards : activity.writes);
   WriterArbiter& arbiter = open_volume_->arbiter;
   Status status;
   if (!may_write()) {
@@ -99,9 +98,8 @@ Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer 
     status =
         co_await open_volume_->writer.write(arbiter.get_term(), offset, length, std::move(data));
   }
-  const Duration duration = get_time() - start_time;
-  (payload_size == 0 ? kZeroWrites : kWrites).add(duration, length, status.has_value());
-  open_volume_->activity.writes.add_request(duration, payload_size);
+  const Duration duration = request.record_completion(length);
+  (is_discard ? kZeroWrites : kWrites).add(duration, length, status.has_value());
   co_return status;
 }
 

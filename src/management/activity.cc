@@ -1,9 +1,11 @@
 #include "management/activity.h"
 
+#include <array>
 #include <set>
 
 #include "base/duration_histogram.h"
 #include "base/hash_map.h"
+#include "base/request_counters.h"
 #include "management/statistics_client.h"
 #include "runtime/task_scope.h"
 
@@ -13,6 +15,18 @@ namespace {
 constexpr Duration kLivenessPollInterval = 1s;
 
 using Requests = proto::VolumeActivity::Requests;
+
+// One kind of NBD request: the name of its RequestCounters, and its fields.
+struct Operation {
+  const char* counter_name;
+  const Requests& (proto::VolumeActivity::Volume::*get_requests)() const;
+  Load::Requests Load::* summary;
+};
+
+constexpr std::array kOperations{
+    Operation{"nbd_read", &proto::VolumeActivity::Volume::reads, &Load::reads},
+    Operation{"nbd_write", &proto::VolumeActivity::Volume::writes, &Load::writes},
+    Operation{"nbd_zero", &proto::VolumeActivity::Volume::discards, &Load::discards}};
 
 struct Sample {
   CounterValues counters;
@@ -26,6 +40,8 @@ struct Measurement {
   ActivityReport report;
   std::set<std::string> unmeasured_nodes;
   std::map<std::pair<NodeRole, std::string>, DurationTotals> stages;
+  Load total;
+  bool has_gateway = false;
   uint64_t client_bytes_written = 0;
   uint64_t disk_bytes_written = 0;
 };
@@ -63,16 +79,28 @@ StageLatency summarize_stage(const DurationTotals& totals, Duration interval) {
           totals.get_quantile(0.99)};
 }
 
-VolumeLoad::Requests summarize_requests(const Requests& earlier, const Requests& later,
-                                        Duration interval) {
+Load::Requests summarize_requests(const Requests& earlier, const Requests& later,
+                                  Duration interval) {
   const uint64_t count = later.count() - earlier.count();
+  const Duration stall_duration(later.stall_nanoseconds());
   return {compute_rate(count, interval),
           compute_rate(later.byte_count() - earlier.byte_count(), interval),
-          compute_mean(Duration(later.nanoseconds() - earlier.nanoseconds()), count)};
+          compute_mean(Duration(later.nanoseconds() - earlier.nanoseconds()), count),
+          stall_duration >= interval ? stall_duration : Duration::zero()};
+}
+
+void add_requests(const RequestTotals& increase, Duration interval, Load::Requests& total) {
+  const StageLatency added = summarize_stage(increase.durations, interval);
+  if (added.per_second > 0) {
+    total.per_second += added.per_second;
+    total.bytes_per_second += compute_rate(increase.byte_count, interval);
+    total.mean_duration += std::chrono::round<Duration>((added.mean - total.mean_duration) *
+                                                        (added.per_second / total.per_second));
+  }
 }
 
 double get_request_rate(const VolumeLoad& load) {
-  return load.reads.per_second + load.writes.per_second;
+  return load.reads.per_second + load.writes.per_second + load.discards.per_second;
 }
 
 Duration get_highest_mean(const NodeLatency& latency) {
@@ -80,18 +108,27 @@ Duration get_highest_mean(const NodeLatency& latency) {
 }
 
 void add_volumes(const NodeInfo& gateway, const proto::VolumeActivity& earlier,
-                 const proto::VolumeActivity& later, Duration interval, ActivityReport& report) {
+                 const proto::VolumeActivity& later, Duration interval, Measurement& measurement) {
   HashMap<uint64_t, proto::VolumeActivity::Volume> baselines;  // 0 for a newly opened volume.
   for (const auto& volume : earlier.volumes()) {
     baselines[volume.serial()] = volume;
   }
   for (const auto& volume : later.volumes()) {
     const auto& baseline = baselines[volume.serial()];
-    VolumeLoad load{volume.name(), gateway.name,
-                    summarize_requests(baseline.reads(), volume.reads(), interval),
-                    summarize_requests(baseline.writes(), volume.writes(), interval)};
+    VolumeLoad load{{}, volume.name(), gateway.name};
+    bool is_stalled = false;
+    for (const auto& [counter_name, get_requests, summary] : kOperations) {
+      Load::Requests& requests = load.*summary;
+      requests = summarize_requests((baseline.*get_requests)(), (volume.*get_requests)(), interval);
+      Duration& longest_stall = (measurement.total.*summary).stall_duration;
+      longest_stall = std::max(longest_stall, requests.stall_duration);
+      is_stalled |= requests.stall_duration != Duration::zero();
+    }
+    if (is_stalled) {
+      measurement.report.stalled_volumes.push_back(load.name);
+    }
     if (get_request_rate(load) > 0) {
-      report.volumes.push_back(std::move(load));
+      measurement.report.volumes.push_back(std::move(load));
     }
   }
 }
@@ -103,7 +140,14 @@ void add_counters(const NodeInfo& node, CounterValues increases, Duration interv
     measurement.stages[{node.role, stage}] += totals;
   }
   measurement.client_bytes_written += increases["nbd_write_bytes"];
-  if (node.role == NodeRole::kStorage) {
+  if (node.role == NodeRole::kGateway) {
+    measurement.has_gateway = true;
+    for (const Operation& operation : kOperations) {
+      const auto increase = RequestCounters::extract_totals(operation.counter_name, increases);
+      add_requests(increase, interval, measurement.total.*operation.summary);
+      measurement.report.errors_per_second += compute_rate(increase.error_count, interval);
+    }
+  } else if (node.role == NodeRole::kStorage) {
     measurement.disk_bytes_written += increases["disk_bytes_written"];
   }
   const char* write_stage = node.role == NodeRole::kStorage ? "storage_append" : "log_write";
@@ -121,7 +165,7 @@ Task<> measure_node(StatisticsClient& client, const NodeInfo& node, Measurement&
     Result<Sample> later = co_await fetch_sample(client, node);
     if (later && subtract_counters(later->counters, earlier->counters)) {
       const Duration interval = later->time - earlier->time;
-      add_volumes(node, earlier->activity, later->activity, interval, measurement.report);
+      add_volumes(node, earlier->activity, later->activity, interval, measurement);
       add_counters(node, std::move(later->counters), interval, measurement);
       measurement.unmeasured_nodes.erase(node.name);
     }
@@ -162,7 +206,8 @@ Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions o
   StatisticsClient client(context);
   TaskScope tasks;
   for (const NodeInfo& node : nodes) {
-    if (node.state != NodeState::kRetired) {
+    if (node.state != NodeState::kRetired &&
+        (!options.is_gateways_only || node.role == NodeRole::kGateway)) {
       tasks.spawn(measure_node(client, node, measurement));
     }
   }
@@ -174,6 +219,10 @@ Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions o
   }
 
   ActivityReport& report = measurement.report;
+  if (measurement.has_gateway) {
+    report.total = measurement.total;
+  }
+  std::ranges::sort(report.stalled_volumes);
   keep_highest_rows(report.volumes, options.max_row_count, get_request_rate);
   keep_highest_rows(report.nodes, options.max_row_count, get_highest_mean);
   report.unresponsive_nodes.assign(measurement.unmeasured_nodes.begin(),
@@ -181,7 +230,7 @@ Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions o
   for (const auto& [key, totals] : measurement.stages) {
     report.stages[key] = summarize_stage(totals, measurement.interval);
   }
-  if (measurement.client_bytes_written != 0) {
+  if (measurement.client_bytes_written != 0 && !options.is_gateways_only) {
     report.write_amplification = static_cast<double>(measurement.disk_bytes_written) /
                                  static_cast<double>(measurement.client_bytes_written);
   }

@@ -16,19 +16,26 @@ inline constexpr uint32_t kMaxActivitySeconds = 20;
 struct ActivityOptions {
   uint32_t interval_seconds = 2;  // 1 to kMaxActivitySeconds.
   uint32_t max_row_count = 10;    // Of volumes, and of nodes.
+  bool is_gateways_only = false;  // Suffices for the load, and leaves `nodes` empty.
 };
 
-struct VolumeLoad {
+struct Load {
   struct Requests {
     double per_second = 0;
     double bytes_per_second = 0;
     Duration mean_duration{};
+    // How long requests have been in flight without a completion; 0 if less than the interval.
+    Duration stall_duration{};
   };
 
-  std::string name;
-  std::string gateway;
   Requests reads;
   Requests writes;
+  Requests discards;  // With write-zeroes.
+};
+
+struct VolumeLoad : Load {
+  std::string name;
+  std::string gateway;
 };
 
 struct StageLatency {
@@ -45,8 +52,11 @@ struct NodeLatency {
 };
 
 struct ActivityReport {
-  std::vector<VolumeLoad> volumes;  // Most requests first. Idle volumes are omitted.
-  std::vector<NodeLatency> nodes;   // Highest mean latency first. Idle nodes are omitted.
+  std::optional<Load> total;                 // Of the measured gateways. Absent if there is none.
+  double errors_per_second = 0;              // The requests of `total` that failed.
+  std::vector<std::string> stalled_volumes;  // Those with a `stall_duration`, sorted.
+  std::vector<VolumeLoad> volumes;           // Most requests first. Idle volumes are omitted.
+  std::vector<NodeLatency> nodes;            // Highest mean latency first. Idle nodes are omitted.
   std::vector<std::string> unresponsive_nodes;  // Down, restarted, or late with their counters.
   std::map<std::pair<NodeRole, std::string>, StageLatency> stages;  // Over all nodes of a role.
   // The bytes that storage nodes wrote for each byte of the clients, if these wrote any.

@@ -3,10 +3,17 @@
 namespace caldera::management {
 namespace {
 
-Json make_requests_json(const VolumeLoad::Requests& requests) {
+Json make_requests_json(const Load::Requests& requests) {
   return {{"per_second", requests.per_second},
           {"bytes_per_second", requests.bytes_per_second},
-          {"mean_ms", requests.mean_duration / 1.0ms}};
+          {"mean_ms", requests.mean_duration / 1.0ms},
+          {"stalled_seconds", requests.stall_duration / 1.0s}};
+}
+
+Json make_load_json(const Load& load) {
+  return {{"reads", make_requests_json(load.reads)},
+          {"writes", make_requests_json(load.writes)},
+          {"discards", make_requests_json(load.discards)}};
 }
 
 Json make_latency_json(const StageLatency& latency) {
@@ -18,16 +25,18 @@ Json make_latency_json(const StageLatency& latency) {
 }  // namespace
 
 Json make_activity_json(const ActivityReport& report) {
-  Json document = {{"volumes", Json::array()},
+  Json document = {{"total", to_json_or_null(report.total.transform(make_load_json))},
+                   {"errors_per_second", report.errors_per_second},
+                   {"stalled_volumes", report.stalled_volumes},
+                   {"volumes", Json::array()},
                    {"nodes", Json::array()},
                    {"unresponsive_nodes", report.unresponsive_nodes},
                    {"stages", Json::array()},
                    {"write_amplification", to_json_or_null(report.write_amplification)}};
   for (const VolumeLoad& volume : report.volumes) {
-    document["volumes"].push_back({{"name", volume.name},
-                                   {"gateway", volume.gateway},
-                                   {"reads", make_requests_json(volume.reads)},
-                                   {"writes", make_requests_json(volume.writes)}});
+    Json row = {{"name", volume.name}, {"gateway", volume.gateway}};
+    row.update(make_load_json(volume));
+    document["volumes"].push_back(std::move(row));
   }
   for (const auto& [node, reads, writes] : report.nodes) {
     document["nodes"].push_back({{"name", node.name},

@@ -22,7 +22,7 @@ std::string format_milliseconds(Duration duration) {
   return duration == Duration::zero() ? "-" : fmt::format("{:.2f}", milliseconds);
 }
 
-void append_requests(TableRow& row, const management::VolumeLoad::Requests& requests) {
+void append_requests(TableRow& row, const management::Load::Requests& requests) {
   row.insert(row.end(), {format_rate(requests.per_second),
                          format_size(static_cast<uint64_t>(requests.bytes_per_second)),
                          format_milliseconds(requests.mean_duration)});
@@ -35,13 +35,17 @@ void append_latency(TableRow& row, const management::StageLatency& latency) {
 
 void print_volumes(const ActivityReport& report) {
   std::vector<TableRow> rows = {{"BUSIEST VOLUMES", "GATEWAY", "WRITES/S", "BYTES/S", "MEAN MS",
-                                 "READS/S", "BYTES/S", "MEAN MS"}};
+                                 "READS/S", "BYTES/S", "MEAN MS", "DISCARDS/S"}};
   for (const management::VolumeLoad& volume : report.volumes) {
     rows.push_back({volume.name, volume.gateway});
     append_requests(rows.back(), volume.writes);
     append_requests(rows.back(), volume.reads);
+    rows.back().push_back(format_rate(volume.discards.per_second));
   }
   print_table(rows);
+  if (!report.stalled_volumes.empty()) {
+    print_line("Requests are stalled on " + describe_names("volume", report.stalled_volumes));
+  }
 }
 
 void print_nodes(const ActivityReport& report) {

@@ -17,8 +17,9 @@ namespace {
 
 using Empty = proto::GetCountersRequest;
 
-constexpr Method<Empty, Empty> kStore{10};
-constexpr Method<Empty, void> kStop{11};
+// A server accepts only the identifiers in its method table.
+constexpr Method<Empty, Empty> kStore{100};
+constexpr Method<Empty, void> kStop{101};
 constexpr Duration kWarmupDuration = 100ms;
 constexpr Duration kMeasuredDuration = 400ms;
 
@@ -124,7 +125,8 @@ void measure_transport(const Credentials* credentials) {
 
 int main() {
   using namespace caldera::rpc;
-  const Credentials credentials = issue_credentials(generate_authority().value(), "node").value();
+  const Credentials credentials =
+      issue_credentials(generate_authority().value(), "node", caldera::Role::kAdmin).value();
   fmt::print("transport     size depth   calls/s   GB/s cpu_us/call faults/call\n");
   measure_transport(nullptr);
   measure_transport(&credentials);

@@ -3,10 +3,28 @@
 
 #include "cli/command.h"
 #include "cli/config/cluster_access.h"
+#include "cli/credential_directory.h"
 #include "cli/secure_loop.h"
 #include "management/context.h"
 
 namespace caldera::cli {
+
+// Ends `operation` early if the cluster refuses the credentials, which no retry can change.
+template <typename T>
+Task<Result<T>> run_until_rejected(ClusterClient& cluster, Task<Result<T>> operation) {
+  std::optional<Error> rejection;
+  std::optional<Result<T>> result;
+  TaskScope scope;
+  scope.spawn(store_result(cluster.wait_for_rejection(), rejection));
+  scope.spawn(store_result(std::move(operation), result));
+  while (!result && !rejection) {
+    co_await scope.wait_for_next();
+  }
+  if (!result) {
+    co_return std::unexpected(*std::move(rejection));
+  }
+  co_return *std::move(result);
+}
 
 // Connects to the cluster in the file `options.config_path`, and returns the Result or Status of
 // the Task `make_task(context, loop)`, whose deadline is `timeout` from now.
@@ -16,6 +34,7 @@ auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function m
                                                          std::declval<EventLoop&>()))) {
   ASSIGN_OR_RETURN(const std::string config_path, options.get_config_path());
   ASSIGN_OR_RETURN(const ClusterAccess access, load_toml_file(config_path, read_cluster_access));
+  RETURN_IF_ERROR(check_credential_role(access.credentials_path, Role::kAdmin));
   ASSIGN_OR_RETURN(const SecureLoop secure, SecureLoop::create(access.credentials_path));
   ClusterClient cluster(secure.get_runtime(), {.metadata_addresses = access.metadata_addresses,
                                                .tracks_storage_nodes = false});
@@ -23,7 +42,7 @@ auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function m
       .cluster = cluster,
       .deadline = get_time() + timeout,
       .query_timeout = options.get_timeout(management::kDefaultQueryTimeout)};
-  return secure.loop->run(make_task(context, *secure.loop));
+  return secure.loop->run(run_until_rejected(cluster, make_task(context, *secure.loop)));
 }
 
 // The same, for `operation(context, arguments...)`.

@@ -26,11 +26,16 @@ Status create_missing_api_files(const std::filesystem::path& directory,
   return is_present(path) ? Status() : write_file(path, authority.certificate, kPrivateFileMode);
 }
 
+Role infer_role(std::string_view name) {
+  return parse_role(name.substr(0, name.find_last_not_of("-0123456789") + 1))
+      .value_or(Role::kAdmin);
+}
+
 }  // namespace
 
 Status create_credential_files(const std::filesystem::path& directory,
                                const std::vector<std::string>& names,
-                               const std::vector<std::string>& hosts) {
+                               const std::vector<std::string>& hosts, std::optional<Role> role) {
   const std::filesystem::path authority_path = directory / kAuthorityFileName;
   const bool has_authority = is_present(authority_path);
   ASSIGN_OR_RETURN(const rpc::Credentials authority, has_authority
@@ -46,7 +51,8 @@ Status create_credential_files(const std::filesystem::path& directory,
     if (is_present(path)) {
       return make_error(ErrorCode::kAlreadyExists, "{} already exists", path.string());
     }
-    ASSIGN_OR_RETURN(files[path], rpc::issue_credentials(authority, name, hosts));
+    ASSIGN_OR_RETURN(files[path], rpc::issue_credentials(authority, name,
+                                                         role.value_or(infer_role(name)), hosts));
   }
 
   RETURN_IF_ERROR(ensure_directory(directory));
@@ -57,6 +63,24 @@ Status create_credential_files(const std::filesystem::path& directory,
     RETURN_IF_ERROR(save_credentials(credentials, path));
   }
   return create_missing_api_files(directory, authority);
+}
+
+Result<Identity> load_identity(const std::filesystem::path& credentials_path) {
+  ASSIGN_OR_RETURN(const rpc::Credentials credentials, rpc::load_credentials(credentials_path));
+  return rpc::read_identity(credentials);
+}
+
+Result<Role> check_credential_role(const std::filesystem::path& credentials_path,
+                                   Role required_role) {
+  ASSIGN_OR_RETURN(const Identity identity, load_identity(credentials_path));
+  if (!can_act_as(identity.role, required_role)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: the credentials {0} have the role {1}, expected {2}. "
+                      "Issue others with 'caldera credentials create NAME --role {2} --dir DIR'",
+                      credentials_path.string(), format_role(identity.role),
+                      format_role(required_role));
+  }
+  return identity.role;
 }
 
 }  // namespace caldera::cli

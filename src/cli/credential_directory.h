@@ -2,10 +2,11 @@
 
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "runtime/identity.h"
 
 namespace caldera::cli {
 
@@ -18,8 +19,18 @@ inline constexpr std::array kTokenFileNames{"admin.token", "read-only.token"};
 //
 // HTTPS clients accept the new certificates for `hosts`. The files that they need are created if
 // they are missing: authority.crt, admin.token and read-only.token.
+//
+// Without `role`, the names ROLE and ROLE-NUMBER get that role, and all others get Role::kAdmin.
 Status create_credential_files(const std::filesystem::path& directory,
                                const std::vector<std::string>& names,
-                               const std::vector<std::string>& hosts = {});
+                               const std::vector<std::string>& hosts = {},
+                               std::optional<Role> role = {});
+
+Result<Identity> load_identity(const std::filesystem::path& credentials_path);
+
+// Returns the role in the file, or kPermissionDenied if the cluster would not let it act as
+// `required_role`.
+Result<Role> check_credential_role(const std::filesystem::path& credentials_path,
+                                   Role required_role);
 
 }  // namespace caldera::cli

@@ -35,6 +35,8 @@ class Gateway {
   // Reports this gateway to the cluster until it is cancelled. One thread of a process runs it.
   Task<> send_heartbeats(Address nbd_address);
 
+  ClusterClient& get_cluster() { return cluster_; }
+
   // Closes all connections and releases all volumes, so that another process can open them at once.
   Task<> stop();
 

@@ -102,24 +102,36 @@ struct PipelineService : SharedPipeline {
   static Task<> stop() { co_return; }
 };
 
+// The main thread serves RPC, and has no view of its own.
+Task<> forward_revocations(ClusterClient& cluster, const NodeLoop& main_node) {
+  for (Revocations forwarded;; co_await cluster.wait_for_view(Instant::max())) {
+    const Revocations& revocations = cluster.get_runtime().network.get_revocations();
+    if (!forwarded.includes(revocations)) {
+      forwarded = revocations;
+      main_node.loop->post([&main_node, forwarded] { main_node.tls->add_revocations(forwarded); });
+    }
+  }
+}
+
 // The volumes of one thread.
 struct VolumeService {
   VolumeService(const NodeLoop& node, const GatewayProcessOptions& options, size_t index,
-                CommitPipeline* shared_pipeline)
+                CommitPipeline* shared_pipeline, const NodeLoop* main_node)
       : gateway(node.get_runtime(), node.loop->get_network(), options.gateway,
                 shared_pipeline == nullptr
                     ? std::nullopt
                     : std::optional(GatewayThreadOptions{index, options.thread_count,
                                                          *shared_pipeline, node.get_executor()})) {
     if (index == 0) {
-      heartbeats.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
+      tasks.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
+      tasks.spawn(forward_revocations(gateway.get_cluster(), *main_node));
     }
   }
 
   Task<> stop() { return gateway.stop(); }
 
   Gateway gateway;
-  TaskScope heartbeats;
+  TaskScope tasks;
 };
 
 using VolumeThread = ServiceThread<VolumeService>;
@@ -170,7 +182,7 @@ Status run_gateway_process(GatewayProcessOptions options) {
   std::vector<VolumeThread> threads(options.thread_count);
   const ScopeExit stop_pipeline([&] { pipeline_thread.stop_loop(); });
   for (size_t index = 0; index < threads.size(); ++index) {
-    RETURN_IF_ERROR(threads[index].start(options, index, shared_pipeline));
+    RETURN_IF_ERROR(threads[index].start(options, index, shared_pipeline, &node));
   }
   TaskScope acceptors;
   for (std::unique_ptr<Listener>& listener : listeners) {

@@ -6,10 +6,12 @@
 
 namespace caldera::management {
 
-std::string_view format_node_role(NodeRole role) {
-  constexpr std::array kNames{"storage", "metadata", "gateway", "worker"};
-  return kNames.at(std::to_underlying(role));
+Role get_credential_role(NodeRole role) {
+  constexpr std::array kRoles{Role::kStorage, Role::kMetadata, Role::kGateway, Role::kWorker};
+  return kRoles.at(std::to_underlying(role));
 }
+
+std::string_view format_node_role(NodeRole role) { return format_role(get_credential_role(role)); }
 
 std::string_view format_node_state(NodeState state) {
   constexpr std::array kNames{"active", "draining", "retired"};

@@ -21,6 +21,9 @@ inline constexpr std::array kAllRoles{NodeRole::kStorage, NodeRole::kMetadata, N
 std::string_view format_node_role(NodeRole role);
 std::string_view format_node_state(NodeState state);
 
+// Returns the role that the credentials of such a node have.
+Role get_credential_role(NodeRole role);
+
 struct NodeInfo {
   std::string name;
   NodeRole role = NodeRole::kStorage;

@@ -3,6 +3,7 @@
 #include "management/queries.h"
 #include "protocol/activity_methods.h"
 #include "rpc/builtin_methods.h"
+#include "rpc/revocation_list.h"
 
 namespace caldera::management {
 
@@ -24,6 +25,16 @@ Task<Result<CounterValues>> StatisticsClient::fetch_counters(const NodeInfo& nod
     values[counter.name()] = counter.value();
   }
   co_return values;
+}
+
+Task<Result<CredentialReport>> StatisticsClient::fetch_credential_report(const NodeInfo& node) {
+  CO_ASSIGN_OR_RETURN(const auto list, co_await call_node(node, rpc::kGetRevocations));
+  const std::optional<Identity> identity =
+      rpc_.get_server_identity(parse_address(node.rpc_address).value(), rpc::Lane::kControl);
+  if (!identity) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} has closed the connection", node.name);
+  }
+  co_return CredentialReport{*identity, rpc::decode_revocations(list)};
 }
 
 Task<Result<proto::VolumeActivity>> StatisticsClient::fetch_volume_activity(

@@ -7,6 +7,11 @@
 
 namespace caldera::management {
 
+struct CredentialReport {
+  Identity identity;  // From the TLS handshake, so a node cannot misreport it.
+  Revocations revocations;
+};
+
 // Fetches statistics from many nodes concurrently. A call fails at once if the cluster considers
 // its node down, and otherwise `context.query_timeout` after it has started.
 class StatisticsClient {
@@ -15,6 +20,7 @@ class StatisticsClient {
       : rpc_(context.cluster.get_rpc()), query_timeout_(context.query_timeout) {}
 
   Task<Result<CounterValues>> fetch_counters(const NodeInfo& node);
+  Task<Result<CredentialReport>> fetch_credential_report(const NodeInfo& node);
   Task<Result<proto::VolumeActivity>> fetch_volume_activity(const NodeInfo& gateway);
 
  private:

@@ -81,6 +81,7 @@ class MetadataNode {
     TaskScope tasks;
     tasks.spawn(send_heartbeats());
     tasks.spawn(follow_format_version());
+    tasks.spawn(follow_revocations());
     tasks.spawn(report_exit(supervisor_.run()));
     co_return std::unexpected(co_await host_->wait_for_failure());
   }
@@ -141,6 +142,14 @@ class MetadataNode {
     while (true) {
       host_->raise_format_version(cluster_.get_format_version());
       co_await cluster_.wait_for_view(Instant::max());
+    }
+  }
+
+  // Unlike the view, the local replica has them without a quorum.
+  Task<> follow_revocations() {
+    while (true) {
+      runtime_.network.add_revocations(cluster_machine_.get_state().revocations);
+      co_await cluster_machine_.wait_for_change(Instant::max());
     }
   }
 

@@ -7,6 +7,7 @@
 #include "protocol/geometry.h"
 #include "protocol/group_layout.h"
 #include "rpc/builtin_methods.h"
+#include "rpc/revocation_list.h"
 
 namespace caldera {
 namespace {
@@ -50,6 +51,13 @@ Task<Status> ClusterClient::refresh_view(Instant deadline) {
     }
   }
   co_return Status();
+}
+
+Task<Error> ClusterClient::wait_for_rejection() {
+  while (!has_error(view_status_, ErrorCode::kPermissionDenied)) {
+    co_await view_changed_.wait();
+  }
+  co_return view_status_.error();
 }
 
 Task<> ClusterClient::send_service_heartbeats(proto::ServiceHeartbeatRequest request,
@@ -116,6 +124,7 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
 }
 
 Status ClusterClient::apply_view(const proto::ClusterView& view) {
+  runtime_.network.add_revocations(rpc::decode_revocations(view.revocations()));
   if (!view.is_delta() && view.cluster_uuid() != cluster_uuid_ &&
       std::cmp_less(view.storage_nodes_size(), storage_nodes_.size())) {
     return make_error(ErrorCode::kConflict,

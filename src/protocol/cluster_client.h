@@ -50,6 +50,9 @@ class ClusterClient {
   // Resumes when the next view has been loaded or refused, or at `deadline`.
   WaitQueue::Awaiter wait_for_view(Instant deadline) { return view_changed_.wait_until(deadline); }
 
+  // Returns once the metadata nodes refuse the credentials of this process.
+  Task<Error> wait_for_rejection();
+
   // Extends `interval` in a large cluster, whose leader extends its node timeout likewise.
   Duration scale_heartbeat_interval(Duration interval) const {
     return interval + cluster_group_.get_retry_jitter();

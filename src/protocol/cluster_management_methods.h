@@ -19,6 +19,7 @@ inline constexpr rpc::Method<proto::SetGroupLayoutsRequest, proto::Empty> kSetGr
 inline constexpr rpc::Method<proto::SettleGroupRequest, proto::Empty> kSettleGroup{340};
 inline constexpr rpc::Method<proto::AnnounceLeaderRequest, proto::Empty> kAnnounceLeader{323};
 inline constexpr rpc::Method<proto::GetGroupHealthRequest, proto::GroupHealth> kGetGroupHealth{310};
+inline constexpr rpc::Method<rpc::proto::RevocationList, proto::Empty> kRevokeCredentials{370};
 inline constexpr rpc::Method<proto::ActivateFormatRequest, proto::Empty> kActivateClusterFormat{
     390};
 inline constexpr rpc::Method<proto::ActivateFormatRequest, proto::Empty> kActivateShardFormat{391};

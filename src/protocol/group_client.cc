@@ -89,8 +89,9 @@ class GroupClient::Call {
         replica, {.timeout = std::min(options_.attempt_timeout, options_.deadline - get_time()),
                   .lane = lane_});
     std::erase(pending_replicas_, replica);
-    if (!status && status.error().detail == rpc::kIncompatibleReleaseDetail) {
-      record_incompatible_replica(replica);
+    if (!status && (status.error().detail == rpc::kIncompatibleReleaseDetail ||
+                    status.error().detail == rpc::kRejectedCredentialsDetail)) {
+      record_incompatible_replica(replica, status.error());
     }
     const bool is_unknown =
         has_error(status, ErrorCode::kUnavailable) || has_error(status, ErrorCode::kTimeout);
@@ -116,11 +117,20 @@ class GroupClient::Call {
   }
 
   // A command then fails at once. Requests of the data path keep waiting.
-  void record_incompatible_replica(const Address& replica) {
+  void record_incompatible_replica(const Address& replica, const Error& error) {
     std::erase(incompatible_replicas_, replica);
     incompatible_replicas_.push_back(replica);
-    if (lane_ == rpc::Lane::kControl && !result_ &&
-        incompatible_replicas_.size() > group_.replicas_.size() / 2) {
+    if (lane_ != rpc::Lane::kControl || result_ ||
+        incompatible_replicas_.size() <= group_.replicas_.size() / 2) {
+      return;
+    }
+    if (error.detail == rpc::kRejectedCredentialsDetail) {
+      result_ = make_error(ErrorCode::kPermissionDenied,
+                           "{}. Check `credentials` and `metadata_addresses` in the configuration "
+                           "file, or issue new credentials with 'caldera credentials create NAME "
+                           "--role ROLE --dir DIR', where DIR holds this cluster's authority.pem",
+                           error);
+    } else {
       result_ = make_error(ErrorCode::kUnsupported,
                            "release {} has no protocol version in common with the metadata nodes "
                            "at {}. An upgrade from 0.1.0 cannot be a rolling restart: install the "

@@ -12,4 +12,7 @@ inline constexpr Method<proto::GetCountersRequest, proto::GetCountersResponse> k
 // Only opens a connection, or prevents its idle timeout.
 inline constexpr Method<proto::KeepAliveRequest, void> kKeepAlive{2};
 
+// Returns the credentials that the server refuses.
+inline constexpr Method<proto::GetRevocationsRequest, proto::RevocationList> kGetRevocations{3};
+
 }  // namespace caldera::rpc

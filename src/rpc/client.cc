@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/protobuf.h"
 #include "rpc/client_connection.h"
+#include "rpc/method_table.h"
 
 namespace caldera::rpc {
 namespace {
@@ -36,8 +37,10 @@ class Client::Pool {
     return connection;
   }
 
-  bool has_connection(const Address& address, Lane lane) const {
-    return connections_[std::to_underlying(lane)].contains(address);
+  const ClientConnection* find_connection(const Address& address, Lane lane) const {
+    const ConnectionMap& connections = connections_[std::to_underlying(lane)];
+    const auto position = connections.find(address);
+    return position == connections.end() ? nullptr : position->second;
   }
 
  private:
@@ -64,7 +67,12 @@ Client::Client(Runtime runtime) : pool_(std::make_unique<Pool>(runtime.network))
 Client::~Client() = default;
 
 bool Client::has_connection(const Address& address, Lane lane) const {
-  return pool_->has_connection(address, lane);
+  return pool_->find_connection(address, lane) != nullptr;
+}
+
+std::optional<Identity> Client::get_server_identity(const Address& address, Lane lane) const {
+  const ClientConnection* const connection = pool_->find_connection(address, lane);
+  return connection == nullptr ? std::nullopt : connection->get_server_identity();
 }
 
 Task<Result<Buffer>> Client::call_untyped(const Address& address, uint16_t method_id,
@@ -80,6 +88,7 @@ Task<Result<Buffer>> Client::call_untyped(const Address& address, uint16_t metho
     co_await sleep_for(kRefusalDelay);
     co_return std::unexpected(*std::move(failure));
   }
+  connection.require_server_role(get_server_roles(method_id));
   ClientConnection::Call call(connection, request_id, std::move(frame));
   const Instant now = get_time();
   co_await call.wait_until(now + std::min(options.timeout, Instant::max() - now));
@@ -107,6 +116,7 @@ void Client::notify_untyped(const Address& address, uint16_t method_id,
     log_error("rpc_notification_dropped: method_id={} error={}", method_id, frame.error());
     return;
   }
+  connection.require_server_role(get_server_roles(method_id));
   connection.send_notification(*std::move(frame));
 }
 

@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <memory>
+#include <optional>
 
 #include "rpc/method.h"
 #include "runtime/runtime.h"
@@ -50,6 +51,9 @@ class Client {
 
   // Whether a call would use an existing connection, and so start no TLS handshake.
   bool has_connection(const Address& address, Lane lane) const;
+
+  // Absent unless the server has answered on a connection that is still open.
+  std::optional<Identity> get_server_identity(const Address& address, Lane lane) const;
 
  private:
   class Pool;

@@ -25,6 +25,9 @@ constexpr int kMaxUnacknowledgedCheckCount = 2;
 
 constexpr Duration kReconnectBackoff = 20ms;
 
+// Each attempt with rejected credentials costs the server a TLS handshake.
+constexpr Duration kRejectionBackoff = 1s;
+
 // Twice this is below the server's idle timeout, so a request never races with the server's close.
 constexpr Duration kIdleCheckInterval = 30s;
 
@@ -33,6 +36,17 @@ constexpr size_t kMaxQueuedNotificationBytes = 16 * kMiB;
 
 const Counter kConnectionsOpened("rpc_connections_opened");
 const Counter kNotificationsDropped("rpc_notifications_dropped");
+
+std::string_view get_failure_detail(const Error& stream_error) {
+  switch (stream_error.code) {
+    case ErrorCode::kUnsupported:
+      return kIncompatibleReleaseDetail;
+    case ErrorCode::kPermissionDenied:
+      return kRejectedCredentialsDetail;
+    default:
+      return "";
+  }
+}
 
 }  // namespace
 
@@ -77,7 +91,8 @@ Task<> ClientConnection::run(Network& network) {
   scope.cancel_all();
   stream_.reset();
   if (is_refused_) {
-    co_await sleep_for(kReconnectBackoff);
+    co_await sleep_for(failure_->detail == kRejectedCredentialsDetail ? kRejectionBackoff
+                                                                      : kReconnectBackoff);
   }
 }
 
@@ -105,6 +120,7 @@ Task<> ClientConnection::connect_and_read(Network& network) {
   }
   kConnectionsOpened.add();
   stream_ = *std::move(stream);
+  stream_->require_peer_role(server_roles_);
   // A heartbeat that is retransmitted after a partition would make an exited node count as up.
   stream_->enable_abortive_close();
   response_timer_.cancel();
@@ -112,8 +128,7 @@ Task<> ClientConnection::connect_and_read(Network& network) {
   writer.spawn(write_queued_requests());
   const Status status = co_await read_replies();
   is_refused_ = !has_received_frame_;
-  close_connection(status.error().message,
-                   has_error(status, ErrorCode::kUnsupported) ? kIncompatibleReleaseDetail : "");
+  close_connection(status.error().message, get_failure_detail(status.error()));
 }
 
 Task<Status> ClientConnection::read_replies() {

@@ -62,6 +62,21 @@ class ClientConnection {
   // Drops `request` if the connection is congested.
   void send_notification(OutgoingFrame request);
 
+  // Fails the connection, before it sends a later request, unless the server has one of `roles`.
+  void require_server_role(RoleSet roles) {
+    if ((server_roles_ & ~roles) != 0) {
+      server_roles_ &= roles;
+      if (stream_) {
+        stream_->require_peer_role(roles);
+      }
+    }
+  }
+
+  std::optional<Identity> get_server_identity() const {
+    return stream_ && has_received_frame_ ? std::optional(stream_->get_peer_identity())
+                                          : std::nullopt;
+  }
+
  private:
   Task<> connect_and_read(Network& network);
   Task<Status> read_replies();
@@ -80,6 +95,7 @@ class ClientConnection {
 
   Address address_;
   Lane lane_;
+  RoleSet server_roles_ = kAnyRole;
   std::unique_ptr<Stream> stream_;
   HashMap<uint64_t, Call*> calls_;
   IntrusiveList<QueuedRequest> queue_;

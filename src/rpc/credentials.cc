@@ -51,6 +51,12 @@ bool add_required_extensions(X509* certificate, X509* issuer) {
          add_extension(certificate, issuer, NID_authority_key_identifier, "keyid,issuer");
 }
 
+bool add_subject_field(X509* certificate, const char* field, std::string_view value) {
+  return X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(value.data()),
+                                    static_cast<int>(value.size()), -1, 0) == 1;
+}
+
 bool set_identity(X509* certificate, const char* name_field, std::string_view name, EVP_PKEY* key) {
   uint64_t serial_number = 0;
   return RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number)) == 1 &&
@@ -58,10 +64,12 @@ bool set_identity(X509* certificate, const char* name_field, std::string_view na
          X509_set_version(certificate, X509_VERSION_3) == 1 &&
          ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidityStart) == 1 &&
          ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kValidityEnd) == 1 &&
-         X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), name_field, MBSTRING_UTF8,
-                                    reinterpret_cast<const unsigned char*>(name.data()),
-                                    static_cast<int>(name.size()), -1, 0) == 1 &&
-         X509_set_pubkey(certificate, key) == 1;
+         add_subject_field(certificate, name_field, name) && X509_set_pubkey(certificate, key) == 1;
+}
+
+bool set_role(X509* certificate, Role role) {
+  const std::string unit = fmt::format("{}{}", kRolePrefix, format_role(role));
+  return role == Role::kNone || add_subject_field(certificate, "OU", unit);
 }
 
 // Returns the value of a subjectAltName extension, in OpenSSL's configuration syntax.
@@ -84,7 +92,8 @@ Result<std::string> format_alternative_names(std::span<const std::string> hosts)
 }
 
 // Returns a new key and its certificate, which is a self-signed authority if `issuer` is null.
-Result<Credentials> generate_credentials(std::string_view name, const ParsedCredentials* issuer,
+Result<Credentials> generate_credentials(std::string_view name, Role role,
+                                         const ParsedCredentials* issuer,
                                          std::span<const std::string> hosts = {}) {
   ASSIGN_OR_RETURN(const std::string alternative_names, format_alternative_names(hosts));
   const bool is_authority = issuer == nullptr;
@@ -94,7 +103,7 @@ Result<Credentials> generate_credentials(std::string_view name, const ParsedCred
   X509* issuer_certificate = is_authority ? certificate : issuer->certificate.get();
   EVP_PKEY* issuer_key = is_authority ? key.get() : issuer->private_key.get();
   if (!key || !owner || !set_identity(certificate, is_authority ? "O" : "CN", name, key.get()) ||
-      !add_required_extensions(certificate, issuer_certificate) ||
+      !set_role(certificate, role) || !add_required_extensions(certificate, issuer_certificate) ||
       (!hosts.empty() && !add_extension(certificate, issuer_certificate, NID_subject_alt_name,
                                         alternative_names.c_str())) ||
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) != 1 ||
@@ -122,18 +131,26 @@ std::string take_pem_block(std::string_view& text) {
 }  // namespace
 
 Result<Credentials> generate_authority() {
-  return generate_credentials("Caldera cluster authority", nullptr);
+  return generate_credentials("Caldera cluster authority", Role::kNone, nullptr);
 }
 
 Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name,
-                                      std::span<const std::string> hosts) {
+                                      Role role, std::span<const std::string> hosts) {
   ASSIGN_OR_RETURN(const ParsedCredentials issuer, parse_credentials(authority));
   if (X509_check_ca(issuer.certificate.get()) == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot issue a certificate for name {:?}: the issuer is not an authority",
                       name);
   }
-  return generate_credentials(name, &issuer, hosts);
+  return generate_credentials(name, role, &issuer, hosts);
+}
+
+Result<Identity> read_identity(const Credentials& credentials) {
+  const CertificatePointer certificate = parse_certificate(credentials.certificate);
+  if (!certificate) {
+    return take_openssl_error(ErrorCode::kInvalidArgument, "parse certificate");
+  }
+  return read_identity(*certificate);
 }
 
 std::string format_credentials(const Credentials& credentials) {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "runtime/identity.h"
 
 namespace caldera::rpc {
 
@@ -24,7 +25,10 @@ Result<Credentials> generate_authority();
 // Returns new credentials that `authority` signs. `name` has 1 to 64 bytes and is informational.
 // `hosts` are the DNS names and IP addresses for which HTTPS clients accept the certificate.
 Result<Credentials> issue_credentials(const Credentials& authority, std::string_view name,
-                                      std::span<const std::string> hosts = {});
+                                      Role role, std::span<const std::string> hosts = {});
+
+// Returns the serial number and the role in the certificate.
+Result<Identity> read_identity(const Credentials& credentials);
 
 // Returns the contents of a credentials file.
 std::string format_credentials(const Credentials& credentials);

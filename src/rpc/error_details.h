@@ -8,4 +8,7 @@ namespace caldera::rpc {
 // With kUnavailable: the server and this release have no protocol version in common.
 inline constexpr std::string_view kIncompatibleReleaseDetail = "incompatible release";
 
+// With kUnavailable: the caller's credentials are revoked, or are those of another cluster.
+inline constexpr std::string_view kRejectedCredentialsDetail = "rejected credentials";
+
 }  // namespace caldera::rpc

@@ -4,13 +4,15 @@
 
 #include "base/buffer.h"
 #include "base/units.h"
+#include "runtime/identity.h"
 
 namespace caldera::rpc {
 
 inline constexpr size_t kMaxBodySize = 64 * kMiB;
 inline constexpr size_t kMaxPayloadSize = 64 * kMiB;
 
-// A remote procedure whose request and response bodies are protobuf messages.
+// A remote procedure whose request and response bodies are protobuf messages. Nobody may call it
+// until it has a row in method_table.cc.
 template <typename RequestType, typename ResponseType>
 struct Method {
   using Request = RequestType;
@@ -25,6 +27,7 @@ template <typename Body>
 struct Received {
   Body body;
   Buffer payload;
+  Role caller_role = Role::kNone;  // Of a request.
 };
 
 // A response that a handler returns.

@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include <array>
+
 namespace caldera::rpc {
 namespace {
 
@@ -27,6 +29,21 @@ std::unexpected<Error> take_openssl_error(ErrorCode code, std::string_view opera
 
 CertificatePointer parse_certificate(const std::string& text) {
   return CertificatePointer(PEM_read_bio_X509(open_text(text).get(), nullptr, nullptr, nullptr));
+}
+
+Result<Identity> read_identity(const X509& certificate) {
+  Identity identity;
+  const ASN1_INTEGER* const serial = X509_get0_serialNumber(&certificate);
+  for (const uint8_t byte : std::span(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial))) {
+    identity.serial_number = identity.serial_number << 8 | byte;
+  }
+  std::array<char, ub_organization_unit_name + 1> text{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_organizationalUnitName,
+                            text.data(), text.size());
+  if (const std::string_view unit = text.data(); unit.starts_with(kRolePrefix)) {
+    ASSIGN_OR_RETURN(identity.role, parse_role(unit.substr(kRolePrefix.size())));
+  }
+  return identity;
 }
 
 Result<ParsedCredentials> parse_credentials(const Credentials& credentials) {

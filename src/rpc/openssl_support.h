@@ -27,6 +27,12 @@ std::unexpected<Error> take_openssl_error(ErrorCode code, std::string_view opera
 // Returns null unless `text` has a certificate in PEM format.
 CertificatePointer parse_certificate(const std::string& text);
 
+// The organizational unit of a certificate's subject is this prefix and the name of its role.
+inline constexpr std::string_view kRolePrefix = "caldera-";
+
+// Fails with kInvalidArgument for a role of a newer release.
+Result<Identity> read_identity(const X509& certificate);
+
 struct ParsedCredentials {
   KeyPointer private_key;
   CertificatePointer certificate;

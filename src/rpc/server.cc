@@ -4,6 +4,8 @@
 #include "base/log.h"
 #include "base/protobuf.h"
 #include "rpc/builtin_methods.h"
+#include "rpc/method_table.h"
+#include "rpc/revocation_list.h"
 #include "rpc/server_connection.h"
 
 namespace caldera::rpc {
@@ -27,6 +29,10 @@ Task<Result<proto::GetCountersResponse>> get_counters(proto::GetCountersRequest 
     counter.set_value(value);
   }
   co_return response;
+}
+
+Task<Result<proto::RevocationList>> get_revocations(const Network& network) {
+  co_return encode_revocations(network.get_revocations());
 }
 
 Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream) {
@@ -62,6 +68,9 @@ Server::Server(Runtime runtime, ServerOptions options)
                              .options = options,
                              .request_bytes = Semaphore(options.max_request_bytes)}) {
   handle(kGetCounters, get_counters);
+  handle(kGetRevocations, [this](const proto::GetRevocationsRequest& /*request*/) {
+    return get_revocations(state_->network);
+  });
   handle(kKeepAlive, [](const Received<proto::KeepAliveRequest>& /*request*/) {});
 }
 
@@ -80,7 +89,10 @@ Address Server::get_address() const {
 }
 
 void Server::handle_untyped(uint16_t method_id, UntypedHandler handler) {
-  const bool is_new = state_->handlers.emplace(method_id, std::move(handler)).second;
+  const bool is_new =
+      state_->methods
+          .emplace(method_id, ServedMethod{get_caller_roles(method_id), std::move(handler)})
+          .second;
   CALDERA_ASSERT(is_new);
 }
 

@@ -41,8 +41,10 @@ struct ServerState;
 // A received request, before its body is parsed.
 class IncomingCall {
  public:
-  IncomingCall(ServerConnection& connection, uint64_t request_id, Buffer body, Buffer payload)
+  IncomingCall(ServerConnection& connection, Role caller_role, uint64_t request_id, Buffer body,
+               Buffer payload)
       : connection_(connection),
+        caller_role_(caller_role),
         request_id_(request_id),
         body_(std::move(body)),
         payload_(std::move(payload)) {}
@@ -50,12 +52,15 @@ class IncomingCall {
   // Moves the request to `body` and `payload`. Sends an error and returns false if it is malformed.
   bool parse_request(google::protobuf::MessageLite& body, Buffer& payload);
 
+  Role get_caller_role() const { return caller_role_; }
+
   // These have no effect for a notification, or after the connection has closed.
   void send_response(const google::protobuf::MessageLite& body, BufferChain payload);
   void send_error(const Error& error);
 
  private:
   ServerConnection& connection_;
+  Role caller_role_;
   uint64_t request_id_;
   Buffer body_;
   Buffer payload_;
@@ -63,7 +68,8 @@ class IncomingCall {
 
 using UntypedHandler = std::move_only_function<Task<>(IncomingCall&)>;
 
-// Serves methods on one address, including those of builtin_methods.h.
+// Serves methods on one address, including those of builtin_methods.h, to the roles that
+// method_table.h allows.
 //
 // Handlers start inline, in the arrival order of each connection. They run to completion even if
 // their connection closes, and are cancelled when the Server is destroyed: declare it after the
@@ -94,6 +100,7 @@ class Server {
   template <typename Request, typename Response, typename Handler>
   static Task<> invoke_handler(Handler& handler, IncomingCall& call) {
     Received<Request> request;
+    request.caller_role = call.get_caller_role();
     if (!call.parse_request(request.body, request.payload)) {
       co_return;
     }

@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "rpc/method_table.h"
 
 namespace caldera::rpc {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr size_t kMaxExemptRequestSize = 4 * kKiB;
 
 const Counter kRequestsRejected("rpc_requests_rejected");
+const Counter kRequestsDenied("rpc_requests_denied");
 
 }  // namespace
 
@@ -55,7 +57,9 @@ Task<Status> ServerConnection::read_requests() {
       co_await wait_for_input();
     }
     CO_RETURN_IF_ERROR(std::move(has_header));
-    has_received_header_ = true;
+    if (!std::exchange(has_received_header_, true)) {
+      peer_role_ = stream_->get_peer_identity().role;
+    }
     const FrameHeader& header = reader_.get_header();
     if (header.kind != FrameKind::kRequest) {
       co_return make_error(ErrorCode::kCorrupt, "RPC frame has kind {}, expected a request",
@@ -140,19 +144,28 @@ Task<Status> ServerConnection::reject_request() {
 void ServerConnection::dispatch_request(IncomingFrame frame, Semaphore::Permit permit) {
   const FrameHeader& header = frame.header;
   acknowledge_input();
-  const auto handler = server_.handlers.find(header.method_id);
-  if (handler == server_.handlers.end()) {
+  const auto method = server_.methods.find(header.method_id);
+  if (method == server_.methods.end()) {
     send_error(header.request_id, make_error(ErrorCode::kUnsupported,
                                              "RPC server has no method_id {}", header.method_id)
                                       .error());
     return;
   }
-  handlers_.spawn(run_handler(handler->second, std::move(frame), std::move(permit)));
+  if ((method->second.caller_roles & to_role_set(peer_role_)) == 0) {
+    kRequestsDenied.add();
+    if (!std::exchange(has_logged_denial_, true)) {
+      log_warning("rpc_request_denied: peer={} role={} method_id={}", stream_->get_peer_name(),
+                  format_role(peer_role_), header.method_id);
+    }
+    send_error(header.request_id, make_denial_error(header.method_id, peer_role_));
+    return;
+  }
+  handlers_.spawn(run_handler(method->second.handler, std::move(frame), std::move(permit)));
 }
 
 Task<> ServerConnection::run_handler(UntypedHandler& handler, IncomingFrame frame,
                                      [[maybe_unused]] Semaphore::Permit permit) {
-  IncomingCall call(*this, frame.header.request_id, std::move(frame.body),
+  IncomingCall call(*this, peer_role_, frame.header.request_id, std::move(frame.body),
                     std::move(frame.payload));
   co_await handler(call);
 }

@@ -11,12 +11,17 @@
 
 namespace caldera::rpc {
 
+struct ServedMethod {
+  RoleSet caller_roles;
+  UntypedHandler handler;
+};
+
 // What the connections of one Server share.
 struct ServerState {
   Network& network;
   ServerOptions options;
   Semaphore request_bytes;
-  std::map<uint16_t, UntypedHandler> handlers;
+  std::map<uint16_t, ServedMethod> methods;
   std::unique_ptr<Listener> listener;
   TaskScope connections;
   TaskScope acceptor;
@@ -60,7 +65,9 @@ class ServerConnection {
   FrameReader reader_;
   Instant handshake_deadline_;
   bool has_received_header_ = false;
+  Role peer_role_ = Role::kNone;  // Set with `has_received_header_`.
   bool has_sent_since_timeout_ = false;
+  bool has_logged_denial_ = false;
   bool is_paused_ = false;
   bool is_closed_ = false;
   WaitQueue closed_;

@@ -39,12 +39,14 @@ int select_protocol_version(SSL* /*connection*/, const unsigned char** selected,
 
 class TlsListener final : public Listener {
  public:
-  TlsListener(std::unique_ptr<Listener> transport, std::shared_ptr<SSL_CTX> context)
-      : transport_(std::move(transport)), context_(std::move(context)) {}
+  TlsListener(std::unique_ptr<Listener> transport, std::shared_ptr<SSL_CTX> context,
+              std::shared_ptr<TlsPeers> peers)
+      : transport_(std::move(transport)), context_(std::move(context)), peers_(std::move(peers)) {}
 
   Task<Result<std::unique_ptr<Stream>>> accept() override {
     CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, co_await transport_->accept());
-    co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kServer, std::move(stream));
+    co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kServer, std::move(stream),
+                                          peers_);
   }
 
   Address get_address() const override { return transport_->get_address(); }
@@ -52,6 +54,7 @@ class TlsListener final : public Listener {
  private:
   std::unique_ptr<Listener> transport_;
   std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<TlsPeers> peers_;
 };
 
 bool configure_context(SSL_CTX* context, const ParsedCredentials& credentials) {
@@ -124,19 +127,28 @@ Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,
                                                        ClientCertificates client_certificates) {
   ASSIGN_OR_RETURN(const ParsedCredentials parsed, parse_credentials(credentials));
   ASSIGN_OR_RETURN(auto context, create_context(parsed, client_certificates));
-  return std::unique_ptr<TlsNetwork>(new TlsNetwork(transport, std::move(context)));
+  return std::unique_ptr<TlsNetwork>(
+      new TlsNetwork(transport, std::move(context), std::make_shared<TlsPeers>()));
+}
+
+void TlsNetwork::disconnect_revoked_peers() {
+  peers_->revocations = get_revocations();
+  for (TlsStream& stream : peers_->streams) {
+    stream.disconnect_refused_peer();
+  }
 }
 
 Result<std::unique_ptr<Listener>> TlsNetwork::listen(const Address& address) {
   ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, transport_.listen(address));
-  return std::make_unique<TlsListener>(std::move(listener), context_);
+  return std::make_unique<TlsListener>(std::move(listener), context_, peers_);
 }
 
 Task<Result<std::unique_ptr<Stream>>> TlsNetwork::connect(Address address) {
   CALDERA_ASSERT(SSL_CTX_get_verify_mode(context_.get()) != SSL_VERIFY_NONE);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
                       co_await transport_.connect(std::move(address)));
-  co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kClient, std::move(stream));
+  co_return std::make_unique<TlsStream>(*context_, TlsStream::Side::kClient, std::move(stream),
+                                        peers_);
 }
 
 }  // namespace caldera::rpc

@@ -9,12 +9,14 @@
 
 namespace caldera::rpc {
 
+struct TlsPeers;
+
 // kNotRequested is for listeners whose protocol authenticates its clients, such as HTTPS. Such a
 // network must not connect().
 enum class ClientCertificates { kRequired, kNotRequested };
 
 // Adds mutually authenticated TLS 1.3 to a Network. A peer is accepted if and only if the same
-// authority signed its certificate.
+// authority signed its certificate, and it is not revoked.
 //
 // connect() and accept() return before the handshake, which proceeds while the Stream is read. No
 // application data passes until it succeeds, and read_available() reports its failure.
@@ -29,11 +31,14 @@ class TlsNetwork final : public Network {
   Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
 
  private:
-  TlsNetwork(Network& transport, std::shared_ptr<SSL_CTX> context)
-      : transport_(transport), context_(std::move(context)) {}
+  TlsNetwork(Network& transport, std::shared_ptr<SSL_CTX> context, std::shared_ptr<TlsPeers> peers)
+      : transport_(transport), context_(std::move(context)), peers_(std::move(peers)) {}
+
+  void disconnect_revoked_peers() override;
 
   Network& transport_;
   std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<TlsPeers> peers_;
 };
 
 // For protocols that start TLS inside a connection. The server requests no certificate, and also

@@ -26,17 +26,32 @@ bool update_key(SSL* ssl) {
          (SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED) == 1 && SSL_do_handshake(ssl) == 1);
 }
 
+Error take_read_error() {
+  const bool is_revoked =
+      ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED;
+  return (is_revoked ? take_openssl_error(ErrorCode::kPermissionDenied,
+                                          "these credentials have been revoked")
+                     : take_openssl_error(ErrorCode::kUnavailable, "TLS read failed"))
+      .error();
+}
+
 }  // namespace
 
-TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport)
+TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport,
+                     std::shared_ptr<TlsPeers> peers)
     : transport_(std::move(transport)),
       ssl_(SSL_new(&context)),
+      peers_(std::move(peers)),
       flush_([this] { encrypt_output(); }) {
   BIO* bio = BIO_new(get_bio_method());
   CALDERA_ASSERT(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
+  if (peers_) {
+    peers_->streams.push_back(*this);
+    SSL_set_verify(ssl_.get(), SSL_get_verify_mode(ssl_.get()), verify_certificate);
+  }
   if (side == Side::kClient) {
     SSL_set_connect_state(ssl_.get());
   } else {
@@ -89,7 +104,7 @@ Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
       if (SSL_get_error(ssl_.get(), 0) == SSL_ERROR_ZERO_RETURN) {  // Output may continue.
         return make_error(ErrorCode::kUnavailable, "the peer closed the TLS session");
       }
-      set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS read failed").error());
+      set_failure(take_read_error());
       send_ciphertext();  // The alert that gives the peer the reason.
     }
   }
@@ -132,6 +147,7 @@ Task<> TlsStream::end_output() {
 }
 
 Task<Result<DetachedStream>> TlsStream::detach() {
+  CALDERA_ASSERT(peers_ == nullptr);
   if (!is_established_) {
     co_return make_error(ErrorCode::kUnavailable, "the TLS handshake with {} is incomplete",
                          get_peer_name());
@@ -177,6 +193,51 @@ void TlsStream::send_ciphertext() {
   }
 }
 
+void TlsStream::require_peer_role(RoleSet roles) {
+  allowed_peer_roles_ &= roles;
+  disconnect_refused_peer();
+}
+
+void TlsStream::disconnect_refused_peer() {
+  if (peer_identity_ && !failure_) {
+    if (Status status = check_peer(*peer_identity_); !status) {
+      abort_stream(std::move(status).error());
+    }
+  }
+}
+
+// A refusal during the handshake sends an alert, from which the peer learns the reason.
+int TlsStream::verify_certificate(int is_valid, X509_STORE_CTX* store) {
+  if (is_valid == 0 || X509_STORE_CTX_get_error_depth(store) != 0) {
+    return is_valid;
+  }
+  const auto* const ssl =
+      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  auto& stream = *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(ssl)));
+  const Result<Identity> identity = read_identity(*X509_STORE_CTX_get0_cert(store));
+  const Status status = identity ? stream.check_peer(*identity) : std::unexpected(identity.error());
+  if (!status) {
+    const bool is_revoked = identity && stream.peers_->revocations.contains(*identity);
+    X509_STORE_CTX_set_error(store,
+                             is_revoked ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_INVALID_PURPOSE);
+    stream.set_failure({ErrorCode::kUnavailable, status.error().message});
+    return 0;
+  }
+  stream.peer_identity_ = *identity;
+  return 1;
+}
+
+Status TlsStream::check_peer(Identity identity) const {
+  if (peers_->revocations.contains(identity)) {
+    return make_error(ErrorCode::kUnavailable, "the peer's credentials have been revoked");
+  }
+  if ((allowed_peer_roles_ & to_role_set(identity.role)) == 0) {
+    return make_error(ErrorCode::kUnavailable, "the peer's role {} may not serve the request",
+                      format_role(identity.role));
+  }
+  return {};
+}
+
 void TlsStream::advance_handshake() {
   needs_input_ = false;
   is_established_ = SSL_do_handshake(ssl_.get()) == 1;
@@ -185,6 +246,10 @@ void TlsStream::advance_handshake() {
     flush_.schedule_last();
   } else if (ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
     set_failure(take_openssl_error(ErrorCode::kUnsupported, "the peer runs an incompatible release")
+                    .error());
+  } else if (peers_ && SSL_get_verify_result(ssl_.get()) != X509_V_OK) {
+    set_failure(take_openssl_error(ErrorCode::kPermissionDenied,
+                                   "these credentials belong to another cluster than the peer's")
                     .error());
   } else if (!needs_input_) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS handshake failed").error());
@@ -223,10 +288,7 @@ void TlsStream::encrypt_record() {
   size_t written = 0;
   if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) != 1 ||
       (++record_count_ % kRecordsPerKey == 0 && !update_key(ssl_.get()))) {
-    set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS write failed").error());
-    // The peer then closes the connection, which resumes wait_readable().
-    send_ciphertext();
-    output_resumer_.spawn(transport_->end_output());
+    abort_stream(take_openssl_error(ErrorCode::kUnavailable, "TLS write failed").error());
   }
 }
 
@@ -257,6 +319,13 @@ void TlsStream::set_failure(Error error) {
     failure_ = std::move(error);
     output_progress_.notify_all();
   }
+}
+
+// The peer then closes the connection. That, or any other input, resumes wait_readable().
+void TlsStream::abort_stream(Error error) {
+  set_failure(std::move(error));
+  send_ciphertext();
+  output_resumer_.spawn(transport_->end_output());
 }
 
 }  // namespace caldera::rpc

@@ -12,12 +12,16 @@
 
 namespace caldera::rpc {
 
+struct TlsPeers;
+
 // One TLS connection over another Stream. See TlsNetwork.
-class TlsStream final : public Stream {
+class TlsStream final : public Stream, public ListHook {
  public:
   enum class Side { kClient, kServer };
 
-  TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport);
+  // With `peers`, the stream checks the identity of its peer, and cannot be detached.
+  TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport,
+            std::shared_ptr<TlsPeers> peers = nullptr);
 
   Result<size_t> read_available(MutableByteSpan destination) override;
   Task<> wait_readable() override;
@@ -29,6 +33,11 @@ class TlsStream final : public Stream {
   Task<> end_output() override;
   Task<Result<DetachedStream>> detach() override;
   std::string get_peer_name() const override { return transport_->get_peer_name(); }
+  Identity get_peer_identity() const override { return peer_identity_.value(); }
+  void require_peer_role(RoleSet roles) override;
+
+  // Ends the stream if its peer is revoked, or has none of the required roles.
+  void disconnect_refused_peer();
 
  private:
   using SslPointer = std::unique_ptr<SSL, OpensslDeleter<SSL_free>>;
@@ -42,15 +51,22 @@ class TlsStream final : public Stream {
   void append_ciphertext(ByteSpan ciphertext);
   void send_ciphertext();
 
+  static int verify_certificate(int is_valid, X509_STORE_CTX* store);
+  Status check_peer(Identity identity) const;
+
   void advance_handshake();
   void encrypt_output();
   void encrypt_record();
   Buffer take_plaintext(size_t max_length);
   Task<> resume_output_when_writable();
   void set_failure(Error error);
+  void abort_stream(Error error);
 
   std::unique_ptr<Stream> transport_;
   SslPointer ssl_;
+  std::shared_ptr<TlsPeers> peers_;
+  std::optional<Identity> peer_identity_;
+  RoleSet allowed_peer_roles_ = kAnyRole;
   bool is_established_ = false;
   std::optional<Error> failure_;
 
@@ -67,6 +83,12 @@ class TlsStream final : public Stream {
   WaitQueue output_progress_;
   Callback flush_;
   TaskScope output_resumer_;
+};
+
+// What the streams of one TlsNetwork share.
+struct TlsPeers {
+  Revocations revocations;
+  IntrusiveList<TlsStream> streams;
 };
 
 }  // namespace caldera::rpc

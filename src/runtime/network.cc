@@ -56,6 +56,13 @@ size_t hash_value(const Address& address) {
   return hash;
 }
 
+void Network::add_revocations(const Revocations& revocations) {
+  if (!revocations_.includes(revocations)) {
+    revocations_.merge(revocations);
+    disconnect_revoked_peers();
+  }
+}
+
 Task<Status> Stream::read_exactly(MutableByteSpan destination) {
   while (!destination.empty()) {
     CO_ASSIGN_OR_RETURN(const size_t byte_count, read_available(destination));

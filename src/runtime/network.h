@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "runtime/clock.h"
+#include "runtime/identity.h"
 #include "runtime/task.h"
 
 namespace caldera {
@@ -70,6 +71,12 @@ class Stream {
 
   virtual std::string get_peer_name() const = 0;
 
+  // Valid once a byte has been read. A Network without authentication trusts every peer.
+  virtual Identity get_peer_identity() const { return {}; }
+
+  // Fails the stream, before it sends any later output, unless the peer has one of `roles`.
+  virtual void require_peer_role(RoleSet /*roles*/) {}
+
   // Fills `destination`.
   Task<Status> read_exactly(MutableByteSpan destination);
 
@@ -94,6 +101,15 @@ class Network {
 
   // Fails with kUnavailable. It has no timeout: an unreachable host may never answer.
   virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address) = 0;
+
+  // Ends the connections of the peers in `revocations`, and refuses them from now on.
+  void add_revocations(const Revocations& revocations);
+  const Revocations& get_revocations() const { return revocations_; }
+
+ private:
+  virtual void disconnect_revoked_peers() {}
+
+  Revocations revocations_;
 };
 
 }  // namespace caldera

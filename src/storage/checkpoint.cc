@@ -3,12 +3,13 @@
 namespace caldera::storage {
 namespace {
 
-std::string encode_history_records(const StoreState& state, FormatVersion version) {
+std::string encode_cluster_records(const StoreState& state, FormatVersion version) {
   std::string records;
   if (std::max(version, state.log->get_format_version()) >= kFormatVersion2) {
     for (const auto& [group, position] : state.index.get_history_positions()) {
       records += encode_history_record(group, position);
     }
+    records += encode_revocation_record(state.revocations);
   }
   return records;
 }
@@ -45,7 +46,7 @@ Task<Status> write_checkpoint(StoreState& state) {
   wal::Blob& blob = checkpoint.blobs.emplace_back();
   CO_RETURN_IF_ERROR(co_await write_fragment_records(
       state, state.index.get_chunks(), blob,
-      state.encode_scrub_progress() + encode_history_records(state, checkpoint.format_version)));
+      state.encode_scrub_progress() + encode_cluster_records(state, checkpoint.format_version)));
   CO_RETURN_IF_ERROR(co_await write_fragment_records(state, state.index.get_segments(), blob));
   std::vector<uint64_t> retained_zones;
   for (const auto& [zone_index, allocation] : state.log->get_zones().get_allocations()) {

@@ -286,6 +286,14 @@ Task<Status> FragmentStore::store_identity(NodeIdentity identity) {
   return run_to_completion(operations_, write_checkpoint(*state_));
 }
 
+Task<Status> FragmentStore::store_revocations(Revocations revocations) {
+  if (state_->revocations.includes(revocations)) {
+    co_return Status();
+  }
+  state_->revocations.merge(revocations);
+  co_return co_await run_to_completion(operations_, write_checkpoint(*state_));
+}
+
 Task<Status> FragmentStore::raise_format_version(FormatVersion version) {
   if (version <= state_->log->get_format_version()) {
     co_return Status();

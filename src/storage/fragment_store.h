@@ -84,6 +84,10 @@ class FragmentStore {
   // Raises FragmentIndex::get_history_position() at once, and durably from format version 2 on.
   Task<Status> store_history_position(ShardId group, uint64_t position);
 
+  // Writes a checkpoint if `revocations` has grown. After a failure, the next one stores them.
+  Task<Status> store_revocations(Revocations revocations);
+  const Revocations& get_revocations() const { return state_->revocations; }
+
   void set_observers(Observers observers) { observers_ = std::move(observers); }
   Task<Error> wait_for_failure() { return state_->log->wait_for_failure(); }
 

@@ -15,7 +15,8 @@ enum class RecordType : uint32_t {
   kChunk = 3,
   kSegment = 4,
   kScrub = 5,
-  kHistory = 6
+  kHistory = 6,
+  kRevocation = 7
 };
 
 // Followed by a FragmentHeader for kChunk and kSegment or a ScrubHeader for kScrub, and by `count`
@@ -148,6 +149,13 @@ Status apply_history(FragmentIndex& index, ByteSpan& input, ShardId group) {
   return {};
 }
 
+Status apply_revocation(ReplayState& state, ByteSpan& input, uint32_t count) {
+  ASSIGN_OR_RETURN(const auto requires_role, consume_record<uint64_t>(input));
+  ASSIGN_OR_RETURN(const auto serial_numbers, consume_array<uint64_t>(input, count));
+  state.revocations.merge({{serial_numbers.begin(), serial_numbers.end()}, requires_role != 0});
+  return {};
+}
+
 Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_position) {
   ASSIGN_OR_RETURN(const auto header, consume_record<RecordHeader>(input));
   switch (header.type) {
@@ -161,6 +169,8 @@ Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_po
       return apply_segment(state.index, input, header.count);
     case RecordType::kScrub:
       return apply_scrub(state, input, header.count);
+    case RecordType::kRevocation:
+      return apply_revocation(state, input, header.count);
     case RecordType::kHistory:
       return apply_history(state.index, input, ShardId(header.count));
   }
@@ -203,6 +213,19 @@ std::string encode_history_record(ShardId group, uint64_t position) {
   std::string output;
   append_record(output, RecordHeader{RecordType::kHistory, group.value});
   append_record(output, position);
+  return output;
+}
+
+std::string encode_revocation_record(const Revocations& revocations) {
+  std::string output;
+  const auto count = static_cast<uint32_t>(revocations.serial_numbers.size());
+  if (count > 0 || revocations.requires_role) {
+    append_record(output, RecordHeader{RecordType::kRevocation, count});
+    append_record(output, static_cast<uint64_t>(revocations.requires_role));
+    for (const uint64_t serial_number : revocations.serial_numbers) {
+      append_record(output, serial_number);
+    }
+  }
   return output;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/clock.h"
+#include "runtime/identity.h"
 #include "storage/fragment_index.h"
 
 namespace caldera::storage {
@@ -25,6 +26,9 @@ std::string encode_append_prefix(std::span<const AppendExtent> extents);
 std::string encode_delete_record(std::span<const FragmentId> fragments);
 
 std::string encode_history_record(ShardId group, uint64_t position);
+
+// Returns nothing if `revocations` is empty.
+std::string encode_revocation_record(const Revocations& revocations);
 
 // Add the record that describes a whole fragment to `output`.
 void append_fragment_record(std::string& output, const FragmentId& id, const ChunkFragment& chunk);
@@ -49,6 +53,7 @@ struct ReplayState {
   FragmentIndex& index;
   std::vector<FragmentId> chunk_order;  // The name in each chunk record, oldest first.
   std::optional<ScrubProgress> scrub_progress;
+  Revocations revocations;
   uint64_t max_gap_size = 0;  // The size of the batches that were lost so far.
 };
 

@@ -89,10 +89,14 @@ class ClusterMembership {
   }
 
   // A checkpoint may take longer than the node timeout, so this runs beside the heartbeats.
-  Task<> follow_format_version() {
+  Task<> store_view_changes() {
     for (;;) {
       co_await cluster_.wait_for_view(Instant::max());
       co_await raise_format_version(cluster_.get_format_version());
+      const Revocations& revocations = cluster_.get_runtime().network.get_revocations();
+      if (const Status status = co_await store_.store_revocations(revocations); !status) {
+        log_warning("revocations not stored: {}", status.error());
+      }
     }
   }
 
@@ -106,7 +110,7 @@ class ClusterMembership {
     request.mutable_machine_keys()->Add(options_.machine_keys.begin(), options_.machine_keys.end());
     *request.mutable_version() = get_node_version();
     TaskScope tasks;
-    tasks.spawn(follow_format_version());
+    tasks.spawn(store_view_changes());
     for (;;) {
       maintenance.track_shards();
       const Instant due_time =
@@ -145,6 +149,7 @@ Task<Status> run_storage_node(Runtime runtime, Disk& disk, StorageOptions option
   }
   CO_ASSIGN_OR_RETURN(const auto store,
                       co_await storage::FragmentStore::open(disk, runtime.random, options.store));
+  runtime.network.add_revocations(store->get_revocations());
   storage::StorageServer server(runtime, *store);
   CO_RETURN_IF_ERROR(server.listen(options.listen_address));
   if (options.advertised_address.host.empty()) {

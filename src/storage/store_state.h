@@ -29,6 +29,7 @@ struct StoreState {
   std::unique_ptr<wal::Log> log;
   FragmentIndex index;
   NodeIdentity identity;
+  Revocations revocations;
   FormatVersion cluster_format_version = kFormatVersion1;  // The next checkpoint adopts it.
   std::optional<ScrubProgress> scrub_progress;
   IoPacer pacer;

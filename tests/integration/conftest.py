@@ -40,6 +40,7 @@ def run_cluster(**options: object) -> Iterator[Cluster]:
             cluster.stop_all()
         reports = cluster.get_crash_reports()
         assert not reports, "\n".join(reports)
+        assert not any("rpc_request_denied" in log for log in cluster.read_logs().values())
 
 
 @pytest.fixture(autouse=True)

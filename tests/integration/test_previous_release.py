@@ -9,6 +9,7 @@ import pytest
 from harness.cluster import DEFAULT_OPTIONS, Cluster, run_caldera
 from harness.load import create_populated_volume
 from harness.waiting import wait_until
+from test_credentials import list_accepting_nodes
 from test_stored_state import NEWEST_FORMAT_VERSION, read_superblock_versions
 
 pytestmark = pytest.mark.previous_release
@@ -70,4 +71,31 @@ def test_previous_release_opens_the_disks_until_the_finalization(old):
         assert "format version 2" in refusal.stderr
         assert hashlib.sha256(disk_path.read_bytes()).digest() == digest
     new.start_all()
+    volume.verify()
+
+
+def test_credentials_without_a_role_work_until_they_are_revoked(old):
+    new = Cluster(old.directory)
+    directory = old.directory / "credentials"
+    volume = create_populated_volume(old)
+    old.stop_all()
+    new.start_all()
+    revoke = ("credentials", "revoke", "--without-role", "--yes")
+    assert {entry["role"] for entry in new.run_json("credentials", "list")} == {"none"}
+    assert "its own credentials" in new.run(*revoke, expected_status=1).stderr
+
+    names = ["client", *new.get_node_names()]
+    for name in names:
+        (directory / f"{name}.pem").rename(directory / f"{name}.old")
+    run_caldera("credentials", "create", *names, "--dir", directory)
+    assert "running nodes" in new.run(*revoke, expected_status=1).stderr
+    new.stop_all()
+    new.start_all()
+    assert "finalize-upgrade" in new.run(*revoke, expected_status=1).stderr
+    new.run("cluster", "finalize-upgrade", "--yes")
+    assert list_accepting_nodes(new, directory / "gateway-0.old") == new.get_node_names()
+
+    new.run(*revoke)
+
+    assert not list_accepting_nodes(new, directory / "gateway-0.old")
     volume.verify()

@@ -18,3 +18,8 @@ target_link_libraries(management_test PRIVATE caldera_storage)
 
 # The gateway is tested in the simulated cluster.
 target_link_libraries(gateway_test PRIVATE caldera_simulation)
+
+# The method table is compared with the declarations of all modules.
+set_source_files_properties(
+  rpc/method_table_test.cc PROPERTIES COMPILE_DEFINITIONS
+                                      SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}/src")

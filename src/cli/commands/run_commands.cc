@@ -4,6 +4,7 @@
 #include "cli/api_thread.h"
 #include "cli/commands/commands.h"
 #include "cli/config/node_config.h"
+#include "cli/credential_directory.h"
 #include "cli/files.h"
 #include "cli/machine_keys.h"
 #include "cli/pid_file.h"
@@ -103,7 +104,7 @@ Status serve_worker(const WorkerConfig& config) {
       serve_until_signal(*secure.loop, run_worker(secure.get_runtime(), config.options)));
 }
 
-template <auto read_config, auto serve>
+template <Role kRole, auto read_config, auto serve>
 Status run_node(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const std::string path, options.get_config_path());
   ASSIGN_OR_RETURN(const auto config, load_toml_file(path, read_config));
@@ -115,6 +116,11 @@ Status run_node(const GlobalOptions& options) {
   set_log_level(node.log_level);
   set_log_format(node.log_format);
   log_info("node starting: name={} version={} pid={}", node.name, get_release_version(), getpid());
+  ASSIGN_OR_RETURN(const Role role, check_credential_role(node.access.credentials_path, kRole));
+  if (role != kRole) {
+    log_warning("the credentials give full access: role={} expected_role={}", format_role(role),
+                format_role(kRole));
+  }
   RETURN_IF_ERROR(serve(config));
   log_info("node stopped: name={}", node.name);
   return {};
@@ -124,14 +130,15 @@ Status run_node(const GlobalOptions& options) {
 
 void add_run_commands(Command& program) {
   Command group = program.add_group("run", "Run one node in the foreground, until SIGTERM");
-  group.add_command(
-      "storage", "Store fragments on one disk",
-      run_node<read_storage_config, serve_disk_role<StorageConfig, serve_storage_until_signal>>);
+  group.add_command("storage", "Store fragments on one disk",
+                    run_node<Role::kStorage, read_storage_config,
+                             serve_disk_role<StorageConfig, serve_storage_until_signal>>);
   group.add_command("metadata", "Replicate the volumes and their block maps",
-                    run_node<read_metadata_config, serve_metadata>);
+                    run_node<Role::kMetadata, read_metadata_config, serve_metadata>);
   group.add_command("gateway", "Serve volumes over NBD",
-                    run_node<read_gateway_config, serve_gateway>);
-  group.add_command("worker", "Compact and repair", run_node<read_worker_config, serve_worker>);
+                    run_node<Role::kGateway, read_gateway_config, serve_gateway>);
+  group.add_command("worker", "Compact and repair",
+                    run_node<Role::kWorker, read_worker_config, serve_worker>);
 }
 
 }  // namespace caldera::cli

@@ -69,10 +69,15 @@ bool needs_new_certificate(const InventoryNode& node, const std::string& previou
   return !hosts.empty();
 }
 
+bool has_role(const path& credentials_path, Role role) {
+  const Result<Identity> identity = load_identity(credentials_path);
+  return identity && identity->role == role;
+}
+
 Status add_credentials(FileSet& files, const rpc::Credentials& authority, const InventoryNode& node,
                        const path& file_path) {
-  const auto credentials =
-      rpc::issue_credentials(authority, node.name, list_certificate_hosts(node));
+  const auto credentials = rpc::issue_credentials(
+      authority, node.name, get_credential_role(node.role), list_certificate_hosts(node));
   if (!credentials) {
     return make_error(credentials.error().code, "{}: {}", node.location, credentials.error());
   }
@@ -94,6 +99,14 @@ Result<std::vector<NodeFiles>> write_node_files(const path& directory, const Inv
   ASSIGN_OR_RETURN(const rpc::Credentials authority,
                    rpc::load_credentials(credentials_directory / kAuthorityFileName));
   FileSet files;
+  const path client_path = directory / fmt::format("{}.pem", kClientName);
+  if (!keeps_credentials || !has_role(client_path, Role::kAdmin)) {
+    ASSIGN_OR_RETURN(const auto client,
+                     rpc::issue_credentials(authority, kClientName, Role::kAdmin));
+    for (const path& file_path : {credentials_directory / client_path.filename(), client_path}) {
+      files.add_file(file_path, rpc::format_credentials(client), kPrivateFileMode);
+    }
+  }
   std::vector<NodeFiles> changes;
   for (const InventoryNode& node : inventory.nodes) {
     const path host_directory = directory / "hosts" / node.address.host;
@@ -102,10 +115,11 @@ Result<std::vector<NodeFiles>> write_node_files(const path& directory, const Inv
     std::string config = format_toml(node.settings);
     const bool is_new = !keeps_credentials || !is_present(credentials_path);
     const std::string previous_config = read_file(config_path).value_or("");
-    if (!is_new && previous_config == config) {
+    const bool is_valid = !is_new && has_role(credentials_path, get_credential_role(node.role));
+    if (is_valid && previous_config == config) {
       continue;
     }
-    if (is_new || needs_new_certificate(node, previous_config)) {
+    if (!is_valid || needs_new_certificate(node, previous_config)) {
       RETURN_IF_ERROR(add_credentials(files, authority, node, credentials_path));
     }
     if (node.find_text("api_address") != nullptr) {
@@ -149,13 +163,7 @@ Result<std::vector<NodeFiles>> create_deployment(const path& directory,
                       "{} already holds a cluster: add nodes with 'caldera cluster join'",
                       directory.string());
   }
-  const path credentials_directory = directory / kCredentialsDirectoryName;
-  const std::string client_file_name = fmt::format("{}.pem", kClientName);
-  if (!is_present(credentials_directory / client_file_name)) {
-    RETURN_IF_ERROR(create_credential_files(credentials_directory, {std::string(kClientName)}));
-  }
-  ASSIGN_OR_RETURN(const std::string client, read_file(credentials_directory / client_file_name));
-  RETURN_IF_ERROR(write_file(directory / client_file_name, client, kPrivateFileMode));
+  RETURN_IF_ERROR(create_credential_files(directory / kCredentialsDirectoryName, {}));
   ASSIGN_OR_RETURN(auto changes, write_node_files(directory, inventory, false));
   RETURN_IF_ERROR(write_client_config(directory, inventory));
   return changes;

@@ -19,6 +19,7 @@
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
+#include "rpc/revocation_list.h"
 
 namespace caldera {
 namespace {
@@ -36,9 +37,9 @@ constexpr Duration kOperationWaitTimeout = 900ms;
 constexpr size_t kMaxViewReloadCount = 24;
 
 // The confirmation of the history, `status` and a recovery need these.
-constexpr std::array kUnguardedMethods{
-    methods::kBeginRecovery.id,       methods::kGetClusterView.id,   methods::kGetMembership.id,
-    methods::kRegisterStorageNode.id, methods::kServiceHeartbeat.id, methods::kStorageHeartbeat.id};
+constexpr std::array kUnguardedMethods{methods::kBeginRecovery.id, methods::kGetClusterView.id,
+                                       methods::kGetMembership.id, methods::kRegisterStorageNode.id,
+                                       methods::kStorageHeartbeat.id};
 
 // Removes the version from `request`, which may then be replicated. Fails with kPermissionDenied if
 // the node does not support the active format.
@@ -53,6 +54,18 @@ Result<proto::NodeVersion> take_version(Request& request, const ClusterState& st
                       request.name(), version.release(), state.format_version);
   }
   return version;
+}
+
+Status check_service_role(const Service& request, Role caller_role) {
+  const Role role = request.role() == Service::ROLE_GATEWAY  ? Role::kGateway
+                    : request.role() == Service::ROLE_WORKER ? Role::kWorker
+                                                             : Role::kMetadata;
+  if (!can_act_as(caller_role, role)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "credentials with the role {} cannot register the {} node '{}'",
+                      format_role(caller_role), format_role(role), request.name());
+  }
+  return {};
 }
 
 // The checks that are not part of the replicated command.
@@ -91,7 +104,10 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kGetClusterView, &ClusterService::get_cluster_view);
   add_handler(methods::kRegisterStorageNode, &ClusterService::register_storage_node);
   add_handler(methods::kStorageHeartbeat, &ClusterService::record_storage_heartbeat);
-  add_handler(methods::kServiceHeartbeat, &ClusterService::record_service_heartbeat);
+  server.handle(methods::kServiceHeartbeat, [this](rpc::Received<Service> request) {
+    return record_service_heartbeat(std::move(request.body), request.caller_role);
+  });
+  add_handler(methods::kRevokeCredentials, &ClusterService::revoke_credentials);
   add_handler(methods::kGetMembership, &ClusterService::get_membership);
   add_handler(methods::kSetMaintenance, &ClusterService::set_maintenance);
   add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes);
@@ -233,6 +249,7 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
     view.mutable_shards()->Add(shards.begin(), shards.end());
     *view.mutable_cluster_group() = context_.get_state().cluster_group;
     view.set_cluster_uuid(context_.get_state().cluster_uuid);
+    *view.mutable_revocations() = rpc::encode_revocations(context_.get_state().revocations);
   }
   view.set_format_version(context_.get_state().format_version);
   monitor->fill_view(request, view);
@@ -297,7 +314,9 @@ Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
                        request.node());
 }
 
-Task<Result<proto::Empty>> ClusterService::record_service_heartbeat(Service request) {
+Task<Result<rpc::Reply<proto::Empty>>> ClusterService::record_service_heartbeat(Service request,
+                                                                                Role caller_role) {
+  CO_RETURN_IF_ERROR(check_service_role(request, caller_role));
   CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
                       take_version(request, context_.get_state()));
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
@@ -309,7 +328,7 @@ Task<Result<proto::Empty>> ClusterService::record_service_heartbeat(Service requ
     CO_ASSIGN_OR_RETURN(monitor, get_monitor());
     monitor->record_service_heartbeat(request, version);
   }
-  co_return proto::Empty();
+  co_return rpc::Reply<proto::Empty>();
 }
 
 Task<Result<proto::Membership>> ClusterService::get_membership(
@@ -338,6 +357,15 @@ Task<Result<proto::Empty>> ClusterService::activate_format(proto::ActivateFormat
       check_nodes_support_format(monitor->make_membership(), request.format_version()));
   Command command;
   *command.mutable_activate_format() = std::move(request);
+  co_return co_await propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::revoke_credentials(rpc::proto::RevocationList request) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  CO_RETURN_IF_ERROR(
+      require_format_version(context_.get_state().format_version, kFormatVersion2, "a revocation"));
+  Command command;
+  *command.mutable_revoke_credentials() = std::move(request);
   co_return co_await propose_command(std::move(command));
 }
 

@@ -42,7 +42,9 @@ class ClusterService {
   Task<Result<proto::RegisterStorageNodeResponse>> register_storage_node(
       proto::RegisterStorageNodeRequest request);
   Task<Result<proto::Empty>> record_storage_heartbeat(proto::StorageHeartbeatRequest request);
-  Task<Result<proto::Empty>> record_service_heartbeat(proto::ServiceHeartbeatRequest request);
+  Task<Result<rpc::Reply<proto::Empty>>> record_service_heartbeat(
+      proto::ServiceHeartbeatRequest request, Role caller_role);
+  Task<Result<proto::Empty>> revoke_credentials(rpc::proto::RevocationList request);
   Task<Result<proto::Membership>> get_membership(proto::GetMembershipRequest request);
   Task<Result<proto::Empty>> activate_format(proto::ActivateFormatRequest request);
   Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);

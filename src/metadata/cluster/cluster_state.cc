@@ -2,6 +2,7 @@
 
 #include "metadata/cluster/group_layouts.h"
 #include "metadata/cluster/recovery_commands.h"
+#include "rpc/revocation_list.h"
 
 namespace caldera {
 namespace {
@@ -15,6 +16,18 @@ Status bootstrap_cluster(ClusterState& state, const Command::Bootstrap& command)
     state.cluster_uuid = command.cluster_uuid();
     state.format_version = std::max(command.format_version(), kFormatVersion1);
   }
+  return {};
+}
+
+Status revoke_credentials(ClusterState& state, Revocations revocations) {
+  constexpr size_t kMaxRevocationCount = 16384;  // Every node loads the whole list.
+  revocations.merge(state.revocations);
+  if (revocations.serial_numbers.size() > kMaxRevocationCount) {
+    return make_error(ErrorCode::kConflict,
+                      "at most {} credentials can be revoked: replace the authority instead",
+                      kMaxRevocationCount);
+  }
+  state.revocations = std::move(revocations);
   return {};
 }
 
@@ -41,6 +54,8 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
     case Command::kActivateFormat:
       format_version = std::max(format_version, command.activate_format().format_version());
       return {};
+    case Command::kRevokeCredentials:
+      return revoke_credentials(*this, rpc::decode_revocations(command.revoke_credentials()));
     case Command::kSetGroupLayouts:
       return set_group_layouts(*this, command.set_group_layouts());
     case Command::kChangeHistory:

@@ -9,6 +9,7 @@
 #include "metadata/cluster/schedule_table.h"
 #include "metadata/cluster/volume_directory.h"
 #include "metadata/recovery/history.h"
+#include "runtime/identity.h"
 
 namespace caldera {
 
@@ -26,6 +27,7 @@ struct ClusterState {
   ScheduleTable schedules;
   VolumeDirectory directory;
   IdempotencyTable idempotency_keys;
+  Revocations revocations;
 
   bool is_bootstrapped() const { return !cluster_uuid.empty(); }
 

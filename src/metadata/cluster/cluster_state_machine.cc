@@ -4,6 +4,7 @@
 
 #include "base/protobuf.h"
 #include "protocol/volume_methods.h"
+#include "rpc/revocation_list.h"
 
 namespace caldera {
 namespace {
@@ -52,6 +53,7 @@ class ClusterCheckpoint final : public raft::Checkpoint {
     }
     if (state_->format_version >= kFormatVersion2) {
       *header.mutable_history() = state_->history.get_record();
+      *header.mutable_revocations() = rpc::encode_revocations(state_->revocations);
     }
     header.set_generation(state_->generation);
     header.set_last_skipped_host(state_->nodes.get_last_skipped_host().value);
@@ -137,6 +139,7 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     state_->cluster_uuid = header.cluster_uuid();
     state_->shards.assign(header.shards().begin(), header.shards().end());
     state_->history = History(header.history());
+    state_->revocations = rpc::decode_revocations(header.revocations());
     state_->generation = header.generation();
     state_->nodes.restore_last_skipped_host(HostId(header.last_skipped_host()));
     state_->cluster_group = header.cluster_group();

@@ -113,6 +113,8 @@ const std::map<std::string, Names> kExceptions = {
          "metadata force-quorum --backup"}},
     {"It needs the authority's key or the inventory, which no node has",
         {"cluster init", "cluster join", "cluster wait", "credentials create"}},
+    {"An API token must not be able to lock out the holders of certificates",
+        {"credentials list", "credentials revoke"}},
     {"It acts on the hypervisor",
         {"guest", "relay", "volume attach --format", "volume attach --user"}},
     {"It runs processes, or writes a disk, on the local host", {"bench", "dev", "disk", "run"}},

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "cli/config/node_config.h"
+#include "cli/credential_directory.h"
 #include "cli/deployment/deployment_directory.h"
 #include "cli/deployment/layout.h"
 #include "cli/files.h"
@@ -141,6 +142,22 @@ TEST_F(DeploymentTest, JoinWritesOnlyNewAndChangedNodes) {
   EXPECT_TRUE(changes[1].is_new);
   EXPECT_EQ(rpc::load_credentials(new_path)->authority_certificate, expected.authority_certificate);
   EXPECT_EQ(std::filesystem::status(new_path).permissions(), std::filesystem::perms(0600));
+}
+
+TEST_F(DeploymentTest, JoinReplacesCredentialsWithoutARole) {
+  const Inventory inventory = parse_inventory(make_inventory()).value();
+  ASSERT_TRUE(create_deployment(directory, inventory));
+  const auto authority = rpc::load_credentials(directory / "credentials/authority.pem").value();
+  for (const auto& [name, role] : {std::pair{"admin.pem", Role::kAdmin},
+                                   {"hosts/h0/m0.pem", Role::kMetadata},
+                                   {"hosts/h0/s0.pem", Role::kStorage},
+                                   {"hosts/10.0.2.1/g.pem", Role::kGateway}}) {
+    EXPECT_EQ(load_identity(directory / name).value().role, role) << name;
+    const auto old = rpc::issue_credentials(authority, "old", Role::kNone).value();
+    ASSERT_TRUE(write_file(directory / name, rpc::format_credentials(old)));
+    ASSERT_TRUE(update_deployment(directory, inventory));
+    EXPECT_EQ(load_identity(directory / name).value().role, role) << name;
+  }
 }
 
 TEST_F(DeploymentTest, JoinIssuesACertificateForANewHostName) {

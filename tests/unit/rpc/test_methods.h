@@ -11,10 +11,11 @@ namespace caldera::rpc {
 
 using Message = proto::ErrorBody;
 
-inline constexpr Method<Message, Message> kEcho{10};
-inline constexpr Method<Message, Message> kSleep{11};  // `code` is in milliseconds.
-inline constexpr Method<Message, Message> kFail{12};
-inline constexpr Method<Message, void> kRecord{13};
+// These have the identifiers, and so the roles, of storage methods. kEcho is for gateways.
+inline constexpr Method<Message, Message> kEcho{100};
+inline constexpr Method<Message, Message> kSleep{101};  // `code` is in milliseconds.
+inline constexpr Method<Message, Message> kFail{102};
+inline constexpr Method<Message, void> kRecord{103};
 
 inline Message make_message(uint32_t code, std::string text = {}) {
   Message message;

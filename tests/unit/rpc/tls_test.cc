@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/scope_exit.h"
+#include "rpc/builtin_methods.h"
 #include "rpc/tls_network.h"
 #include "rpc/tls_stream.h"
 #include "runtime/uring/event_loop.h"
@@ -27,9 +28,26 @@ class TlsTest : public testing::Test {
   }
 
   std::unique_ptr<TlsNetwork> make_network(const Credentials& issuer) {
-    return TlsNetwork::create(loop->get_network(), issue_credentials(issuer, "node").value())
+    return TlsNetwork::create(loop->get_network(),
+                              issue_credentials(issuer, "node", Role::kAdmin).value())
         .value();
   }
+
+  // A client and a server with credentials of their own.
+  struct Peer {
+    Peer(TlsTest& test, Role role)
+        : credentials(issue_credentials(test.authority, "peer", role).value()),
+          network(TlsNetwork::create(test.loop->get_network(), credentials).value()),
+          client({*network, test.loop->get_random()}),
+          server({*network, test.loop->get_random()}) {}
+
+    Revocations make_revocation() const { return {{read_identity(credentials)->serial_number}}; }
+
+    Credentials credentials;
+    std::unique_ptr<TlsNetwork> network;
+    Client client;
+    Server server;
+  };
 
   Task<Response> call_echo(Client& client, size_t payload_size) {
     co_return co_await client.call(server.get_address(), kEcho, Message(),
@@ -72,6 +90,69 @@ TEST_F(TlsTest, ClientRefusesServerOfAnotherCluster) {
   ASSERT_TRUE(has_error(response, ErrorCode::kUnavailable));
   EXPECT_THAT(response.error().message, testing::HasSubstr("certificate verify failed"));
   EXPECT_EQ(request_count, 0);
+}
+
+TEST_F(TlsTest, ServerRunsAMethodOnlyForItsRoles) {
+  for (const Role role : {Role::kStorage, Role::kWorker}) {
+    Peer peer(*this, role);
+    EXPECT_TRUE(has_error(loop->run(call_echo(peer.client, 1)), ErrorCode::kPermissionDenied));
+  }
+  EXPECT_EQ(request_count, 0);
+  for (const Role role : {Role::kGateway, Role::kMetadata, Role::kAdmin, Role::kNone}) {
+    Peer peer(*this, role);
+    EXPECT_TRUE(loop->run(call_echo(peer.client, 1)));
+  }
+}
+
+TEST_F(TlsTest, ServerDropsADeniedNotificationAndDeniesAnUnlistedMethod) {
+  constexpr Method<Message, Message> kUnlisted{99};
+  server.handle(kUnlisted, echo_request);
+  server.handle(kRecord, [](const Received<Message>& /*request*/) { ADD_FAILURE(); });
+  Peer gateway(*this, Role::kGateway);
+  gateway.client.notify(server.get_address(), kRecord, Message());
+  EXPECT_TRUE(loop->run(call_echo(gateway.client, 1)));
+
+  Peer admin(*this, Role::kAdmin);
+  EXPECT_TRUE(has_error(loop->run(admin.client.call(server.get_address(), kUnlisted, Message())),
+                        ErrorCode::kPermissionDenied));
+}
+
+TEST_F(TlsTest, ClientSendsNoRequestToAServerOfAnotherRoleOrARevokedOne) {
+  for (const Role role : {Role::kWorker, Role::kStorage}) {
+    for (const bool is_connected : {false, true}) {
+      Peer caller(*this, Role::kAdmin);
+      Peer callee(*this, role);
+      callee.server.handle(kEcho, [](Received<Message> request) {
+        ADD_FAILURE();
+        return echo_request(std::move(request));
+      });
+      ASSERT_TRUE(callee.server.listen({"127.0.0.1", 0}));
+      const Address address = callee.server.get_address();
+      if (is_connected) {
+        ASSERT_TRUE(loop->run(caller.client.call(address, kGetCounters, {})));
+      }
+      if (role == Role::kStorage) {
+        caller.network->add_revocations(callee.make_revocation());
+      }
+      EXPECT_TRUE(has_error(loop->run(caller.client.call(address, kEcho, Message())),
+                            ErrorCode::kUnavailable));
+    }
+  }
+}
+
+TEST_F(TlsTest, RevocationEndsOpenConnectionsAndRefusesNewOnes) {
+  Peer other(*this, Role::kGateway);
+  for (const Role role : {Role::kGateway, Role::kNone}) {
+    Peer peer(*this, role);
+    ASSERT_TRUE(loop->run(call_echo(peer.client, 1)));
+    network->add_revocations(role == Role::kNone ? Revocations{.requires_role = true}
+                                                 : peer.make_revocation());
+    request_count = 0;
+    EXPECT_FALSE(loop->run(call_echo(peer.client, 1)));
+    EXPECT_FALSE(loop->run(call_echo(peer.client, 1)));
+    EXPECT_EQ(request_count, 0);
+    EXPECT_TRUE(loop->run(call_echo(other.client, 1)));
+  }
 }
 
 TEST_F(TlsTest, ServerRefusesPlaintextClient) {
@@ -119,8 +200,9 @@ class UnverifiedNetwork final : public Network {
 };
 
 TEST_F(TlsTest, ServerAcceptsOnlyCertificatesOfItsCluster) {
-  const Credentials own = issue_credentials(authority, "client").value();
-  const Credentials foreign = issue_credentials(generate_authority().value(), "client").value();
+  const Credentials own = issue_credentials(authority, "client", Role::kAdmin).value();
+  const Credentials foreign =
+      issue_credentials(generate_authority().value(), "client", Role::kAdmin).value();
   for (const Credentials* credentials :
        {&foreign, static_cast<const Credentials*>(nullptr), &own}) {
     UnverifiedNetwork client_network(loop->get_network(), credentials);
@@ -131,7 +213,7 @@ TEST_F(TlsTest, ServerAcceptsOnlyCertificatesOfItsCluster) {
 }
 
 TEST_F(TlsTest, ServerSendsAlertForCorruptRecord) {
-  const Credentials credentials = issue_credentials(authority, "client").value();
+  const Credentials credentials = issue_credentials(authority, "client", Role::kAdmin).value();
   UnverifiedNetwork client_network(loop->get_network(), &credentials);
   Client client({client_network, loop->get_random()});
   ASSERT_TRUE(loop->run(call_echo(client, 1)));
@@ -143,7 +225,7 @@ TEST_F(TlsTest, ServerSendsAlertForCorruptRecord) {
 }
 
 TEST_F(TlsTest, ReaderReceivesTheErrorOfAFailedWrite) {
-  const Credentials credentials = issue_credentials(authority, "client").value();
+  const Credentials credentials = issue_credentials(authority, "client", Role::kAdmin).value();
   UnverifiedNetwork client_network(loop->get_network(), &credentials);
   Client client({client_network, loop->get_random()});
   ASSERT_TRUE(loop->run(call_echo(client, 1)));
@@ -157,7 +239,8 @@ TEST(CredentialsTest, LoadsFormattedFile) {
   const std::filesystem::path path = fmt::format("{}caldera-{}.pem", testing::TempDir(), getpid());
   const ScopeExit remove_file([&] { std::filesystem::remove(path); });
   EXPECT_TRUE(has_error(load_credentials(path), ErrorCode::kNotFound));
-  const Credentials saved = issue_credentials(generate_authority().value(), "node").value();
+  const Credentials saved =
+      issue_credentials(generate_authority().value(), "node", Role::kAdmin).value();
   std::ofstream(path) << format_credentials(saved);
   const Credentials loaded = load_credentials(path).value();
   EXPECT_EQ(loaded.private_key, saved.private_key);
@@ -170,9 +253,11 @@ TEST(CredentialsTest, LoadsFormattedFile) {
 
 TEST(CredentialsTest, OnlyAuthorityIssuesCertificates) {
   const Credentials authority = generate_authority().value();
-  const Credentials node = issue_credentials(authority, "node").value();
-  EXPECT_TRUE(has_error(issue_credentials(node, "other"), ErrorCode::kInvalidArgument));
-  EXPECT_TRUE(has_error(issue_credentials(authority, ""), ErrorCode::kInvalidArgument));
+  const Credentials node = issue_credentials(authority, "node", Role::kAdmin).value();
+  EXPECT_TRUE(
+      has_error(issue_credentials(node, "other", Role::kAdmin), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(
+      has_error(issue_credentials(authority, "", Role::kAdmin), ErrorCode::kInvalidArgument));
 }
 
 }  // namespace

@@ -1,0 +1,20 @@
+// Lists and revokes the credentials of a running cluster.
+#pragma once
+
+#include "management/nodes.h"
+
+namespace caldera::management {
+
+struct NodeCredential {
+  NodeInfo node;
+  std::optional<Identity> identity;  // Absent if the node is down or does not answer.
+  bool lacks_revocations = false;    // Whether it accepts a credential that the caller refuses.
+};
+
+Task<Result<std::vector<NodeCredential>>> list_node_credentials(Context context);
+
+// Returns once every node that answers refuses `revocations`. kConflict: a running node uses one of
+// them, and `is_forced` is not set.
+Task<Status> revoke_credentials(Context context, Revocations revocations, bool is_forced);
+
+}  // namespace caldera::management

@@ -1,0 +1,80 @@
+"""The roles and the revocation of credentials."""
+
+import json
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster, run_caldera
+from harness.load import create_populated_volume
+from harness.waiting import wait_until
+from test_listeners import RPC_PORT, is_tls_client_accepted
+
+
+def get_refusal(cluster: Cluster, credentials: Path, command: str) -> str:
+    """Returns the error of `command`, which must not wait for its timeout."""
+    addresses = tomllib.loads((cluster.directory / "client.toml").read_text())["metadata_addresses"]
+    config = cluster.directory / "refused.toml"
+    config.write_text(f'credentials = "{credentials}"\n'
+                      f'metadata_addresses = {json.dumps(addresses)}')
+    return run_caldera("--config", config, "--timeout", 3600, *command.split(),
+                       expected_status=1).stderr
+
+
+def list_accepting_nodes(cluster: Cluster, credentials: Path) -> list[str]:
+    return [name for name, node in cluster.get_nodes().items()
+            if node["pid"] and is_tls_client_accepted((node["host"], RPC_PORT), credentials)]
+
+
+def test_refused_client_learns_the_cause(cluster: Cluster, scratch_directory: Path) -> None:
+    directory = cluster.directory / "credentials"
+    run_caldera("credentials", "create", "admin", "--dir", scratch_directory)
+    run_caldera("credentials", "create", "laptop", "--dir", directory)
+    for refused, status in ((directory / "client.pem", 1), (directory / "gateway-0.pem", 1),
+                            (directory / "authority.pem", 2), (scratch_directory / "admin.pem", 2),
+                            ("laptop", 2)):
+        cluster.run("credentials", "revoke", refused, "--yes", expected_status=status)
+    cluster.run("credentials", "revoke", directory / "laptop.pem", "--yes")
+
+    for credentials, cause in ((scratch_directory / "admin.pem", "another cluster"),
+                               (directory / "laptop.pem", "revoked"),
+                               (directory / "gateway-0.pem", "role gateway")):
+        for command in ("status", "volume create vm --size 1G", "node wait storage-0"):
+            message = get_refusal(cluster, credentials, command)
+            assert cause in message and "caldera credentials create" in message
+    assert cluster.run_json("volume", "list") == []
+
+
+@pytest.mark.sanitized
+@pytest.mark.threaded
+def test_credentials_are_replaced_without_stopping_the_cluster(cluster: Cluster) -> None:
+    directory = cluster.directory / "credentials"
+    volume = create_populated_volume(cluster)
+    listed = {entry["name"]: entry for entry in cluster.run_json("credentials", "list")}
+    assert {name: entry["role"] for name, entry in listed.items()} == {
+        name: node["role"] for name, node in cluster.get_nodes().items()}
+    names = ["gateway-1", "metadata-0", "storage-0"]
+    leaked = [(directory / f"{name}.pem").rename(directory / f"{name}.old") for name in names]
+    assert list_accepting_nodes(cluster, leaked[0]) == cluster.get_node_names()
+
+    cluster.run("credentials", "revoke", *leaked[1:], listed["gateway-1"]["serial_number"],
+                "--force", "--yes")
+
+    for path in leaked:
+        assert set(list_accepting_nodes(cluster, path)) <= set(names)
+    wait_until(lambda: {node["name"] for node in cluster.run_json("node", "list")
+                        if not node["up"]} == set(names), "the revoked nodes are down")
+    volume.modify(50)
+    run_caldera("credentials", "create", *names, "--dir", directory)
+    cluster.kill_nodes(*set(names) - set(cluster.get_stopped_node_names()))
+    cluster.start_nodes(*names)
+    cluster.wait_until_healthy()
+
+    cluster.kill_nodes(*cluster.get_node_names())
+    cluster.start_nodes("storage-1", "metadata-1")  # Without a quorum, they have only their disks.
+    assert not list_accepting_nodes(cluster, leaked[0])
+    cluster.start_all()
+    wait_until(lambda: not any(list_accepting_nodes(cluster, path) for path in leaked),
+               "every node refuses the revoked credentials")
+    volume.verify()

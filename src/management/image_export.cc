@@ -35,7 +35,8 @@ class SnapshotExport {
       : steps_(context),
         snapshot_(std::move(snapshot)),
         image_(image),
-        options_(std::move(options)) {
+        options_(std::move(options)),
+        stall_detector_(context.deadline - get_time(), failure_) {
     if (auto& base = options_.base;
         base && base->identity.volume_id == snapshot_.identity.volume_id) {
       base->name.volume = snapshot_.name.volume;  // It may have been renamed.
@@ -46,10 +47,9 @@ class SnapshotExport {
   // snapshot that exists before and after the copy has existed throughout.
   Task<Result<uint64_t>> run_export() {
     CO_RETURN_IF_ERROR(co_await check_snapshots_exist());
-    const Interruption deletion;
     TaskScope watcher;
-    watcher.spawn(report_deletion(deletion));
-    const Result<uint64_t> byte_count = co_await run_until_interrupted(copy_changes(), deletion);
+    watcher.spawn(report_deletion());
+    const Result<uint64_t> byte_count = co_await run_until_interrupted(copy_changes(), failure_);
     CO_RETURN_IF_ERROR(co_await check_snapshots_exist());
     co_return byte_count;
   }
@@ -68,13 +68,13 @@ class SnapshotExport {
   }
 
   // A read of reclaimed data may wait without end.
-  Task<> report_deletion(Interruption deletion) {
+  Task<> report_deletion() {
     Status status;
     while (!has_error(status, ErrorCode::kNotFound)) {
       co_await sleep_for(kDeletionCheckInterval);
       status = co_await check_snapshots_exist();
     }
-    deletion.set_value(status.error());
+    failure_.set_value(status.error());
   }
 
   Task<Result<uint64_t>> copy_changes() {
@@ -87,6 +87,7 @@ class SnapshotExport {
     std::vector<ComparedRange> ranges;
     CO_RETURN_IF_ERROR(
         co_await MapScanner::compare_disks(base, disk, [&](const ComparedRange& range) {
+          stall_detector_.record_progress();
           if (range.is_changed) {
             ranges.push_back(range);
             total_bytes_ += range.is_zero ? 0 : range.length;
@@ -114,6 +115,7 @@ class SnapshotExport {
     CO_ASSIGN_OR_RETURN(
         const BufferChain blocks,
         co_await view.read_blocks(offset / kBlockSize, divide_round_up(offset + size, kBlockSize)));
+    stall_detector_.record_progress();
     options_.report_progress(copied_bytes_ += size, total_bytes_);
     co_return image_.write(offset, flatten_chain(blocks).get_bytes().first(size));
   }
@@ -122,6 +124,8 @@ class SnapshotExport {
   ExportedSnapshot snapshot_;
   ImageSink& image_;
   ExportOptions options_;
+  Interruption failure_;
+  StallDetector stall_detector_;
   uint64_t copied_bytes_ = 0;
   uint64_t total_bytes_ = 0;
 };

@@ -1,5 +1,6 @@
 // Copies a snapshot out of the cluster, from the storage nodes: it needs no gateway and no
-// attachment. The deadline of the Context limits each metadata step, and not the transfer.
+// attachment. The deadline of the Context limits each metadata step, and each stall of the
+// transfer.
 #pragma once
 
 #include "management/names.h"

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "management/attachments.h"
+#include "management/snapshots.h"
 #include "management/volumes.h"
 #include "nbd/reconnecting_client.h"
 #include "protocol/geometry.h"
@@ -42,12 +43,14 @@ Task<Status> upload_data(nbd::ReconnectingClient& client, uint64_t offset, Buffe
 }
 
 Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarter start_tls,
-                                    ImageSource& image, std::string uri_text) {
+                                    ImageSource& image, std::string uri_text,
+                                    Interruption interruption) {
   const Duration timeout = context.deadline - get_time();
   CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(uri_text));
   CO_ASSIGN_OR_RETURN(const auto client, co_await nbd::ReconnectingClient::connect(
                                              network, uri, start_tls, {timeout, timeout}));
   uint64_t byte_count = 0;
+  StallDetector stall_detector(timeout, interruption);
   TransferWindow window;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ImageSource::Extent extent, image.read_next_extent());
@@ -57,6 +60,7 @@ Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarte
     }
     CO_RETURN_IF_ERROR(co_await window.start_transfer(
         extent.data.size(), upload_data(*client, extent.offset, extent.data, byte_count)));
+    stall_detector.record_progress();
     co_await yield_to_loop();  // An extent of zeros never waits.
   }
 }
@@ -66,9 +70,10 @@ Task<Result<uint64_t>> fill_volume(RenewableContext steps, Network& network, Tls
                                    Interruption interruption) {
   CO_ASSIGN_OR_RETURN(const auto attachments,
                       co_await attach_volumes(steps.renew_deadline(), {name}, {}));
-  const auto byte_count = co_await run_until_interrupted(
-      upload_image(steps.renew_deadline(), network, start_tls, image, attachments.front().uri),
-      interruption);
+  const auto byte_count =
+      co_await run_until_interrupted(upload_image(steps.renew_deadline(), network, start_tls, image,
+                                                  attachments.front().uri, interruption),
+                                     interruption);
   if (has_error(byte_count, ErrorCode::kUnavailable)) {
     co_return make_error(ErrorCode::kUnavailable, "the transfer to gateway '{}' failed: {}",
                          attachments.front().gateway, byte_count.error());
@@ -87,6 +92,14 @@ Task<Status> delete_partial_volume(RenewableContext steps, std::string name) {
 
 Task<Status> publish_volume(RenewableContext steps, std::string partial_name, std::string name) {
   CO_RETURN_IF_ERROR(co_await detach_partial_volume(steps, partial_name));
+  // A schedule may have taken snapshots of the incomplete data.
+  CO_ASSIGN_OR_RETURN(const auto snapshots,
+                      co_await list_snapshots(steps.renew_deadline(), partial_name));
+  for (const SnapshotInfo& snapshot : snapshots) {
+    const Status status =
+        co_await delete_snapshots(steps.renew_deadline(), {{partial_name, snapshot.name}});
+    CO_RETURN_IF_ERROR(has_error(status, ErrorCode::kNotFound) ? Status() : status);
+  }
   co_return co_await rename_volume(steps.renew_deadline(), partial_name, name);
 }
 
@@ -99,7 +112,7 @@ Task<Status> prepare_import(RenewableContext steps, std::string name, std::strin
     co_return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
   }
   for (const VolumeInfo& volume : volumes) {
-    if (volume.name.starts_with(partial_prefix) && volume.snapshot_count == 0) {
+    if (volume.name.starts_with(partial_prefix)) {
       CO_RETURN_IF_ERROR(co_await delete_partial_volume(steps, volume.name));
     }
   }

@@ -1,5 +1,5 @@
 // Creates a volume from an image. The deadline of the Context limits each metadata step and each
-// outage of the gateway, and not the transfer.
+// stall of the transfer.
 #pragma once
 
 #include "management/transfer.h"

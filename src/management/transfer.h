@@ -18,6 +18,20 @@ using Interruption = Future<Error>;
 Task<Result<uint64_t>> run_until_interrupted(Task<Result<uint64_t>> task,
                                              Interruption interruption);
 
+// Sets `interruption` after `timeout` without a call of record_progress().
+class StallDetector {
+ public:
+  StallDetector(Duration timeout, Interruption interruption);
+
+  void record_progress() { stall_duration_ = {}; }
+
+ private:
+  Task<> report_stall(Duration timeout, Interruption interruption);
+
+  Duration stall_duration_{};
+  TaskScope detector_;
+};
+
 // Returns `prefix` with a random suffix.
 std::string make_temporary_name(const Context& context, std::string_view prefix);
 

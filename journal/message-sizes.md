@@ -51,6 +51,15 @@ with every fragment replaced. "Was" marks what could exceed its limit in 0.1.0.
 | Attach, detach, get, resize, snapshots by name, `FindVolumes` | Arguments | Batches of 512 or 2,048 | 2 MB |
 | `ChangeVolumes`, its shard commands and its record | Arguments | 8,192 names | 3 MB |
 | Snapshot sets, `VolumeGroupList` | Volumes in groups | 100,000 | 1 MB, 30 MB |
+| `SetVolumeGroup`; prepare, confirm and resolve snapshots | Volumes of one group or command | 256 names; 8,192 volumes, each with an error text | 70 KB; 5 MB |
+| `OpenAttachment` | Displaced clients | 16 | KB |
+| `ReadGroupState`, `StartGeneration` | A group's checkpoint | Pages of 256 KiB plus one piece | 17 MB |
+| `BeginRecovery` | Groups | 1,025 groups of 7 addresses | 2 MB |
+| `ListLinks`, `RestorePins`, `SeverParents` | Clones | Pages of 8,192; one link | 0.4 MB |
+| `ReconcileCluster` | Volumes, retired nodes | 1,024 volumes; 5 bytes for each node in the registry | 2 MB |
+| `HistoryRecord`, `HistoryStatus` | Gaps; nodes of another cluster | 1,024; one name for each | 20 KB; 2 MB at 7,650 nodes |
+| `HostReport` | Groups of a node | 1,025, with two member lists of 7 addresses | 4 MB |
+| `check`, volume backups | | No messages of their own: `LoadMap`, `LoadRange`, `Read` and the listings | |
 | `ClusterView`, `Membership` | Nodes. Was over 64 MiB within the documented limits. | A registry of 32 MiB, and 1,025 layouts of 64 addresses | 50 MB |
 | `ShardStatistics`, `RetireNodes` | Storage nodes | 14 bytes for each in the registry | 5 MB |
 | Drain, remove, maintenance, `SetGroupLayouts` | Arguments | Refused above 8 MiB, without an effect | |

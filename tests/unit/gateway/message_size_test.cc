@@ -137,6 +137,23 @@ TEST_F(MessageSizeTest, DiscardsWorkWithinTheBoundWithoutSpaceToDestage) {
   EXPECT_EQ(read_block(client, block + 1), make_block('a'));
 }
 
+TEST_F(MessageSizeTest, SplitsABacklogOfWritesIntoSeveralCommits) {
+  start_cluster({.metadata_node_count = 3, .metadata = {.initial_shard_count = 1}}, true);
+  std::vector<nbd::Client*> clients(128);
+  std::ranges::generate(clients, [&] { return &connect(volume_uri); });
+  const uint64_t commit_count = get_counter("rpc.commit.ok");
+  std::vector<const Reply*> replies;
+  replies.reserve(256 * clients.size());
+  for (size_t index = 0; index < 256 * clients.size(); ++index) {
+    replies.push_back(&start_request(*clients[index % clients.size()], nbd::Command::kTrim,
+                                     index % 256 * kBlockSize, kBlockSize));
+  }
+  for (const Reply* reply : replies) {
+    ASSERT_TRUE(wait_for_reply(*reply));
+  }
+  EXPECT_GE(get_counter("rpc.commit.ok") - commit_count, replies.size() / 4096);
+}
+
 TEST_F(MessageSizeTest, LoadsAMapInPagesWhileItIsWrittenAndDestaged) {
   start_cluster({.metadata = {.initial_shard_count = 1, .shard = {.page_size = 1}},
                  .gateway = {.destage = {.max_block_count = 3, .max_tail_entry_count = 64}}});

@@ -280,6 +280,28 @@ TEST_P(ShardServiceTest, DeletionsWaitForTheWatermark) {
   EXPECT_EQ(fake_cluster->deleted_fragments.at({segment, kShard, 4}), get_node(5));
 }
 
+TEST_P(ShardServiceTest, DestageResponseOmitsTheRangesAboveItsBudget) {
+  constexpr int kRangeCount = 17;
+  proto::ResizeVolumesRequest resize;
+  resize.add_items()->set_volume(1);
+  resize.mutable_items(0)->set_size_bytes(kRangeCount * kRangeBlockCount * kBlockSize);
+  call_shard(methods::kResizeVolumes, resize);
+  commit_blocks(1000, 1);
+  proto::DestageRequest request;
+  uint64_t sequence = 1000;
+  for (int index = 0; index < kRangeCount; ++index) {
+    std::vector<Chunk> chunks(1000);
+    std::ranges::generate(chunks, [&] { return make_chunk({holder.writer.session, ++sequence}); });
+    request.MergeFrom(make_destage_request(holder.writer, 0, chunks));
+    request.mutable_additions(index)->set_index(index);
+  }
+  const auto response = call_shard(methods::kDestage, request);
+  ASSERT_EQ(response.ranges_size(), kRangeCount);
+  EXPECT_EQ(response.ranges(15).chunks_size(), 1000);
+  EXPECT_EQ(response.ranges(16).chunks_size(), 0);
+  EXPECT_EQ(response.ranges(16).index(), 16);
+}
+
 TEST_P(ShardServiceTest, DeletionsConnectToOneNodeAtATime) {
   // These nodes are no witnesses, because they are listed as down. So the leader has no connection.
   const Address address = user.get_address(Process::kDefaultPort + 1);

@@ -200,6 +200,19 @@ TEST_F(CompactionTest, MergesRunsOfSeveralPagesInWindows) {
   expect_retained_images();
 }
 
+TEST_F(CompactionTest, LeavesTheRunsAboveTheInputLimitToTheNextJob) {
+  for (uint64_t index = 0; index < 1030; ++index) {
+    destage_entries({{.first_block = index % kBlockCount,
+                      .block_count = 1,
+                      .kind = index % 7 == 0 ? EntryKind::kZero : EntryKind::kChunk}});
+  }
+  for (const size_t expected_run_count : {7, 1}) {
+    ASSERT_TRUE(compact_runs(0, range.runs.size()));
+    EXPECT_EQ(range.runs.size(), expected_run_count);
+    expect_retained_images();
+  }
+}
+
 TEST_F(CompactionTest, SeparatesSnapshotOnlyBlocksFromSurvivors) {
   write_blocks(100);
   snapshots[version] = head;

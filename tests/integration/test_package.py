@@ -1,6 +1,7 @@
 """The Debian package, installed into a scratch root directory."""
 
 import os
+import re
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -50,8 +51,15 @@ def test_guests_have_their_disks_from_boot_to_shutdown(root: Path) -> None:
         unit = (units / f"caldera-{name}.service").read_text()
         assert "\nBefore=libvirtd.service libvirt-guests.service\n" in unit
     assert (units / "multi-user.target.wants/caldera-relays.service").exists()
+    assert "\nRefuseManualStop=yes\n" in (units / "caldera-relay@.service").read_text()
     profile = (root / "etc/apparmor.d/local/abstractions/libvirt-qemu").read_text()
     assert profile.count("/var/lib/caldera-relay/*.sock rw,") == 1
+
+
+def test_links_of_the_manual_resolve(root: Path) -> None:
+    links = [(path, target) for path in (root / "usr/share/doc/caldera").rglob("*.md")
+             for target in re.findall(r"\]\(([^)#:]+)[)#]", path.read_text())]
+    assert links and not [link for link in links if not (link[0].parent / link[1]).exists()]
 
 
 def test_executable_is_stripped_and_runs(root: Path) -> None:
@@ -73,7 +81,7 @@ def test_example_configuration_is_valid(root: Path, scratch_directory: Path, rol
 
 
 @pytest.mark.parametrize("line, expected", [
-    ("vol", ["volume"]), ("--json volume re", ["resize", "rename"]),
+    ("vol", ["volume", "volume-group"]), ("--json volume re", ["resize", "rename"]),
     ("volume attach vm --forc", ["--force"]), ("--config ", [])])
 def test_shell_completion(root: Path, line: str, expected: list[str]) -> None:
     script = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); '

@@ -47,13 +47,22 @@ ScheduleInfo make_schedule_info(const proto::SnapshotSchedule& message) {
           message.last_run().skipped_count()};
 }
 
-}  // namespace
+proto::SnapshotSchedule::Settings make_settings(const Schedule& schedule) {
+  proto::SnapshotSchedule::Settings settings;
+  settings.set_name(schedule.name);
+  settings.set_interval_seconds(schedule.interval_seconds);
+  settings.set_offset_seconds(kFirstMonday + schedule.offset_seconds);
+  settings.set_keep_count(schedule.keep_count);
+  settings.set_volume_prefix(schedule.volume_prefix);
+  return settings;
+}
 
-Task<Status> set_schedule(Context context, ScheduleChange change) {
+// Fails with kConflict if the schedule changes between the read and the write.
+Task<Status> attempt_change(Context context, const ScheduleChange& change) {
   CO_ASSIGN_OR_RETURN(const auto schedules, co_await list_schedules(context));
   Schedule schedule{.name = change.name};
-  if (const auto previous = std::ranges::find(schedules, change.name, &ScheduleInfo::name);
-      previous != schedules.end()) {
+  const auto previous = std::ranges::find(schedules, change.name, &ScheduleInfo::name);
+  if (previous != schedules.end()) {
     schedule = static_cast<const Schedule&>(*previous);
   } else if (!change.keep_count) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -64,14 +73,23 @@ Task<Status> set_schedule(Context context, ScheduleChange change) {
   schedule.keep_count = change.keep_count.value_or(schedule.keep_count);
   schedule.volume_prefix = change.volume_prefix.value_or(schedule.volume_prefix);
   CO_RETURN_IF_ERROR(validate_schedule(schedule));
-  proto::SnapshotSchedule::Settings request;
-  request.set_name(schedule.name);
-  request.set_interval_seconds(schedule.interval_seconds);
-  request.set_offset_seconds(kFirstMonday + schedule.offset_seconds);
-  request.set_keep_count(schedule.keep_count);
-  request.set_volume_prefix(schedule.volume_prefix);
+  proto::SnapshotSchedule::Settings request = make_settings(schedule);
+  if (previous != schedules.end() && context.cluster.get_format_version() >= kFormatVersion2) {
+    *request.mutable_expected() = make_settings(*previous);
+  }
   CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetSchedule, request));
   co_return Status();
+}
+
+}  // namespace
+
+Task<Status> set_schedule(Context context, ScheduleChange change) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  Status status;
+  do {
+    status = co_await attempt_change(context, change);
+  } while (has_error(status, ErrorCode::kConflict));
+  co_return status;
 }
 
 Task<Status> delete_schedule(Context context, std::string name) {

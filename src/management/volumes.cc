@@ -140,11 +140,17 @@ Task<Status> resize_volume(Context context, std::string name, uint64_t size_byte
 
 Task<Status> set_volume_limits(Context context, std::string name, LimitChange change) {
   VolumeLimits limits;
+  proto::SetVolumeLimitsRequest request;
   if (change.iops || change.bytes_per_second || change.burst_seconds) {
     CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await get_volume_info(context, name));
     limits = {change.iops.value_or(volume.limits.iops),
               change.bytes_per_second.value_or(volume.limits.bytes_per_second),
               change.burst_seconds.value_or(volume.limits.burst_seconds)};
+    if (context.cluster.get_format_version() >= kFormatVersion2) {
+      request.set_keeps_iops(!change.iops);
+      request.set_keeps_bytes_per_second(!change.bytes_per_second);
+      request.set_keeps_burst_seconds(!change.burst_seconds);
+    }
   }
   if (limits.bytes_per_second != 0 && limits.bytes_per_second < kMinBytesPerSecond) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -156,7 +162,6 @@ Task<Status> set_volume_limits(Context context, std::string name, LimitChange ch
                          limits.burst_seconds, kMaxBurstSeconds);
   }
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {name}));
-  proto::SetVolumeLimitsRequest request;
   request.set_volume(targets.front().id.volume());
   request.mutable_limits()->set_iops(limits.iops);
   request.mutable_limits()->set_bytes_per_second(limits.bytes_per_second);

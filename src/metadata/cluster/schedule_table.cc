@@ -30,6 +30,13 @@ Status validate_schedule(const proto::SnapshotSchedule::Settings& settings) {
 Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule& command) {
   const proto::SnapshotSchedule::Settings& settings = command.settings();
   RETURN_IF_ERROR(validate_schedule(settings));
+  if (const auto current = schedules_.find(settings.name());
+      settings.has_expected() &&
+      (current == schedules_.end() ||
+       current->second.settings().SerializeAsString() != settings.expected().SerializeAsString())) {
+    return make_error(ErrorCode::kConflict, "schedule '{}' has changed concurrently",
+                      settings.name());
+  }
   if (schedules_.size() >= kMaxScheduleCount && !schedules_.contains(settings.name())) {
     return make_error(ErrorCode::kNoSpace, "cannot add schedule '{}': the limit is {} schedules",
                       settings.name(), kMaxScheduleCount);
@@ -45,6 +52,7 @@ Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule
     schedule.set_next_time(command.next_time());
   }
   *schedule.mutable_settings() = settings;
+  schedule.mutable_settings()->clear_expected();
   return {};
 }
 

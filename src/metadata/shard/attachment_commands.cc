@@ -307,8 +307,19 @@ Result<proto::Empty> set_volume_limits(ShardState& state,
   const VolumeId id(request.volume());
   RETURN_IF_ERROR(state.get_volume(id));
   VolumeState& volume = state.volumes.get_mutable(id);
-  const bool is_limited = request.limits().iops() != 0 || request.limits().bytes_per_second() != 0;
-  volume.limits = is_limited ? std::optional(request.limits()) : std::nullopt;
+  proto::VolumeLimits limits = request.limits();
+  const proto::VolumeLimits current = volume.limits.value_or(proto::VolumeLimits());
+  if (request.keeps_iops()) {
+    limits.set_iops(current.iops());
+  }
+  if (request.keeps_bytes_per_second()) {
+    limits.set_bytes_per_second(current.bytes_per_second());
+  }
+  if (request.keeps_burst_seconds() && volume.limits) {
+    limits.set_burst_seconds(current.burst_seconds());
+  }
+  const bool is_limited = limits.iops() != 0 || limits.bytes_per_second() != 0;
+  volume.limits = is_limited ? std::optional(limits) : std::nullopt;
   if (const AttachmentState* const attachment = state.attachments.find(volume.attachment);
       attachment != nullptr && attachment->is_held) {
     revoke_hold(state, volume.attachment);

@@ -111,6 +111,18 @@ TEST_F(SchedulesTest, OmittedSettingsAndLimitsStay) {
   EXPECT_THAT(run(get_volume_info, "web")->limits, testing::FieldsAre(0, 0, 1));
 }
 
+TEST_F(SchedulesTest, ConcurrentChangesOfDifferentSettingsAllApply) {
+  ASSERT_THAT(run(set_schedule, {"s", 3600, 60, 7, "db"}), is_success());
+  std::vector<Task<Status>> changes;
+  changes.push_back(set_schedule(make_context(), {.name = "s", .keep_count = 30}));
+  changes.push_back(set_schedule(make_context(), {.name = "s", .volume_prefix = "web"}));
+  changes.push_back(set_volume_limits(make_context(), "web", {.iops = 200}));
+  changes.push_back(set_volume_limits(make_context(), "web", {.bytes_per_second = kMiB}));
+  ASSERT_THAT(get_client_process().run(run_all(std::move(changes))), is_success());
+  EXPECT_THAT(static_cast<Schedule>(get_schedule()), testing::FieldsAre("s", 3600, 60, 30, "web"));
+  EXPECT_THAT(run(get_volume_info, "web")->limits, testing::FieldsAre(200, kMiB, 1));
+}
+
 TEST_F(SchedulesTest, RunWhoseNameExistsIsReported) {
   ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 60, .keep_count = 9}),
               is_success());

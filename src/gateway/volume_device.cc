@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/request_counters.h"
+#include "nbd/wire.h"
 
 namespace caldera {
 namespace {
@@ -20,7 +21,10 @@ const RequestCounters kZeroWrites("nbd_zero");
 VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId client,
                            const proto::OpenAttachmentResponse& description)
     : open_volume_(std::move(open_volume)),
-      info_{.description = description.name(),
+      info_{.description =
+                description.name() + (is_client_displaced(description.displaced_clients(), client)
+                                          ? nbd::kDisplacedSuffix
+                                          : ""),
             .size_bytes = description.size_bytes(),
             .is_read_only = description.has_snapshot_version(),
             .allows_multiple_connections =

@@ -8,14 +8,20 @@ namespace {
 
 constexpr uint32_t kMaxOptionReplyLength = 2 * kMaxStringLength;
 
-Task<Result<ExportDescriptor>> negotiate(Stream& stream, const std::string& export_name) {
+struct ExportInfo {
+  ExportDescriptor descriptor{};
+  std::string description;
+};
+
+Task<Result<ExportInfo>> negotiate(Stream& stream, const std::string& export_name) {
   std::string option;
   append_record(option, BigUint32(export_name.size()));
   option += export_name;
-  append_record(option, BigUint16(0));
+  append_record(option, BigUint16(1));
+  append_record(option, BigUint16(std::to_underlying(InfoType::kDescription)));
   send_option(stream, Option::kGo, option);
 
-  for (ExportDescriptor descriptor{};;) {
+  for (ExportInfo info;;) {
     OptionReplyHeader header;
     CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));
     if (header.magic != kOptionReplyMagic || header.length > kMaxOptionReplyLength) {
@@ -32,11 +38,17 @@ Task<Result<ExportDescriptor>> negotiate(Stream& stream, const std::string& expo
       co_return refusal;
     }
     if (header.type == std::to_underlying(OptionReply::kAck)) {
-      co_return descriptor;
+      co_return info;
     }
-    if (body.size() == sizeof(BigUint16) + sizeof(ExportDescriptor) &&
-        load_record<BigUint16>(body.get_bytes()) == std::to_underlying(InfoType::kExport)) {
-      descriptor = load_record<ExportDescriptor>(body.get_bytes().subspan(sizeof(BigUint16)));
+    if (body.size() < sizeof(BigUint16)) {
+      continue;
+    }
+    const auto type = static_cast<InfoType>(load_record<BigUint16>(body.get_bytes()).value());
+    const ByteSpan content = body.get_bytes().subspan(sizeof(BigUint16));
+    if (type == InfoType::kExport && content.size() == sizeof(ExportDescriptor)) {
+      info.descriptor = load_record<ExportDescriptor>(content);
+    } else if (type == InfoType::kDescription) {
+      info.description = to_string_view(content);
     }
   }
 }
@@ -69,12 +81,13 @@ Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri,
 
 Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream> stream,
                                                           std::string export_name) {
-  CO_ASSIGN_OR_RETURN(const ExportDescriptor descriptor, co_await negotiate(*stream, export_name));
-  co_return std::make_unique<Client>(std::move(stream), descriptor);
+  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await negotiate(*stream, export_name));
+  co_return std::make_unique<Client>(std::move(stream), info.descriptor,
+                                     std::move(info.description));
 }
 
-Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor)
-    : stream_(std::move(stream)), descriptor_(descriptor) {
+Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description)
+    : stream_(std::move(stream)), descriptor_(descriptor), description_(std::move(description)) {
   receiver_.spawn(receive_replies());
 }
 

@@ -32,9 +32,10 @@ class Client {
   static Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream,
                                                            std::string export_name);
 
-  Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor);
+  Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description);
 
   const ExportDescriptor& get_descriptor() const { return descriptor_; }
+  const std::string& get_description() const { return description_; }
   uint64_t get_size() const { return descriptor_.size; }
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
 
@@ -65,6 +66,7 @@ class Client {
 
   std::unique_ptr<Stream> stream_;
   ExportDescriptor descriptor_;
+  std::string description_;
   uint64_t next_cookie_ = 1;
   HashMap<uint64_t, SentRequest> sent_requests_;
   std::optional<Error> failure_;

@@ -50,6 +50,7 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
       new ReconnectingClient(network, std::move(uri), std::move(start_tls), timeouts));
   CO_RETURN_IF_ERROR(co_await client->ensure_connection());
   client->descriptor_ = client->connection_->get_descriptor();
+  client->is_displaced_ = client->connection_->get_description().ends_with(kDisplacedSuffix);
   co_return client;
 }
 
@@ -70,15 +71,6 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
   }
 }
 
-void ReconnectingClient::set_export_name(const std::string& name) {
-  if (std::exchange(uri_.export_name, name) != name) {
-    ++export_change_count_;
-    if (connection_) {
-      drop_connection({ErrorCode::kUnavailable, "the export name has changed"});
-    }
-  }
-}
-
 Task<Status> ReconnectingClient::ensure_connection() {
   const Semaphore::Permit lock = co_await connect_lock_.acquire();
   for (Duration delay = kMinRetryDelay; !connection_; delay = std::min(2 * delay, kMaxRetryDelay)) {
@@ -88,11 +80,7 @@ Task<Status> ReconnectingClient::ensure_connection() {
     }
     co_await sleep_until(next_attempt_time_);
     next_attempt_time_ = get_time() + delay;
-    const uint64_t export_change_count = export_change_count_;
     auto connection = co_await attempt_connection();
-    if (export_change_count != export_change_count_) {
-      continue;
-    }
     if (connection) {
       connection_ = *std::move(connection);
     } else if (connection.error().detail == kRefusedByPolicy) {

@@ -21,16 +21,13 @@ class ReconnectingClient {
                                                                    TlsStarter start_tls,
                                                                    ConnectTimeouts timeouts);
 
-  // Both describe the export as it was at the first connection.
+  // These describe the export as it was at the first connection.
   uint64_t get_size() const { return descriptor_.size; }
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
+  bool is_displaced() const { return is_displaced_; }
 
   // Like Client::call(). If it has to reconnect, it can also fail like connect().
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
-
-  // If `name` is another export, which must be of the same disk, all unanswered requests go to it.
-  void set_export_name(const std::string& name);
-  uint64_t get_export_change_count() const { return export_change_count_; }
 
  private:
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
@@ -42,10 +39,10 @@ class ReconnectingClient {
 
   Network& network_;
   Uri uri_;
-  uint64_t export_change_count_ = 0;
   TlsStarter start_tls_;
   std::optional<Duration> reconnection_timeout_;
   ExportDescriptor descriptor_{};
+  bool is_displaced_ = false;
   std::shared_ptr<Client> connection_;  // Null while disconnected.
   Semaphore connect_lock_{1};
   Instant connect_deadline_;

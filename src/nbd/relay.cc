@@ -12,8 +12,6 @@ constexpr Duration kOpenTimeout = 60s;
 constexpr Duration kRevocationCheckTimeout = 1s;
 constexpr Duration kNoSpaceRetryDelay = 1s;
 
-using TargetLoader = std::function<Result<RelayTarget>()>;
-
 Task<Result<std::unique_ptr<ReconnectingClient>>> connect_to_target(Network& network,
                                                                     const RelayTarget& target,
                                                                     Duration timeout) {
@@ -21,11 +19,13 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> connect_to_target(Network& net
                                      {.first_connection = timeout});
 }
 
-class RemoteDevice final : public BlockDevice {
+}  // namespace
+
+class Relay::RemoteDevice final : public BlockDevice {
  public:
-  RemoteDevice(std::unique_ptr<ReconnectingClient> client, TargetLoader load_target)
-      : client_(std::move(client)),
-        load_target_(std::move(load_target)),
+  RemoteDevice(Relay& relay, std::unique_ptr<ReconnectingClient> client)
+      : relay_(relay),
+        client_(std::move(client)),
         info_{.size_bytes = client_->get_size(),
               .is_read_only = client_->has_flag(kExportReadOnly),
               .allows_multiple_connections = client_->has_flag(kExportCanMultiConn)} {}
@@ -53,27 +53,30 @@ class RemoteDevice final : public BlockDevice {
   }
 
  private:
-  // A guest that has migrated back to this host, or has started on it, may have got a URI that was
-  // displaced earlier. A new attach then rescues it. A guest that has written stays displaced.
-  void adopt_newest_uri() {
-    if (const Result<RelayTarget> target = load_target_(); target && !has_written_) {
-      client_->set_export_name(target->uri.export_name);
-    }
+  Task<Status> modify_range(Command command, uint64_t offset, uint32_t length, Buffer data) {
+    Task<Status> write = send_until_space_suffices(command, offset, length, std::move(data));
+    return info_.allows_multiple_connections ? std::move(write) : run_as_writer(std::move(write));
   }
 
-  Task<Status> modify_range(Command command, uint64_t offset, uint32_t length, Buffer data) {
+  Task<Status> run_as_writer(Task<Status> write) {
+    const Semaphore::Permit lock =
+        co_await relay_.write_lock_.acquire(writer_term_ ? 1 : UINT64_MAX);
+    if (writer_term_ && writer_term_ != relay_.writer_term_) {
+      co_return make_error(ErrorCode::kPermissionDenied, "another client of the relay has written");
+    }
+    CO_RETURN_IF_ERROR(co_await write);
+    if (!writer_term_) {
+      writer_term_ = ++relay_.writer_term_;
+    }
+    co_return Status();
+  }
+
+  Task<Status> send_until_space_suffices(Command command, uint64_t offset, uint32_t length,
+                                         Buffer data) {
     while (true) {
-      const uint64_t export_change_count = client_->get_export_change_count();
       const Result<Buffer> result = co_await client_->call(command, offset, length, data);
-      if (has_error(result, ErrorCode::kPermissionDenied)) {
-        adopt_newest_uri();
-        if (client_->get_export_change_count() != export_change_count) {
-          continue;
-        }
-      }
       if (!has_error(result, ErrorCode::kNoSpace)) {
         CO_RETURN_IF_ERROR(result);
-        has_written_ = true;
         co_return Status();
       }
       if (get_time() >= next_no_space_log_time_) {
@@ -84,32 +87,32 @@ class RemoteDevice final : public BlockDevice {
     }
   }
 
+  Relay& relay_;
   std::unique_ptr<ReconnectingClient> client_;
-  TargetLoader load_target_;
   DeviceInfo info_;
-  bool has_written_ = false;
+  std::optional<uint64_t> writer_term_;  // Absent until a write has succeeded.
   Instant next_no_space_log_time_;
 };
 
-Task<Result<std::unique_ptr<BlockDevice>>> open_remote_device(Network& network,
-                                                              TargetLoader load_target) {
-  CO_ASSIGN_OR_RETURN(const RelayTarget target, load_target());
-  CO_ASSIGN_OR_RETURN(auto client, co_await connect_to_target(network, target, kOpenTimeout));
-  co_return std::make_unique<RemoteDevice>(std::move(client), std::move(load_target));
-}
-
-}  // namespace
-
-Task<Status> relay_client(Network& network, Stream& client, RelayTargetFinder find_target) {
+Task<Status> Relay::serve_client(Stream& client) {
   CO_ASSIGN_OR_RETURN(Handshake handshake, co_await begin_handshake(client));
   // Only the limits of the connection apply, so a client that is paused is never disconnected.
   Semaphore memory(kTiB);
   co_return co_await serve_connection(client, std::move(handshake),
-                                      [&](const std::string& name) {
-                                        return open_remote_device(
-                                            network, std::bind_front(find_target, name));
-                                      },
+                                      std::bind_front(&Relay::open_device, this),
                                       {.shared_memory = memory});
+}
+
+Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string export_name) {
+  CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(export_name));
+  CO_ASSIGN_OR_RETURN(auto client, co_await connect_to_target(network_, target, kOpenTimeout));
+  // The start of a guest, or a migration to this host, then fails instead of its first write.
+  if (client->is_displaced()) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "another client has written the volume since these settings were printed: "
+                         "run 'caldera volume attach' again for this host");
+  }
+  co_return std::make_unique<RemoteDevice>(*this, std::move(client));
 }
 
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {

@@ -22,6 +22,9 @@ inline constexpr uint32_t kPreferredBlockSize = 4 * kKiB;
 inline constexpr uint32_t kMaxPayloadSize = 32 * kMiB;
 inline constexpr uint32_t kMaxStringLength = 4096;
 
+// Ends the description of an export that a gateway will not let write.
+inline constexpr const char* kDisplacedSuffix = " (displaced)";
+
 // Handshake phase.
 
 inline constexpr uint64_t kGreetingMagic = 0x4e42444d41474943;  // "NBDMAGIC"

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/result.h"
 #include "protocol/identifiers.h"
@@ -12,6 +14,16 @@ inline constexpr size_t kAttachmentSecretSize = 16;
 
 // Tells apart those who attached a volume separately. Unique within an attachment, from 0.
 using ClientId = StrongId<struct ClientTag, uint64_t>;
+
+inline constexpr size_t kMaxDisplacedClientCount = 16;
+
+// `displaced` has the highest displaced clients, ascending. If it is full, all lower ones count
+// too.
+bool is_client_displaced(const auto& displaced, ClientId client) {
+  return std::ranges::any_of(displaced, [&](auto other) { return ClientId(other) == client; }) ||
+         (std::cmp_equal(displaced.size(), kMaxDisplacedClientCount) &&
+          client < ClientId(*displaced.begin()));
+}
 
 // What the path of an NBD URI holds. It must not appear in logs or listings.
 struct ExportName {

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shlex
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -119,23 +120,31 @@ def test_relay_keeps_its_secret_and_ends_with_its_attachment(cluster: Cluster,
     wait_until(lambda: not list(relay_directory.iterdir()), "the relay has removed itself")
 
 
-def test_new_attach_rescues_only_a_domain_that_has_not_written(cluster: Cluster) -> None:
+def test_guest_does_not_start_with_displaced_settings(cluster: Cluster) -> None:
+    """A migration to such a host then fails before the source has stopped."""
     cluster.run("volume", "create", "vm", "--size", MIB)
-    cluster.attach("vm", "--format=libvirt")
-    uri = f"nbd+unix:///?socket={cluster.run_json('relay', 'list')[0]['socket']}"
-    source = Client(uri)
+    arguments = shlex.split(cluster.attach("vm", "--format=qemu"))
+    libvirt_uri = f"nbd+unix:///?socket={cluster.run_json('relay', 'list')[0]['socket']}"
+    source = Client(libvirt_uri)
     source.write(0, b"source")
-    Client(cluster.attach("vm")).write(0, b"another host")
-    returned = Client(uri)
-    with pytest.raises(nbd.Error, match="EPERM"):
-        returned.write(0, b"returned")
+    other_host = Client(cluster.attach("vm"))
+    other_host.write(0, b"another host")
+
+    result = subprocess.run(["qemu-system-x86_64", "-nodefaults", "-display", "none", "-monitor",
+                             "stdio", "-incoming", "defer", *arguments],
+                            input="quit\n", text=True, capture_output=True)
+    assert result.returncode == 1 and "caldera volume attach" in result.stderr
+    with pytest.raises(nbd.Error):
+        Client(libvirt_uri)
+    other_host.write(0, b"another host")
 
     cluster.attach("vm", "--format=libvirt")
     with pytest.raises(nbd.Error, match="EPERM"):
         source.write(0, b"source")
+    returned = Client(libvirt_uri)
     for cookie in [returned.begin_write(offset, b"returned") for offset in range(0, MIB, 65536)]:
         returned.wait_for_reply(cookie)
-    assert returned.read(0, 8) == b"returned"
+    assert other_host.read(0, 8) == b"returned"
 
 
 def test_write_to_a_full_cluster_continues_when_space_returns(

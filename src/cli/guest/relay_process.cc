@@ -34,7 +34,10 @@ Result<nbd::RelayTarget> load_target(const Relay& relay, const std::string& expo
 
 class RelayServer {
  public:
-  RelayServer(const Relay& relay, Network& network) : relay_(relay), network_(network) {}
+  RelayServer(const Relay& relay, Network& network)
+      : relay_(relay),
+        network_(network),
+        nbd_relay_(network, std::bind_front(load_target, relay)) {}
 
   // `signals` must be blocked.
   Task<> serve_until_idle_exit(Listener& listener, sigset_t signals) {
@@ -58,8 +61,7 @@ class RelayServer {
   }
 
   Task<> serve_client(std::unique_ptr<Stream> stream) {
-    const Status status =
-        co_await nbd::relay_client(network_, *stream, std::bind_front(load_target, relay_));
+    const Status status = co_await nbd_relay_.serve_client(*stream);
     if (!status && !has_error(status, ErrorCode::kUnavailable)) {
       log_warning("client disconnected: {}", status.error());
     }
@@ -101,6 +103,7 @@ class RelayServer {
 
   const Relay& relay_;
   Network& network_;
+  nbd::Relay nbd_relay_;
   TaskScope clients_;
 };
 

@@ -71,12 +71,6 @@ bool has_distinct_clients(const ShardState& state, const AttachmentState& attach
          attachment.target.snapshot.empty();
 }
 
-bool is_displaced(const AttachmentState& attachment, ClientId client) {
-  const std::set<ClientId>& displaced = attachment.displaced_clients;
-  return displaced.contains(client) ||
-         (displaced.size() == kMaxDisplacedClientCount && client < *displaced.begin());
-}
-
 void displace_client(AttachmentState& attachment, ClientId client) {
   std::set<ClientId>& displaced = attachment.displaced_clients;
   displaced.insert(client);
@@ -162,6 +156,9 @@ proto::OpenAttachmentResponse describe_hold(const ShardState& state,
   response.set_volume(attachment.target.volume.value);
   if (attachment.writing_client) {
     response.set_writing_client(attachment.writing_client->value);
+  }
+  for (const ClientId client : attachment.displaced_clients) {
+    response.add_displaced_clients(client.value);
   }
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
     response.set_size_bytes(snapshot->size_bytes);
@@ -280,7 +277,8 @@ Result<proto::Empty> claim_attachment(ShardState& state,
   if (client == attachment.writing_client) {
     return proto::Empty();
   }
-  if (client > attachment.last_client || is_displaced(attachment, client)) {
+  if (client > attachment.last_client ||
+      is_client_displaced(attachment.displaced_clients, client)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "client {} of {} is displaced or unknown: 'caldera volume attach' prints a "
                       "URI that may write",

@@ -52,8 +52,6 @@ struct AttachmentTarget {
   friend auto operator<=>(const AttachmentTarget&, const AttachmentTarget&) = default;
 };
 
-inline constexpr size_t kMaxDisplacedClientCount = 16;
-
 struct AttachmentState {
   AttachmentTarget target;
   std::string gateway;
@@ -70,8 +68,7 @@ struct AttachmentState {
   ClientId last_client;
   // Absent until the first claim. Format version 1 has no claims, and only client 0.
   std::optional<ClientId> writing_client = ClientId();
-  // The highest kMaxDisplacedClientCount. Once it is full, all lower clients count as displaced.
-  std::set<ClientId> displaced_clients;
+  std::set<ClientId> displaced_clients;  // See is_client_displaced().
 };
 
 struct HoldId {

@@ -11,6 +11,9 @@ namespace {
 // A guest writes consecutive numbers alternately to two disks in different shards.
 class VolumeGroupTest : public GatewayFixture {
  protected:
+  // Without a group, only some pairs are inconsistent.
+  static constexpr uint32_t kKeepCount = 20;
+
   void SetUp() override {
     simulation::ClusterConfiguration configuration;
     configuration.metadata.initial_shard_count = 2;
@@ -63,8 +66,8 @@ class VolumeGroupTest : public GatewayFixture {
 
   void run_schedule() {
     ASSERT_TRUE(run(management::set_schedule(
-        cluster->make_context(), {.name = "s", .interval_seconds = 1, .keep_count = 3})));
-    run_for(6s);
+        cluster->make_context(), {.name = "s", .interval_seconds = 1, .keep_count = kKeepCount})));
+    run_for(kKeepCount * 1s + 3s);
     ASSERT_TRUE(run(management::set_schedule(cluster->make_context(),
                                              {.name = "s", .interval_seconds = 1'000'000})));
     run_for(2s);
@@ -75,14 +78,14 @@ class VolumeGroupTest : public GatewayFixture {
 
 TEST_F(VolumeGroupTest, ScheduleTakesAGroupAtOneInstantAndExpiresIt) {
   run_schedule();
-  EXPECT_EQ(count_inconsistent_pairs(3), 0);
-  EXPECT_EQ(list_snapshot_names("data").size(), 3);
+  EXPECT_EQ(count_inconsistent_pairs(kKeepCount), 0);
+  EXPECT_EQ(list_snapshot_names("data").size(), kKeepCount);
 }
 
 TEST_F(VolumeGroupTest, VolumesWithoutAGroupAreTakenAtDifferentInstants) {
   ASSERT_TRUE(run(management::delete_volume_group(cluster->make_context(), "vm")));
   run_schedule();
-  EXPECT_GT(count_inconsistent_pairs(3), 0);
+  EXPECT_GT(count_inconsistent_pairs(kKeepCount), 0);
 }
 
 TEST_F(VolumeGroupTest, EveryCommandTakesAGroupAtOneInstant) {

@@ -32,6 +32,9 @@ up to 32 s under a rate limit, so the 10 s timeout doubles up to 40 s when it re
 The libvirt element has no export name, and the socket's name depends only on the attachment, so that
 `virsh migrate` needs no new XML. The price is that the socket's owner is the only access control.
 
+[The independent check](independent-check-clients.md) added the order between the guests of one relay,
+and the refusal of displaced settings.
+
 ## Measurements
 
 Single runs under TCG, on a 32-core machine with a load average near 45.

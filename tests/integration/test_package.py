@@ -1,7 +1,6 @@
 """The Debian package, installed into a scratch root directory."""
 
 import os
-import re
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ import pytest
 
 from conftest import create_directory
 from harness.cluster import BINARY, REPOSITORY_DIRECTORY
+from harness.markdown import find_dead_links
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="dpkg and useradd need root")
 
@@ -57,9 +57,7 @@ def test_guests_have_their_disks_from_boot_to_shutdown(root: Path) -> None:
 
 
 def test_links_of_the_manual_resolve(root: Path) -> None:
-    links = [(path, target) for path in (root / "usr/share/doc/caldera").rglob("*.md")
-             for target in re.findall(r"\]\(([^)#:]+)[)#]", path.read_text())]
-    assert links and not [link for link in links if not (link[0].parent / link[1]).exists()]
+    assert find_dead_links((root / "usr/share/doc/caldera").rglob("*.md")) == []
 
 
 def test_executable_is_stripped_and_runs(root: Path) -> None:

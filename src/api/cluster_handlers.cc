@@ -66,6 +66,11 @@ Task<Result<Json>> list_nodes(Context context, const Json& arguments) {
   return load_page(management::list_nodes(context), management::make_node_json, arguments);
 }
 
+Task<Result<Json>> list_credentials(Context context, const Json& arguments) {
+  return load_page(management::list_node_credentials(context), management::make_credential_json,
+                   arguments);
+}
+
 Task<Result<Json>> drain_nodes(Context context, const Json& arguments) {
   return run_without_content(management::start_drain(context, get_node_selection(arguments)));
 }

@@ -49,6 +49,10 @@ inline std::string get_page_key(const management::SnapshotInfo& snapshot) {
   return management::format_snapshot_name({snapshot.volume, snapshot.name});
 }
 
+inline std::string get_page_key(const management::NodeCredential& credential) {
+  return credential.node.name;
+}
+
 // The cursor is a key, so concurrent changes make a client skip or repeat no other item.
 template <typename Item>
 Task<Result<Json>> load_page(Task<Result<std::vector<Item>>> listing,

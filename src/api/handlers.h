@@ -13,7 +13,7 @@ using Handler = Task<Result<Json>>(management::Context context, const Json& argu
 
 Handler get_status, get_metrics, get_activity, get_openapi_document, finalize_upgrade;
 Handler check_cluster;
-Handler list_nodes, drain_nodes, cancel_drain, list_drains, remove_nodes;
+Handler list_nodes, list_credentials, drain_nodes, cancel_drain, list_drains, remove_nodes;
 Handler assess_stop, start_maintenance, end_maintenance;
 Handler get_rebalance, start_rebalance, cancel_rebalance;
 Handler list_metadata_nodes, list_metadata_groups, move_metadata_replicas, rebalance_metadata;

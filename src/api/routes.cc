@@ -70,6 +70,9 @@ const std::vector<Route> kRoutes = {
 
     {"GET", "/v1/nodes", "list_nodes",
      "List nodes", {kLimit, kAfter, kSearch}, "NodePage", handlers::list_nodes},
+    {"GET", "/v1/credentials", "list_credentials",
+     "List the credentials that the running nodes use", {kLimit, kAfter, kSearch},
+     "CredentialPage", handlers::list_credentials},
     {"POST", "/v1/nodes/{node}/drain", "drain_node",
      "Start to move all fragments off a storage node", {kOtherNodes}, "",
      handlers::drain_nodes},

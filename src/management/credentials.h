@@ -5,6 +5,12 @@
 
 namespace caldera::management {
 
+inline constexpr size_t kSerialNumberLength = 16;
+
+inline std::string format_serial_number(uint64_t serial_number) {
+  return fmt::format("{:0{}x}", serial_number, kSerialNumberLength);
+}
+
 struct NodeCredential {
   NodeInfo node;
   std::optional<Identity> identity;  // Absent if the node is down or does not answer.

@@ -34,6 +34,14 @@ Json make_check_json(const CheckReport& report) {
           {"unreadable_disks", std::move(disks)}};
 }
 
+Json make_credential_json(const NodeCredential& credential) {
+  const std::optional<Identity>& identity = credential.identity;
+  return {
+      {"name", credential.node.name},
+      {"role", identity ? Json(format_role(identity->role)) : Json()},
+      {"serial_number", identity ? Json(format_serial_number(identity->serial_number)) : Json()}};
+}
+
 Json make_drain_json(const DrainProgress& drain) {
   return {{"name", drain.name},
           {"state", format_node_state(drain.state)},

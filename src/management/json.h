@@ -8,6 +8,7 @@
 #include "management/attachments.h"
 #include "management/changes.h"
 #include "management/check.h"
+#include "management/credentials.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
 #include "management/metadata_groups.h"
@@ -29,6 +30,7 @@ using Json = nlohmann::ordered_json;
 Json make_attachment_json(const Attachment& attachment);
 Json make_changed_range_json(const ChangedRange& range);
 Json make_check_json(const CheckReport& report);
+Json make_credential_json(const NodeCredential& credential);
 Json make_drain_json(const DrainProgress& drain);
 Json make_group_json(const GroupInfo& group);
 Json make_metadata_node_json(const MetadataNodeInfo& node);

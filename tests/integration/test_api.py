@@ -224,6 +224,7 @@ def test_paging_and_schemas(cluster: Cluster) -> None:
     api.call("POST", "/v1/volumes/vm-0001/trash")
     examples |= {"TrashEntry": api.call("GET", "/v1/trash")["items"][0],
                  "Usage": api.call("GET", "/v1/usage")["items"][0],
+                 "Credential": api.call("GET", "/v1/credentials")["items"][0],
                  "UsageTotal": api.call("GET", "/v1/usage/total"),
                  "Recovery": api.call("POST", "/v1/metadata/force-quorum", dry_run=True)}
     for name, example in examples.items():

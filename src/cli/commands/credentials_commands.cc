@@ -11,7 +11,8 @@
 namespace caldera::cli {
 namespace {
 
-constexpr size_t kSerialNumberLength = 16;
+using management::format_serial_number;
+using management::kSerialNumberLength;
 constexpr Duration kRevocationTimeout = 2min;
 
 struct Arguments {
@@ -23,10 +24,6 @@ struct Arguments {
   bool is_forced = false;
   bool is_confirmed = false;
 };
-
-std::string format_serial_number(uint64_t serial_number) {
-  return fmt::format("{:0{}x}", serial_number, kSerialNumberLength);
-}
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
   const auto hosts = arguments.hosts ? split_list(*arguments.hosts) : std::vector<std::string>();
@@ -59,19 +56,11 @@ TableRow make_credential_row(const management::NodeCredential& credential) {
           identity ? format_serial_number(identity->serial_number) : "-"};
 }
 
-Json make_credential_json(const management::NodeCredential& credential) {
-  const std::optional<Identity>& identity = credential.identity;
-  return {
-      {"name", credential.node.name},
-      {"role", identity ? Json(format_role(identity->role)) : Json()},
-      {"serial_number", identity ? Json(format_serial_number(identity->serial_number)) : Json()}};
-}
-
 Status run_list(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const auto credentials,
                    run_operation(options, management::list_node_credentials));
   print_list(options, credentials, {"NODE", "ROLE", "SERIAL"}, make_credential_row,
-             make_credential_json);
+             management::make_credential_json);
   return {};
 }
 

@@ -34,13 +34,13 @@ proto::HistoryStatus ClusterHistory::get_status() {
 
 Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
   const ClusterState& state = context_.get_state();
+  forget_stopped_nodes();
   // An empty disk may have its identity from old or blank metadata disks that ran for a while.
   if (request.space().used_bytes() == 0 && guard_.check_current() &&
       state.nodes.find_disk(request.disk_uuid()) == nullptr) {
     request.clear_stored_node();
   }
   if (request.stored_node() != 0 && request.stored_cluster_uuid() != state.cluster_uuid) {
-    forget_stopped_nodes();
     if (foreign_nodes_.size() < kMaxForeignNodeCount) {
       foreign_nodes_[request.name()] = get_time();
     }
@@ -56,6 +56,13 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
     if (state.nodes.find_disk(request.disk_uuid()) != nullptr) {
       return {};
     }
+  }
+  // A blank disk would get an identifier that another node has in the cluster of those disks.
+  if (!guard_.check_current() && foreign_nodes_.size() > kFragmentCount - kDataFragmentCount) {
+    return make_error(ErrorCode::kConflict,
+                      "storage node '{}' cannot join while {} others belong to another cluster: "
+                      "see 'caldera status'",
+                      request.name(), foreign_nodes_.size());
   }
   if (!guard_.check_not_rolled_back() || (request.stored_node() != 0 && state.generation == 0)) {
     return make_error(ErrorCode::kConflict,

@@ -83,7 +83,9 @@ def run_excess_round(cluster: Cluster, generator: random.Random, name_prefix: st
             print_fault(fault := generator.choice(EXCESS_FAULTS))
             with fault(cluster, generator) as names:
                 hold_fault(cluster, generator, names)
-        cluster.wait_until_consistent()
+        workload.wait_until(
+            lambda: cluster.run("check", "--deep", expected_status=None).returncode == 0,
+            "no fragment is missing or corrupt")
         print_fault(audit := generator.choice(AUDITS))
         audit(workload, generator)
     finish_round(workload)

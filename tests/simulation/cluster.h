@@ -59,8 +59,8 @@ struct Node {
   WaitQueue termination_requested;  // A gateway then releases its volumes and exits.
   Future<Status> termination;       // A metadata node then hands over its groups and exits.
   std::unique_ptr<MonitoredDisk> monitored_disk;  // The role's view of `disk`.
-  bool has_substitute_disk = false;     // A metadata node restarts when its own disk returns.
-  bool has_multiple_bit_flips = false;  // They may have hit every copy of a structure.
+  bool has_substitute_disk = false;               // It restarts when its own disk returns.
+  bool has_multiple_bit_flips = false;            // They may have hit every copy of a structure.
 };
 
 using NodeList = std::vector<Node*>;

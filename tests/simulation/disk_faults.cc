@@ -77,7 +77,7 @@ bool FaultInjector::restore_old_disks_in_power_loss() {
   ImageList images;
   for (const NodeRole role : {NodeRole::kMetadata, NodeRole::kStorage}) {
     for (Node* node : draw_nodes(role, draw_between(random_, 1, kParityFragmentCount))) {
-      if (!unmounted_disks_.contains(node->get_name())) {
+      if (!node->has_substitute_disk) {
         images.emplace_back(node, node->monitored_disk->save_image());
       }
     }
@@ -145,7 +145,7 @@ bool FaultInjector::erase_disk() {
 }
 
 void FaultInjector::schedule_disk_rollback(Node& node, Duration delay, Duration downtime) {
-  if (!unmounted_disks_.contains(node.get_name())) {
+  if (!node.has_substitute_disk) {
     schedule_fault(delay, [this, &node, image = node.monitored_disk->save_image(), downtime] {
       replace_disk(node, image, downtime);
     });
@@ -161,7 +161,7 @@ bool FaultInjector::replace_disk(Node& node, const MonitoredDisk::Image& image, 
 }
 
 bool FaultInjector::may_damage(Node& node, const CellLedger::CellList& cells) const {
-  return !unmounted_disks_.contains(node.get_name()) && budget_.may_damage(node, cells);
+  return !node.has_substitute_disk && budget_.may_damage(node, cells);
 }
 
 bool FaultInjector::damage_disk(Node& node, Duration downtime, const Action& damage) {

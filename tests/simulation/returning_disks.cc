@@ -18,7 +18,7 @@ bool FaultInjector::mount_blank_disks() {
 bool FaultInjector::mount_old_disks() {
   const Duration age = draw_duration() / 2;
   for (Node* node : draw_nodes(NodeRole::kStorage, draw_one_of(random_, {1, 3, 4, 5, 100}))) {
-    if (!unmounted_disks_.contains(node->get_name())) {
+    if (!node->has_substitute_disk) {
       schedule_fault(age, [this, node, image = node->monitored_disk->save_image()] {
         mount_substitute(*node, image);
       });
@@ -88,12 +88,13 @@ bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
 bool FaultInjector::mount_substitute(Node& node, const MonitoredDisk::Image& image) {
   if (!may_damage(node, {}) ||
       (unmounted_disks_.size() >= kParityFragmentCount &&
-       std::ranges::any_of(cluster_.get_nodes(), &Node::has_substitute_disk))) {
+       std::ranges::any_of(cluster_.get_nodes(NodeRole::kMetadata), &Node::has_substitute_disk))) {
     return false;
   }
   cluster_.get_report().record_event("disk unmounted: node={}", node.get_name());
   budget_.add_damage(node);
   ledger_.unmount_cells(ledger_.list_host_cells(node.get_name(), image.time));
+  node.has_substitute_disk = true;
   unmounted_disks_.emplace(node.get_name(), node.swap_disk(image));
   schedule_disk_return(node);
   return true;
@@ -116,6 +117,7 @@ void FaultInjector::return_disk(Node& node) {
   cluster_.get_report().record_event("disk returned: node={}", host);
   cluster_.get_report().increment_counter("node.disk_returned");
   const MonitoredDisk::Image image = std::move(unmounted_disks_.extract(host).mapped());
+  node.has_substitute_disk = false;
   ledger_.remount_cells(host);
   ledger_.destroy_cells(ledger_.list_host_cells(host, image.time), false);
   node.swap_disk(image);

@@ -176,12 +176,13 @@ std::string format_scenario(const Scenario& scenario) {
   return fmt::format(
       "storage_nodes={} racks={} metadata_nodes={} shards={} disk_size_mib={} range_blocks={} "
       "volume_blocks={} fills_cluster={} drains_node={} rounds={} gateway_threads={} "
-      "fault_limit={} faults={}",
+      "format_version={} fault_limit={} faults={}",
       cluster.storage_node_count, cluster.rack_count, cluster.metadata_node_count,
       cluster.metadata.initial_shard_count, cluster.disk.size / kMiB,
       cluster.metadata.shard.range_block_count, scenario.workload.volume_block_count,
       scenario.workload.fills_cluster, scenario.workload.drains_node, scenario.round_count,
-      cluster.gateway_threads.count, std::to_underlying(scenario.faults.limit),
+      cluster.gateway_threads.count, cluster.metadata.cluster.initial_format_version,
+      std::to_underlying(scenario.faults.limit),
       fmt::join(std::views::keys(scenario.faults.weights), ","));
 }
 

@@ -24,11 +24,30 @@ void append_block(std::vector<DiskRange>& ranges, uint64_t block, uint64_t disk_
   ranges.back().length += std::min<uint64_t>(kBlockSize, disk_size - offset);
 }
 
+// In format version 1 a disk returns under a new identifier, and still serves reads for its retired
+// one.
+auto list_unreadable_nodes(const ClusterClient& cluster, const InventoryDefects& defects) {
+  std::set<Address> reachable_addresses;
+  for (const auto& [id, node] : cluster.get_storage_nodes()) {
+    if (!defects.unreachable_nodes.contains(id) && node.info.is_up()) {
+      reachable_addresses.insert(node.address);
+    }
+  }
+  auto nodes = defects.unreachable_nodes;
+  for (const auto& [id, node] : cluster.get_storage_nodes()) {
+    if (node.info.state() == proto::NODE_STATE_RETIRED &&
+        reachable_addresses.contains(node.address)) {
+      nodes.erase(id);
+    }
+  }
+  return nodes;
+}
+
 class LossCheck {
  public:
   LossCheck(Context context, const InventoryDefects& defects, CheckReport& report)
       : context_(context), defects_(defects), report_(report), io_(context.cluster) {
-    io_.reader.get_stripe_reader().exclude_nodes(defects.unreachable_nodes);
+    io_.reader.get_stripe_reader().exclude_nodes(list_unreadable_nodes(context.cluster, defects));
   }
 
   Task<Status> run() {

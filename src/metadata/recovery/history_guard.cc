@@ -181,6 +181,8 @@ Task<> HistoryGuard::wait_for_witnesses() {
   std::set<NodeId> confirming_nodes;
   TaskScope queries;
   while (check_not_rolled_back()) {
+    // A new group gets format version 2 only now, and its next leader must wait too.
+    co_await set_needs_confirmation(true);
     const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
     const bool has_witnesses = witnesses.size() > kMaxSilentWitnessCount;
     if (!has_witnesses && !group_.requires_witnesses) {

@@ -77,8 +77,11 @@ Task<> Reconciler::run_passes() {
       co_await sleep_for(options_.retry_interval);
     }
     ++finished_pass_count_;
+    // The passes after a loss wait less, because a late commit may still reference the loss.
+    const Duration idle_time_per_page =
+        kIdleTimePerPage / std::max<int64_t>(options_.pass_interval / interval_, 1);
     request_pass(get_time() + draw_interval() +
-                 kIdleTimePerPage * (is_first_pass ? 0 : *page_count - 1));
+                 idle_time_per_page * (is_first_pass ? 0 : *page_count - 1));
     interval_ = std::min(2 * interval_, options_.pass_interval);
   }
 }

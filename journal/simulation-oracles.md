@@ -61,9 +61,14 @@ from the host that answered the last commit.
 | A disk could never join after the current metadata returned. | The old metadata had given it an identifier. |
 | Three tolerated failures on old or blank metadata (2 of 500). | The status counted the fragments of another history. |
 | Reads of lost blocks never failed, and one seed ran 16,286 compactions (4 of 500). | A job that skipped its victims' lost blocks succeeded, and was planned again at once. Each edit restarted the gateway's retries. |
+| `check` named readable blocks at format version 1 (6 of 6,000). | It did not read the retired identifier of a disk that had returned under a new one. |
+| A shard on blank disks refused an attachment (1 of 6,000). | Its first leader began at format version 1, so it never recorded that the next one needs witnesses. |
+| Three fragments stayed missing and unreported for 120 s (1 of 6,000). | Inferred: their commit followed the second comparison, and the third waited a minute for each page. |
 
 ## Wrong faults
 
+- An "old disk" that was copied from a substitute metadata disk. It is a fork, and the group rightly halts.
+- `declare-lost` while substitutes were mounted. The group then commits on disks that the run discards.
 - Old copies on a majority, and not all, of the metadata nodes. The others catch them up, so the return
   of the "current" disks is a real rollback.
 - A flipped bit on a disk that is still blank. The node rightly refuses it.

@@ -76,6 +76,10 @@ bool Cluster::run_until(const std::function<bool()>& predicate, Duration timeout
   return predicate();
 }
 
+bool Cluster::has_metadata_substitute() {
+  return std::ranges::any_of(get_nodes(NodeRole::kMetadata), &Node::has_substitute_disk);
+}
+
 void Cluster::accept_data_loss() {
   if (!std::exchange(configuration_.storage.accepts_data_loss, true)) {
     for (Node* node : get_nodes(NodeRole::kStorage)) {

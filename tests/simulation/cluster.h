@@ -85,6 +85,8 @@ class Cluster {
   // Restarts the storage nodes with `accepts_data_loss`, so that no read waits for a replaced disk.
   void accept_data_loss();
 
+  bool has_metadata_substitute();
+
   // Returns a Context without a deadline, for Tasks of the client process.
   management::Context make_context() { return {client_.get_role<ClusterClient>(), Instant::max()}; }
 

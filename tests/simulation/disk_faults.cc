@@ -201,6 +201,10 @@ Task<> FaultInjector::wait_for_metadata_recovery(Node& node) {
   const management::Context context = cluster_.make_context();
   for (uint32_t group = 0; group < context.cluster.get_group_layouts().size();) {
     const auto health = co_await load_group_health(context, ShardId(group));
+    if (cluster_.has_metadata_substitute()) {
+      co_await sleep_for(kRecoveryPollInterval);
+      continue;
+    }
     if (!has_replica_at(context.cluster.get_group_layouts()[group], address) ||
         (health && std::ranges::any_of(health->voters(), is_recovered))) {
       ++group;

@@ -146,6 +146,7 @@ class FaultInjector {
   bool is_ending_ = false;
   std::set<std::string> controlled_processes_;
   std::set<std::string> damaged_structures_;  // The nodes with disk damage outside of chunks.
+  std::set<std::pair<std::string, uint64_t>> damaged_pages_;
   std::map<std::string, MonitoredDisk::Image> unmounted_disks_;
   std::map<std::pair<std::string, std::string>, uint32_t> link_block_counts_;
   TaskScope recovery_monitors_;

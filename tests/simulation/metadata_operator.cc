@@ -5,14 +5,44 @@
 #include "management/quorum_diagnosis.h"
 
 namespace caldera::simulation {
+namespace {
 
-Task<> declare_destroyed_replicas_lost(Cluster& cluster) {
+// Only substitute disks fork a history. A restart must not hide any other conflict.
+void restart_metadata_nodes(Cluster& cluster, std::string_view problem) {
+  if (!cluster.get_report().get_counters().contains("node.metadata_disks_unmounted")) {
+    return;
+  }
+  const NodeList nodes = cluster.get_nodes(NodeRole::kMetadata);
+  if (std::ranges::all_of(nodes, [](const Node* node) {
+        return node->process.is_running() && !node->process.is_paused();
+      })) {
+    cluster.get_report().record_event("restarting the metadata nodes: {}", problem);
+    cluster.get_report().increment_counter("operation.restart_metadata");
+    for (const Node* node : nodes) {
+      node->process.restart();
+    }
+  }
+}
+
+}  // namespace
+
+Task<> run_printed_recovery_steps(Cluster& cluster) {
   constexpr Duration kPollInterval = 5s;
   constexpr std::string_view kCommand = "'caldera metadata declare-lost";
   while (true) {
     co_await sleep_for(kPollInterval);
+    if (cluster.has_metadata_substitute()) {
+      continue;
+    }
     management::Context context = cluster.make_context();
     for (const std::string& problem : co_await diagnose_metadata_groups(context)) {
+      if (cluster.has_metadata_substitute()) {
+        break;
+      }
+      if (problem.contains("current disks") && !problem.contains(kCommand)) {
+        restart_metadata_nodes(cluster, problem);
+        break;
+      }
       if (!problem.contains(kCommand) || problem.contains("do not answer")) {
         continue;
       }

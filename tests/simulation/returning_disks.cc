@@ -73,6 +73,7 @@ bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
       })) {
     return false;
   }
+  cluster_.get_report().increment_counter("node.metadata_disks_unmounted");
   const Duration duration = 2 * draw_duration();
   for (const auto& [node, substitute] : images) {
     node->has_substitute_disk = true;
@@ -87,8 +88,7 @@ bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
 
 bool FaultInjector::mount_substitute(Node& node, const MonitoredDisk::Image& image) {
   if (!may_damage(node, {}) ||
-      (unmounted_disks_.size() >= kParityFragmentCount &&
-       std::ranges::any_of(cluster_.get_nodes(NodeRole::kMetadata), &Node::has_substitute_disk))) {
+      (unmounted_disks_.size() >= kParityFragmentCount && cluster_.has_metadata_substitute())) {
     return false;
   }
   cluster_.get_report().record_event("disk unmounted: node={}", node.get_name());

@@ -28,7 +28,7 @@ class Run {
   RunResult execute() {
     Report& report = cluster_.get_report();
     report.record_event("scenario: {}", format_scenario(scenario_));
-    cluster_.get_client().spawn(declare_destroyed_replicas_lost(cluster_));
+    cluster_.get_client().spawn(run_printed_recovery_steps(cluster_));
     bool is_passing = run_step("startup", cluster_.wait_until_ready()) &&
                       run_step("volume creation", workload_.create_initial_volumes());
     for (uint32_t round = 0;
@@ -167,8 +167,10 @@ class Run {
     cluster_.get_client().spawn(store_result(std::move(task), step_result_));
     if (cluster_.run_until([&] { return step_result_.has_value(); }, kStepTimeout)) {
       report.expect_success(*step_result_, name);
-    } else {
-      report.record_violation("{} timed out: {}", name, last_problem_);
+    } else if (!report.get_violation()) {
+      const auto status = cluster_.get_client().run(get_status(cluster_.make_context()));
+      report.record_violation("{} timed out: {} (status: {})", name, last_problem_,
+                              fmt::join(status.problems, " "));
     }
     return !report.get_violation();
   }

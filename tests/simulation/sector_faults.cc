@@ -99,8 +99,10 @@ bool FaultInjector::damage_stripe() {
 // structures must survive one damaged sector, so a disk gets only one outside of chunks. Format
 // version 1 has one copy of them, in which only a flipped bit can be corrected.
 bool FaultInjector::damage_sector(Node& node, uint64_t offset) {
-  // A node rightly refuses a disk that is neither blank nor formatted.
-  if (!node.monitored_disk->is_written(0)) {
+  // A node rightly refuses a disk that is neither blank nor formatted. The ledger recognizes a page
+  // by its content, so only before its first damage.
+  if (!node.monitored_disk->is_written(0) ||
+      !damaged_pages_.emplace(node.get_name(), offset / kPageSize).second) {
     return false;
   }
   const uint32_t sector_size = node.disk->get_sector_size();

@@ -34,6 +34,8 @@ All schedules ran on real processes, with default settings but for disks of 96 M
   state which 0.1.0 cannot read. The guests of one relay are told apart at both versions.
 - **A relay's unit refuses a manual restart**, which would end in SIGKILL after the stop timeout. This
   was read, not run: the machine does not run systemd.
+- **`snapshot create` fetches only the groups of its volumes.** It fetched all, which is quadratic
+  with one command for each VM. That cost was not measured.
 
 ## A wrong guess
 
@@ -41,6 +43,4 @@ A long backup chain seemed to exceed the soft descriptor limit, but `main()` rai
 
 ## Left open
 
-- `snapshot create` of volumes in several shards fetches every volume group. With one command for each
-  VM, that cost is quadratic. It was not measured.
 - A restarted relay forgets the order of its guests. That matters only if two share one URI.

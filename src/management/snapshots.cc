@@ -79,12 +79,15 @@ bool spans_shards(const Targets& targets) {
 // Takes the snapshots of the groups whose volumes among `targets` are in several shards. Returns
 // the other targets.
 Task<Result<Targets>> create_group_snapshots(Context context, Targets targets) {
-  CO_ASSIGN_OR_RETURN(const auto all_groups,
-                      co_await call_cluster_group(context, methods::kListVolumeGroups, {}));
+  proto::FindVolumesRequest selection;
   std::map<std::string, std::set<std::string>> volumes_by_snapshot;
   for (const Target& target : targets) {
-    volumes_by_snapshot[target.id.snapshot()].insert(parse_snapshot_name(target.name)->volume);
+    const std::string volume = parse_snapshot_name(target.name)->volume;
+    selection.add_names(volume);
+    volumes_by_snapshot[target.id.snapshot()].insert(volume);
   }
+  CO_ASSIGN_OR_RETURN(const auto all_groups,
+                      co_await call_cluster_group(context, methods::kListVolumeGroups, selection));
   std::erase_if(volumes_by_snapshot, [](const auto& entry) { return entry.second.size() == 1; });
   std::set<std::string> created_names;
   for (const auto& [snapshot, volumes] : volumes_by_snapshot) {

@@ -9,7 +9,9 @@ namespace caldera::methods {
 
 // Served by the cluster group.
 inline constexpr rpc::Method<proto::SetVolumeGroupRequest, proto::Empty> kSetVolumeGroup{392};
-inline constexpr rpc::Method<proto::Empty, proto::VolumeGroupList> kListVolumeGroups{393};
+// If the request has names, the response omits all other volumes.
+inline constexpr rpc::Method<proto::FindVolumesRequest, proto::VolumeGroupList> kListVolumeGroups{
+    393};
 
 // Served by shards.
 inline constexpr rpc::Method<proto::PrepareSnapshotsRequest, proto::BatchResponse>

@@ -424,9 +424,10 @@ Task<Result<proto::ScheduleList>> ClusterService::list_schedules(proto::Empty /*
   co_return list;
 }
 
-Task<Result<proto::VolumeGroupList>> ClusterService::list_volume_groups(proto::Empty /*request*/) {
+Task<Result<proto::VolumeGroupList>> ClusterService::list_volume_groups(
+    proto::FindVolumesRequest request) {
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
-  co_return context_.get_state().directory.list_groups();
+  co_return context_.get_state().directory.list_groups(request);
 }
 
 Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(

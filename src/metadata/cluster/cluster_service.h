@@ -52,7 +52,7 @@ class ClusterService {
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);
   Task<Result<proto::Empty>> set_schedule(proto::SnapshotSchedule::Settings request);
   Task<Result<proto::ScheduleList>> list_schedules(proto::Empty request);
-  Task<Result<proto::VolumeGroupList>> list_volume_groups(proto::Empty request);
+  Task<Result<proto::VolumeGroupList>> list_volume_groups(proto::FindVolumesRequest request);
   Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
   Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);
 

@@ -73,7 +73,7 @@ class VolumeDirectory {
   // the trash, list_groups() omits it.
   Status set_group(const proto::SetVolumeGroupRequest& request);
   std::string get_group(const std::string& volume_name) const;  // Empty if it has none.
-  proto::VolumeGroupList list_groups() const;
+  proto::VolumeGroupList list_groups(const proto::FindVolumesRequest& selection = {}) const;
 
   // Ends the unfinished operations without effect, and continues with identifiers above
   // `last_volume`.

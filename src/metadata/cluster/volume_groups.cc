@@ -38,9 +38,16 @@ std::string VolumeDirectory::get_group(const std::string& volume_name) const {
   return position == groups_.end() ? "" : position->second;
 }
 
-proto::VolumeGroupList VolumeDirectory::list_groups() const {
+proto::VolumeGroupList VolumeDirectory::list_groups(
+    const proto::FindVolumesRequest& selection) const {
+  std::map<std::string, std::string> selected;
+  for (const std::string& name : selection.names()) {
+    if (const auto position = groups_.find(name); position != groups_.end()) {
+      selected.insert(*position);
+    }
+  }
   std::map<std::string, proto::VolumeGroup> groups_by_name;
-  for (const auto& [volume_name, group_name] : groups_) {
+  for (const auto& [volume_name, group_name] : selection.names().empty() ? groups_ : selected) {
     if (is_trash_name(volume_name)) {
       continue;
     }

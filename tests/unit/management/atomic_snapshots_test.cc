@@ -1,6 +1,8 @@
+#include "management/requests.h"
 #include "management/snapshots.h"
 #include "management/volume_groups.h"
 #include "management/volumes.h"
+#include "protocol/volume_group_methods.h"
 #include "unit/management/cluster_fixture.h"
 
 namespace caldera::management {
@@ -27,6 +29,21 @@ TEST_F(AtomicSnapshotsTest, TakesAllSnapshotsOrNone) {
                   {{"root", "new"}, {"data", "new"}, {"log", "new"}, {"clone", "new"}}),
               is_success());
   EXPECT_EQ(run(list_snapshots, std::nullopt).value().size(), 6);
+}
+
+TEST_F(AtomicSnapshotsTest, ListingCoversOnlyTheSelectedVolumes) {
+  start_cluster(0, 1);
+  ASSERT_THAT(run(create_volumes, {"root", "other"}, kMiB), is_success());
+  ASSERT_THAT(run(set_volume_group, {"vm", {"root"}}), is_success());
+  ASSERT_THAT(run(set_volume_group, {"other", {"other"}}), is_success());
+  proto::FindVolumesRequest selection;
+  selection.add_names("root");
+  const auto list =
+      get_client_process()
+          .run(call_cluster_group(make_context(), methods::kListVolumeGroups, selection))
+          .value();
+  ASSERT_EQ(list.groups_size(), 1);
+  EXPECT_EQ(list.groups(0).name(), "vm");
 }
 
 TEST_F(AtomicSnapshotsTest, GroupFollowsRenamesAndDeletions) {

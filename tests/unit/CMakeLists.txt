@@ -1,3 +1,6 @@
+# These take minutes under sanitizers, so their cases run in several processes.
+set(sharded_modules gateway management simulation storage)
+
 # Each directory NAME becomes the executable NAME_test, which tests the module caldera_NAME.
 file(GLOB entries CONFIGURE_DEPENDS LIST_DIRECTORIES true *)
 foreach(entry IN LISTS entries)
@@ -8,8 +11,16 @@ foreach(entry IN LISTS entries)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE caldera_${name} GTest::gmock GTest::gtest_main
                                                caldera_test_support)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
-    set_tests_properties(${name}_test PROPERTIES LABELS unit)
+    if(name IN_LIST sharded_modules)
+      foreach(index RANGE 5)
+        add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
+        set_tests_properties(${name}_test_${index} PROPERTIES LABELS unit
+                             ENVIRONMENT "GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=${index}")
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+      set_tests_properties(${name}_test PROPERTIES LABELS unit)
+    endif()
   endif()
 endforeach()
 

@@ -10,7 +10,7 @@ bench/main-job --rate 50000 --warmup 45 --duration 60
 ```
 
 Three runs on an otherwise idle VM with 32 AMD EPYC vCPUs, alternating with commit d457545, whose figures
-are in [docs/performance.md](../docs/performance.md#the-main-job):
+are in [speed-of-0.1.0.md](speed-of-0.1.0.md#the-main-job):
 
 | At 50,000 ops/s offered | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|

@@ -278,6 +278,7 @@ real processes test it.
 | 25 machines | 9 restarts with SIGTERM, 5 of them under 2% packet loss | 411,012 | 268 | 79 | 0 |
 | A local cluster of 150 storage nodes | 6 crashes and 6 pauses of the cluster leader and 6 other nodes | 236,121 | 163 | 43 | 0 |
 
+The soak had `--all-features`. It and the local cluster had their disks on a tmpfs.
 The simulation passed seeds 360001 to 380000, and reached CI's required counters and
 `commit.partly_out_of_order`.
 

@@ -143,7 +143,7 @@ both. The gain with 60 shards is unknown, because the overload below hid it.
 
 ## 100 and 1,000 machines
 
-Both ran 40d8c78 on 2027-01-08. [docs/scale.md](../docs/scale.md#many-machines) has the setup and the faults.
+Both ran 40d8c78 on 2027-01-08. [scale-of-0.1.0.md](scale-of-0.1.0.md#many-machines) has the setup and the faults.
 The 1,000 machines took 594 core-hours, of which their start took 184, and all smaller runs took 36.
 
 | Machines: storage, gateway, metadata | Load | ops/s | Write p50, p99, worst p99, maximum, ms | Busy us for each operation, whole machines |

@@ -61,7 +61,7 @@ struct ParsedBatch {
   LogPosition position = 0;
   Buffer bytes;
   std::vector<ParsedRecord> records;  // They point into `bytes`.
-  bool is_verified = true;            // Otherwise records may be missing, or have zeroed sectors.
+  bool is_verified = true;            // Otherwise records may be missing, or have bad sectors.
 };
 
 uint64_t get_payload_size(std::span<const ByteSpan> parts);

@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -53,7 +54,7 @@ struct Checkpoint {
 
 enum class ReplayOutcome {
   // Every record that was reported durable has been replayed. Damage to a last batch without a
-  // summary is indistinguishable from a torn write, and also gives this outcome.
+  // summary may be indistinguishable from a torn write, and then also gives this outcome.
   kComplete,
   // Durable records were lost. Those before the first lost one have been replayed, and with
   // LogOptions::salvages also later ones. append() fails until a checkpoint that was started after
@@ -151,7 +152,9 @@ class Log {
   void seal_batch();
   Task<> write_batches();
   Task<Status> write_batch(SealedBatch batch);
+  Task<Result<std::optional<ParsedBatch>>> read_next_batch(LogReader& reader);
   Task<Result<std::optional<ParsedBatch>>> recover_batch(LogReader& reader, LogPosition position);
+  Task<Result<bool>> recover_next_zone(const LogReader& reader);
   Status apply_record(LogPosition position, const ParsedRecord& record,
                       const RecordHandler& handler);
   Status apply_announcement(ByteSpan payload);
@@ -161,6 +164,8 @@ class Log {
   Superblock superblock_;
   DiskSpace space_;
   ZoneTable zones_;
+  // The encoded extents of the zones that were announced after a lost announcement, by index.
+  std::map<uint64_t, std::string> deferred_zones_;
   Checkpoint checkpoint_;
   Blob manifest_parts_;
   LogPosition end_ = 0;

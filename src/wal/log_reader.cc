@@ -21,6 +21,9 @@ BatchHeader invert_bit(BatchHeader header, size_t bit_index) {
 Task<LogReader::BatchResult> LogReader::read_batch(LogPosition position) {
   CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_range(position, kPageSize));
   const auto header = load_record<BatchHeader>(page.get_bytes());
+  if (is_batch_header(header, nonce_, position)) {
+    max_batch_end_ = std::max(max_batch_end_, position + round_up(header.length, kPageSize));
+  }
   CO_ASSIGN_OR_RETURN(const auto batch, co_await read_batch_bytes(position, header));
   if (!batch || compute_batch_checksum(header, batch->get_bytes()) != header.checksum) {
     co_return std::nullopt;
@@ -51,19 +54,19 @@ Task<LogReader::BatchResult> LogReader::restore_batch_before(LogPosition positio
   co_return restore_batch(prefix.get_bytes().subspan(kFirstPayloadOffset), position);
 }
 
-Task<LogReader::BatchResult> LogReader::correct_batch(LogPosition position, uint32_t max_length) {
+Task<LogReader::BatchResult> LogReader::correct_batch(LogPosition position) {
   CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_range(position, kPageSize));
   const auto header = load_record<BatchHeader>(page.get_bytes());
   for (size_t bit_index = 0; bit_index < 8 * sizeof(header); ++bit_index) {
     const BatchHeader candidate = invert_bit(header, bit_index);
-    if (candidate.length <= max_length) {
+    if (candidate.length <= kMaxCorrectableSize) {
       CO_ASSIGN_OR_RETURN(const auto batch, co_await read_batch_bytes(position, candidate));
       if (batch && compute_batch_checksum(candidate, batch->get_bytes()) == candidate.checksum) {
         co_return parse_batch(position, *batch);
       }
     }
   }
-  if (header.length > max_length) {
+  if (header.length > kMaxCorrectableSize) {
     co_return std::nullopt;
   }
   CO_ASSIGN_OR_RETURN(const auto batch, co_await read_batch_bytes(position, header));

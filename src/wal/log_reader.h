@@ -28,12 +28,15 @@ class LogReader {
   // Restores the predecessor of the batch at `position` from its summary, if that is intact.
   Task<BatchResult> restore_batch_before(LogPosition position);
 
-  // Returns the batch at `position` if it has at most `max_length` bytes, and one inverted bit.
-  Task<BatchResult> correct_batch(LogPosition position, uint32_t max_length);
+  // Returns the batch at `position` if one inverted bit explains its damage.
+  Task<BatchResult> correct_batch(LogPosition position);
 
   // If unreadable sectors explain the damage of the batch at `position`, returns it unverified,
   // with the records that precede the first unreadable record header.
   Task<BatchResult> salvage_batch(LogPosition position);
+
+  // Whether read_batch() has met a batch that extends to the end of the known zones, or beyond.
+  bool has_reached_zones_end() const { return max_batch_end_ >= zones_.get_end(); }
 
  private:
   // Returns the batch that `header` describes, unverified, or nullopt if `header` is invalid.
@@ -44,6 +47,7 @@ class LogReader {
   Disk& disk_;
   const ZoneTable& zones_;
   uint64_t nonce_;
+  LogPosition max_batch_end_ = 0;
   LogPosition window_position_ = 0;
   Buffer window_;
 };

@@ -3,18 +3,15 @@
 #include "wal/log.h"
 #include "wal/log_reader.h"
 #include "wal/manifest.h"
-#include "wal/salvage.h"
+#include "wal/zone_search.h"
 
 namespace caldera::wal {
 
 Task<Result<ReplayOutcome>> Log::replay(RecordHandler handler) {
   LogReader reader(space_.get_disk(), zones_, superblock_.nonce);
   std::optional<ParsedBatch> last_batch;
-  for (end_ = checkpoint_.replay_position; end_ < zones_.get_end();) {
-    CO_ASSIGN_OR_RETURN(std::optional<ParsedBatch> batch, co_await reader.read_batch(end_));
-    if (!batch) {
-      CO_ASSIGN_OR_RETURN(batch, co_await recover_batch(reader, end_));
-    }
+  for (end_ = checkpoint_.replay_position;;) {
+    CO_ASSIGN_OR_RETURN(std::optional<ParsedBatch> batch, co_await read_next_batch(reader));
     if (!batch) {
       break;
     }
@@ -48,6 +45,44 @@ Task<Result<ReplayOutcome>> Log::replay(RecordHandler handler) {
   co_return ReplayOutcome::kComplete;
 }
 
+Task<Result<std::optional<ParsedBatch>>> Log::read_next_batch(LogReader& reader) {
+  for (bool has_new_zone = true; has_new_zone;) {
+    if (end_ < zones_.get_end()) {
+      CO_ASSIGN_OR_RETURN(std::optional<ParsedBatch> batch, co_await reader.read_batch(end_));
+      if (!batch) {
+        CO_ASSIGN_OR_RETURN(batch, co_await recover_batch(reader, end_));
+      }
+      if (batch) {
+        co_return batch;
+      }
+    }
+    CO_ASSIGN_OR_RETURN(has_new_zone, co_await recover_next_zone(reader));
+  }
+  co_return std::nullopt;
+}
+
+// Returns whether the log continues in a zone that a lost announcement has kept unknown.
+Task<Result<bool>> Log::recover_next_zone(const LogReader& reader) {
+  if (!salvages_ || !has_lost_records_ || !reader.has_reached_zones_end()) {
+    co_return false;
+  }
+  const uint64_t index = zones_.get_zone_index(zones_.get_end());
+  proto::Zone zone;
+  zone.set_index(index);
+  if (const auto deferred = deferred_zones_.extract(index)) {
+    zone.set_extents(deferred.mapped());
+  } else {
+    log_warning("zone announcement is lost, searching the disk: zone_index={}", index);
+    CO_ASSIGN_OR_RETURN(const std::optional<Extent> extent,
+                        co_await search_for_zone(space_.get_disk(), superblock_, index));
+    if (!extent) {
+      co_return false;
+    }
+    append_record(*zone.mutable_extents(), *extent);
+  }
+  co_return claim_zone(space_, zone, zones_).has_value();
+}
+
 // Returns the batch with which the replay continues, given that none is intact at `position`.
 Task<Result<std::optional<ParsedBatch>>> Log::recover_batch(LogReader& reader,
                                                             LogPosition position) {
@@ -58,11 +93,10 @@ Task<Result<std::optional<ParsedBatch>>> Log::recover_batch(LogReader& reader,
       CO_ASSIGN_OR_RETURN(batch, co_await reader.restore_batch_before(*next_position));
     }
     if (salvages_ && (!batch || batch->position != position)) {
-      // Torn tails are common, and a long one is too likely to pass for one inverted bit.
-      const uint32_t max_length =
-          next_position || position < durable_end_ ? kMaxCorrectableSize : kPageSize;
-      CO_ASSIGN_OR_RETURN(auto corrected, co_await reader.correct_batch(position, max_length));
+      CO_ASSIGN_OR_RETURN(auto corrected, co_await reader.correct_batch(position));
       if (corrected) {
+        // Torn tails are common enough that some pass for one inverted bit.
+        corrected->is_verified = next_position || position < durable_end_;
         batch = std::move(corrected);
       }
     }
@@ -72,11 +106,15 @@ Task<Result<std::optional<ParsedBatch>>> Log::recover_batch(LogReader& reader,
       co_return batch;
     }
     has_lost_records_ |= next_position.has_value();
-    if (!next_position || !salvages_) {
+    if (!salvages_) {
       co_return std::nullopt;
     }
     if (!batch || batch->position < position) {
       CO_ASSIGN_OR_RETURN(batch, co_await reader.salvage_batch(position));
+    }
+    if (!next_position) {
+      has_lost_records_ |= batch.has_value();
+      co_return batch;
     }
     if (!batch) {
       CO_ASSIGN_OR_RETURN(batch, co_await reader.read_batch(*next_position));
@@ -110,6 +148,9 @@ Status Log::apply_announcement(ByteSpan payload) {
   if (zone.index() > next_index && !has_lost_records_) {
     return make_error(ErrorCode::kCorrupt, "log announces zone {}, expected {}", zone.index(),
                       next_index);
+  }
+  if (zone.index() > next_index) {
+    deferred_zones_[zone.index()] = zone.extents();
   }
   // The manifest already lists the zones that were announced before its commit.
   return zone.index() == next_index ? claim_zone(space_, zone, zones_) : Status();

@@ -27,7 +27,6 @@ class PopulatedDisk : public StoreHarness {
     write_fragments(90);
     simulator.run_for(1s);
     EXPECT_TRUE(process.run(store->store_identity(kIdentity)));
-    checkpointed_sequence_end = next_sequence_;
     const std::string superblock = copy_to_string(disk.read_directly(0, wal::kPageSize));
     write_fragments(20);
     simulator.run_for(1s);
@@ -103,7 +102,6 @@ class PopulatedDisk : public StoreHarness {
   }
 
   std::map<FragmentId, ExpectedFragment> fragments;
-  uint64_t checkpointed_sequence_end = 0;
   SimulatedDisk::Image image;
   uint64_t page_count =
       0;  // Covers every page that was written, and the zones after the log's end.
@@ -189,13 +187,6 @@ TEST(DiskDamageTest, OverwrittenPageCostsOnlyItsData) {
   expect_only_the_page_is_lost(kFormatVersion2, Damage::kGarbagePage);
 }
 
-// Whether `page` starts a batch whose first record announces a zone.
-bool is_announcement(std::string_view page) {
-  return !page.empty() &&
-         load_record<wal::RecordHeader>(to_bytes(page.substr(sizeof(wal::BatchHeader)))).type ==
-             wal::RecordType::kZone;
-}
-
 TEST(DiskDamageTest, UnreadableSectorOfVersion1CostsOnlyTheFragmentsThatItDescribes) {
   PopulatedDisk populated(kFormatVersion1);
   for (uint64_t index = 0; index < populated.page_count && !HasFailure(); ++index) {
@@ -214,14 +205,69 @@ TEST(DiskDamageTest, UnreadableSectorOfVersion1CostsOnlyTheFragmentsThatItDescri
         std::string(page);
     for (const auto& [id, expected] : populated.fragments) {
       const bool depends_on_page = records.contains(to_string_view(get_record_bytes(id))) ||
-                                   expected.batch_pages.contains(index) ||
-                                   ((is_announcement(page) || is_announcement(previous_page)) &&
-                                    id.object.sequence >= populated.checkpointed_sequence_end);
+                                   expected.batch_pages.contains(index);
       EXPECT_TRUE(populated.is_intact_outside(page, id) || depends_on_page) << id.object.sequence;
     }
     populated.expect_healed_store();
   }
 }
+
+// The node stops directly after one append, so the last batch of its log has no summary.
+class LastBatchTest : public testing::TestWithParam<FormatVersion>, public StoreHarness {
+ protected:
+  static constexpr uint32_t kDamagedOffset = 20 * kCellSize;
+
+  void SetUp() override {
+    ASSERT_TRUE(process.run(store->raise_format_version(GetParam())));
+    simulator.run_for(1s);
+    ASSERT_TRUE(append_data(id, 0, data));
+    process.crash();
+    disk_offset = find_data(data.get_bytes().subspan(kDamagedOffset, 16)).at(0);
+  }
+
+  void expect_other_cells_after_restarts() {
+    for (const ByteRange range : {ByteRange{0, kDamagedOffset - kCellSize},
+                                  ByteRange{kDamagedOffset + kCellSize, 11 * kCellSize}}) {
+      reopen_store();
+      const auto cells =
+          process.run(store->salvage_fragment(id, {&range, 1}, IoPriority::kForeground));
+      ASSERT_TRUE(cells);
+      EXPECT_TRUE(copy_to_string(flatten_chain(*cells)) ==
+                  copy_to_string(data.get_slice(range.offset, range.length)));
+      EXPECT_TRUE(process.run(store->check_for_damage(id)));
+      EXPECT_TRUE(put_rows(make_fragment_id(2 + range.offset), draw_rows(random, 1)));
+    }
+  }
+
+  const FragmentId id = make_fragment_id(1);
+  const Buffer data = random.draw_buffer(32 * kCellSize);
+  uint64_t disk_offset = 0;  // Of the byte at kDamagedOffset of `data`.
+};
+
+TEST_P(LastBatchTest, BitFlipCostsOnlyItsCell) {
+  disk.corrupt_byte(disk_offset);
+  expect_other_cells_after_restarts();
+}
+
+TEST_P(LastBatchTest, UnreadableSectorCostsOnlyItsCells) {
+  disk.make_sector_unreadable(disk_offset);
+  expect_other_cells_after_restarts();
+}
+
+TEST_P(LastBatchTest, TornRecordThatPassesForABitFlipIsDropped) {
+  // Adding the CRC32C polynomial changes the extent's length, and not the checksum of the batch.
+  constexpr uint64_t kPolynomial = 0x105ec76f1;
+  const uint64_t offset = find_data(get_record_bytes(id)).at(0) + offsetof(AppendExtent, length);
+  const auto fields = load_record<uint64_t>(disk.read_directly(offset, 8).get_bytes());
+  disk.write_directly(offset, get_record_bytes(fields ^ kPolynomial));
+  disk.corrupt_byte(disk_offset);
+  ASSERT_TRUE(try_reopen_store());
+  EXPECT_TRUE(store->has_damaged_batches());
+  EXPECT_EQ(store->get_index().get_fragment_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllVersions, LastBatchTest,
+                         testing::Values(kFormatVersion1, kFormatVersion2));
 
 TEST(DiskDamageTest, MigrationSurvivesAPowerLossAtEachWrite) {
   PopulatedDisk populated(kFormatVersion1);

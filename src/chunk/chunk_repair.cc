@@ -20,9 +20,10 @@ std::vector<StripeRequest> split_chunk(ShardId shard, const Chunk& chunk) {
   return requests;
 }
 
-// `row` indexes the only range of `request`, and is intact in the fragments `intact`.
-bool is_codeword(const StripeRequest& request, const StripeData& data, uint32_t row,
-                 FragmentMask intact) {
+// Returns the cells of `intact` that differ from what its first 8 imply. `row` indexes the only
+// range of `request`.
+FragmentMask find_mismatches(const StripeRequest& request, const StripeData& data, uint32_t row,
+                             FragmentMask intact) {
   StripeRequest row_request{.shard = request.shard, .chunk = request.chunk};
   row_request.add_range(request.ranges.front().offset + row * kRowSize, kRowSize);
   const auto get_cell = [&](uint32_t index) {
@@ -34,9 +35,24 @@ bool is_codeword(const StripeRequest& request, const StripeData& data, uint32_t 
   }
   const FragmentMask redundant = intact & ~expected.intact;
   reconstruct_rows(row_request, expected, redundant);
-  return std::ranges::all_of(list_fragments(redundant), [&](uint32_t index) {
-    return std::memcmp(get_cell(index).data(), expected.buffers[index].data(), kRowSize) == 0;
+  return select_fragments([&](uint32_t index) {
+    return has_fragment(redundant, index) &&
+           std::memcmp(get_cell(index).data(), expected.buffers[index].data(), kRowSize) != 0;
   });
+}
+
+// Returns the cells to rebuild in a row with `mismatches`: the one without which at least 9 others
+// agree, or else the parity of a complete row, because reads return its data cells.
+FragmentMask find_wrong_cells(const StripeRequest& request, const StripeData& data, uint32_t row,
+                              FragmentMask intact, FragmentMask mismatches) {
+  for (const uint32_t index : list_fragments(intact)) {
+    if (const FragmentMask others = intact & ~to_fragment_mask(index);
+        count_fragments(others) > kDataFragmentCount &&
+        find_mismatches(request, data, row, others) == 0) {
+      return to_fragment_mask(index);
+    }
+  }
+  return intact == kAllFragmentsMask ? mismatches : 0;
 }
 
 }  // namespace
@@ -92,7 +108,12 @@ Task<ParityReport> verify_parity(ObjectIo& io, ShardId shard, Chunk chunk) {
     report.lost_fragments |= data.damaged;
     report.unreachable_fragments |= data.unreachable;
     for (uint32_t row = 0; const FragmentMask intact : find_intact_cells(request, data)) {
-      report.is_consistent &= is_codeword(request, data, row++, intact);
+      if (const FragmentMask mismatches = find_mismatches(request, data, row, intact);
+          mismatches != 0) {
+        report.is_consistent = false;
+        report.wrong_fragments |= find_wrong_cells(request, data, row, intact, mismatches);
+      }
+      ++row;
     }
   }
   co_return report;

@@ -25,7 +25,8 @@ Task<Result<RebuiltChunk>> rebuild_fragments(
 struct ParityReport {
   FragmentMask lost_fragments = 0;  // Absent, or with a row whose checksum does not match.
   FragmentMask unreachable_fragments = 0;
-  bool is_consistent = true;  // Whether the intact cells of each row form a codeword.
+  bool is_consistent = true;         // Whether the intact cells of each row form a codeword.
+  FragmentMask wrong_fragments = 0;  // Those that cause the inconsistency, as far as that is known.
 };
 
 // Reads every row of every fragment of `chunk`.

@@ -10,15 +10,6 @@
 namespace caldera {
 namespace {
 
-// Returns the fragments for whose index `predicate` holds.
-FragmentMask select_fragments(const auto& predicate) {
-  FragmentMask fragments = 0;
-  for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    fragments |= predicate(index) ? to_fragment_mask(index) : 0;
-  }
-  return fragments;
-}
-
 // A host whose nodes disagree on its rack counts in one of them.
 RackSpread make_rack_spread(const HashMap<NodeId, StorageNode>& nodes, const auto& is_included) {
   RackSpread spread;
@@ -34,6 +25,22 @@ RackSpread make_rack_spread(const HashMap<NodeId, StorageNode>& nodes, const aut
 
 bool is_active(const proto::StorageNodeInfo& info) {
   return info.state() == proto::NODE_STATE_ACTIVE;
+}
+
+bool may_be_old_copy(const proto::StorageNodeInfo& info) {
+  return info.is_provisional() && !info.is_recent_replacement();
+}
+
+// Whether fewer than 8 hosts are in service without the nodes for which `predicate` holds.
+bool are_indispensable(const HashMap<NodeId, StorageNode>& nodes, const auto& predicate) {
+  HashSet<HostDomain> hosts;
+  for (const auto& [id, node] : nodes) {
+    if (is_in_service(node.info) && !std::invoke(predicate, node.info) &&
+        hosts.insert(get_host_domain(id, node.info)).second && hosts.size() == kDataFragmentCount) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -52,6 +59,8 @@ uint64_t FailureDomainMap::hash_layout(NodeId node, const proto::StorageNodeInfo
 }
 
 void FailureDomainMap::update(const HashMap<NodeId, StorageNode>& nodes) {
+  needs_provisional_nodes_ = are_indispensable(nodes, &proto::StorageNodeInfo::is_provisional);
+  needs_old_copies_ = are_indispensable(nodes, may_be_old_copy);
   const std::pair previous(std::exchange(layout_hash_, 0), std::exchange(destination_hash_, 0));
   for (const auto& [id, node] : nodes) {
     const uint64_t hash = hash_layout(id, node.info);

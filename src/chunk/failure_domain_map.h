@@ -35,6 +35,13 @@ class FailureDomainMap {
   // Whether the move destinations can hold a stripe that is not exposed.
   bool can_spread_now() const { return can_spread_now_; }
 
+  // Whether a new stripe would need more than 3 provisional nodes.
+  bool needs_provisional_nodes() const { return needs_provisional_nodes_; }
+
+  // The same for nodes that may run on old copies of their disks. Data that is moved now would be
+  // unreadable after the return of the current disks.
+  bool needs_old_copies() const { return needs_old_copies_; }
+
   struct ExposedFragments {
     FragmentMask by_host = 0;
     FragmentMask by_rack = 0;
@@ -66,6 +73,8 @@ class FailureDomainMap {
   uint64_t destination_hash_ = 0;  // The part of `layout_hash_` from the move destinations.
   bool can_survive_rack_failure_ = false;
   bool can_spread_now_ = false;
+  bool needs_provisional_nodes_ = false;
+  bool needs_old_copies_ = false;
 };
 
 }  // namespace caldera

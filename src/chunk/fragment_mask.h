@@ -33,4 +33,13 @@ constexpr FragmentMask select_source_fragments(FragmentMask available) {
   return available;
 }
 
+// Returns the fragments for whose index `predicate` holds.
+FragmentMask select_fragments(const auto& predicate) {
+  FragmentMask fragments = 0;
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    fragments |= predicate(index) ? to_fragment_mask(index) : 0;
+  }
+  return fragments;
+}
+
 }  // namespace caldera

@@ -58,7 +58,8 @@ Task<Result<CheckReport>> run_checks(Context context, CheckOptions options) {
       CO_RETURN_IF_ERROR(co_await check_shard_parity(context, shard, report));
     }
   }
-  CO_RETURN_IF_ERROR(co_await find_unreadable_disks(context, defects, report));
+  CO_RETURN_IF_ERROR(
+      co_await find_unreadable_disks(context, defects, options.max_range_count, report));
   std::ranges::sort(report.unreadable_disks, {}, &UnreadableDisk::get_name);
   std::ranges::sort(report.problems);
   co_return report;
@@ -71,7 +72,7 @@ std::string UnreadableDisk::get_name() const {
 }
 
 uint64_t UnreadableDisk::get_unreadable_bytes() const {
-  uint64_t total = 0;
+  uint64_t total = unlisted_bytes;
   for (const DiskRange& range : ranges) {
     total += range.length;
   }

@@ -12,6 +12,7 @@ struct CheckOptions {
   bool is_deep = false;  // Also verifies every checksum, and the parity of every chunk.
   // Garbage that its shard's push deletes within this time is not an orphan.
   Duration orphan_delay = 1s;
+  size_t max_range_count = 100'000;  // Of all unreadable disks together. Volumes come first.
 };
 
 struct DiskRange {
@@ -24,6 +25,7 @@ struct UnreadableDisk {
   std::string volume;
   std::optional<std::string> snapshot;
   std::vector<DiskRange> ranges;  // Ascending.
+  uint64_t unlisted_bytes = 0;    // Unreadable after `ranges`, which `max_range_count` has cut off.
 
   std::string get_name() const;  // VOLUME or VOLUME@SNAPSHOT.
   uint64_t get_unreadable_bytes() const;

@@ -161,8 +161,10 @@ Task<Status> wait_until_drained(Context context, Names names,
       report_progress(fragment_count);
     }
     if (get_time() + 2 * kDrainPollInterval >= context.deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "storage node '{}' is still draining",
-                           *draining_name);
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "storage node '{}' is still draining: 'caldera status' shows any obstacle",
+          *draining_name);
     }
     co_await sleep_for(kDrainPollInterval);
   }

@@ -9,7 +9,10 @@ Task<Status> check_flattened(Context context, const Targets& targets) {
   CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
   for (const proto::VolumeInfo& volume : volumes) {
     if (volume.is_flattening()) {
-      co_return make_error(ErrorCode::kBusy, "volume '{}' is still being flattened", volume.name());
+      co_return make_error(
+          ErrorCode::kBusy,
+          "volume '{}' is still being flattened: 'caldera status' shows any obstacle",
+          volume.name());
     }
   }
   co_return Status();

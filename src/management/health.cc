@@ -163,10 +163,12 @@ void assess_redundancy(const ClusterReports& reports, ClusterStatus& status) {
     status.tolerated_data_failure_count = 0;
     add_problem(
         status, Health::kUnavailable,
-        fmt::format("Data is lost{}: {} chunks have blocks with fewer than {} intact cells. Run "
-                    "'caldera check' to list the affected volumes, snapshots and byte ranges.",
-                    is_storage_node_down ? ", unless a storage node that is down returns" : "",
-                    lost_object_count, kDataFragmentCount));
+        fmt::format(
+            "Data is lost{}: {} chunks have blocks with fewer than {} intact cells. Run "
+            "'caldera check' to list the affected volumes, snapshots and byte ranges. "
+            "A drain or a flattening that needs these blocks waits until the loss is cleared.",
+            is_storage_node_down ? ", unless a storage node that is down returns" : "",
+            lost_object_count, kDataFragmentCount));
   } else if (max_lost_count > kParityFragmentCount && !is_storage_node_down) {
     add_problem(
         status, Health::kUnavailable,

@@ -24,6 +24,7 @@ Json make_check_json(const CheckReport& report) {
     disks.push_back({{"volume", disk.volume},
                      {"snapshot", to_json_or_null(disk.snapshot)},
                      {"unreadable_bytes", disk.get_unreadable_bytes()},
+                     {"unlisted_bytes", disk.unlisted_bytes},
                      {"ranges", std::move(ranges)}});
   }
   return {{"referenced_fragment_count", report.referenced_fragment_count},

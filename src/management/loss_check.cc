@@ -16,14 +16,6 @@ constexpr size_t kMapCacheSize = 64 * kMiB;
 constexpr uint64_t kStepBlockCount = kGiB / kBlockSize;  // Bounds the map entries in memory.
 constexpr int kMaxScanAttemptCount = 8;
 
-void append_block(std::vector<DiskRange>& ranges, uint64_t block, uint64_t disk_size) {
-  const uint64_t offset = block * kBlockSize;
-  if (ranges.empty() || ranges.back().offset + ranges.back().length != offset) {
-    ranges.push_back({.offset = offset});
-  }
-  ranges.back().length += std::min<uint64_t>(kBlockSize, disk_size - offset);
-}
-
 // In format version 1 a disk returns under a new identifier, and still serves reads for its retired
 // one.
 auto list_unreadable_nodes(const ClusterClient& cluster, const InventoryDefects& defects) {
@@ -45,8 +37,13 @@ auto list_unreadable_nodes(const ClusterClient& cluster, const InventoryDefects&
 
 class LossCheck {
  public:
-  LossCheck(Context context, const InventoryDefects& defects, CheckReport& report)
-      : context_(context), defects_(defects), report_(report), io_(context.cluster) {
+  LossCheck(Context context, const InventoryDefects& defects, size_t max_range_count,
+            CheckReport& report)
+      : context_(context),
+        defects_(defects),
+        remaining_range_count_(max_range_count),
+        report_(report),
+        io_(context.cluster) {
     io_.reader.get_stripe_reader().exclude_nodes(list_unreadable_nodes(context.cluster, defects));
   }
 
@@ -58,11 +55,13 @@ class LossCheck {
     if (suspect_maps_.empty()) {
       co_return Status();
     }
+    std::vector<Disk> disks;
     for (const ShardId shard : shards) {
-      CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(shard));
-      for (const Disk& disk : disks) {
-        co_await check_disk(disk);
-      }
+      CO_RETURN_IF_ERROR(co_await list_disks(shard, disks));
+    }
+    std::ranges::partition(disks, [](const Disk& disk) { return !disk.snapshot; });
+    for (const Disk& disk : disks) {
+      co_await check_disk(disk);
     }
     co_return Status();
   }
@@ -125,8 +124,7 @@ class LossCheck {
     suspect_maps_.emplace(shard, MapId(root.header().map()));
   }
 
-  Task<Result<std::vector<Disk>>> list_disks(ShardId shard) {
-    std::vector<Disk> disks;
+  Task<Status> list_disks(ShardId shard, std::vector<Disk>& disks) {
     CO_RETURN_IF_ERROR(
         co_await read_pages(context_, shard, methods::kListVolumes, {}, [&](const auto& page) {
           for (const proto::VolumeInfo& volume : page.volumes()) {
@@ -139,7 +137,7 @@ class LossCheck {
       disks.push_back({snapshot.volume_name(), snapshot.name(), from_proto(snapshot.reference()),
                        snapshot.size_bytes()});
     }
-    co_return disks;
+    co_return Status();
   }
 
   // Whether `map` or one of its ancestors has a suspect object.
@@ -161,16 +159,17 @@ class LossCheck {
   }
 
   Task<> check_disk(const Disk& disk) {
-    UnreadableDisk result{disk.volume, disk.snapshot};
+    UnreadableDisk result;
     Status status;
     for (int attempt = 0; attempt < kMaxScanAttemptCount; ++attempt) {
-      result.ranges.clear();
-      status = co_await scan_disk(disk, result.ranges);
+      result = {disk.volume, disk.snapshot};
+      status = co_await scan_disk(disk, result);
       if (has_error(status, ErrorCode::kNotFound)) {
         co_return;  // It was deleted after the listing.
       }
       if (status) {
-        if (!result.ranges.empty()) {
+        if (result.get_unreadable_bytes() != 0) {
+          remaining_range_count_ -= result.ranges.size();
           report_.unreadable_disks.push_back(std::move(result));
         }
         co_return;
@@ -181,7 +180,7 @@ class LossCheck {
                     status.error()));
   }
 
-  Task<Status> scan_disk(const Disk& disk, std::vector<DiskRange>& ranges) {
+  Task<Status> scan_disk(const Disk& disk, UnreadableDisk& result) {
     CO_ASSIGN_OR_RETURN(const bool is_affected,
                         co_await inherits_suspect_map(MapKey(disk.map.shard, disk.map.map)));
     if (!is_affected) {
@@ -202,7 +201,7 @@ class LossCheck {
         const MapEntry& entry = location.entry;
         if (entry.kind == EntryKind::kUnknown ||
             suspect_objects_.contains({location.shard, entry.object})) {
-          CO_RETURN_IF_ERROR(co_await scan_location(location, disk.size_bytes, ranges));
+          CO_RETURN_IF_ERROR(co_await scan_location(location, disk.size_bytes, result));
         }
       }
       co_await yield_to_loop();
@@ -210,8 +209,7 @@ class LossCheck {
     co_return Status();
   }
 
-  Task<Status> scan_location(const Location& location, uint64_t disk_size,
-                             std::vector<DiskRange>& ranges) {
+  Task<Status> scan_location(const Location& location, uint64_t disk_size, UnreadableDisk& result) {
     const MapEntry& entry = location.entry;
     const bool is_chunk = entry.kind == EntryKind::kChunk;
     const ReadKey key{location.shard, entry.object, is_chunk ? 0 : entry.object_offset};
@@ -221,10 +219,23 @@ class LossCheck {
     const std::vector<bool>& is_unreadable = unreadable_blocks_.at(key);
     for (uint32_t index = 0; index < entry.block_count; ++index) {
       if (is_unreadable.at(is_chunk ? entry.object_offset + index : 0)) {
-        append_block(ranges, entry.first_block + index, disk_size);
+        append_block(result, entry.first_block + index, disk_size);
       }
     }
     co_return Status();
+  }
+
+  void append_block(UnreadableDisk& result, uint64_t block, uint64_t disk_size) const {
+    const uint64_t offset = block * kBlockSize;
+    const uint64_t length = std::min<uint64_t>(kBlockSize, disk_size - offset);
+    std::vector<DiskRange>& ranges = result.ranges;
+    if (!ranges.empty() && ranges.back().offset + ranges.back().length == offset) {
+      ranges.back().length += length;
+    } else if (ranges.size() < remaining_range_count_) {
+      ranges.push_back({offset, length});
+    } else {
+      result.unlisted_bytes += length;
+    }
   }
 
   // Returns one flag for each block of the data chunk of `location`, or else one for `location`.
@@ -268,6 +279,7 @@ class LossCheck {
 
   Context context_;
   const InventoryDefects& defects_;
+  size_t remaining_range_count_;
   CheckReport& report_;
   ObjectIo io_;
   BlockFetcher fetcher_{io_.reader, 0};
@@ -280,8 +292,8 @@ class LossCheck {
 }  // namespace
 
 Task<Status> find_unreadable_disks(Context context, const InventoryDefects& defects,
-                                   CheckReport& report) {
-  LossCheck check(context, defects, report);
+                                   size_t max_range_count, CheckReport& report) {
+  LossCheck check(context, defects, max_range_count, report);
   co_return co_await check.run();
 }
 

@@ -53,6 +53,7 @@ def test_lost_row_is_named_until_it_is_overwritten(start_cluster):
     assert f"Volume 'vm': {BLOCK_SIZE} bytes at offset {FRAGMENT_SIZE}" in report
     assert ApiClient(cluster).call("GET", "/v1/check?deep=true")["unreadable_disks"] == [{
         "volume": "vm", "snapshot": None, "unreadable_bytes": len(offsets) * BLOCK_SIZE,
+        "unlisted_bytes": 0,
         "ranges": [{"offset": offset, "length": BLOCK_SIZE} for offset in offsets]}]
     wait_until(lambda: "Data is lost" in str(cluster.get_status()["problems"]), "data is lost")
     for offset in offsets:

@@ -85,10 +85,14 @@ Status run_status(const GlobalOptions& options) {
 std::vector<std::string> describe_unreadable_ranges(const CheckReport& report) {
   std::vector<std::string> lines;
   for (const management::UnreadableDisk& disk : report.unreadable_disks) {
+    const std::string subject =
+        fmt::format("{} '{}'", disk.snapshot ? "Snapshot" : "Volume", disk.get_name());
     for (const auto& [offset, length] : disk.ranges) {
-      lines.push_back(fmt::format("{} '{}': {} bytes at offset {}",
-                                  disk.snapshot ? "Snapshot" : "Volume", disk.get_name(), length,
-                                  offset));
+      lines.push_back(fmt::format("{}: {} bytes at offset {}", subject, length, offset));
+    }
+    if (disk.unlisted_bytes != 0) {
+      lines.push_back(fmt::format("{}: {} bytes in ranges that exceed this list", subject,
+                                  disk.unlisted_bytes));
     }
   }
   return lines;

@@ -112,6 +112,18 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
     damage_bytes(segment.placement[index], {segment.id, kShard, index}, block * kCellSize + 200);
   }
 
+  // Stores random data with a valid checksum.
+  void replace_first_row(const Chunk& chunk, uint32_t index) {
+    const Buffer row = cluster->get_simulator().get_random().draw_buffer(kRowSize);
+    write_row_checksum(row.get_bytes(), compute_fragment_seed(kShard, chunk.id, index), 0);
+    const NodeId node = chunk.placement[index];
+    const std::string old_row = read_bytes(node, chunk.get_fragment_id(kShard, index), 0);
+    SimulatedDisk& disk = *find_node(node).disk;
+    for (size_t offset = 0; (offset = find_bytes(disk, old_row)) != std::string_view::npos;) {
+      disk.write_directly(offset, row.get_bytes());
+    }
+  }
+
   void undo_damage() {
     for (const auto& [disk, offset, sector] : original_sectors_) {
       disk->write_directly(offset, sector.get_bytes());
@@ -214,16 +226,22 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
   }
 
  private:
-  // Finds the bytes on the disk by their content.
-  void damage_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
+  std::string read_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
     proto::ReadRequest request;
     append_record(*request.mutable_fragment(), fragment);
     append_record(*request.mutable_ranges(), ByteRange{offset, 64});
     const auto bytes =
         run(cluster->make_context().cluster.call_node(node, methods::kRead, request));
+    return std::string(to_string_view(bytes.value().payload.get_bytes()));
+  }
+
+  static size_t find_bytes(SimulatedDisk& disk, std::string_view bytes) {
+    return to_string_view(disk.read_directly(0, disk.get_size()).get_bytes()).find(bytes);
+  }
+
+  void damage_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
     SimulatedDisk& disk = *find_node(node).disk;
-    const size_t position = to_string_view(disk.read_directly(0, disk.get_size()).get_bytes())
-                                .find(to_string_view(bytes.value().payload.get_bytes()));
+    const size_t position = find_bytes(disk, read_bytes(node, fragment, offset));
     ASSERT_NE(position, std::string_view::npos);
     const uint64_t sector_offset = round_down(position, disk.get_sector_size());
     original_sectors_.emplace_back(&disk, sector_offset,
@@ -282,6 +300,34 @@ TEST_P(DamageTest, LostRowIsReportedForEachDiskUntilItIsOverwritten) {
   expect_full_recovery();
 }
 
+TEST_P(DamageTest, BoundedReportListsVolumesFirstAndCountsEveryByte) {
+  const Chunk chunk = write_chunk();
+  create_clone();
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    damage_cell(chunk, index, 3);
+  }
+  const auto report = run(
+      management::check_cluster(cluster->make_context(), {.is_deep = true, .max_range_count = 6}));
+  std::map<std::string, size_t> range_counts;
+  for (const management::UnreadableDisk& disk : report.value().unreadable_disks) {
+    EXPECT_EQ(disk.get_unreadable_bytes(), 4 * kBlockSize);
+    range_counts[disk.get_name()] = disk.ranges.size();
+  }
+  EXPECT_THAT(range_counts, ElementsAre(Pair("clone", 2), Pair(kVolume, 4), Pair("volume@old", 0)));
+}
+
+// As if the writer's memory had been corrupted between encoding and checksumming.
+TEST_P(DamageTest, DeepCheckStartsTheRepairOfWrongCellsWithValidChecksums) {
+  for (const std::vector<uint32_t>& indexes : {std::vector{2U}, {9U}, {8U, 9U, 10U}}) {
+    const Chunk chunk = write_chunk();
+    for (const uint32_t index : indexes) {
+      replace_first_row(chunk, index);
+    }
+    EXPECT_EQ(run_check(/*is_deep=*/true).corrupt_fragment_count, indexes.size());
+    expect_full_recovery();
+  }
+}
+
 TEST_P(DamageTest, LostRowRecoversWhenItsCellsReturn) {
   const Chunk chunk = write_chunk();
   create_clone();
@@ -290,6 +336,7 @@ TEST_P(DamageTest, LostRowRecoversWhenItsCellsReturn) {
   }
   ASSERT_TRUE(run(management::start_flattening(cluster->make_context(), {"clone"})));
   expect_loss_in_status();
+  EXPECT_THAT(get_status().problems, Contains(HasSubstr("flattening that needs these blocks")));
   undo_damage();
   expect_full_recovery();
   ASSERT_TRUE(run(management::wait_until_flattened(cluster->make_context(), {"clone"})));

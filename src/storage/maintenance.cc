@@ -49,6 +49,11 @@ bool Maintenance::is_reconciled() const {
   });
 }
 
+bool Maintenance::may_be_old_copy() const {
+  return std::ranges::any_of(reconcilers_,
+                             [](const auto& entry) { return entry.second.may_be_old_copy(); });
+}
+
 Task<> Maintenance::wait_until_reconciled(Instant deadline) {
   constexpr Duration kPollInterval = 20ms;
   while (!is_reconciled() && get_time() < deadline) {

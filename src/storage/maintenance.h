@@ -22,6 +22,8 @@ class Maintenance {
   // Whether every shard knows which of its fragments the node has found missing or damaged.
   bool is_reconciled() const;
 
+  bool may_be_old_copy() const;  // See Reconciler.
+
   // Tracks the shards until is_reconciled() holds, or until `deadline`.
   Task<> wait_until_reconciled(Instant deadline);
 

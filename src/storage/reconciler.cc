@@ -18,6 +18,10 @@ constexpr Duration kIdleTimePerPage = 1min;
 // A slow or unavailable shard delays the pass of the next shard by at most this time.
 constexpr Duration kPassSlotTimeout = 1s;
 
+// A report starts repairs and destaging. After this time their writers know that the node has
+// registered again, and is provisional.
+constexpr Duration kViewPropagationTime = 2s;
+
 }  // namespace
 
 Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
@@ -28,7 +32,8 @@ Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, Shard
       options_(options),
       pass_slot_(pass_slot),
       interval_(may_lack_fragments ? options.second_pass_delay : options.pass_interval),
-      next_pass_time_(get_time() + draw_interval()) {
+      next_pass_time_(get_time() + draw_interval()),
+      may_be_old_copy_(may_lack_fragments) {
   if (may_lack_fragments) {
     require_pass();
   }
@@ -117,6 +122,7 @@ Task<> Reconciler::run_reports() {
 // fragment is no longer referenced, and the shard ignores it.
 Task<Result<size_t>> Reconciler::compare_references() {
   size_t page_count = 0;
+  bool has_short_fragment = false;
   proto::ListReferencesRequest request;
   request.set_node(store_.get_identity().node.value);
   do {
@@ -126,9 +132,14 @@ Task<Result<size_t>> Reconciler::compare_references() {
     CO_ASSIGN_OR_RETURN(const auto references, parse_records<FragmentLength>(page.fragments()));
     std::vector<FragmentId> missing;
     for (const auto& [id, length] : references) {
-      if (store_.get_index().get_length(id) < length || store_.is_damaged(id)) {
+      const bool is_short = store_.get_index().get_length(id) < length;
+      has_short_fragment |= is_short;
+      if (is_short || store_.is_damaged(id)) {
         missing.push_back(id);
       }
+    }
+    if (has_short_fragment) {
+      co_await sleep_until(start_time_ + kViewPropagationTime);
     }
     if (!missing.empty()) {
       CO_RETURN_IF_ERROR(co_await report_missing(missing));
@@ -136,6 +147,7 @@ Task<Result<size_t>> Reconciler::compare_references() {
     request.set_cursor(page.next_cursor());
     ++page_count;
   } while (!request.cursor().empty());
+  may_be_old_copy_ &= has_short_fragment;
   co_return page_count;
 }
 

@@ -27,6 +27,9 @@ class Reconciler {
            !is_reporting_;
   }
 
+  // Whether every pass so far has found absent or short fragments.
+  bool may_be_old_copy() const { return may_be_old_copy_; }
+
  private:
   // Makes is_reconciled() wait for a pass that starts now or later.
   void require_pass();
@@ -52,6 +55,8 @@ class Reconciler {
   uint64_t started_pass_count_ = 0;
   uint64_t finished_pass_count_ = 0;
   uint64_t required_pass_count_ = 0;
+  Instant start_time_ = get_time();
+  bool may_be_old_copy_;
   bool is_reporting_ = false;
   std::vector<FragmentId> damaged_fragments_;
   WaitQueue damage_found_;

@@ -121,6 +121,7 @@ class ClusterMembership {
         co_await maintenance.wait_until_reconciled(due_time);
       }
       request.set_is_reconciled(maintenance.is_reconciled());
+      request.set_may_be_old_copy(maintenance.may_be_old_copy());
       *request.mutable_space() = store_.get_space();
       const auto response = co_await cluster_.get_cluster_group().call(
           methods::kStorageHeartbeat, request, {.deadline = get_time() + kHeartbeatTimeout});

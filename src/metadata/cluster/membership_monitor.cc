@@ -46,7 +46,8 @@ void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info)
       MonitoredNode{
           .liveness = Liveness(info.is_up()),
           .space = info.space(),
-          .provisional_time = info.is_provisional() ? options_.provisional_period : 0s,
+          .replacement_time = info.is_recent_replacement() ? options_.provisional_period : 0s,
+          .old_copy_time = info.is_provisional() ? options_.provisional_period : 0s,
           .domains = FailureDomains{get_host_domain(NodeId(info.id()), info), info.rack()}});
 }
 
@@ -98,8 +99,9 @@ void MembershipMonitor::record_registration(const proto::StorageHeartbeatRequest
                                             bool is_provisional) {
   MonitoredNode& node = nodes_.at(NodeId(request.node()));
   node.incarnation = request.incarnation();
+  node.old_copy_time = options_.provisional_period;
   if (is_provisional) {
-    node.provisional_time = options_.provisional_period;
+    node.replacement_time = options_.provisional_period;
   }
   adopt_heartbeat(request, node);
 }
@@ -133,6 +135,9 @@ void MembershipMonitor::adopt_heartbeat(const proto::StorageHeartbeatRequest& re
   node.version = request.version();
   ++node.heartbeat_count;
   node.is_reconciled = request.is_reconciled();
+  if (request.is_reconciled() && !request.may_be_old_copy()) {
+    node.old_copy_time = {};
+  }
   publish_node(node);
 }
 
@@ -200,7 +205,8 @@ void MembershipMonitor::advance_time() {
   }
   for (auto& [id, node] : nodes_) {
     advance_liveness(node.liveness);
-    node.provisional_time -= std::min(node.provisional_time, options_.liveness_interval);
+    node.replacement_time -= std::min(node.replacement_time, options_.liveness_interval);
+    node.old_copy_time -= std::min(node.old_copy_time, options_.liveness_interval);
   }
   if (are_domains_outdated_) {
     update_failure_domains();
@@ -244,11 +250,13 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
       node.domains && node.domains->host.value != get_host_id(NodeId(node.record.id())).value
           ? node.domains->host.value
           : 0;
-  const bool is_provisional = node.provisional_time > 0s;
+  const bool is_recent_replacement = node.replacement_time > 0s;
+  const bool is_provisional = is_recent_replacement || node.old_copy_time > 0s;
   proto::StorageNodeInfo& info = node.published;
   if (info.id() != 0 && info.is_up() == is_up && info.state() == state &&
       info.address() == registration.address() && info.rack() == rack &&
       info.host_domain() == host_domain && info.is_provisional() == is_provisional &&
+      info.is_recent_replacement() == is_recent_replacement &&
       info.is_declared_lost() == node.is_declared_lost &&
       info.maintenance_end_time() == maintenance_end_time &&
       info.is_rebalancing() == node.record.is_rebalancing() &&
@@ -263,6 +271,7 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
   info.set_rack(rack);
   info.set_host_domain(host_domain);
   info.set_is_provisional(is_provisional);
+  info.set_is_recent_replacement(is_recent_replacement);
   info.set_is_declared_lost(node.is_declared_lost);
   info.set_address(registration.address());
   info.set_state(state);

@@ -57,7 +57,9 @@ class MembershipMonitor {
     proto::NodeVersion version;
     NodeId successor;  // If it is replaced: the node that has its name now, if any.
     bool is_declared_lost = false;
-    Duration provisional_time{};          // What remains of it.
+    // The node is provisional while either remains: as a replacement, or as a possible old copy.
+    Duration replacement_time{};
+    Duration old_copy_time{};
     std::optional<uint64_t> incarnation;  // If it has registered in this term.
     bool is_reconciled = false;
     uint64_t heartbeat_count = 0;

@@ -17,7 +17,6 @@ bool has_lost_data(const MapState& map) {
 void DestageAdvisor::refresh_conditions() {
   refresh_unusable_nodes();
   domains_.update(cluster_.get_storage_nodes());
-  needs_provisional_nodes_ = !has_enough_established_hosts();
   tail_limit_ = compute_tail_limit();
 }
 
@@ -32,9 +31,10 @@ std::vector<HoldId> DestageAdvisor::list_holds_to_destage(SessionId session) con
     if (map.tail.empty()) {
       continue;
     }
-    if (map.tail.size() >= tail_limit_ || has_lost_data(map) ||
-        std::ranges::any_of(
-            map.segments, [&](const TailSegment& entry) { return needs_destage(entry.segment); })) {
+    const auto is_degraded = [&](const TailSegment& entry) { return needs_destage(entry.segment); };
+    if (map.tail.size() >= tail_limit_ ||
+        (!domains_.needs_old_copies() &&
+         (has_lost_data(map) || std::ranges::any_of(map.segments, is_degraded)))) {
       holds.push_back({attachment, map.epoch});
     }
   }
@@ -79,21 +79,10 @@ size_t DestageAdvisor::compute_tail_limit() const {
   return lengths[index - 1];
 }
 
-bool DestageAdvisor::has_enough_established_hosts() const {
-  HashSet<HostDomain> hosts;
-  for (const auto& [id, node] : cluster_.get_storage_nodes()) {
-    if (is_in_service(node.info) && !node.info.is_provisional() &&
-        hosts.insert(get_host_domain(id, node.info)).second && hosts.size() == kDataFragmentCount) {
-      return true;
-    }
-  }
-  return false;
-}
-
 bool DestageAdvisor::needs_destage(const Segment& segment) const {
-  // Its gateway would move the data from disks that may be merely unmounted to their successors.
+  // Its gateway would move the data from disks that may return to those that stand in for them.
   const auto is_down = [&](NodeId node) { return down_times_.contains(node); };
-  if (needs_provisional_nodes_ &&
+  if (domains_.needs_provisional_nodes() &&
       std::ranges::count_if(segment.placement, is_down) > kParityFragmentCount) {
     return false;
   }

@@ -28,7 +28,6 @@ class DestageAdvisor {
 
   void refresh_unusable_nodes();
   size_t compute_tail_limit() const;
-  bool has_enough_established_hosts() const;
   bool needs_destage(const Segment& segment) const;
 
   const ShardState& state_;
@@ -36,9 +35,8 @@ class DestageAdvisor {
   const ShardOptions& options_;
   FailureDomainMap domains_;
   HashMap<NodeId, Instant> down_times_;
-  HashSet<NodeId> unusable_nodes_;        // Only nodes with referenced fragments.
-  bool needs_provisional_nodes_ = false;  // More than 3 for each new stripe.
-  size_t tail_limit_ = kNoTailLimit;      // A tail of at least this length is destaged.
+  HashSet<NodeId> unusable_nodes_;    // Only nodes with referenced fragments.
+  size_t tail_limit_ = kNoTailLimit;  // A tail of at least this length is destaged.
 };
 
 }  // namespace caldera

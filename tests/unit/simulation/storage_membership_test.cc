@@ -227,6 +227,32 @@ TEST_F(StorageMembershipTest, NoDataDependsOnInterimDisksWhileEightOtherHostsRem
   expect_healthy_after(30s);
 }
 
+class OldCopyTest : public StorageMembershipTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(OldCopyTest, DataDoesNotMoveToOldCopiesOfDisksThatReturn) {
+  add_nodes(GetParam(), GetParam());
+  start_stopped_nodes();
+  create_written_volume("a");
+  for (size_t index = 0; index < 6; ++index) {
+    spare_disks[index] = nodes[index].disk.save_image();
+  }
+  const std::array names{"b", "c", "d", "e"};
+  for (const char* name : names) {
+    create_written_volume(name);
+  }
+  swap_disks({0, 1, 2, 3, 4, 5});
+  simulator.run_for(2min);
+  EXPECT_EQ(run(get_status).health, Health::kUnavailable);
+  swap_disks({0, 1, 2, 3, 4, 5});
+  expect_intact("a");
+  for (const char* name : names) {
+    expect_intact(name);
+  }
+  expect_healthy_after(1min);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, OldCopyTest, testing::Values(11, 12, 14));
+
 TEST_F(StorageMembershipTest, DisksDeclaredLostFailReadsUntilTheyReturn) {
   add_nodes(11, 11);
   for (Node& node : nodes) {

@@ -59,3 +59,4 @@ one more page after 100 ms. The Raft log holds each record twice; its speed was 
 
 On version 1, the zone of an unreadable announcement could be found by searching the disk for the nonce.
 That search may read the whole disk before the node starts, and cannot tell the extents of a fragmented zone.
+The [independent check](independent-check-disks.md) added it, and extended the correction of the tail.

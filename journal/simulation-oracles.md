@@ -79,5 +79,7 @@ from the host that answered the last commit.
 - More than three storage nodes on wrong disks while the metadata nodes are too. No node can then tell.
 - At format version 1: old copies of all metadata disks, and unreadable sectors outside of chunks.
 - A forced quorum and a restore. They may lose writes, so `disaster_recovery_test.cc` tests them.
+  Two schedules are avoided because they end in a forced quorum: a metadata disk that is lost while
+  another member is vacant and impaired, and one that is lost while the others run on substitutes.
 - The soak has no ledger. Its faults leave 8 cells of each row by construction, and it cannot make a
   sector unreadable.

@@ -160,7 +160,12 @@ bool FaultInjector::replace_disk(Node& node, const MonitoredDisk::Image& image, 
          });
 }
 
+// A metadata disk that is lost among substitutes adopts their history, which only a forced quorum
+// removes.
 bool FaultInjector::may_damage(Node& node, const CellLedger::CellList& cells) const {
+  if (node.role == NodeRole::kMetadata && cluster_.has_metadata_substitute()) {
+    return false;
+  }
   return !node.has_substitute_disk && budget_.may_damage(node, cells);
 }
 

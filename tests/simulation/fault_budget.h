@@ -24,6 +24,7 @@ class FaultBudget {
       : limit_(limit), ledger_(ledger), metadata_failure_limit_((metadata_node_count - 1) / 2) {}
 
   size_t get_metadata_failure_limit() const { return metadata_failure_limit_; }
+  bool has_damaged_metadata() const { return !damaged_metadata_.empty(); }
 
   // An impaired node may be unable to answer in time, but keeps its durable data.
   bool may_impair(const NodeList& nodes) const;

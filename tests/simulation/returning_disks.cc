@@ -67,7 +67,7 @@ bool FaultInjector::mount_old_metadata_disks() {
 bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
   const auto keys = std::views::keys(images);
   const NodeList nodes(keys.begin(), keys.end());
-  if (unmounted_disks_.size() > kParityFragmentCount || !budget_.may_impair(nodes) ||
+  if (unmounted_disks_.size() > kParityFragmentCount || budget_.has_damaged_metadata() ||
       std::ranges::any_of(nodes, [&](const Node* node) {
         return controlled_processes_.contains(node->get_name());
       })) {

@@ -41,7 +41,8 @@ under a saturating load, the space ran out after 50 to 60 s, and the longest wri
 
 On disks of 1 GiB that still reached `unavailable` after 60 s, with a longest write of 6.1 s. The
 available bytes fell in steps of one 4 MiB zone, and with 11 nodes the first node to step decides. They
-now include the rest of the open zone.
+now include the rest of the open zone. On disks of 256 MiB, a pause and a loss of three nodes of 60 s each
+then stayed `degraded`, at 0.2 MiB/s in the end, with a longest write of 9.8 s.
 
 ## Other findings
 
@@ -58,9 +59,18 @@ now include the rest of the open zone.
 
 ## Cost
 
-Uniform writes at 4,000 a second on 12 disks of 256 MiB, 70% live, one run each on a loaded machine: 11.8
-disk bytes for each written byte before, and 8.6 after, with 28 moves. The gain is that of the smaller
-reserves, which shrink much less on disks of 1 GiB. The write p99 was 0.23 and 3.0 s, and the cause was not examined.
+Disk bytes for each written byte: uniform writes at 4,000 a second on 12 nodes, seconds 35 to 68, on a
+loaded machine. Each figure is one run, and the larger disks had not reached a steady state.
+
+| | 256 MiB, 70% live | 1 GiB, 85% live |
+|---|---|---|
+| Before | 11.8 | 19.6, 22.1 |
+| After | 8.6, 10.6 | 20.8 |
+| Also a reserve unit of 6 MiB, not 9 | | 22.3 |
+| Also half the journal when space is critical | | 21.2 |
+
+The last two gained nothing measurable, and were dropped. The write p99 of these runs ranged from 24 ms to
+1.6 s before, and from 32 ms to 3.0 s after.
 
 Under a saturating load the free share is about 2% when nodes fail, so chunks with 8 fragments may get no
 ninth until the load falls. A lower limit for them would have halved the space of the overwrites.

@@ -53,6 +53,32 @@ def test_cluster_60_percent_full_takes_overwrites_of_three_times_its_capacity(st
     assert_space_returns_after_deletion(cluster)
 
 
+def test_cluster_78_percent_full_takes_overwrites_during_and_after_a_pause(start_cluster):
+    cluster = start_cluster(storage_nodes=14, disk_size="256M")
+    size = 0.78 * USABLE_FRACTION * cluster.get_status()["raw_capacity_bytes"]
+    client = Client(cluster.create_attached_volume("vm", int(size) // (4 * MIB) * 4 * MIB))
+    data = generate_data(4 * MIB, "before the pause")
+    for offset in range(0, client.size, len(data)):
+        client.write(offset, data)
+
+    def overwrite_and_verify(seed: str) -> None:
+        extent = generate_data(64 * KIB, seed)
+        for offset in range(0, client.size, len(data)):
+            client.write(offset, extent)
+            assert_same_data(client.read(offset, 128 * KIB), extent + data[64 * KIB:128 * KIB])
+
+    paused_names = cluster.get_node_names("storage")[:3]
+    cluster.pause_nodes(*paused_names)
+    wait_until(lambda: cluster.get_status()["usable_host_count"] == 11, "the nodes are down")
+    wait_until(lambda: cluster.get_status()["tolerated_data_failure_count"] > 0,
+               "each chunk has 9 fragments")
+    overwrite_and_verify("during the pause")
+    assert cluster.get_status()["health"] == "degraded"
+    cluster.resume_nodes(*paused_names)
+    overwrite_and_verify("after the pause")
+    cluster.wait_until_healthy()
+
+
 def fill_until_refused(client: Client, write_size: int) -> int:
     """Returns the offset of the first write that got ENOSPC."""
     for offset in range(0, client.size, 4 * MIB):

@@ -6,6 +6,10 @@
 namespace caldera::raft {
 namespace {
 
+// Only a restart reads the disk. Rewriting all state from memory keeps damage from accumulating
+// unnoticed until a power loss exposes it on several replicas at once.
+constexpr Duration kMaxRewriteInterval = 24h;
+
 // Presents entries as the pieces of a blob.
 class EntrySource final : public Checkpoint {
  public:
@@ -121,20 +125,26 @@ void Store::raise_format_version(FormatVersion version) {
 }
 
 Task<> Store::run_checkpoints() {
-  while (true) {
-    while (!std::exchange(is_checkpoint_requested_, false)) {
-      co_await checkpoint_requested_.wait();
+  const auto draw_rewrite_time = [&] {
+    return get_time() + random_.draw_duration(kMaxRewriteInterval / 2, kMaxRewriteInterval);
+  };
+  for (Instant rewrite_time = draw_rewrite_time();;) {
+    while (!std::exchange(is_checkpoint_requested_, false) && get_time() < rewrite_time) {
+      co_await checkpoint_requested_.wait_until(rewrite_time);
     }
-    if (Status status = co_await write_checkpoint(); !status) {
+    const bool rewrites_all_blobs = get_time() >= rewrite_time || log_->needs_checkpoint();
+    if (rewrites_all_blobs) {
+      rewrite_time = draw_rewrite_time();
+    }
+    if (Status status = co_await write_checkpoint(rewrites_all_blobs); !status) {
       fail(std::move(status).error());
       co_return;
     }
   }
 }
 
-Task<Status> Store::write_checkpoint() {
+Task<Status> Store::write_checkpoint(bool rewrites_all_blobs) {
   next_checkpoint_position_ = UINT64_MAX;
-  const bool rewrites_all_blobs = log_->needs_checkpoint();
   wal::Checkpoint checkpoint{.replay_position = log_->start_checkpoint()};
   std::map<GroupId, GroupCapture> captures;
   std::vector<StoreClient*> clients;

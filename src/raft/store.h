@@ -114,7 +114,7 @@ class Store {
   Task<> report_durable_writes();
   void schedule_checkpoint();
   Task<> run_checkpoints();
-  Task<Status> write_checkpoint();
+  Task<Status> write_checkpoint(bool rewrites_all_blobs);
 
   Disk& disk_;
   Random& random_;

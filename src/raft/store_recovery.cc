@@ -168,7 +168,7 @@ Task<Status> Store::repair_disk() {
                                                         make_damage_checkpoint()));
     CO_RETURN_IF_ERROR(co_await log_->replay([](wal::LogPosition, ByteSpan) { return Status(); }));
   }
-  CO_RETURN_IF_ERROR(co_await write_checkpoint());
+  CO_RETURN_IF_ERROR(co_await write_checkpoint(log_->needs_checkpoint()));
   damage_.reset();
   co_return Status();
 }

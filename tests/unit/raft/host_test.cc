@@ -322,6 +322,18 @@ TEST(RaftHost, IdleGroupDoesNotPinTheLog) {
   cluster.expect_convergence(0);
 }
 
+TEST(RaftHost, DamageToAnIdleDiskIsGoneWithinADay) {
+  HostCluster cluster(1);
+  cluster.commit_commands(200);
+  cluster.simulator.run_for(1s);
+  cluster.corrupt_disk(0);
+  cluster.corrupt_superblocks(0);
+  cluster.simulator.run_for(24h);
+  cluster.processes[0]->lose_power();
+  cluster.processes[0]->restart();
+  cluster.expect_convergence(0);
+}
+
 TEST(RaftHost, EmptyOldAndDamagedDisksRejoin) {
   HostCluster cluster(7);
   cluster.commit_commands(20, 0);

@@ -25,16 +25,20 @@ std::string describe_rollback(const HistoryStatus& history, const ClusterStatus&
 }
 
 void assess_states(const std::vector<HistoryStatus>& histories, ClusterStatus& status) {
+  const auto has_state = [&](HistoryStatus::State state) {
+    return std::ranges::count(histories, state, &HistoryStatus::state) != 0;
+  };
   const auto rolled_back =
       std::ranges::find(histories, HistoryStatus::STATE_ROLLED_BACK, &HistoryStatus::state);
   if (rolled_back != histories.end()) {
     add_problem(status, Health::kUnavailable, describe_rollback(*rolled_back, status));
-  } else if (std::ranges::any_of(histories, [](const HistoryStatus& history) {
-               return history.state() != HistoryStatus::STATE_CURRENT;
-             })) {
+  } else if (has_state(HistoryStatus::STATE_AWAITING_WITNESSES)) {
     add_problem(status, Health::kUnavailable,
                 "Volumes stall until enough storage hosts confirm that the metadata is current. "
                 "Start the storage nodes.");
+  } else if (has_state(HistoryStatus::STATE_AWAITING_GROUPS)) {
+    add_problem(status, Health::kUnavailable,
+                "Volumes stall until all groups confirm that the metadata is current.");
   }
 }
 

@@ -79,6 +79,9 @@ class Group {
   // that restarts ignores all that have not, so a disk that holds those entries keeps them.
   virtual void set_rolled_back(bool is_rolled_back) = 0;
 
+  // Whether any replica of this process has halted, because committed entries conflict.
+  virtual bool has_conflict_on_disk() const = 0;
+
   // Whether the applied state includes everything committed before this process started. It may
   // still lag the leader. A replica answers no request from its state unless this holds. It
   // turns false if the group halts because its committed entries conflict.

@@ -41,6 +41,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   uint64_t get_applied_index() const override { return applied_index_; }
   bool may_follow_recovery() const override;
   void set_rolled_back(bool is_rolled_back) override { replica_.set_rolled_back(is_rolled_back); }
+  bool has_conflict_on_disk() const override;
   bool can_answer() const override;
   GroupStatus get_status() const override;
   Task<Status> transfer_leadership(Address target) override;

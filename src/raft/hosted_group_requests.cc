@@ -20,6 +20,12 @@ bool HostedGroup::may_follow_recovery() const {
   return leadership == nullptr || leadership->get_predecessor_term() != last_command_term_;
 }
 
+bool HostedGroup::has_conflict_on_disk() const {
+  return std::ranges::any_of(context_.transport.get_clients(), [](const auto& client) {
+    return !client.second->make_report().conflict().empty();
+  });
+}
+
 bool HostedGroup::can_answer() const {
   const ReplicaState& state = replica_.get_state();
   return !state.is_recovering && state.conflict.empty() &&

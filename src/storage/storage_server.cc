@@ -141,6 +141,12 @@ Task<Result<proto::ClaimResponse>> StorageServer::handle_delete(proto::DeleteReq
 
 Task<Result<proto::ClaimResponse>> StorageServer::handle_claim(proto::ClaimHistoryRequest request) {
   CO_RETURN_IF_ERROR(check_node(request.node()));
+  if (request.format_version() != 0 &&
+      request.claim().cluster_uuid() == store_.get_identity().cluster_uuid) {
+    CO_RETURN_IF_ERROR(check_format_supported(request.format_version(), "the metadata group"));
+    const Semaphore::Permit lock = co_await format_lock_.acquire();
+    CO_RETURN_IF_ERROR(co_await store_.raise_format_version(request.format_version()));
+  }
   co_return co_await evaluate_claim(store_, request.claim());
 }
 

@@ -33,6 +33,7 @@ class StorageServer {
   FragmentStore& store_;
   Semaphore foreground_read_bytes_;
   Semaphore background_read_bytes_;
+  Semaphore format_lock_{1};  // Lets the claims of many groups share one checkpoint.
   rpc::Server server_;
 };
 

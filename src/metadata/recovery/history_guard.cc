@@ -233,7 +233,8 @@ Task<> HistoryGuard::wait_for_other_groups() {
     }
     if (has_state(HistoryStatus::STATE_ROLLED_BACK)) {
       group_.replica.set_rolled_back(true);
-    } else if (!has_state(HistoryStatus::STATE_AWAITING_WITNESSES)) {
+    } else if (!has_state(HistoryStatus::STATE_AWAITING_WITNESSES) &&
+               !group_.replica.has_conflict_on_disk()) {
       co_return;
     }
     co_await sleep_for(kRetryInterval * statuses.size());
@@ -267,7 +268,9 @@ Task<> HistoryGuard::publish_positions() {
 
 Task<> HistoryGuard::publish_position(NodeId node) {
   const uint64_t position = group_.get_history().get_position();
-  if (co_await call_with_claim(node, methods::kClaimHistory, {})) {
+  proto::ClaimHistoryRequest request;
+  request.set_format_version(group_.replica.get_format_version());
+  if (co_await call_with_claim(node, methods::kClaimHistory, request)) {
     published_positions_[node] = position;
   }
   called_nodes_.erase(node);

@@ -68,7 +68,8 @@ class MetadataLossFixture : public GatewayFixture {
     const Images old_images = save_images();
     nbd::Client& client = connect(volume_uri);
     ASSERT_TRUE(write_block(client, 0, 'a'));
-    links.isolate_host(get_process(NodeRole::kMetadata, 6).get_name());
+    const std::string stale_host = get_process(NodeRole::kMetadata, 6).get_name();
+    links.isolate_host(stale_host);
     apply_to_first_nodes(&Process::restart);
     run_for(5s);
     for (int write_count = 0; write_count < 50; ++write_count) {
@@ -77,9 +78,9 @@ class MetadataLossFixture : public GatewayFixture {
     run_for(1s);
     apply_to_first_nodes(&Process::lose_power);
     for (const size_t index : {3, 4, 5}) {
-      get_process(NodeRole::kMetadata, index).lose_power();
       replace_metadata_disk(index, old_images);
     }
+    links.reset_connections(stale_host);
     links.heal();
   }
 

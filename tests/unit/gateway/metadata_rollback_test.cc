@@ -1,4 +1,5 @@
 // All metadata nodes start on old or blank disks, and later on their current ones.
+#include "management/upgrade.h"
 #include "management/volumes.h"
 #include "protocol/history_methods.h"
 #include "unit/gateway/metadata_loss_fixture.h"
@@ -90,6 +91,44 @@ TEST_F(MetadataRollbackTest, WinnerOfARecoveryElectionAsksTheWitnessesAlthoughIt
   const auto history = run(
       cluster->make_context().cluster.call_group(ShardId(1), methods::kGetHistoryStatus, {}, {}));
   EXPECT_EQ(history.value().state(), proto::HistoryStatus::STATE_AWAITING_WITNESSES);
+}
+
+TEST_F(MetadataRollbackTest, WitnessesStorePositionsAsSoonAsAnUpgradeIsFinalized) {
+  start_cluster(kFormatVersion1);
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  run_for(1s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(run(management::finalize_upgrade(cluster->make_context())));
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(200ms);
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  restart_nodes(NodeRole::kStorage);
+  run_for(60s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  expect_block_after_return(current_images, 'b');
+}
+
+// Only the volume's shard has changed since the copies, so only its replicas conflict.
+TEST_F(MetadataRollbackTest, IdleGroupsDoNotServeFromDisksThatHoldAConflict) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  run_for(3s);
+  const Images old_images = save_images();
+  for (const char value : {'a', 'b'}) {
+    ASSERT_TRUE(write_block(client, 0, value));
+    run_for(100ms);
+  }
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(10s);
+  restart_nodes(NodeRole::kMetadata, {current_images.front()});
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "committed entries conflict");
+  expect_block_after_return(current_images, 'b');
 }
 
 class DiskReturnTest : public MetadataRollbackTest,

@@ -60,6 +60,8 @@ These were reasoned, not measured, except where a macro of the model is named.
 
 ## Limits
 
+[The independent check](independent-check-metadata.md) has since narrowed the first three.
+
 - A leader compares terms only back to the checkpoint that it started from. A replica whose conflicting
   entries all lie before that, in a lower term, receives a checkpoint and is overwritten.
 - At format version 1 a restarted replica knows only its checkpoint to be committed.

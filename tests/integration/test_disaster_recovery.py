@@ -49,6 +49,8 @@ def test_rollback_of_all_metadata_disks_is_reported_and_deletes_nothing(cluster)
     cluster.start_all()
     assert cluster.get_status()["health"] == "unavailable"
     wait_for_problem(cluster, "was rolled back")
+    cluster.kill_nodes("metadata-3")
+    assert "was rolled back" in cluster.run("dev", "up", "--dir", cluster.directory).stderr
 
     move_metadata_disks(cluster, forked, source=current)
     cluster.start_all()

@@ -5,6 +5,7 @@
 #include "cli/files.h"
 #include "cli/terminal.h"
 #include "management/quorum_diagnosis.h"
+#include "management/replica_survey.h"
 #include "management/status.h"
 #include "protocol/geometry.h"
 
@@ -12,6 +13,7 @@ namespace caldera::cli {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kSurveyInterval = 3s;
 
 // Waits for `started`, and then for `host_count` storage hosts, which may include nodes that a
 // concurrent command has started.
@@ -35,6 +37,27 @@ Task<Status> wait_until_writable(management::Context context, std::span<const St
   }
 }
 
+// Groups that were rolled back admit no metadata node that starts later, so only the other roles
+// are awaited then.
+Task<Status> wait_until_halted(management::Context context, std::span<const StartedNode> started) {
+  const auto is_rolled_back = [](const auto& host) {
+    return host.second && std::ranges::any_of(host.second->replicas(),
+                                              &raft::proto::ReplicaReport::is_rolled_back);
+  };
+  do {
+    co_await sleep_for(kSurveyInterval);
+  } while (
+      std::ranges::none_of((co_await management::survey_replicas(context)).hosts, is_rolled_back));
+  print_notice("The metadata was rolled back, and volumes stall: see 'caldera status'");
+  std::vector<std::string> names;
+  for (const StartedNode& entry : started) {
+    if (entry.node.role != NodeRole::kMetadata) {
+      names.push_back(entry.node.name);
+    }
+  }
+  co_return co_await management::wait_until_ready(context, std::move(names));
+}
+
 // Like wait_until_writable(), but fails as soon as one of `started` exits, or a metadata group
 // needs an operator.
 Task<Status> supervise_startup(management::Context context, std::span<const StartedNode> started,
@@ -44,6 +67,7 @@ Task<Status> supervise_startup(management::Context context, std::span<const Star
   TaskScope scope;
   scope.spawn(store_result(wait_until_writable(context, started, host_count), status));
   scope.spawn(store_result(management::wait_for_blocked_group(context), group_error));
+  scope.spawn(store_result(wait_until_halted(context, started), status));
   while (!status) {
     co_await scope.wait_for_next(get_time() + kPollInterval);
     CO_RETURN_IF_ERROR(check_nodes_running(started));

@@ -34,6 +34,9 @@ class RandomSchedule {
         fault_probability_(random_.draw_fraction() * 0.04),
         old_disks_(cluster_.size()) {}
 
+  // Vacancies then do not limit the erased disks, so that no majority of the voters may remain.
+  void allow_quorum_loss() { allows_quorum_loss_ = true; }
+
   void run_faults() {
     for (size_t step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
       cluster_.advance_time(random_.draw_duration(0ms, 4ms));
@@ -51,7 +54,7 @@ class RandomSchedule {
     }
   }
 
-  void expect_progress() {
+  void heal_faults() {
     for (size_t node = 0; node < cluster_.size(); ++node) {
       if (!cluster_.get_node(node).replica) {
         cluster_.start_node(node);
@@ -62,6 +65,9 @@ class RandomSchedule {
       declare_erased_replicas_lost();
       cluster_.run_for(200ms);
     }
+  }
+
+  void expect_progress() {
     const std::optional<size_t> leader = cluster_.find_leader();
     ASSERT_TRUE(leader) << cluster_.describe_nodes();
     cluster_.replicate_command(*leader, "last");
@@ -278,7 +284,7 @@ class RandomSchedule {
     DurableState& disk = cluster_.get_node(node).disk;
     DurableState new_disk = random_.draw_bool(0.7) ? old_disks_[node] : DurableState();
     if (new_disk.hard_state.replica_id() != disk.hard_state.replica_id()) {
-      if (count_failed_members() >= voter_count_ / 2) {
+      if (!allows_quorum_loss_ && count_failed_members() >= voter_count_ / 2) {
         return;
       }
       replaced_ids_[node].insert(disk.hard_state.replica_id());
@@ -304,6 +310,7 @@ class RandomSchedule {
   }
 
   size_t voter_count_;
+  bool allows_quorum_loss_ = false;
   ReplicaCluster cluster_;
   SeededRandom& random_;
   double loss_probability_;
@@ -316,7 +323,7 @@ class RandomSchedule {
   std::map<size_t, Read> reads_;
 };
 
-TEST(RaftRandomSchedule, KeepsTheInvariantsAndMakesProgress) {
+void run_schedules(const std::function<void(RandomSchedule&)>& run_schedule) {
   uint64_t first_seed = 0;
   uint64_t seed_count = 64;
   if (const char* selection = std::getenv("CALDERA_RAFT_SEEDS")) {
@@ -324,14 +331,30 @@ TEST(RaftRandomSchedule, KeepsTheInvariantsAndMakesProgress) {
     std::istringstream(selection) >> first_seed >> separator >> seed_count;
   }
   uint64_t committed_count = 0;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure();
+       ++seed) {
     SCOPED_TRACE(fmt::format("replay with CALDERA_RAFT_SEEDS={}:1", seed));
     RandomSchedule schedule(seed);
-    schedule.run_faults();
-    schedule.expect_progress();
+    run_schedule(schedule);
     committed_count += schedule.get_committed_count();
   }
   EXPECT_TRUE(seed_count < 64 || committed_count > 100 * seed_count) << committed_count;
+}
+
+TEST(RaftRandomSchedule, KeepsTheInvariantsAndMakesProgress) {
+  run_schedules([](RandomSchedule& schedule) {
+    schedule.run_faults();
+    schedule.heal_faults();
+    schedule.expect_progress();
+  });
+}
+
+TEST(RaftRandomSchedule, KeepsTheInvariantsWhenDisksAreErasedDuringVacancies) {
+  run_schedules([](RandomSchedule& schedule) {
+    schedule.allow_quorum_loss();
+    schedule.run_faults();
+    schedule.heal_faults();
+  });
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "cli/credential_directory.h"
 #include "cli/secure_loop.h"
 #include "management/context.h"
+#include "management/quorum_diagnosis.h"
 
 namespace caldera::cli {
 
@@ -42,7 +43,12 @@ auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function m
       .cluster = cluster,
       .deadline = get_time() + timeout,
       .query_timeout = options.get_timeout(management::kDefaultQueryTimeout)};
-  return secure.loop->run(run_until_rejected(cluster, make_task(context, *secure.loop)));
+  auto result = secure.loop->run(run_until_rejected(cluster, make_task(context, *secure.loop)));
+  if (has_error(result, ErrorCode::kUnavailable)) {
+    return std::unexpected(
+        secure.loop->run(management::add_quorum_diagnosis(context, std::move(result).error())));
+  }
+  return result;
 }
 
 // The same, for `operation(context, arguments...)`.

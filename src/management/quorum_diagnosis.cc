@@ -256,6 +256,17 @@ Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
   co_return list_problems(assess_groups(co_await survey_replicas(context)));
 }
 
+Task<Error> add_quorum_diagnosis(Context context, Error error) {
+  context.deadline = get_time() + kPollTimeout;
+  context.query_timeout = kPollTimeout;
+  for (const std::string& problem : co_await diagnose_metadata_groups(context)) {
+    if (!error.message.contains(problem)) {
+      error.message += "\n" + problem;
+    }
+  }
+  co_return error;
+}
+
 Task<Error> wait_for_blocked_group(Context context) {
   const auto is_blocked = [](const auto& entry) {
     const GroupCondition& condition = entry.second;

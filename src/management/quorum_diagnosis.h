@@ -12,6 +12,9 @@ namespace caldera::management {
 // the groups that have a leader or can elect one, and are empty if no metadata node answers.
 Task<std::vector<std::string>> diagnose_metadata_groups(Context context);
 
+// Appends those sentences to the message of `error`. Works also after the deadline of `context`.
+Task<Error> add_quorum_diagnosis(Context context, Error error);
+
 // Returns those sentences once all members of a group answer, and still only an operator can give
 // it a leader.
 Task<Error> wait_for_blocked_group(Context context);

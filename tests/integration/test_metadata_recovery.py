@@ -54,6 +54,9 @@ def test_printed_command_recovers_from_a_power_loss_that_destroyed_two_nodes(clu
                          problems)
 
     arguments = wait_until(find_command, "status prints the command")[1].split()
+    wait_until(lambda: "declare-lost" in cluster.run("volume", "list", "--timeout", 1,
+                                                     expected_status=1).stderr,
+               "another command prints it too")
     assert "--yes" in cluster.run(*arguments, expected_status=2).stderr
     cluster.run(*arguments, "--yes")
 

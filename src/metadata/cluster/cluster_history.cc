@@ -20,8 +20,8 @@ HistoryGuard::GuardedGroup make_guarded_group(const ClusterContext& context) {
 
 }  // namespace
 
-ClusterHistory::ClusterHistory(const ClusterContext& context, bool is_cold_start)
-    : context_(context), guard_(make_guarded_group(context), context.cluster, is_cold_start) {}
+ClusterHistory::ClusterHistory(const ClusterContext& context)
+    : context_(context), guard_(make_guarded_group(context), context.cluster) {}
 
 proto::HistoryStatus ClusterHistory::get_status() {
   forget_stopped_nodes();

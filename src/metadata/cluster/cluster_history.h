@@ -13,7 +13,7 @@ namespace caldera {
 class ClusterHistory {
  public:
   // `context` must outlive this object.
-  ClusterHistory(const ClusterContext& context, bool is_cold_start);
+  ClusterHistory(const ClusterContext& context);
 
   proto::HistoryStatus get_status();
 

@@ -162,7 +162,7 @@ Task<> ClusterService::lead_term() {
     monitor_.reset();
     history_.reset();
   });
-  history_.emplace(context_, cold_start_.is_cold_start());
+  history_.emplace(context_);
   monitor_.emplace(context_.options, term);
   monitor_term_ = term;
   for (const auto& [id, node] : context_.cluster.get_storage_nodes()) {

@@ -60,7 +60,6 @@ class ClusterService {
   uint32_t initial_shard_count_;
   std::optional<MembershipMonitor> monitor_;  // Present while lead_term() serves.
   std::optional<ClusterHistory> history_;     // Likewise.
-  ColdStartDetector cold_start_{context_.group};
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
   size_t view_reload_count_ = 0;

@@ -17,26 +17,14 @@ constexpr Duration kPublishInterval = 100ms;
 // Also bounds the delay of a change that notify_change() has not announced.
 constexpr Duration kWitnessSelectionInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
-constexpr Duration kAdmissionPollInterval = 500ms;
 // A group without a leader must not keep the others from serving.
 constexpr Duration kOtherGroupTimeout = 3s;
 
 }  // namespace
 
-ColdStartDetector::ColdStartDetector(const raft::Group& replica) {
-  tasks_.spawn(watch_replica(replica));
-}
-
-Task<> ColdStartDetector::watch_replica(const raft::Group& replica) {
-  while (!replica.can_answer()) {
-    co_await sleep_for(kAdmissionPollInterval);
-  }
-  is_cold_start_ = replica.is_leader();
-}
-
-HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster, bool is_cold_start)
+HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster)
     : group_(std::move(group)), cluster_(cluster) {
-  tasks_.spawn(guard_history(is_cold_start));
+  tasks_.spawn(guard_history());
 }
 
 HistoryStatus HistoryGuard::get_status() const {
@@ -84,9 +72,9 @@ Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known
   return claim;
 }
 
-Task<> HistoryGuard::guard_history(bool is_cold_start) {
+Task<> HistoryGuard::guard_history() {
   // Format version 1 cannot record that an earlier leader had a confirmation.
-  const bool needs_confirmation = is_cold_start || group_.replica.may_follow_recovery() ||
+  const bool needs_confirmation = group_.replica.may_follow_recovery() ||
                                   group_.get_history().needs_confirmation() ||
                                   group_.replica.get_format_version() < kFormatVersion2;
   if (!needs_confirmation) {

@@ -10,25 +10,12 @@
 
 namespace caldera {
 
-// Tells whether a replica has followed no other leader since its process started.
-class ColdStartDetector {
- public:
-  explicit ColdStartDetector(const raft::Group& replica);
-
-  bool is_cold_start() const { return is_cold_start_; }
-
- private:
-  Task<> watch_replica(const raft::Group& replica);
-
-  bool is_cold_start_ = true;
-  TaskScope tasks_;
-};
-
 // Compares a group's History with the positions on the storage nodes, for one term of its leader.
 //
 // Replicas that all start on old disks cannot tell, but the group's witnesses can. The guard sends
-// them each new position, and asks them after a cold start. A group that turns out to be rolled
-// back halts: it would serve stale data, and acknowledge writes that its current disks do not have.
+// them each new position, and asks them after a recovery election. A group that turns out to be
+// rolled back halts: it would serve stale data, and acknowledge writes that its current disks do
+// not have.
 class HistoryGuard {
  public:
   struct GuardedGroup {
@@ -40,7 +27,7 @@ class HistoryGuard {
   };
 
   // Proposes the start of a timeline, which should be the first command of the term.
-  HistoryGuard(GuardedGroup group, ClusterClient& cluster, bool is_cold_start);
+  HistoryGuard(GuardedGroup group, ClusterClient& cluster);
 
   proto::HistoryStatus get_status() const;
 
@@ -78,7 +65,7 @@ class HistoryGuard {
  private:
   static constexpr int kMaxClaimAttemptCount = 4;
 
-  Task<> guard_history(bool is_cold_start);
+  Task<> guard_history();
   Task<> commit_change(proto::ChangeHistoryRequest change);
   Task<> set_needs_confirmation(bool needs_confirmation);
   Task<> halt_if_rolled_back(NodeId node, uint64_t known_position);

@@ -39,7 +39,6 @@ Shard::Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options)
 
 Status Shard::start_replica(raft::Host& host, std::vector<Address> members) {
   RETURN_IF_ERROR(replica_.open_group(host, std::move(members)));
-  cold_start_.emplace(replica_.get_group());
   tasks_.spawn(follow_leadership());
   return {};
 }
@@ -307,8 +306,7 @@ Task<> Shard::follow_leadership() {
     if (get_leader_term() == 0) {
       leader_.reset();
       if (replica_.get_leader_term() != 0) {
-        leader_.emplace(replica_, cluster_, options_, holds_changed_,
-                        cold_start_.value().is_cold_start());
+        leader_.emplace(replica_, cluster_, options_, holds_changed_);
       }
       holds_changed_.notify_all();
     }

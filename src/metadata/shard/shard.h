@@ -64,7 +64,6 @@ class Shard final : public ShardView {
   const ShardOptions& options_;
   ShardReplica replica_;
   WaitQueue holds_changed_;  // Also notified when leadership changes.
-  std::optional<ColdStartDetector> cold_start_;
   FailureDomainMap domains_;
   CommitDelays commit_delays_;
   Semaphore reference_scans_{1};

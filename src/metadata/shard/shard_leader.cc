@@ -27,13 +27,13 @@ HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica, const Shard
 }  // namespace
 
 ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
-                         WaitQueue& holds_changed, bool is_cold_start)
+                         WaitQueue& holds_changed)
     : replica_(replica),
       cluster_(cluster),
       options_(options),
       holds_changed_(holds_changed),
       term_(replica.get_leader_term()),
-      history_guard_(make_guarded_group(replica, options), cluster, is_cold_start),
+      history_guard_(make_guarded_group(replica, options), cluster),
       leases_(replica, options),
       deletions_(replica.get_state(), cluster, history_guard_, options),
       destage_advisor_(replica.get_state(), cluster, options),

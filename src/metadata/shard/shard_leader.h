@@ -11,10 +11,9 @@ namespace caldera {
 // The volatile state and the background work of a replica during one term as leader.
 class ShardLeader final : private ShardObserver {
  public:
-  // Notifies `holds_changed` whenever a hold is revoked, released or expired. HistoryGuard
-  // defines `is_cold_start`.
+  // Notifies `holds_changed` whenever a hold is revoked, released or expired.
   ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
-              WaitQueue& holds_changed, bool is_cold_start);
+              WaitQueue& holds_changed);
   ~ShardLeader() override;
 
   uint64_t get_term() const { return term_; }

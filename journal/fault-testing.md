@@ -185,7 +185,7 @@ from 1/5 to 1/6, so a soak of equal length has fewer kills, pauses and partition
 ## The check at 0544b59
 
 It followed the shared commit pipeline, hedged metadata calls, earlier journal hedges and the new space
-throttling, and was run by someone who wrote none of them. 0544b59 adds only the protection of the
+throttling, and was run by a model that wrote none of them. 0544b59 adds only the protection of the
 cluster group against overload, and a rack rule for metadata rebalancing, to 4b95a38. No run found a violation.
 
 | Commit | Check | Faults | Successful requests | Snapshots | Forced attaches |
@@ -194,7 +194,7 @@ cluster group against overload, and a rack rule for metadata rebalancing, to 4b9
 | 4b95a38 | 25 machines | 31 random | 829,478 | 486 | 127 |
 | 0544b59 | 25 machines | 13 fixed | 1,560,695 | 585 | 159 |
 | 4b95a38 | Soak with all features, seed 108: 30 minutes, 24 rounds, 12 fills | 220 | 1,226,836 | 831 | 431 |
-| 0544b59 | The same, seed 8304, started by the author of that commit: 25 rounds, 10 fills | 223 | 1,192,710 | 801 | 409 |
+| 0544b59 | The same, seed 8304, not part of the independent check: 25 rounds, 10 fills | 223 | 1,192,710 | 801 | 409 |
 
 The soak's gateways had 2 threads, and its disks were on a tmpfs of an overloaded machine. The simulation
 passed seeds 320001 to 340000 at 0544b59, and reached CI's required counters and

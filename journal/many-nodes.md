@@ -61,8 +61,8 @@ packed relocations gave 18.6 MiB, still above the target of 16, and was not kept
 ## 30 to 480 machines
 
 A run on 100 machines and one on 1,000 were made on 2027-01-07. Their raw results and their write-up
-were lost before they were committed, so no figure of them is quoted anywhere. The remaining machine
-budget did not allow 1,000 again. The runs below, later on the same day at 7eac111, replace them.
+were lost before they were committed, so no figure of them is quoted anywhere.
+The smaller runs below, later on the same day at 7eac111, replace them.
 
 | Machines | Closed loop, ops/s | For each machine | Mean `journal_append` | Mean `storage_append` | Mean `raft_commit` |
 |---|---|---|---|---|---|

@@ -14,7 +14,7 @@ namespace {
 
 const Counter kOrphansDeleted("orphan_fragments_deleted");
 
-// A pass that finds no garbage is followed by a pause of at least this for each of its requests.
+// A pass that finds no garbage is followed by a pause of at least this for each shard that it asks.
 // The load on the shards therefore grows with the nodes, and not with nodes times shards.
 constexpr Duration kIdleTimePerRequest = 1s;
 
@@ -62,7 +62,8 @@ Task<> Sweeper::sweep_new_fragments() {
 Task<> Sweeper::sweep_inventory() {
   for (bool is_rate_limited = false;; is_rate_limited = true) {
     const Totals pass = co_await sweep_once(is_rate_limited);
-    const size_t idle_request_count = pass.deleted_count == 0 ? pass.request_count : 0;
+    const size_t idle_request_count =
+        pass.deleted_count == 0 ? std::min(pass.request_count, cluster_.get_shards().size()) : 0;
     co_await sleep_for(
         std::max<Duration>(options_.pass_interval, kIdleTimePerRequest * idle_request_count));
   }

@@ -92,7 +92,10 @@ Task<Result<GroupClient*>> ClusterClient::find_shard(ShardId shard, Instant dead
   }
   const auto position = shards_.find(shard);
   if (position == shards_.end()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", shard);
+    // A cluster without storage nodes may have formed on blank disks, in place of the real one.
+    const bool is_uncertain = options_.tracks_storage_nodes && storage_nodes_.empty();
+    co_return make_error(is_uncertain ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
+                         "shard {} does not exist", shard);
   }
   co_return &position->second;
 }

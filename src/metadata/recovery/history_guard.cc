@@ -73,8 +73,10 @@ Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known
 }
 
 Task<> HistoryGuard::guard_history() {
+  const bool lacks_witnesses = group_.requires_witnesses && cluster_.get_view_count() != 0 &&
+                               cluster_.get_storage_nodes().size() <= kMaxSilentWitnessCount;
   // Format version 1 cannot record that an earlier leader had a confirmation.
-  const bool needs_confirmation = group_.replica.may_follow_recovery() ||
+  const bool needs_confirmation = lacks_witnesses || group_.replica.may_follow_recovery() ||
                                   group_.get_history().needs_confirmation() ||
                                   group_.replica.get_format_version() < kFormatVersion2;
   if (!needs_confirmation) {

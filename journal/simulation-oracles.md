@@ -64,9 +64,13 @@ from the host that answered the last commit.
 | `check` named readable blocks at format version 1 (6 of 6,000). | It did not read the retired identifier of a disk that had returned under a new one. |
 | A shard on blank disks refused an attachment (1 of 6,000). | Its first leader began at format version 1, so it never recorded that the next one needs witnesses. |
 | Three fragments stayed missing and unreported for 120 s (1 of 6,000). | Inferred: their commit followed the second comparison, and the third waited a minute for each page. |
+| Orphans stayed for 120 s (2 of 20,000, and a fixed seed). | The sweep paused a second for each page, although its pages are paced already. |
+| A restarted gateway refused an export with "shard does not exist" (1 of 20,000). | The cluster on blank metadata disks had fewer shards. |
 
 ## Wrong faults
 
+- Blank disks on a majority while the leader keeps running. It fills them and commits on them, so the
+  other metadata nodes now restart too.
 - An "old disk" that was copied from a substitute metadata disk. It is a fork, and the group rightly halts.
 - `declare-lost` while substitutes were mounted. The group then commits on disks that the run discards.
 - Old copies on a majority, and not all, of the metadata nodes. The others catch them up, so the return
@@ -79,7 +83,10 @@ from the host that answered the last commit.
 - More than three storage nodes on wrong disks while the metadata nodes are too. No node can then tell.
 - At format version 1: old copies of all metadata disks, and unreadable sectors outside of chunks.
 - A forced quorum and a restore. They may lose writes, so `disaster_recovery_test.cc` tests them.
-  Two schedules are avoided because they end in a forced quorum: a metadata disk that is lost while
-  another member is vacant and impaired, and one that is lost while the others run on substitutes.
+- Schedules that failed because only a forced quorum ends them, and that the injector now avoids:
+  - A metadata disk is lost while another member is vacant. Beyond the fault model, a seed that can
+    lose such a disk never vacates a member.
+  - A metadata disk is damaged, or has not recovered, while others run on substitutes. It adopts
+    their history, and the group halts on the conflict after the real disks have returned.
 - The soak has no ledger. Its faults leave 8 cells of each row by construction, and it cannot make a
   sector unreadable.

@@ -61,7 +61,7 @@ BUGS = [
     Bug("no-connection-fencing", "gateway/writer_arbiter.cc",
         "connection.serial < writer_serial_", "false"),
     Bug("displaced-client-returns", "metadata/shard/attachment_commands.cc",
-        " || is_displaced(attachment, client)", " || (is_displaced(attachment, client) && false)"),
+        "is_client_displaced(attachment.displaced_clients, client)", "false"),
     Bug("unlocked-read-modify-write", "gateway/volume_writer.cc",
         "BlockLocks::Mode::kExclusive", "BlockLocks::Mode::kShared"),
     Bug("assume-unknown-commit-applied", "gateway/volume.cc",

@@ -60,7 +60,8 @@ struct Node {
   Future<Status> termination;       // A metadata node then hands over its groups and exits.
   std::unique_ptr<MonitoredDisk> monitored_disk;  // The role's view of `disk`.
   bool has_substitute_disk = false;               // It restarts when its own disk returns.
-  bool has_multiple_bit_flips = false;            // They may have hit every copy of a structure.
+  uint32_t disk_return_count = 0;
+  bool has_multiple_bit_flips = false;  // They may have hit every copy of a structure.
 };
 
 using NodeList = std::vector<Node*>;

@@ -73,17 +73,20 @@ Task<Result<NodeId>> get_node_id(management::Context operation, std::string name
   co_return node->id;
 }
 
-// Only the loss of its disk ends a drain early: the node then joins under its name with a new
+// Only a change of its disk ends a drain early: the node then joins under its name with another
 // identifier, and is drained again.
 Task<Status> drain_completely(WorkloadContext& context, management::NodeSelection selection) {
   const management::Context operation = context.cluster.make_context();
   const std::string& name = selection.names.front();
+  const Node& node = context.cluster.get_node(name);
   while (true) {
+    const uint32_t return_count = node.disk_return_count;
     CO_ASSIGN_OR_RETURN(const NodeId drained_id, co_await get_node_id(operation, name));
     CO_RETURN_IF_ERROR(co_await start_drain_with_retries(context, selection));
     const Status status = co_await management::wait_until_drained(operation, selection.names);
     CO_ASSIGN_OR_RETURN(const NodeId current_id, co_await get_node_id(operation, name));
-    if (!has_error(status, ErrorCode::kConflict) || current_id == drained_id) {
+    if (!has_error(status, ErrorCode::kConflict) ||
+        (current_id == drained_id && node.disk_return_count == return_count)) {
       co_return status;
     }
   }

@@ -35,7 +35,16 @@ bool FaultInjector::mount_blank_metadata_disks() {
   for (Node* node : draw_nodes(NodeRole::kMetadata, count)) {
     images.emplace_back(node, node->monitored_disk->make_blank_image());
   }
-  return mount_metadata_substitutes(images);
+  if (!mount_metadata_substitutes(images)) {
+    return false;
+  }
+  // A leader among them would fill the substitutes, and then commit on them.
+  for (Node* node : cluster_.get_nodes(NodeRole::kMetadata)) {
+    if (!node->has_substitute_disk && node->process.is_running()) {
+      node->process.restart();
+    }
+  }
+  return true;
 }
 
 // Only the storage nodes can tell that the copies are old, from format version 2 on. So the copies
@@ -118,6 +127,7 @@ void FaultInjector::return_disk(Node& node) {
   cluster_.get_report().increment_counter("node.disk_returned");
   const MonitoredDisk::Image image = std::move(unmounted_disks_.extract(host).mapped());
   node.has_substitute_disk = false;
+  ++node.disk_return_count;
   ledger_.remount_cells(host);
   ledger_.destroy_cells(ledger_.list_host_cells(host, image.time), false);
   node.swap_disk(image);

@@ -105,6 +105,7 @@ class ClusterMembership {
     Maintenance maintenance(store_, cluster_, options_, std::exchange(may_lack_fragments_, true));
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);
+    request.set_cluster_uuid(registration.cluster_uuid());
     request.set_incarnation(registration.incarnation());
     request.set_generation(registration.generation());
     request.mutable_machine_keys()->Add(options_.machine_keys.begin(), options_.machine_keys.end());

@@ -11,7 +11,7 @@
 // new fragment on every node, which the fork considers garbage. reclamation.pml covers the verdicts
 // within one history.
 
-#define NODE_COUNT 3
+#define WITNESS_COUNT 3
 #define MAJORITY 2
 #define MAX_LENGTH 3
 
@@ -60,7 +60,7 @@ end:
   od
 }
 
-active [NODE_COUNT] proctype run_node() {
+active [WITNESS_COUNT] proctype run_node() {
   byte known_position;
   bool is_informed;
   bool has_confirmed;

@@ -57,6 +57,18 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
       return {};
     }
   }
+  // Writers would use the identifier from an old copy of this group after the current one returns.
+  // Without enough other disks to confirm the group, only the operator can admit a replacement.
+  const bool may_confirm_group =
+      request.accepts_data_loss() &&
+      guard_.get_status().state() == proto::HistoryStatus::STATE_AWAITING_WITNESSES;
+  if (state.nodes.find_storage_node(request.name()) != nullptr &&
+      state.nodes.find_disk(request.disk_uuid()) == nullptr && !may_confirm_group) {
+    if (const Status status = guard_.check_current(); !status) {
+      return make_error(ErrorCode::kConflict, "storage node '{}' cannot replace its disk: {}",
+                        request.name(), status.error());
+    }
+  }
   // A blank disk would get an identifier that another node has in the cluster of those disks.
   if (!guard_.check_current() && foreign_nodes_.size() > kFragmentCount - kDataFragmentCount) {
     return make_error(ErrorCode::kConflict,

@@ -299,6 +299,10 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
 Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
     proto::StorageHeartbeatRequest request) {
   CO_ASSIGN_OR_RETURN(MembershipMonitor* const monitor, get_monitor());
+  if (request.cluster_uuid() != context_.get_state().cluster_uuid) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "storage node {} has registered with another cluster", request.node());
+  }
   if (request.generation() < context_.get_state().generation) {
     co_return make_error(ErrorCode::kNotFound,
                          "the metadata has been recovered since generation {}",

@@ -145,6 +145,9 @@ Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
     options.rack = node.rack;
     options.address = node.process.get_address();
     options.initial_members = metadata_addresses_;
+    if (simulator_.get_time() > Instant()) {  // Only the first cluster stands for an older release.
+      options.cluster.initial_format_version = kNewestFormatVersion;
+    }
     return run_metadata_node(runtime, *node.monitored_disk, std::move(options),
                              node.termination = {});
   }

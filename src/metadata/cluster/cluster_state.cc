@@ -1,5 +1,6 @@
 #include "metadata/cluster/cluster_state.h"
 
+#include "base/checksum.h"
 #include "metadata/cluster/group_layouts.h"
 #include "metadata/cluster/recovery_commands.h"
 #include "rpc/revocation_list.h"
@@ -15,6 +16,13 @@ Status bootstrap_cluster(ClusterState& state, const Command::Bootstrap& command)
     create_initial_layouts(state, command);
     state.cluster_uuid = command.cluster_uuid();
     state.format_version = std::max(command.format_version(), kFormatVersion1);
+    // Requests name only a node's identifier. A disk that joins a cluster that blank metadata disks
+    // have formed must not get the identifier that its address has in the real cluster.
+    if (state.format_version >= kFormatVersion2) {
+      constexpr uint32_t kMaxSkippedHostCount = 16'384;
+      state.nodes.skip_host_ids(compute_checksum(to_bytes(state.cluster_uuid)) %
+                                kMaxSkippedHostCount);
+    }
   }
   return {};
 }

@@ -16,7 +16,8 @@ class SubstituteMetadataTest : public MetadataLossFixture {
   }
 
   // Returns how many registrations `substitutes` accepted.
-  uint64_t replace_disk_during_substitution(const Images& substitutes, Duration delay) {
+  uint64_t replace_disk_during_substitution(const Images& substitutes, Duration delay,
+                                            size_t node_index = 0) {
     nbd::Client& client = connect(volume_uri);
     EXPECT_TRUE(write_block(client, 0, 'a'));
     run_for(1s);
@@ -24,7 +25,7 @@ class SubstituteMetadataTest : public MetadataLossFixture {
     restart_nodes(NodeRole::kMetadata, substitutes);
     run_for(delay);
     const uint64_t initial_count = get_counter("log.storage_node_registered");
-    replace_storage_disk(0);
+    replace_storage_disk(node_index);
     run_for(5s);
     const uint64_t registration_count = get_counter("log.storage_node_registered") - initial_count;
 
@@ -53,6 +54,15 @@ TEST_F(SubstituteMetadataTest, DiskThatJoinedBlankMetadataDoesNotKeepItsIdentifi
   }
   EXPECT_EQ(replace_disk_during_substitution(make_blank_images(), 0s), 1);
 }
+
+class EachNodeTest : public SubstituteMetadataTest, public testing::WithParamInterface<size_t> {};
+
+// One of the nodes was the first to register with the real cluster too.
+TEST_P(EachNodeTest, DiskThatJoinedBlankMetadataTakesNoFragmentUnderThatIdentifier) {
+  EXPECT_EQ(replace_disk_during_substitution(make_blank_images(), 0s, GetParam()), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(SubstituteMetadata, EachNodeTest, testing::Range<size_t>(0, 14));
 
 }  // namespace
 }  // namespace caldera

@@ -215,6 +215,8 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
   (is_lost ? data.damaged : data.unreachable) |= fragment;
   if (storage_node != nullptr && !storage_node->info.is_up()) {
     data.down |= data.unreachable & fragment;
+  } else if (storage_node != nullptr && !is_lost) {
+    ++transient_failure_count_;
   }
 }
 

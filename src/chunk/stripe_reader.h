@@ -24,6 +24,9 @@ class StripeReader {
   // Makes the fragments on `nodes` unreachable at once, instead of after a timeout.
   void exclude_nodes(HashSet<NodeId> nodes) { excluded_nodes_ = std::move(nodes); }
 
+  // Counts the fragments that were unreachable although their node is up.
+  uint64_t get_transient_failure_count() const { return transient_failure_count_; }
+
  private:
   struct HedgePolicy {
     LatencyEstimator latency;
@@ -51,6 +54,7 @@ class StripeReader {
   // Its reads have their own queue in each node.
   HedgePolicy repair_{LatencyEstimator(200ms), HedgeBudget(0.02, 64)};
   HashSet<NodeId> excluded_nodes_;
+  uint64_t transient_failure_count_ = 0;
   HashSet<FragmentId> reported_fragments_;  // Those whose report is in flight.
   TaskScope reports_;
 };

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMapCacheSize = 64 * kMiB;
 constexpr uint64_t kStepBlockCount = kGiB / kBlockSize;  // Bounds the map entries in memory.
 constexpr int kMaxScanAttemptCount = 8;
+constexpr Duration kRescanDelay = 200ms;
 
 // In format version 1 a disk returns under a new identifier, and still serves reads for its retired
 // one.
@@ -161,11 +162,21 @@ class LossCheck {
   Task<> check_disk(const Disk& disk) {
     UnreadableDisk result;
     Status status;
+    const StripeReader& stripes = io_.reader.get_stripe_reader();
     for (int attempt = 0; attempt < kMaxScanAttemptCount; ++attempt) {
       result = {disk.volume, disk.snapshot};
+      const uint64_t failure_count = stripes.get_transient_failure_count();
       status = co_await scan_disk(disk, result);
       if (has_error(status, ErrorCode::kNotFound)) {
         co_return;  // It was deleted after the listing.
+      }
+      // Blocks behind a broken connection or an overloaded node also look lost.
+      if (stripes.get_transient_failure_count() != failure_count) {
+        unreadable_blocks_.clear();
+        if (result.get_unreadable_bytes() != 0 && attempt + 1 < kMaxScanAttemptCount) {
+          co_await sleep_for(kRescanDelay);
+          continue;
+        }
       }
       if (status) {
         if (result.get_unreadable_bytes() != 0) {

@@ -173,6 +173,20 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
     return run(management::check_cluster(cluster->make_context(), {.is_deep = is_deep})).value();
   }
 
+  Task<> reset_storage_connections(Duration delay) {
+    co_await sleep_for(delay);
+    for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+      cluster->get_simulator().get_links().reset_connections(cluster->get_client().get_name(),
+                                                             node->get_name());
+    }
+  }
+
+  Task<Result<management::CheckReport>> check_with_connection_reset(Duration delay) {
+    TaskScope faults;
+    faults.spawn(reset_storage_connections(delay));
+    co_return co_await management::check_cluster(cluster->make_context(), {});
+  }
+
   std::map<std::string, BlockSet> list_reported_blocks(bool is_deep = false) {
     std::map<std::string, BlockSet> blocks;
     for (const management::UnreadableDisk& disk : run_check(is_deep).unreadable_disks) {
@@ -298,6 +312,24 @@ TEST_P(DamageTest, LostRowIsReportedForEachDiskUntilItIsOverwritten) {
   ASSERT_TRUE(run(management::delete_volumes(cluster->make_context(), {"clone"})));
   ASSERT_TRUE(run(management::delete_snapshots(cluster->make_context(), {{kVolume, "old"}})));
   expect_full_recovery();
+}
+
+TEST_P(DamageTest, ConnectionResetDuringACheckIsNotReportedAsLoss) {
+  const Chunk chunk = write_chunk();
+  get_process(NodeRole::kWorker).crash();
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    damage_cell(chunk, index, 3);
+  }
+  run_check(/*is_deep=*/true);
+  run_for(1s);
+  const Instant start_time = cluster->get_simulator().get_time();
+  run_check(/*is_deep=*/false);
+  const Duration check_duration = cluster->get_simulator().get_time() - start_time;
+  for (Duration delay = 0s; delay < check_duration; delay += check_duration / 32) {
+    const management::CheckReport report = run(check_with_connection_reset(delay)).value();
+    ASSERT_EQ(report.unreadable_disks.size(), 1);
+    ASSERT_EQ(report.unreadable_disks.front().get_unreadable_bytes(), 4 * kBlockSize);
+  }
 }
 
 TEST_P(DamageTest, BoundedReportListsVolumesFirstAndCountsEveryByte) {

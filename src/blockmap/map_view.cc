@@ -14,6 +14,7 @@ namespace {
 constexpr Version kHeadVersion(std::numeric_limits<uint64_t>::max());
 constexpr Duration kRetryStep = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
+constexpr ptrdiff_t kLossConfirmationCount = 4;
 
 }  // namespace
 
@@ -281,7 +282,8 @@ void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> ran
 }
 
 // A location that an edit has replaced fails as lost data does. Data is only reported as lost if an
-// attempt fails while no edit changes this map or its ancestors.
+// attempt fails while no edit changes this map or its ancestors, or, because a busy map always
+// changes, if several attempts on reloaded maps find the same fragments of one object lost.
 Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   const size_t failure_count = attempts.failure_count++;
   if (failure_count == 0) {
@@ -304,6 +306,12 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   }
   if (error.code != ErrorCode::kUnavailable && attempts.settled_edit_counts == edit_counts) {
     co_return std::unexpected(std::move(error));
+  }
+  if (error.code == ErrorCode::kDataLost && is_settled && !attempts.settled_edit_counts.empty()) {
+    attempts.loss_messages.push_back(error.message);
+    if (std::ranges::count(attempts.loss_messages, error.message) == kLossConfirmationCount) {
+      co_return std::unexpected(std::move(error));
+    }
   }
   attempts.settled_edit_counts = is_settled ? std::move(edit_counts) : std::vector<uint64_t>();
   co_return Status();

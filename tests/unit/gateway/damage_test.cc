@@ -4,6 +4,7 @@
 #include <set>
 
 #include "chunk/fragment_mask.h"
+#include "management/attachments.h"
 #include "management/check.h"
 #include "management/flatten.h"
 #include "management/snapshots.h"
@@ -34,8 +35,9 @@ using BlockSet = std::set<uint64_t>;
 
 class DamageTest : public GatewayFixture, public testing::WithParamInterface<Damage> {
  protected:
-  void SetUp() override {
-    simulation::ClusterConfiguration configuration;
+  void SetUp() override { start_and_connect({}); }
+
+  void start_and_connect(simulation::ClusterConfiguration configuration) {
     configuration.gateway.read_cache_size = 0;
     configuration.metadata.raft.store.checkpoint_interval_bytes = 4 * kKiB;
     start_cluster(configuration);
@@ -455,6 +457,54 @@ TEST_P(DamageTest, LostRunPageCostsOnlyTheBlocksThatItMaps) {
   expect_full_recovery();
 }
 
+// Each write of 8 blocks causes a destage, which edits the map.
+class BusyMapDamageTest : public DamageTest {
+ protected:
+  static constexpr uint32_t kDestageBlockCount = 8;
+
+  void SetUp() override {
+    simulation::ClusterConfiguration configuration;
+    configuration.gateway.destage.max_tail_entry_count = 2 * kDestageBlockCount;
+    start_and_connect(configuration);
+  }
+
+  static Task<> write_repeatedly(nbd::Client& client, Buffer data) {
+    while (co_await client.call(nbd::Command::kWrite, kMiB - data.size(), data.size(), data)) {
+      co_await sleep_for(20ms);
+    }
+  }
+
+  Task<bool> is_read_failing_during_writes(nbd::Client& reader, nbd::Client& writer,
+                                           uint64_t block) {
+    TaskScope writes;
+    writes.spawn(write_repeatedly(writer, cluster->get_simulator().get_random().draw_buffer(
+                                              kDestageBlockCount * kBlockSize)));
+    co_await sleep_for(3s);
+    EXPECT_FALSE(writes.empty());
+    const auto result = co_await run_until_deadline(
+        reader.call(nbd::Command::kRead, block * kBlockSize, kBlockSize, {}), get_time() + 8s);
+    co_return result&& has_error(*result, ErrorCode::kIo);
+  }
+};
+
+TEST_P(BusyMapDamageTest, ReadOfALostBlockFailsAlthoughEveryAttemptOverlapsAnEdit) {
+  const Chunk chunk = write_chunk();
+  create_clone();
+  get_process(NodeRole::kWorker).crash();
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    damage_cell(chunk, index, 3);
+  }
+  const std::string gateway = get_process(NodeRole::kGateway, 1).get_name();
+  const auto attachments =
+      run(management::attach_snapshots(cluster->make_context(), {{kVolume, "old"}}, {gateway}));
+  nbd::Client& reader = connect(nbd::parse_uri(attachments.value().front().uri).value());
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    cluster->get_simulator().get_links().set_link_delay(gateway, node->get_name(), 100ms);
+  }
+  EXPECT_TRUE(run(is_read_failing_during_writes(reader, connect(volume_uri), 3)));
+}
+
+INSTANTIATE_TEST_SUITE_P(OneKind, BusyMapDamageTest, testing::Values(Damage::kBitFlip));
 INSTANTIATE_TEST_SUITE_P(AllKinds, DamageTest,
                          testing::Values(Damage::kBitFlip, Damage::kUnreadableSector));
 

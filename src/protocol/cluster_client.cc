@@ -90,11 +90,16 @@ Task<Result<GroupClient*>> ClusterClient::find_shard(ShardId shard, Instant dead
   if (!shards_.contains(shard)) {
     CO_RETURN_IF_ERROR(co_await refresh_view(deadline));
   }
+  // A cluster without storage nodes may have formed on blank disks, in place of the real one.
+  const auto is_uncertain = [this] {
+    return options_.tracks_storage_nodes && storage_nodes_.empty();
+  };
+  while (!shards_.contains(shard) && is_uncertain() && get_time() < deadline) {
+    co_await wait_for_view(deadline);
+  }
   const auto position = shards_.find(shard);
   if (position == shards_.end()) {
-    // A cluster without storage nodes may have formed on blank disks, in place of the real one.
-    const bool is_uncertain = options_.tracks_storage_nodes && storage_nodes_.empty();
-    co_return make_error(is_uncertain ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
+    co_return make_error(is_uncertain() ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
                          "shard {} does not exist", shard);
   }
   co_return &position->second;

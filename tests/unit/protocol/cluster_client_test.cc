@@ -75,6 +75,16 @@ TEST_F(ClusterClientTest, RejectsAnUnknownShard) {
                         ErrorCode::kInvalidArgument));
 }
 
+TEST_F(ClusterClientTest, WaitsForAnUnknownShardWhileTheViewHasNoStorageNodes) {
+  metadata.before_view_request = {};
+  metadata.view.clear_storage_nodes();
+  const Instant deadline = client.get_clock().get_time() + 5s;
+  EXPECT_TRUE(has_error(
+      run(cluster_client.call_shard(ShardId(9), methods::kOpenSession, {}, {.deadline = deadline})),
+      ErrorCode::kUnavailable));
+  EXPECT_GE(client.get_clock().get_time(), deadline);
+}
+
 class SessionTest : public testing::Test, public FakeCluster {
  protected:
   bool has_lease() {

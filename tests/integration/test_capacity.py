@@ -99,6 +99,7 @@ def fill_until_refused(client: Client, write_size: int) -> int:
     ("256M", 4 * MIB, 0.6),
     pytest.param("1G", 32 * KIB, 0.88, marks=pytest.mark.large),
     pytest.param("1G", 4 * MIB, 0.88, marks=pytest.mark.large),
+    pytest.param("2G", 32 * KIB, 0.88, marks=pytest.mark.large),
 ])
 def test_full_cluster_restarts_reads_discards_and_deletes(start_cluster, disk_size, write_size,
                                                           min_fraction):

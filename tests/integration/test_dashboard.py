@@ -217,6 +217,8 @@ def check_stalled_writes(cluster: Cluster, page: Page) -> None:
     page.wait_for_text("#traffic-problems", "Stalled writes: waiting for up to")
     page.wait_for_text("#traffic-problems", "Volumes with stalled requests: stalled.")
     assert "0 ms" not in page.get_texts("#latency td, #stages dd")
+    page.wait_for_text("#problems", names[0])
+    page.find_element(f"#racks .down[data-name={names[0]}]")
     cluster.resume_nodes(*names)
     client.wait_for_reply(cookie)
     page.wait_for_texts("#traffic-problems", [])

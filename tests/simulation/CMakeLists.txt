@@ -19,7 +19,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       client.read_without_cells client.surviving_block fault.finalize_upgrade node.disk_returned
       fault.temporary_blank_metadata_disks fault.temporary_old_metadata_disks)
   add_test(NAME cluster_simulation
-           COMMAND cluster_simulation --seeds 1-500 --require ${required_counters})
+           COMMAND cluster_simulation --seeds 1-1250 --require ${required_counters})
 else()
   add_test(NAME cluster_simulation COMMAND cluster_simulation --seeds 1-40)
 endif()

@@ -145,10 +145,25 @@ bool FaultInjector::erase_disk() {
 }
 
 void FaultInjector::schedule_disk_rollback(Node& node, Duration delay, Duration downtime) {
-  if (!node.has_substitute_disk) {
-    schedule_fault(delay, [this, &node, image = node.monitored_disk->save_image(), downtime] {
-      replace_disk(node, image, downtime);
-    });
+  if (node.has_substitute_disk) {
+    return;
+  }
+  Action rollback = [this, &node, image = node.monitored_disk->save_image(), downtime] {
+    replace_disk(node, image, downtime);
+  };
+  schedule_action(delay, [this, rollback = std::move(rollback)] {
+    if (is_ending_) {
+      pending_rollbacks_.push_back(rollback);
+    } else if (!cluster_.get_report().get_violation()) {
+      rollback();
+    }
+  });
+}
+
+void FaultInjector::apply_pending_rollbacks() {
+  for (const Action& rollback : std::exchange(pending_rollbacks_, {})) {
+    rollback();
+    end_faults();
   }
 }
 

@@ -37,6 +37,10 @@ class FaultInjector {
   // Gives each node that runs on a substitute disk its own disk again.
   void return_disks();
 
+  // Applies the disk rollbacks that were pending at end_faults(), which defers them because an
+  // earlier status does not account for them.
+  void apply_pending_rollbacks();
+
  private:
   using Action = std::function<void()>;
   using ImageList = std::vector<std::pair<Node*, MonitoredDisk::Image>>;
@@ -144,6 +148,7 @@ class FaultInjector {
   FaultBudget budget_;
   std::multimap<Instant, Action> actions_;
   bool is_ending_ = false;
+  std::vector<Action> pending_rollbacks_;
   std::set<std::string> controlled_processes_;
   std::set<std::string> damaged_structures_;  // The nodes with disk damage outside of chunks.
   std::set<std::pair<std::string, uint64_t>> damaged_pages_;

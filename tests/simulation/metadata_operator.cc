@@ -9,10 +9,10 @@ namespace {
 
 // Only substitute disks fork a history. A restart must not hide any other conflict.
 void restart_metadata_nodes(Cluster& cluster, std::string_view problem) {
-  if (!cluster.get_report().get_counters().contains("node.metadata_disks_unmounted")) {
+  const NodeList nodes = cluster.get_nodes(NodeRole::kMetadata);
+  if (std::ranges::none_of(nodes, &Node::was_metadata_disk_substituted)) {
     return;
   }
-  const NodeList nodes = cluster.get_nodes(NodeRole::kMetadata);
   if (std::ranges::all_of(nodes, [](const Node* node) {
         return node->process.is_running() && !node->process.is_paused();
       })) {

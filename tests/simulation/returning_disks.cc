@@ -86,6 +86,7 @@ bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
   const Duration duration = 2 * draw_duration();
   for (const auto& [node, substitute] : images) {
     node->has_substitute_disk = true;
+    node->was_metadata_disk_substituted = true;
     const auto end = [node, image = node->swap_disk(substitute)] {
       node->has_substitute_disk = false;
       node->swap_disk(image);

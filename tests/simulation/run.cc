@@ -56,10 +56,20 @@ class Run {
       return false;
     }
     injector.return_disks();
+    injector.apply_pending_rollbacks();
     if (ledger_.has_lost_rows()) {
       cluster_.accept_data_loss();
     }
-    return run_step("completion of operations", workload_.stop()) && verify_recovery();
+    return run_step("completion of operations", complete_operations()) && verify_recovery();
+  }
+
+  // A drain cannot finish while a chunk has a lost row.
+  Task<Status> complete_operations() {
+    CO_RETURN_IF_ERROR(co_await workload_.stop());
+    if (ledger_.has_lost_rows()) {
+      co_return Status();
+    }
+    co_return co_await workload_.finish_drain();
   }
 
   bool verify_recovery() {
@@ -72,30 +82,49 @@ class Run {
       return run_step("return of the nodes", cluster_.wait_until_ready()) &&
              run_step("read of surviving blocks", workload_.verify_surviving_content());
     }
-    if (!run_step("drain", workload_.finish_drain()) ||
-        !run_step("progress of writes", workload_.verify_progress()) || !wait_for_redundancy()) {
+    if (!run_step("progress of writes", workload_.verify_progress()) || !wait_for_redundancy()) {
       return false;
     }
     if (scenario_.faults.weights["finalize_upgrade"] != 0 &&
         !run_step("upgrade", finalize_upgrade(cluster_.make_context()))) {
       return false;
     }
-    const auto failures = random_.draw_bool(0.5) ? choose_failures() : std::nullopt;
-    return failures ? verify_content_without(*failures)
-                    : run_step("final read", workload_.verify_content());
+    return random_.draw_bool(0.5) ? verify_content_without(choose_failures_at_full_redundancy())
+                                  : run_step("final read", workload_.verify_content());
+  }
+
+  // Includes at least kParityFragmentCount storage nodes, even if the status tolerates fewer.
+  NodeList choose_failures_at_full_redundancy() {
+    NodeList failures = choose_failures().value_or(NodeList());
+    const NodeList storage_nodes = cluster_.get_nodes(NodeRole::kStorage);
+    while (std::cmp_less(std::ranges::count(failures, NodeRole::kStorage, &Node::role),
+                         kParityFragmentCount)) {
+      if (Node* node = draw_element(random_, storage_nodes);
+          std::ranges::count(failures, node) == 0) {
+        failures.push_back(node);
+      }
+    }
+    return failures;
   }
 
   bool wait_for_redundancy() {
     const bool is_passing =
         run_step("return to full redundancy", wait_until(&Run::check_redundancy));
     ledger_.forget_faults();
+    for (Node& node : cluster_.get_nodes()) {
+      node.was_metadata_disk_substituted = false;
+    }
     return is_passing;
   }
 
   // The deep check reads only fragments. Bit rot elsewhere stays latent until a scrub pass ends.
   bool wait_for_scrub() {
     run_scrub_pass();
-    return wait_for_redundancy();
+    const bool is_passing = wait_for_redundancy();
+    for (Node& node : cluster_.get_nodes()) {
+      node.has_multiple_bit_flips = false;
+    }
+    return is_passing;
   }
 
   // The active faults last for no time, a node's detection period, or also a scrub pass.

@@ -66,6 +66,26 @@ from the host that answered the last commit.
 | Three fragments stayed missing and unreported for 120 s (1 of 6,000). | Inferred: their commit followed the second comparison, and the third waited a minute for each page. |
 | Orphans stayed for 120 s (2 of 20,000, and a fixed seed). | The sweep paused a second for each page, although its pages are paced already. |
 | A restarted gateway refused an export with "shard does not exist" (1 of 20,000). | The cluster on blank metadata disks had fewer shards. |
+| A storage node stayed down, or was refused as foreign (13 of 20,000). | A blank disk had joined old or blank metadata, and kept that identifier. Heartbeats now name their cluster, an unconfirmed group admits no replacement, and a new cluster's host numbers start at a random value. Refusing blank disks after 4 foreign ones was tried first, and missed a disk that registered before them. |
+| `check` named readable blocks (1 of 20,000). | It took one failed connection for a loss. |
+| A read of a lost block never failed (1 of 20,000). | Only an attempt without a concurrent edit could fail. |
+| The printed `declare-lost` named an intact replica without a reason (1 of 1,250). | The command covered all groups, and its explanation only one. |
+
+## Large runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| f2508c5 | 2,000,001 to 2,006,000 | 37 |
+| d402761 | 3,000,001 to 3,020,000 | 28 |
+| 107d3e9 | 4,000,001 to 4,020,000 | 11 |
+
+None of the 11 read wrong data. Two are fixed, and these remain open:
+
+| Seeds at 107d3e9 | Symptom | Cause |
+|---|---|---|
+| 4003194, 4003196, 4003764, 4004130, 4009453, 4013902, 4019056 | Redundancy does not return within 120 s. | Inferred: after more than 3 nodes of a small cluster ran on old copies, destaging waits for `provisional_period`, 10 minutes. The nodes stay provisional because their segments lack fragments, which only destaging ends. Destaging at once lost data when the current disks returned. |
+| 4019992 | Reads stall without the 5 storage hosts and 2 metadata nodes that the audit chose from the status. | Inferred: at format version 1 every new leader needs 8 witnesses, which the tolerance ignores. |
+| 4018573 | Two shards have no quorum, with 2 of 5 disks blank. | Not analyzed. |
 
 ## Wrong faults
 

@@ -172,9 +172,21 @@ std::string describe_causes(const GroupCondition& condition) {
                      fmt::join(causes, ", and "));
 }
 
+// Names the nodes of `silent` that only other groups than that of `condition` wait for.
+std::string describe_other_silent_nodes(const GroupCondition& condition, Addresses silent) {
+  std::erase_if(silent,
+                [&](const std::string& address) { return condition.silent.contains(address); });
+  return silent.empty()
+             ? ""
+             : fmt::format(
+                   " Also start {}: other groups wait for replicas there that do not answer.",
+                   fmt::join(silent, ", "));
+}
+
 // `awaited` has the addresses that any group waits for, so that one command serves all groups.
+// `silent` has those of them that do not answer, whose disks may be intact.
 std::optional<std::string> describe_condition(const GroupCondition& condition,
-                                              const Addresses& awaited) {
+                                              const Addresses& awaited, const Addresses& silent) {
   if (!condition.conflict.empty()) {
     return fmt::format(
         "halted, because committed entries conflict: {}. Nothing is served or reclaimed. Stop all "
@@ -208,7 +220,8 @@ std::optional<std::string> describe_condition(const GroupCondition& condition,
     return fmt::format(
         "waiting for all replicas after a restart, because {} If these are lost for good, and no "
         "other one runs on an old copy of its disk, run 'caldera metadata declare-lost {} --yes'.",
-        describe_causes(condition), fmt::join(awaited, " "));
+        describe_causes(condition) + describe_other_silent_nodes(condition, silent),
+        fmt::join(awaited, " "));
   }
   return std::nullopt;
 }
@@ -228,16 +241,20 @@ Task<> send_declaration(Context context, const ReplicaSurvey& survey,
 
 std::vector<std::string> list_problems(const std::map<uint32_t, GroupCondition>& conditions) {
   Addresses awaited;
+  Addresses silent;
   for (const auto& [group, condition] : conditions) {
     for (const auto& [address, replica_id] : condition.awaited_ids) {
       if (condition.is_waiting()) {
         awaited.insert(address);
+        if (condition.silent.contains(address)) {
+          silent.insert(address);
+        }
       }
     }
   }
   std::map<std::optional<std::string>, std::vector<std::string>> names_by_description;
   for (const auto& [group, condition] : conditions) {
-    names_by_description[describe_condition(condition, awaited)].push_back(
+    names_by_description[describe_condition(condition, awaited, silent)].push_back(
         format_group_name(group));
   }
   std::vector<std::string> problems;
@@ -270,7 +287,7 @@ Task<Error> add_quorum_diagnosis(Context context, Error error) {
 Task<Error> wait_for_blocked_group(Context context) {
   const auto is_blocked = [](const auto& entry) {
     const GroupCondition& condition = entry.second;
-    return condition.silent.empty() && !condition.is_empty && describe_condition(condition, {});
+    return condition.silent.empty() && !condition.is_empty && describe_condition(condition, {}, {});
   };
   for (bool was_blocked = false;;) {
     co_await sleep_for(kBlockedGroupPollInterval);

@@ -201,6 +201,7 @@ void FaultInjector::record_damage(Node& node) {
   Report& report = cluster_.get_report();
   report.record_event("disk damaged: node={}", node.get_name());
   report.increment_counter(fmt::format("node.{}_disk_damaged", format_node_role(node.role)));
+  node.was_disk_damaged = true;
   budget_.add_damage(node);
 }
 

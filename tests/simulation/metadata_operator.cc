@@ -24,6 +24,13 @@ void restart_metadata_nodes(Cluster& cluster, std::string_view problem) {
   }
 }
 
+bool had_disk_fault(Cluster& cluster, std::string_view address) {
+  return std::ranges::any_of(cluster.get_nodes(NodeRole::kMetadata), [&](const Node* node) {
+    return format_address(node->process.get_address()) == address &&
+           (node->was_disk_damaged || node->was_metadata_disk_substituted);
+  });
+}
+
 }  // namespace
 
 Task<> run_printed_recovery_steps(Cluster& cluster) {
@@ -49,6 +56,10 @@ Task<> run_printed_recovery_steps(Cluster& cluster) {
       std::istringstream words(problem.substr(problem.find(kCommand) + kCommand.size()));
       std::vector<std::string> addresses;
       for (std::string word; words >> word && !word.starts_with("--");) {
+        if (!had_disk_fault(cluster, word)) {
+          cluster.get_report().record_violation(
+              "declare-lost names {}, which had no disk fault: {}", word, problem);
+        }
         addresses.push_back(word);
       }
       cluster.get_report().record_event("declaring replicas lost: {}", problem);

@@ -49,6 +49,10 @@ bool is_in_service(const proto::StorageNodeInfo& info) {
   return is_active(info) && info.is_up() && info.maintenance_end_time() == 0;
 }
 
+bool needs_replacement_disks(const HashMap<NodeId, StorageNode>& nodes) {
+  return are_indispensable(nodes, &proto::StorageNodeInfo::is_recent_replacement);
+}
+
 bool is_move_destination(const proto::StorageNodeInfo& info) {
   return is_in_service(info) && has_space_for(proto::SPACE_CLASS_MOVE, info.space());
 }

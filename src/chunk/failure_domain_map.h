@@ -12,6 +12,9 @@ bool is_in_service(const proto::StorageNodeInfo& info);
 // Whether the node is in service, and has space for fragments that are moved.
 bool is_move_destination(const proto::StorageNodeInfo& info);
 
+// Whether fewer than 8 hosts of `nodes` are in service without the recently replaced disks.
+bool needs_replacement_disks(const HashMap<NodeId, StorageNode>& nodes);
+
 // Counts exposed stripes. One that is exposed in both ways counts as exposed by a host.
 struct Exposure {
   uint64_t by_host_count = 0;

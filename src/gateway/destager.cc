@@ -5,6 +5,7 @@
 #include "base/duration_histogram.h"
 #include "base/log.h"
 #include "blockmap/destage.h"
+#include "chunk/failure_domain_map.h"
 #include "gateway/shard_session.h"
 
 namespace caldera {
@@ -111,12 +112,15 @@ bool Destager::is_due(const Hold& hold, Instant now) const {
   const TailUsage& usage = tail.get_usage();
   const Duration age = now - tail.get_items().front().append_time;
   const Duration idle_time = now - tail.get_items().back().append_time;
+  const bool is_due =
+      age >= options_.max_entry_age ||
+      (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
+      (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
+       idle_time >= options_.idle_delay);
+  // Time alone does not move data from disks that may return to those that stand in for them.
   return tail.get_base_version() < hold.requested_destage_version ||
-         age >= options_.max_entry_age ||
          usage.entry_count >= options_.max_tail_entry_count * 3 / 4 ||
-         (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
-         (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
-          idle_time >= options_.idle_delay);
+         (is_due && !needs_replacement_disks(context_.io.cluster.get_storage_nodes()));
 }
 
 // Returns 0 if the tail should stay. Tails that fill a chunk go oldest first, so that the nodes'

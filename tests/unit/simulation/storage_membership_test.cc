@@ -214,6 +214,28 @@ TEST_F(StorageMembershipTest, DataOnInterimDisksSurvivesRepeatedSwaps) {
   }
 }
 
+TEST_F(StorageMembershipTest, AgedTailDoesNotMoveToInterimDisks) {
+  add_nodes(11, 11);
+  start_stopped_nodes();
+  create_written_volume("a");
+  const auto attachments =
+      cluster.get_client().run(attach_volumes(cluster.make_context(), {"a"}, {}));
+  Process& client = cluster.get_client();
+  // An open connection keeps the tail with the gateway.
+  client.create<std::unique_ptr<nbd::Client>>(
+      client
+          .run(simulation::connect_with_retries(
+              client.get_runtime().network,
+              nbd::parse_uri(attachments.value().front().uri).value()))
+          .value());
+  simulator.run_for(DestageOptions().max_entry_age - 1min);
+  swap_disks({0, 1, 2, 3, 4});
+  simulator.run_for(2min);
+  swap_disks({0, 1, 2, 3, 4});
+  simulator.run_for(1min);
+  expect_intact("a");
+}
+
 TEST_F(StorageMembershipTest, NoDataDependsOnInterimDisksWhileEightOtherHostsRemain) {
   add_nodes(14, 14);
   start_stopped_nodes();

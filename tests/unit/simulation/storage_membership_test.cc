@@ -229,10 +229,10 @@ TEST_F(StorageMembershipTest, AgedTailDoesNotMoveToInterimDisks) {
               nbd::parse_uri(attachments.value().front().uri).value()))
           .value());
   simulator.run_for(DestageOptions().max_entry_age - 1min);
-  swap_disks({0, 1, 2, 3, 4});
-  simulator.run_for(2min);
-  swap_disks({0, 1, 2, 3, 4});
-  simulator.run_for(1min);
+  for (int swap_count = 0; swap_count < 2; ++swap_count) {
+    swap_disks({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
+    simulator.run_for(2min);
+  }
   expect_intact("a");
 }
 

@@ -67,7 +67,7 @@ from the host that answered the last commit.
 | Orphans stayed for 120 s (2 of 20,000, and a fixed seed). | The sweep paused a second for each page, although its pages are paced already. |
 | A restarted gateway refused an export with "shard does not exist" (1 of 20,000). | The cluster on blank metadata disks had fewer shards. |
 | A storage node stayed down, or was refused as foreign (13 of 20,000). | A blank disk had joined old or blank metadata, and kept that identifier. Heartbeats now name their cluster, an unconfirmed group admits no replacement, and a new cluster's host numbers start at a random value. Refusing blank disks after 4 foreign ones was tried first, and missed a disk that registered before them. |
-| An integration test lost data with all 11 nodes on blank disks, when those started slowly (12 of 12 runs under load). | The gateway destaged an idle tail onto them after 5 s, which released the segment on the original disks. Age and idleness now start no destage without 8 hosts on disks that were not just replaced. Pressure on the buffer or the tail still does. The same rule for possible old copies failed 2 of 1,250 seeds, because only destaging ends that state, so those remain exposed. No seed had shown it. |
+| An integration test lost data with all 11 nodes on blank disks, when those started slowly (12 of 12 runs under load). | The gateway destaged an idle tail onto them after 5 s, which released the segment on the original disks. Age and idleness now start no destage of a segment on more than 3 absent disks without 8 hosts on disks that were not just replaced. Pressure on the buffer or the tail still does. The same rule for possible old copies failed 2 of 1,250 seeds, because only destaging ends that state, so those remain exposed. Postponing tails without such a segment kept an overwrite from clearing a loss, so their run pages can still go to the replacements. No seed had shown it. |
 | `check` named readable blocks (1 of 20,000). | It took one failed connection for a loss. |
 | A read of a lost block never failed (1 of 20,000). | Only an attempt without a concurrent edit could fail. |
 | The printed `declare-lost` named an intact replica without a reason (1 of 1,250). | The command covered all groups, and its explanation only one. |

@@ -36,6 +36,14 @@ uint64_t get_admitted_entry_count(const Hold& hold) {
   return get_tail(hold).get_usage().entry_count + hold.pending_entry_count;
 }
 
+// Whether a destage would move journaled blocks from absent disks to their recent replacements.
+bool would_move_to_replacement_disks(const Tail& tail, const HashMap<NodeId, StorageNode>& nodes) {
+  const auto is_down = [&](NodeId id) { return !nodes.contains(id) || !nodes.at(id).info.is_up(); };
+  return needs_replacement_disks(nodes) && tail.has_segment([&](const Segment& segment) {
+    return std::ranges::count_if(segment.placement, is_down) > kParityFragmentCount;
+  });
+}
+
 }  // namespace
 
 Destager::Destager(MapContext& context, CommitPipeline& pipeline, const GatewayOptions& options)
@@ -120,7 +128,8 @@ bool Destager::is_due(const Hold& hold, Instant now) const {
   // Time alone does not move data from disks that may return to those that stand in for them.
   return tail.get_base_version() < hold.requested_destage_version ||
          usage.entry_count >= options_.max_tail_entry_count * 3 / 4 ||
-         (is_due && !needs_replacement_disks(context_.io.cluster.get_storage_nodes()));
+         (is_due &&
+          !would_move_to_replacement_disks(tail, context_.io.cluster.get_storage_nodes()));
 }
 
 // Returns 0 if the tail should stay. Tails that fill a chunk go oldest first, so that the nodes'

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .cluster import REPOSITORY_DIRECTORY, start_cluster
+from .fio import get_nbd_options
 
 VOLUME_COUNT = 8
 
@@ -26,8 +27,7 @@ def start_caldera(arguments: argparse.Namespace) -> Iterator[System]:
     with start_cluster(arguments) as cluster:
         uris = cluster.create_volumes(VOLUME_COUNT, arguments.volume_size)
         pids = {node["name"]: node["pid"] for node in cluster.get_nodes()}
-        yield System([["--ioengine=nbd", f"--uri={uri}"] for uri in uris],
-                     list(pids.values()), pids["storage-0"])
+        yield System(get_nbd_options(uris), list(pids.values()), pids["storage-0"])
 
 
 @contextlib.contextmanager

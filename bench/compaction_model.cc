@@ -22,13 +22,13 @@ constexpr int kSnapshotTickCount = 30 * kTicksPerSecond;
 constexpr int kWarmUpTickCount = 8 * kSnapshotTickCount;
 constexpr int kTickCount = 12 * kSnapshotTickCount;
 constexpr int kWritesPerTick = 10000;
-constexpr double kCriticalFreeFraction = 0.03;
+constexpr double kLowFreeWatermark = 0.03;
 
 struct Policy {
   std::string score;       // greedy, generation, version_age[_root] or time_age[_root].
   std::string separation;  // none, snapshot, or a digit: snapshot and that many generations.
   double capacity_block_count;
-  double ample_free_fraction;
+  double high_free_watermark;
   double scan_fraction;
 };
 
@@ -155,8 +155,8 @@ class Model {
   }
 
   double get_min_score() const {
-    const double slack = std::clamp((get_free_fraction() - kCriticalFreeFraction) /
-                                        (policy_.ample_free_fraction - kCriticalFreeFraction),
+    const double slack = std::clamp((get_free_fraction() - kLowFreeWatermark) /
+                                        (policy_.high_free_watermark - kLowFreeWatermark),
                                     0.0, 1.0);
     return 0.02 + 4 * slack * slack;
   }

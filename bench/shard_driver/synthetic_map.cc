@@ -45,9 +45,9 @@ class MapFiller {
     request.set_attachment(name.attachment.value);
     request.set_secret(name.secret);
     request.set_gateway(attachment.gateway);
-    CO_ASSIGN_OR_RETURN(hold_, co_await session_.call(methods::kOpenAttachment, request));
+    CO_ASSIGN_OR_RETURN(lease_, co_await session_.call(methods::kOpenAttachment, request));
     proto::LoadMapRequest header_request;
-    header_request.set_map(hold_.map());
+    header_request.set_map(lease_.map());
     CO_ASSIGN_OR_RETURN(const proto::MapHeader header,
                         co_await io_.cluster.call_shard(session_.get_shard(),
                                                         methods::kLoadMapHeader, header_request));
@@ -83,7 +83,7 @@ class MapFiller {
   }
 
  private:
-  uint64_t get_block_count() const { return hold_.size_bytes() / kBlockSize; }
+  uint64_t get_block_count() const { return lease_.size_bytes() / kBlockSize; }
   uint64_t get_range_end(uint64_t first_block) const {
     return std::min(first_block + range_block_count_, get_block_count());
   }
@@ -164,8 +164,8 @@ class MapFiller {
     CO_RETURN_IF_ERROR(co_await commit_zero_entry(first_block));
     CO_ASSIGN_OR_RETURN(const WrittenRun written, co_await writer.finish(version_, version_ + 1));
     proto::DestageRequest request;
-    request.set_map(hold_.map());
-    request.set_epoch(hold_.epoch());
+    request.set_map(lease_.map());
+    request.set_epoch(lease_.epoch());
     request.set_base_version(version_.value);
     request.set_last_version(version_.value + 1);
     proto::Range& range = *request.add_additions();
@@ -187,8 +187,8 @@ class MapFiller {
   Task<Result<proto::CommitResponse>> commit_zero_entry(uint64_t block) {
     proto::CommitRequest request;
     proto::MapCommit& commit = *request.add_commits();
-    commit.set_map(hold_.map());
-    commit.set_epoch(hold_.epoch());
+    commit.set_map(lease_.map());
+    commit.set_epoch(lease_.epoch());
     commit.set_base_version(version_.value);
     append_record(*commit.mutable_entries(), CommitEntry{.first_block = block, .block_count = 1});
     return session_.call(methods::kCommit, std::move(request));
@@ -196,7 +196,7 @@ class MapFiller {
 
   ObjectIo& io_;
   Session& session_;
-  proto::OpenAttachmentResponse hold_;
+  proto::OpenAttachmentResponse lease_;
   uint64_t range_block_count_ = 0;
   Version version_;
   std::vector<WrittenChunk> chunks_;  // Of the run that is being written.

@@ -294,7 +294,7 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   }
   co_await sleep_for(std::min<Duration>(kRetryStep * (failure_count - 1), kMaxRetryDelay));
   std::vector<uint64_t> edit_counts;
-  bool is_settled = true;
+  bool is_converged = true;
   for (MapView* view = this; view != nullptr; view = view->get_loaded_parent()) {
     const Result<proto::MapHeader> header = co_await view->load_root(false);
     if (view != this && has_error(header, ErrorCode::kNotFound)) {
@@ -302,18 +302,19 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
     }
     CO_RETURN_IF_ERROR(header);
     edit_counts.push_back(header->edit_count());
-    is_settled &= Version(header->destaged_version()) == view->tail_.get_base_version();
+    is_converged &= Version(header->destaged_version()) == view->tail_.get_base_version();
   }
-  if (error.code != ErrorCode::kUnavailable && attempts.settled_edit_counts == edit_counts) {
+  if (error.code != ErrorCode::kUnavailable && attempts.converged_edit_counts == edit_counts) {
     co_return std::unexpected(std::move(error));
   }
-  if (error.code == ErrorCode::kDataLost && is_settled && !attempts.settled_edit_counts.empty()) {
+  if (error.code == ErrorCode::kDataLost && is_converged &&
+      !attempts.converged_edit_counts.empty()) {
     attempts.loss_messages.push_back(error.message);
     if (std::ranges::count(attempts.loss_messages, error.message) == kLossConfirmationCount) {
       co_return std::unexpected(std::move(error));
     }
   }
-  attempts.settled_edit_counts = is_settled ? std::move(edit_counts) : std::vector<uint64_t>();
+  attempts.converged_edit_counts = is_converged ? std::move(edit_counts) : std::vector<uint64_t>();
   co_return Status();
 }
 

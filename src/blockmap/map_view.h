@@ -54,8 +54,8 @@ class MapView {
   // Retry state of one read.
   struct Attempts {
     size_t failure_count = 0;
-    std::vector<uint64_t> settled_edit_counts;  // Of the map and its ancestors.
-    std::vector<std::string> loss_messages;     // Each names an object and its lost fragments.
+    std::vector<uint64_t> converged_edit_counts;  // Of the map and its ancestors.
+    std::vector<std::string> loss_messages;       // Each names an object and its lost fragments.
   };
 
   bool is_head() const;

@@ -5,9 +5,9 @@
 namespace caldera {
 namespace {
 
-Task<> run_seal(Hold& hold, Future<bool> seal_finished) {
-  co_await hold.pipeline_state.segments.seal_segments();
-  (*hold.owner_executor)(
+Task<> run_seal(AttachmentLease& lease, Future<bool> seal_finished) {
+  co_await lease.pipeline_state.segments.seal_segments();
+  (*lease.owner_executor)(
       [seal_finished = std::move(seal_finished)] { seal_finished.set_value(true); });
 }
 
@@ -22,9 +22,9 @@ void CommitPipeline::commit_writes(StoredWrites stored) {
   executor_([this, stored = std::move(stored)]() mutable { committer_.submit(std::move(stored)); });
 }
 
-Task<> CommitPipeline::seal_segments(Hold& hold) {
+Task<> CommitPipeline::seal_segments(AttachmentLease& lease) {
   const Future<bool> seal_finished;
-  executor_([this, &hold, seal_finished] { seals_.spawn(run_seal(hold, seal_finished)); });
+  executor_([this, &lease, seal_finished] { seals_.spawn(run_seal(lease, seal_finished)); });
   co_await seal_finished.wait();
 }
 

@@ -7,7 +7,7 @@ namespace caldera {
 // Journals and commits the writes of all threads of a gateway, so that they share messages and
 // disk writes (journal/gateway-threads.md).
 //
-// It runs on the thread that created it. Its methods are called on the threads that own the holds,
+// It runs on the thread that created it. Its methods are called on the threads that own the leases,
 // and the writes finish there. It must stop running before those threads destroy their writes.
 class CommitPipeline {
  public:
@@ -17,8 +17,8 @@ class CommitPipeline {
   void append_and_commit(std::span<PendingWrite* const> writes) { journal_.submit(writes); }
   void commit_writes(StoredWrites stored);
 
-  // See SegmentList::seal_segments(). Afterwards the hold's view has the segments' last commits.
-  Task<> seal_segments(Hold& hold);
+  // See SegmentList::seal_segments(). Afterwards the lease's view has the segments' last commits.
+  Task<> seal_segments(AttachmentLease& lease);
 
  private:
   Executor executor_;

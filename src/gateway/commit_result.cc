@@ -17,7 +17,7 @@ Buffer get_buffer_block(const PendingWrite& write, uint32_t block_index) {
 }
 
 void apply_to_view(const StoredWrites& stored, Version last_snapshot_version) {
-  Tail& tail = stored.get_hold().view->get_tail();
+  Tail& tail = stored.get_lease().view->get_tail();
   if (stored.segment) {
     tail.add_segment(*stored.segment);
   }
@@ -37,20 +37,20 @@ void apply_to_view(const StoredWrites& stored, Version last_snapshot_version) {
 void finish_commit(const CommitResult& result) {
   const Result<proto::CommitResponse>& response = result.response;
   for (int index = 0; const StoredWrites& stored : result.items) {
-    Hold& hold = stored.get_hold();
+    AttachmentLease& lease = stored.get_lease();
     if (result.is_applied(index)) {
-      if (!hold.is_ended) {
+      if (!lease.is_ended) {
         apply_to_view(stored, Version(response->last_snapshot_versions(index)));
-        hold.view->observe_edit_count(response->edit_counts(index));
+        lease.view->observe_edit_count(response->edit_counts(index));
       }
       finish_writes(stored.writes, Outcome::kApplied);
     } else {
-      if (!hold.is_ended) {
+      if (!lease.is_ended) {
         log_warning("commit not applied: shard={} map={} epoch={}: {}",
-                    hold.session->get_session().get_shard(), hold.view->get_map(), hold.epoch,
+                    lease.session->get_session().get_shard(), lease.view->get_map(), lease.epoch,
                     response ? proto::CommitResponse::Outcome_Name(response->outcomes(index))
                              : response.error().message);
-        hold.end();
+        lease.end();
       }
       finish_writes(stored.writes,
                     result.may_be_applied ? Outcome::kUnknown : Outcome::kNotApplied);

@@ -18,7 +18,7 @@ struct CommitResult {
 };
 
 // Adds the applied writes to their volumes' views, and finishes them with kApplied. Finishes the
-// others with kNotApplied or kUnknown, after ending their holds. It runs on the holds' thread.
+// others with kNotApplied or kUnknown, after ending their leases. It runs on the leases' thread.
 void finish_commit(const CommitResult& result);
 
 }  // namespace caldera

@@ -31,12 +31,12 @@ proto::CommitRequest build_request(const std::vector<StoredWrites>& items) {
   proto::CommitRequest request;
   std::vector<const Placement*> placements;
   for (const StoredWrites& stored : items) {
-    Hold& hold = stored.get_hold();
-    CALDERA_ASSERT(hold.session == items.front().get_hold().session);
-    Version& sent_version = hold.pipeline_state.sent_version;
+    AttachmentLease& lease = stored.get_lease();
+    CALDERA_ASSERT(lease.session == items.front().get_lease().session);
+    Version& sent_version = lease.pipeline_state.sent_version;
     proto::MapCommit& commit = *request.add_commits();
-    commit.set_map(hold.view->get_map().value);
-    commit.set_epoch(hold.epoch.value);
+    commit.set_map(lease.view->get_map().value);
+    commit.set_epoch(lease.epoch.value);
     commit.set_base_version(sent_version.value);
     std::string& entries = *commit.mutable_entries();
     entries.reserve(stored.writes.size() * sizeof(CommitEntry));
@@ -94,7 +94,7 @@ Task<Result<proto::CommitResponse>> send_commit(ClusterClient& cluster, const Se
 void Committer::submit(StoredWrites stored) {
   CALDERA_ASSERT(!stored.writes.empty() && !(stored.segment && stored.chunk));
   CALDERA_ASSERT(stored.writes.front()->data.empty() == (!stored.segment && !stored.chunk));
-  const Session& session = stored.get_hold().session->get_session();
+  const Session& session = stored.get_lease().session->get_session();
   queues_[{session.get_shard(), session.get_id()}].waiting.push_back(std::move(stored));
   send_callback_.schedule_last();
 }
@@ -109,7 +109,7 @@ void Committer::send_waiting_commits() {
     auto position = queue.waiting.begin();
     for (size_t size = 0; position != queue.waiting.end() && size < kMaxCommitSize; ++position) {
       StoredWrites& stored = *position;
-      if (stored.get_hold().is_ended) {
+      if (stored.get_lease().is_ended) {
         stored.open_segment = nullptr;
         post_outcome(std::move(stored.writes), PendingWrite::Outcome::kNotApplied);
       } else {
@@ -131,7 +131,7 @@ void Committer::send_waiting_commits() {
 Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
   const Instant start_time = get_time();
   const uint64_t turn = queue.sent_count++;
-  const Hold& first_hold = items.front().get_hold();
+  const AttachmentLease& first_hold = items.front().get_lease();
   const Session& session = first_hold.session->get_session();
   const proto::CommitRequest request = build_request(items);
   bool may_be_applied = false;
@@ -152,7 +152,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
   for (int index = 0; auto& stored : result.items) {
     const std::shared_ptr<OpenSegment> segment = std::exchange(stored.open_segment, nullptr);
     if (segment && result.is_applied(index)) {
-      stored.get_hold().pipeline_state.segments.mark_committed(segment);
+      stored.get_lease().pipeline_state.segments.mark_committed(segment);
     }
     ++index;
   }

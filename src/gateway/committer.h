@@ -13,7 +13,7 @@ class Committer {
  public:
   explicit Committer(ClusterClient& cluster) : cluster_(cluster) {}
 
-  // Each hold's writes reach finish_commit() in version order.
+  // Each lease's writes reach finish_commit() in version order.
   void submit(StoredWrites stored);
 
  private:

@@ -30,10 +30,10 @@ constexpr size_t kEntriesPerCandidate = 64;
 // Many volumes have small tails, whose destages are bound by latency.
 constexpr size_t kEntriesPerExtraDestage = 256;
 
-const Tail& get_tail(const Hold& hold) { return hold.view->get_tail(); }
+const Tail& get_tail(const AttachmentLease& lease) { return lease.view->get_tail(); }
 
-uint64_t get_admitted_entry_count(const Hold& hold) {
-  return get_tail(hold).get_usage().entry_count + hold.pending_entry_count;
+uint64_t get_admitted_entry_count(const AttachmentLease& lease) {
+  return get_tail(lease).get_usage().entry_count + lease.pending_entry_count;
 }
 
 // Whether a destage would move journaled blocks from absent disks to their recent replacements.
@@ -55,44 +55,47 @@ Destager::Destager(MapContext& context, CommitPipeline& pipeline, const GatewayO
   timer_.spawn(run_timer());
 }
 
-void Destager::add_hold(std::shared_ptr<Hold> hold) { entries_.push_back({std::move(hold)}); }
+void Destager::add_lease(std::shared_ptr<AttachmentLease> lease) {
+  entries_.push_back({std::move(lease)});
+}
 
-bool Destager::has_capacity(const Hold& hold) const {
-  const TailUsage& usage = get_tail(hold).get_usage();
-  return get_admitted_entry_count(hold) < options_.max_tail_entry_count &&
+bool Destager::has_capacity(const AttachmentLease& lease) const {
+  const TailUsage& usage = get_tail(lease).get_usage();
+  return get_admitted_entry_count(lease) < options_.max_tail_entry_count &&
          (get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1 ||
           get_pressure(usage, journal_budget_.max_block_count) *
                   static_cast<double>(entries_.size()) <
               1 - kStartPressure);
 }
 
-bool Destager::has_reserve_for_zeros(const Hold& hold) const {
+bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
   const uint64_t reserve = options_.max_tail_entry_count;
   return is_out_of_space_ &&
-         get_admitted_entry_count(hold) < options_.max_tail_entry_count + reserve &&
+         get_admitted_entry_count(lease) < options_.max_tail_entry_count + reserve &&
          context_.head_usage.entry_count <
              buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
 }
 
-WaitQueue::Awaiter Destager::wait_for_capacity(const std::shared_ptr<Hold>& hold) {
-  if (waiting_holds_.empty() || waiting_holds_.back().lock() != hold) {
-    waiting_holds_.push_back(hold);
+WaitQueue::Awaiter Destager::wait_for_capacity(const std::shared_ptr<AttachmentLease>& lease) {
+  if (waiting_leases_.empty() || waiting_leases_.back().lock() != lease) {
+    waiting_leases_.push_back(lease);
   }
-  return hold->capacity_changed.wait();
+  return lease->capacity_changed.wait();
 }
 
 void Destager::wake_throttled_writes() {
-  for (const std::weak_ptr<Hold>& waiting : std::exchange(waiting_holds_, {})) {
-    if (const std::shared_ptr<Hold> hold = waiting.lock()) {
-      hold->capacity_changed.notify_all();
+  for (const std::weak_ptr<AttachmentLease>& waiting : std::exchange(waiting_leases_, {})) {
+    if (const std::shared_ptr<AttachmentLease> lease = waiting.lock()) {
+      lease->capacity_changed.notify_all();
     }
   }
 }
 
-void Destager::check_budgets(const Hold& hold) {
+void Destager::check_budgets(const AttachmentLease& lease) {
   resize_read_cache();
-  const bool is_tight = get_destage_pressure() >= kStartPressure ||
-                        get_tail(hold).get_usage().entry_count >= options_.max_tail_entry_count / 2;
+  const bool is_tight =
+      get_destage_pressure() >= kStartPressure ||
+      get_tail(lease).get_usage().entry_count >= options_.max_tail_entry_count / 2;
   if (is_tight && destages_.size() < get_max_concurrency() && !start_callback_.is_pending()) {
     start_callback_.schedule_at(next_pressure_scan_time_);
   }
@@ -100,7 +103,7 @@ void Destager::check_budgets(const Hold& hold) {
 
 void Destager::request_all() {
   for (const Entry& entry : entries_) {
-    entry.hold->request_destage();
+    entry.lease->request_destage();
   }
   start_callback_.schedule_last();
 }
@@ -115,8 +118,8 @@ double Destager::get_destage_pressure() const {
   return get_pressure(context_.head_usage, journal_budget_.target_block_count);
 }
 
-bool Destager::is_due(const Hold& hold, Instant now) const {
-  const Tail& tail = get_tail(hold);
+bool Destager::is_due(const AttachmentLease& lease, Instant now) const {
+  const Tail& tail = get_tail(lease);
   const TailUsage& usage = tail.get_usage();
   const Duration age = now - tail.get_items().front().append_time;
   const Duration idle_time = now - tail.get_items().back().append_time;
@@ -126,7 +129,7 @@ bool Destager::is_due(const Hold& hold, Instant now) const {
       (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
        idle_time >= options_.idle_delay);
   // Time alone does not move data from disks that may return to those that stand in for them.
-  return tail.get_base_version() < hold.requested_destage_version ||
+  return tail.get_base_version() < lease.requested_destage_version ||
          usage.entry_count >= options_.max_tail_entry_count * 3 / 4 ||
          (is_due &&
           !would_move_to_replacement_disks(tail, context_.io.cluster.get_storage_nodes()));
@@ -135,9 +138,9 @@ bool Destager::is_due(const Hold& hold, Instant now) const {
 // Returns 0 if the tail should stay. Tails that fill a chunk go oldest first, so that the nodes'
 // logs empty in order. Smaller ones wait longer in proportion, because a destage has a fixed cost.
 double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instant now) const {
-  const Tail& tail = get_tail(*entry.hold);
-  if (tail.get_items().empty() || entry.is_running || entry.hold->is_ended ||
-      now < entry.retry_time || !(is_under_pressure || is_due(*entry.hold, now))) {
+  const Tail& tail = get_tail(*entry.lease);
+  if (tail.get_items().empty() || entry.is_running || entry.lease->is_ended ||
+      now < entry.retry_time || !(is_under_pressure || is_due(*entry.lease, now))) {
     return 0;
   }
   const Duration age = now - tail.get_items().front().append_time + 1ns;
@@ -151,7 +154,7 @@ size_t Destager::get_max_concurrency() const {
 
 void Destager::rank_entries(bool is_under_pressure, Instant now) {
   if (std::erase_if(entries_, [](const Entry& entry) {
-        return entry.hold->is_ended && !entry.is_running;
+        return entry.lease->is_ended && !entry.is_running;
       }) != 0) {
     rankings_ = {};
   }
@@ -207,36 +210,36 @@ void Destager::start_destages() {
 }
 
 // Pressure takes only the older half of a tail, because the newer half still absorbs overwrites.
-size_t Destager::choose_prefix_entry_count(const Hold& hold) const {
-  return is_due(hold, get_time()) ? kMaxPrefixEntryCount
-                                  : std::clamp(get_tail(hold).get_items().size() / 2,
-                                               kMinPrefixEntryCount, kMaxPrefixEntryCount);
+size_t Destager::choose_prefix_entry_count(const AttachmentLease& lease) const {
+  return is_due(lease, get_time()) ? kMaxPrefixEntryCount
+                                   : std::clamp(get_tail(lease).get_items().size() / 2,
+                                                kMinPrefixEntryCount, kMaxPrefixEntryCount);
 }
 
 Task<> Destager::run_destage(Entry& entry) {
   CALDERA_ASSERT(!entry.is_running);
   entry.is_running = true;
   const Instant start_time = get_time();
-  Hold& hold = *entry.hold;
+  AttachmentLease& lease = *entry.lease;
   const Version last_version =
-      choose_destage_prefix(get_tail(hold), hold.view->get_range_block_count(),
-                            choose_prefix_entry_count(hold), options_.max_block_count);
-  CALDERA_ASSERT(last_version > get_tail(hold).get_base_version());
-  co_await pipeline_.seal_segments(hold);
+      choose_destage_prefix(get_tail(lease), lease.view->get_range_block_count(),
+                            choose_prefix_entry_count(lease), options_.max_block_count);
+  CALDERA_ASSERT(last_version > get_tail(lease).get_base_version());
+  co_await pipeline_.seal_segments(lease);
   const Status status =
-      co_await destage_prefix(*hold.view, hold.session->get_session(), last_version);
+      co_await destage_prefix(*lease.view, lease.session->get_session(), last_version);
   kDestageStage.add(get_time() - start_time);
   is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
   if (status) {
     last_success_time_ = get_time();
   } else {
     entry.retry_time = get_time() + kRetryDelay;
-    if (!hold.is_ended && !is_out_of_space_) {
-      log_warning("destage failed: map={}: {}", hold.view->get_map(), status.error());
+    if (!lease.is_ended && !is_out_of_space_) {
+      log_warning("destage failed: map={}: {}", lease.view->get_map(), status.error());
     }
   }
   entry.is_running = false;
-  hold.capacity_changed.notify_all();
+  lease.capacity_changed.notify_all();
   if (is_out_of_space_ || get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1) {
     wake_throttled_writes();
   }

@@ -16,19 +16,19 @@ class Destager {
  public:
   Destager(MapContext& context, CommitPipeline& pipeline, const GatewayOptions& options);
 
-  // Destages `hold` until it ends.
-  void add_hold(std::shared_ptr<Hold> hold);
+  // Destages `lease` until it ends.
+  void add_lease(std::shared_ptr<AttachmentLease> lease);
 
-  // Whether `hold` may start a write. A volume with a small tail always may, so that a busy volume
+  // Whether `lease` may start a write. A volume with a small tail always may, so that a busy volume
   // cannot starve it.
-  bool has_capacity(const Hold& hold) const;
+  bool has_capacity(const AttachmentLease& lease) const;
 
-  // Whether `hold` may write zeros without capacity. They need no buffer, and shrink the destage
+  // Whether `lease` may write zeros without capacity. They need no buffer, and shrink the destage
   // that has failed for lack of space.
-  bool has_reserve_for_zeros(const Hold& hold) const;
+  bool has_reserve_for_zeros(const AttachmentLease& lease) const;
 
   // Resumes when has_capacity() or is_out_of_space() may have changed.
-  WaitQueue::Awaiter wait_for_capacity(const std::shared_ptr<Hold>& hold);
+  WaitQueue::Awaiter wait_for_capacity(const std::shared_ptr<AttachmentLease>& lease);
 
   // Whether the last destage failed for lack of space.
   bool is_out_of_space() const { return is_out_of_space_; }
@@ -36,15 +36,15 @@ class Destager {
   // When a destage last released journal space.
   Instant get_last_success_time() const { return last_success_time_; }
 
-  // Call after a commit to `hold`. Starts a destage if a budget is nearly used.
-  void check_budgets(const Hold& hold);
+  // Call after a commit to `lease`. Starts a destage if a budget is nearly used.
+  void check_budgets(const AttachmentLease& lease);
 
   // Destages every tail, which frees the journal's space.
   void request_all();
 
  private:
   struct Entry {
-    std::shared_ptr<Hold> hold;
+    std::shared_ptr<AttachmentLease> lease;
     bool is_running = false;
     Instant retry_time;
   };
@@ -58,9 +58,9 @@ class Destager {
   // Returns the used share of the write buffer or of `entry_budget`, whichever is greater.
   double get_pressure(const TailUsage& usage, double entry_budget) const;
   double get_destage_pressure() const;
-  size_t choose_prefix_entry_count(const Hold& hold) const;
+  size_t choose_prefix_entry_count(const AttachmentLease& lease) const;
   void resize_read_cache();
-  bool is_due(const Hold& hold, Instant now) const;
+  bool is_due(const AttachmentLease& lease, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
   size_t get_max_concurrency() const;
   void rank_entries(bool is_under_pressure, Instant now);
@@ -81,7 +81,7 @@ class Destager {
   Instant last_success_time_;
   Instant next_pressure_scan_time_;
   std::array<Ranking, 2> rankings_;  // Without and with pressure.
-  std::vector<std::weak_ptr<Hold>> waiting_holds_;
+  std::vector<std::weak_ptr<AttachmentLease>> waiting_leases_;
   Callback start_callback_{[this] { start_destages(); }};
   TaskScope destages_;
   TaskScope timer_;

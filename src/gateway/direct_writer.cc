@@ -15,9 +15,9 @@ DirectWriter::DirectWriter(ChunkWriter& writer, CommitPipeline& pipeline)
     : writer_(writer), pipeline_(pipeline) {}
 
 void DirectWriter::submit(PendingWrite& write) {
-  const Hold& hold = *write.hold;
-  const QueueKey key{hold.session->get_session().get_shard(), hold.view->get_map(), hold.epoch,
-                     write.first_block / hold.view->get_range_block_count()};
+  const AttachmentLease& lease = *write.lease;
+  const QueueKey key{lease.session->get_session().get_shard(), lease.view->get_map(), lease.epoch,
+                     write.first_block / lease.view->get_range_block_count()};
   queues_[key].waiting.push_back(&write);
   start_callback_.schedule_last();
 }
@@ -46,11 +46,11 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
            block_count + queue.waiting.front()->block_count <= kTargetChunkBlockCount);
 
   while (true) {
-    if (stored.get_hold().is_ended) {
+    if (stored.get_lease().is_ended) {
       finish_writes(stored.writes, PendingWrite::Outcome::kNotApplied);
       break;
     }
-    auto written = co_await writer_.write_chunk(stored.get_hold().session->get_session(), blocks,
+    auto written = co_await writer_.write_chunk(stored.get_lease().session->get_session(), blocks,
                                                 proto::SPACE_CLASS_USER);
     if (written) {
       stored.chunk = *std::move(written);

@@ -9,7 +9,7 @@
 namespace caldera {
 
 // Stores large writes in chunks, so that their data is written once, and passes them to the
-// CommitPipeline. Writes of one hold that wait together share a chunk.
+// CommitPipeline. Writes of one lease that wait together share a chunk.
 class DirectWriter {
  public:
   DirectWriter(ChunkWriter& writer, CommitPipeline& pipeline);
@@ -22,7 +22,8 @@ class DirectWriter {
     std::deque<PendingWrite*> waiting;
     size_t active_chunk_count = 0;
   };
-  using QueueKey = std::tuple<ShardId, MapId, Epoch, uint64_t>;  // A hold and a range index.
+  using QueueKey =
+      std::tuple<ShardId, MapId, Epoch, uint64_t>;  // An attachment lease and a range index.
 
   void start_chunks();
   Task<> write_chunk(Queue& queue);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint64_t kRequestMemorySize = 256 * kMiB;
 constexpr size_t kMaxConnectionCount = 65536;
-// Bounds the lists of holds that a session exchanges with its shard.
+// Bounds the lists of leases that a session exchanges with its shard.
 constexpr size_t kMaxOpenVolumeCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;

@@ -6,11 +6,11 @@
 namespace caldera {
 
 JournalBatch::JournalBatch(std::span<PendingWrite* const> writes) {
-  HashMap<const Hold*, size_t> group_indexes;
+  HashMap<const AttachmentLease*, size_t> group_indexes;
   for (PendingWrite* write : writes) {
-    const auto [position, is_new] = group_indexes.try_emplace(write->hold.get(), groups_.size());
+    const auto [position, is_new] = group_indexes.try_emplace(write->lease.get(), groups_.size());
     if (is_new) {
-      groups_.push_back({.hold = write->hold.get()});
+      groups_.push_back({.lease = write->lease.get()});
     }
     Group& group = groups_[position->second];
     group.writes.push_back(write);

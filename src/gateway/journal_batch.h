@@ -10,9 +10,9 @@ namespace caldera {
 // The coded form of writes to any number of volumes. Each block is a full stripe of 11 cells.
 class JournalBatch {
  public:
-  // The writes of one hold, which go to one segment.
+  // The writes of one lease, which go to one segment.
   struct Group {
-    Hold* hold;
+    AttachmentLease* lease;
     PendingWriteList writes;
     uint32_t block_count = 0;
     std::array<uint32_t, kFragmentCount> checksums;  // Of the group's cells in each fragment.

@@ -54,8 +54,9 @@ Duration get_retry_delay(size_t retry_count) {
 
 void update_mean(Duration& mean, Duration sample) { mean += (sample - mean) / 16; }
 
-bool has_live_hold(JournalBatch& batch) {
-  return std::ranges::any_of(batch.get_groups(), [](auto& group) { return !group.hold->is_ended; });
+bool has_live_lease(JournalBatch& batch) {
+  return std::ranges::any_of(batch.get_groups(),
+                             [](auto& group) { return !group.lease->is_ended; });
 }
 
 }  // namespace
@@ -113,14 +114,14 @@ Task<> JournalWriter::run_batch(std::vector<PendingWrite*> writes) {
   start_callback_.schedule_last();
 }
 
-// Returns where each group is stored. Fails with kNoSpace, or with kFenced if no hold is left.
+// Returns where each group is stored. Fails with kNoSpace, or with kFenced if no lease is left.
 Task<Result<std::vector<StoredWrites>>> JournalWriter::store_batch(JournalBatch& batch) {
   hedge_budget_.record_request();
   std::list<Attempt> attempts;
   TaskScope appends;
   size_t retry_count = 0;
   Instant retry_time = Instant::min();
-  while (has_live_hold(batch)) {
+  while (has_live_lease(batch)) {
     const auto complete =
         std::ranges::find(attempts, kAllFragmentsMask, &Attempt::durable_fragments);
     if (complete != attempts.end()) {
@@ -147,7 +148,7 @@ Task<Result<std::vector<StoredWrites>>> JournalWriter::store_batch(JournalBatch&
     }
     retry_time = get_time() + get_retry_delay(retry_count++);
   }
-  co_return make_error(ErrorCode::kFenced, "every hold of the batch has ended");
+  co_return make_error(ErrorCode::kFenced, "every lease of the batch has ended");
 }
 
 Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& attempts,
@@ -163,11 +164,11 @@ Status JournalWriter::start_attempt(JournalBatch& batch, std::list<Attempt>& att
     request.mutable_extents()->reserve(batch.get_groups().size() * sizeof(AppendExtent));
   }
   for (const JournalBatch::Group& group : batch.get_groups()) {
-    std::shared_ptr<OpenSegment> segment = group.hold->pipeline_state.segments.get_open_segment(
-        group.hold->session->get_session(), placement_, options_.max_segment_block_count);
+    std::shared_ptr<OpenSegment> segment = group.lease->pipeline_state.segments.get_open_segment(
+        group.lease->session->get_session(), placement_, options_.max_segment_block_count);
     const uint32_t offset = segment->block_count;
     segment->block_count += group.block_count;
-    const ShardId shard = group.hold->session->get_session().get_shard();
+    const ShardId shard = group.lease->session->get_session().get_shard();
     for (uint32_t index = 0; index < kFragmentCount; ++index) {
       append_record(*requests[index].mutable_extents(),
                     AppendExtent{.fragment = {segment->id, shard, index},

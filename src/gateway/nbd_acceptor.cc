@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 4096;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-Task<> greet_client(std::unique_ptr<Stream> stream, const ConnectionHandler& handler,
-                    const TlsStarter& start_tls) {
+Task<> run_handshake(std::unique_ptr<Stream> stream, const ConnectionHandler& handler,
+                     const TlsStarter& start_tls) {
   if (auto handshake = co_await (start_tls ? nbd::begin_tls_handshake(stream, start_tls)
                                            : nbd::begin_handshake(*stream))) {
     co_await handler(std::move(stream), *std::move(handshake));
@@ -27,7 +27,7 @@ Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler 
   TaskScope handshakes;
   while (true) {
     if (auto stream = co_await listener->accept()) {
-      handshakes.spawn(greet_client(*std::move(stream), handler, start_tls));
+      handshakes.spawn(run_handshake(*std::move(stream), handler, start_tls));
     } else {
       log_warning("NBD client not accepted: {}", stream.error());
       co_await sleep_for(kAcceptRetryDelay);

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "gateway/hold.h"
+#include "gateway/attachment_lease.h"
 
 namespace caldera {
 
@@ -14,11 +14,12 @@ struct PendingWrite {
   enum class Outcome {
     kApplied,
     kNoSpace,
-    kNotApplied,  // The hold ended first.
-    kUnknown,     // The hold ended. It was applied if `last_version` <= Hold::final_version.
+    kNotApplied,  // The lease ended first.
+    kUnknown,     // The lease ended. It was applied if `last_version` <=
+                  // AttachmentLease::final_version.
   };
 
-  std::shared_ptr<Hold> hold;
+  std::shared_ptr<AttachmentLease> lease;
   uint64_t first_block = 0;
   uint32_t block_count = 0;
   Buffer data;  // Empty for zeros.
@@ -41,9 +42,9 @@ inline void finish_writes(const PendingWriteList& writes, PendingWrite::Outcome 
   }
 }
 
-// Finishes `writes`, which have one hold, on that hold's thread.
+// Finishes `writes`, which have one lease, on that hold's thread.
 inline void post_outcome(PendingWriteList writes, PendingWrite::Outcome outcome) {
-  const Executor& executor = *writes.front()->hold->owner_executor;
+  const Executor& executor = *writes.front()->lease->owner_executor;
   executor([writes = std::move(writes), outcome] { finish_writes(writes, outcome); });
 }
 

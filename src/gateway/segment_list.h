@@ -19,7 +19,7 @@ struct OpenSegment : ListHook, std::enable_shared_from_this<OpenSegment> {
   std::shared_ptr<WaitQueue> closed;
 };
 
-// The open segments of one hold. Only the newest accepts appends.
+// The open segments of one lease. Only the newest accepts appends.
 class SegmentList {
  public:
   // Returns the newest segment if it is on `placement` and below `max_block_count`, or a new one.

@@ -23,67 +23,68 @@ Task<Result<ShardSession::OpenedAttachment>> ShardSession::open_attachment(
   const ScopeExit end_opening([&] { opening_attachments_.erase(opening); });
   CO_ASSIGN_OR_RETURN(auto description,
                       co_await session_->call(methods::kOpenAttachment, std::move(request)));
-  auto hold = std::make_shared<Hold>();
-  hold->session = shared_from_this();
-  hold->attachment = attachment;
-  hold->epoch = Epoch(description.epoch());
-  hold->state_changed = std::move(state_changed);
+  auto lease = std::make_shared<AttachmentLease>();
+  lease->session = shared_from_this();
+  lease->attachment = attachment;
+  lease->epoch = Epoch(description.epoch());
+  lease->state_changed = std::move(state_changed);
   // The revocation may have overtaken the response.
-  hold->is_ended = session_->is_closed() || revoked_holds_.contains({attachment, hold->epoch});
-  holds_.push_back(*hold);
-  co_return OpenedAttachment{std::move(description), std::move(hold)};
+  lease->is_ended = session_->is_closed() || revoked_leases_.contains({attachment, lease->epoch});
+  leases_.push_back(*lease);
+  co_return OpenedAttachment{std::move(description), std::move(lease)};
 }
 
-Task<> ShardSession::release_hold(AttachmentId attachment, Epoch epoch) {
-  releasing_holds_.emplace(attachment, epoch);
-  proto::ReleaseHoldRequest request;
-  request.mutable_hold()->set_attachment(attachment.value);
-  request.mutable_hold()->set_epoch(epoch.value);
-  if (const auto result = co_await session_->call(methods::kReleaseHold, request); !result) {
-    log_debug("hold not released: attachment={} epoch={}: {}", attachment, epoch, result.error());
+Task<> ShardSession::release_lease(AttachmentId attachment, Epoch epoch) {
+  releasing_leases_.emplace(attachment, epoch);
+  proto::ReleaseLeaseRequest request;
+  request.mutable_lease()->set_attachment(attachment.value);
+  request.mutable_lease()->set_epoch(epoch.value);
+  if (const auto result = co_await session_->call(methods::kReleaseLease, request); !result) {
+    log_debug("lease not released: attachment={} epoch={}: {}", attachment, epoch, result.error());
   }
-  releasing_holds_.erase({attachment, epoch});
+  releasing_leases_.erase({attachment, epoch});
 }
 
-std::set<ShardSession::HoldId> ShardSession::parse_holds(
-    const google::protobuf::RepeatedPtrField<proto::Hold>& messages) {
-  std::set<HoldId> holds;
-  for (const proto::Hold& message : messages) {
-    holds.emplace(message.attachment(), message.epoch());
+std::set<ShardSession::LeaseId> ShardSession::parse_leases(
+    const google::protobuf::RepeatedPtrField<proto::AttachmentLease>& messages) {
+  std::set<LeaseId> leases;
+  for (const proto::AttachmentLease& message : messages) {
+    leases.emplace(message.attachment(), message.epoch());
   }
-  return holds;
+  return leases;
 }
 
 void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& renewal) {
   renewed_.notify_all();
   if (!renewal) {
-    for (Hold& hold : holds_) {
-      hold.end();
+    for (AttachmentLease& lease : leases_) {
+      lease.end();
     }
     return;
   }
-  revoked_holds_ = parse_holds(renewal->revoked_holds());
-  const std::set<HoldId> holds_to_destage = parse_holds(renewal->holds_to_destage());
-  if (revoked_holds_.empty() && holds_to_destage.empty()) {
+  revoked_leases_ = parse_leases(renewal->revoked_leases());
+  const std::set<LeaseId> leases_to_destage = parse_leases(renewal->leases_to_destage());
+  if (revoked_leases_.empty() && leases_to_destage.empty()) {
     return;
   }
-  // A delayed duplicate of an open can create a hold after its volume has closed.
-  std::set<HoldId> unserved_holds = holds_to_destage;
-  for (Hold& hold : holds_) {
-    const HoldId id{hold.attachment, hold.epoch};
-    if (revoked_holds_.contains(id)) {
-      hold.end();
+  // A delayed duplicate of an open can create an attachment lease after its volume has closed.
+  std::set<LeaseId> unserved_leases = leases_to_destage;
+  for (AttachmentLease& lease : leases_) {
+    const LeaseId id{lease.attachment, lease.epoch};
+    if (revoked_leases_.contains(id)) {
+      lease.end();
     }
-    if (holds_to_destage.contains(id)) {
-      hold.request_destage();
+    if (leases_to_destage.contains(id)) {
+      lease.request_destage();
     }
-    unserved_holds.erase(id);
+    unserved_leases.erase(id);
   }
-  unserved_holds.insert(revoked_holds_.begin(), revoked_holds_.end());
-  // A hold whose open is still unanswered stays unreleased, so that the shard keeps listing it.
-  for (const auto& [attachment, epoch] : unserved_holds) {
+  unserved_leases.insert(revoked_leases_.begin(), revoked_leases_.end());
+  // An attachment lease whose open is still unanswered stays unreleased, so that the shard keeps
+  // listing it.
+  for (const auto& [attachment, epoch] : unserved_leases) {
     if (!opening_attachments_.contains(attachment) &&
-        !releasing_holds_.contains({attachment, epoch})) {
+        !releasing_leases_.contains({attachment, epoch})) {
       start_release(attachment, epoch);
     }
   }

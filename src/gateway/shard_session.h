@@ -4,16 +4,16 @@
 #include <memory>
 #include <set>
 
-#include "gateway/hold.h"
+#include "gateway/attachment_lease.h"
 
 namespace caldera {
 
-// A gateway thread's session with one shard, and the holds that it has there.
+// A gateway thread's session with one shard, and the leases that it has there.
 class ShardSession : public std::enable_shared_from_this<ShardSession> {
  public:
   struct OpenedAttachment {
     proto::OpenAttachmentResponse description;
-    std::shared_ptr<Hold> hold;  // Has no view yet, and may already have ended.
+    std::shared_ptr<AttachmentLease> lease;  // Has no view yet, and may already have ended.
   };
 
   static Task<Result<std::shared_ptr<ShardSession>>> open(ClusterClient& cluster, ShardId shard,
@@ -21,29 +21,29 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
 
   Session& get_session() const { return *session_; }
 
-  // `state_changed` is notified when the hold ends.
+  // `state_changed` is notified when the lease ends.
   Task<Result<OpenedAttachment>> open_attachment(proto::OpenAttachmentRequest request,
                                                  std::shared_ptr<WaitQueue> state_changed);
 
-  // Tells the shard that nothing is served under the hold any more.
-  Task<> release_hold(AttachmentId attachment, Epoch epoch);
+  // Tells the shard that nothing is served under the lease any more.
+  Task<> release_lease(AttachmentId attachment, Epoch epoch);
   void start_release(AttachmentId attachment, Epoch epoch) {
-    releases_.spawn(release_hold(attachment, epoch));
+    releases_.spawn(release_lease(attachment, epoch));
   }
 
   // Resumes after the next renewal, or when the session has closed.
   WaitQueue::Awaiter wait_for_renewal() { return renewed_.wait(); }
 
  private:
-  using HoldId = std::pair<AttachmentId, Epoch>;
+  using LeaseId = std::pair<AttachmentId, Epoch>;
 
-  static std::set<HoldId> parse_holds(
-      const google::protobuf::RepeatedPtrField<proto::Hold>& messages);
+  static std::set<LeaseId> parse_leases(
+      const google::protobuf::RepeatedPtrField<proto::AttachmentLease>& messages);
   void handle_renewal(const Result<proto::RenewSessionResponse>& renewal);
 
-  IntrusiveList<Hold> holds_;
-  std::set<HoldId> revoked_holds_;  // As of the last renewal.
-  std::set<HoldId> releasing_holds_;
+  IntrusiveList<AttachmentLease> leases_;
+  std::set<LeaseId> revoked_leases_;  // As of the last renewal.
+  std::set<LeaseId> releasing_leases_;
   std::multiset<AttachmentId> opening_attachments_;
   WaitQueue renewed_;
   std::unique_ptr<Session> session_;
@@ -57,7 +57,7 @@ class SessionTable {
 
   Task<Result<std::shared_ptr<ShardSession>>> get_session(ShardId shard);
 
-  // Closes every session, which releases all holds.
+  // Closes every session, which releases all leases.
   Task<> close_sessions(Instant deadline);
 
  private:

@@ -8,7 +8,7 @@
 
 namespace caldera {
 
-// Writes of one hold whose data is durable: consecutive in a segment or in a chunk, or all zeros.
+// Writes of one lease whose data is durable: consecutive in a segment or in a chunk, or all zeros.
 struct StoredWrites {
   // Calls `visit(entry, write, block_index)` for each map entry, without its version.
   template <typename Visitor>
@@ -36,7 +36,7 @@ struct StoredWrites {
     }
   }
 
-  Hold& get_hold() const { return *writes.front()->hold; }
+  AttachmentLease& get_lease() const { return *writes.front()->lease; }
 
   PendingWriteList writes;
 

@@ -27,9 +27,9 @@ Volume::Volume(VolumeContext context, ExportName export_name)
 Task<> Volume::run(std::function<bool()> is_in_use) {
   Instant last_use_time = get_time();
   while (!failure_) {
-    if (!hold_ || hold_->is_ended || finished_open_count_ < required_open_count_) {
+    if (!lease_ || lease_->is_ended || finished_open_count_ < required_open_count_) {
       const uint64_t open_count = ++started_open_count_;
-      if (Status status = co_await open_hold()) {
+      if (Status status = co_await open_lease()) {
         finished_open_count_ = open_count;
       } else if (is_transient(status.error())) {
         co_await sleep_for(kOpenRetryDelay);
@@ -46,11 +46,11 @@ Task<> Volume::run(std::function<bool()> is_in_use) {
       failure_ = Error{ErrorCode::kFenced, "the volume was idle, and has been closed"};
     }
   }
-  if (hold_) {
+  if (lease_) {
     log_info("volume closed: name={:?}: {}", description_.name(), *failure_);
-    hold_->end();
-    hold_->session->start_release(hold_->attachment, hold_->epoch);
-    hold_ = nullptr;
+    lease_->end();
+    lease_->session->start_release(lease_->attachment, lease_->epoch);
+    lease_ = nullptr;
   }
   state_changed_->notify_all();
 }
@@ -74,10 +74,10 @@ Task<Status> Volume::claim_attachment(ClientId client, std::set<ClientId> displa
     request.add_displaced_clients(displaced_client.value);
   }
   while (true) {
-    CO_ASSIGN_OR_RETURN(const std::shared_ptr<Hold> hold, co_await wait_for_hold());
-    request.mutable_hold()->set_attachment(hold->attachment.value);
-    request.mutable_hold()->set_epoch(hold->epoch.value);
-    const auto response = co_await hold->session->get_session().call(
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<AttachmentLease> lease, co_await wait_for_lease());
+    request.mutable_lease()->set_attachment(lease->attachment.value);
+    request.mutable_lease()->set_epoch(lease->epoch.value);
+    const auto response = co_await lease->session->get_session().call(
         methods::kClaimAttachment, request, {.hedge_delay = kDataPathHedgeDelay});
     if (response) {
       writing_client_ = client;
@@ -87,7 +87,7 @@ Task<Status> Volume::claim_attachment(ClientId client, std::set<ClientId> displa
         !has_error(response, ErrorCode::kSessionClosed)) {
       co_return make_error(ErrorCode::kPermissionDenied, "{}", response.error().message);
     }
-    hold->end();
+    lease->end();
   }
 }
 
@@ -107,16 +107,16 @@ Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buff
     co_return Status();
   }
   for (uint64_t block = first_block; block < end_block;) {
-    Result<std::shared_ptr<Hold>> hold = co_await wait_for_hold();
-    if (!hold) {
+    Result<std::shared_ptr<AttachmentLease>> lease = co_await wait_for_lease();
+    if (!lease) {
       co_return block == first_block
-          ? std::unexpected(hold.error())
+          ? std::unexpected(lease.error())
           : make_error(ErrorCode::kUnavailable, "fenced after a part of the write was applied");
     }
-    PendingWrite write{.hold = *std::move(hold), .first_block = block};
+    PendingWrite write{.lease = *std::move(lease), .first_block = block};
     write.block_count = end_block - block;
     if (!data.empty()) {
-      const uint64_t range_size = write.hold->view->get_range_block_count();
+      const uint64_t range_size = write.lease->view->get_range_block_count();
       write.block_count = std::min<uint64_t>(
           {write.block_count, range_size - block % range_size, kMaxChunkBlockCount});
       write.data =
@@ -126,12 +126,12 @@ Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buff
     if (outcome == PendingWrite::Outcome::kNoSpace) {
       co_return make_error(ErrorCode::kNoSpace, "the cluster has no space");
     }
-    if (outcome == PendingWrite::Outcome::kUnknown && !co_await wait_for_hold()) {
+    if (outcome == PendingWrite::Outcome::kUnknown && !co_await wait_for_lease()) {
       co_return make_error(ErrorCode::kUnavailable, "fenced while a commit was unanswered");
     }
     if (outcome == PendingWrite::Outcome::kApplied ||
         (outcome == PendingWrite::Outcome::kUnknown &&
-         write.last_version <= write.hold->final_version.value())) {
+         write.last_version <= write.lease->final_version.value())) {
       block += write.block_count;
     }
   }
@@ -147,10 +147,10 @@ Task<bool> Volume::is_known_zero(uint64_t first_block, uint64_t end_block) {
       *locations, [](const Location& location) { return location.entry.kind == EntryKind::kZero; });
 }
 
-// Opens the attachment again, which only refreshes the description while the hold is current.
-Task<Status> Volume::open_hold() {
-  if (hold_ && hold_->is_ended) {
-    co_await hold_->session->release_hold(hold_->attachment, hold_->epoch);
+// Opens the attachment again, which only refreshes the description while the lease is current.
+Task<Status> Volume::open_lease() {
+  if (lease_ && lease_->is_ended) {
+    co_await lease_->session->release_lease(lease_->attachment, lease_->epoch);
   }
   CO_ASSIGN_OR_RETURN(const auto session,
                       co_await context_.sessions.get_session(export_name_.shard));
@@ -161,83 +161,84 @@ Task<Status> Volume::open_hold() {
   request.set_group(context_.options.group.name);
   request.set_nbd_address(context_.options.group.member_address);
   request.set_holder_token(holder_token_);
-  request.set_is_resume(hold_ != nullptr);
+  request.set_is_resume(lease_ != nullptr);
   CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));
   limiter_.set_limits(opened.description.limits());
-  if (hold_ && hold_->epoch == opened.hold->epoch) {
+  if (lease_ && lease_->epoch == opened.lease->epoch) {
     description_ = std::move(opened.description);
     co_return Status();
   }
-  if (hold_) {
-    hold_->end();
+  if (lease_) {
+    lease_->end();
   }
-  if (Status status = co_await load_view(*opened.hold, opened.description); !status) {
-    if (opened.hold->is_ended) {
-      co_return make_error(ErrorCode::kBusy, "the hold ended while its map was loading");
+  if (Status status = co_await load_view(*opened.lease, opened.description); !status) {
+    if (opened.lease->is_ended) {
+      co_return make_error(ErrorCode::kBusy, "the lease ended while its map was loading");
     }
-    session->start_release(opened.hold->attachment, opened.hold->epoch);
+    session->start_release(opened.lease->attachment, opened.lease->epoch);
     co_return status;
   }
-  if (hold_) {
-    hold_->final_version = opened.hold->pipeline_state.sent_version;
+  if (lease_) {
+    lease_->final_version = opened.lease->pipeline_state.sent_version;
   } else {
     // From here on, only this object changes the writing client: a resume fails after another
     // holder.
-    is_first_holder_ = opened.description.is_first_hold();
+    is_first_holder_ = opened.description.is_first_lease();
     if (opened.description.has_writing_client()) {
       writing_client_ = ClientId(opened.description.writing_client());
     }
   }
-  hold_ = std::move(opened.hold);
+  lease_ = std::move(opened.lease);
   description_ = std::move(opened.description);
-  log_info("volume opened: name={:?} epoch={}", description_.name(), hold_->epoch);
+  log_info("volume opened: name={:?} epoch={}", description_.name(), lease_->epoch);
   co_return Status();
 }
 
-Task<Status> Volume::load_view(Hold& hold, const proto::OpenAttachmentResponse& description) {
+Task<Status> Volume::load_view(AttachmentLease& lease,
+                               const proto::OpenAttachmentResponse& description) {
   const MapId map(description.map());
   if (description.has_snapshot_version()) {
     const MapReference snapshot{export_name_.shard, map, Version(description.snapshot_version())};
-    CO_ASSIGN_OR_RETURN(hold.view, co_await MapView::load_snapshot(context_.maps, snapshot));
+    CO_ASSIGN_OR_RETURN(lease.view, co_await MapView::load_snapshot(context_.maps, snapshot));
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(hold.view,
+  CO_ASSIGN_OR_RETURN(lease.view,
                       co_await MapView::load_head(context_.maps, export_name_.shard, map));
-  if (hold.view->get_epoch() != hold.epoch) {
-    hold.end();
-    co_return make_error(ErrorCode::kFenced, "epoch {} has been replaced", hold.epoch);
+  if (lease.view->get_epoch() != lease.epoch) {
+    lease.end();
+    co_return make_error(ErrorCode::kFenced, "epoch {} has been replaced", lease.epoch);
   }
-  hold.pipeline_state.sent_version = hold.view->get_tail().get_last_version();
-  context_.write_path.add_hold(hold.shared_from_this());
+  lease.pipeline_state.sent_version = lease.view->get_tail().get_last_version();
+  context_.write_path.add_lease(lease.shared_from_this());
   co_return Status();
 }
 
-Task<Result<std::shared_ptr<Hold>>> Volume::wait_for_hold() {
-  while (!failure_ && (!hold_ || hold_->is_ended)) {
+Task<Result<std::shared_ptr<AttachmentLease>>> Volume::wait_for_lease() {
+  while (!failure_ && (!lease_ || lease_->is_ended)) {
     co_await state_changed_->wait();
   }
   if (failure_) {
     co_return std::unexpected(*failure_);
   }
-  co_return hold_;
+  co_return lease_;
 }
 
-// A lease that is valid after the request arrived shows that no other gateway has written yet.
+// A read lease that is valid after the request arrived shows that no other gateway has written yet.
 template <typename T>
 Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
                                   uint64_t first_block, uint64_t end_block) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(const std::shared_ptr<Hold> hold, co_await wait_for_hold());
-    if (!hold->session->get_session().has_lease()) {
-      co_await hold->session->wait_for_renewal();
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<AttachmentLease> lease, co_await wait_for_lease());
+    if (!lease->session->get_session().has_lease()) {
+      co_await lease->session->wait_for_renewal();
       continue;
     }
-    Result<T> result = co_await (*hold->view.*read)(first_block, end_block);
+    Result<T> result = co_await (*lease->view.*read)(first_block, end_block);
     if (has_error(result, ErrorCode::kFenced)) {
-      hold->end();
+      lease->end();
     }
-    // Without a lease, an error may only mean that the volume has been detached and deleted.
-    if (result || (!hold->is_ended && hold->session->get_session().has_lease())) {
+    // Without a read lease, an error may only mean that the volume has been detached and deleted.
+    if (result || (!lease->is_ended && lease->session->get_session().has_lease())) {
       co_return result;
     }
   }

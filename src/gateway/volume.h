@@ -18,9 +18,9 @@ struct VolumeContext {
   WritePath& write_path;
 };
 
-// An attached volume or snapshot, in units of whole blocks. It keeps a hold on its attachment, and
-// replaces the hold when it ends, so that requests wait through a fault. Once the attachment is
-// revoked or another process has opened it, every request fails with kFenced, or with
+// An attached volume or snapshot, in units of whole blocks. It keeps an attachment lease on its
+// attachment, and replaces the lease when it ends, so that requests wait through a fault. Once the
+// attachment is revoked or another process has opened it, every request fails with kFenced, or with
 // kConflict if that process is in the same gateway group.
 class Volume {
  public:
@@ -57,9 +57,9 @@ class Volume {
 
  private:
   Task<bool> is_known_zero(uint64_t first_block, uint64_t end_block);
-  Task<Status> open_hold();
-  Task<Status> load_view(Hold& hold, const proto::OpenAttachmentResponse& description);
-  Task<Result<std::shared_ptr<Hold>>> wait_for_hold();
+  Task<Status> open_lease();
+  Task<Status> load_view(AttachmentLease& lease, const proto::OpenAttachmentResponse& description);
+  Task<Result<std::shared_ptr<AttachmentLease>>> wait_for_lease();
   template <typename T>
   Task<Result<T>> read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
                             uint64_t first_block, uint64_t end_block);
@@ -67,7 +67,7 @@ class Volume {
   VolumeContext context_;
   ExportName export_name_;
   std::string holder_token_;  // Lets the shard tell whether another holder came in between.
-  std::shared_ptr<Hold> hold_;
+  std::shared_ptr<AttachmentLease> lease_;
   std::optional<Error> failure_;
 
   proto::OpenAttachmentResponse description_;

@@ -27,34 +27,34 @@ WritePath::WritePath(MapContext& context, CommitPipeline& pipeline, Executor exe
       direct_writer_(context.io.writer, pipeline),
       destager_(context, pipeline, options) {}
 
-void WritePath::add_hold(std::shared_ptr<Hold> hold) {
-  hold->owner_executor = &executor_;
-  destager_.add_hold(std::move(hold));
+void WritePath::add_lease(std::shared_ptr<AttachmentLease> lease) {
+  lease->owner_executor = &executor_;
+  destager_.add_lease(std::move(lease));
 }
 
 Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
-  Hold& hold = *write.hold;
-  CALDERA_ASSERT(write.block_count > 0 && hold.owner_executor == &executor_);
+  AttachmentLease& lease = *write.lease;
+  CALDERA_ASSERT(write.block_count > 0 && lease.owner_executor == &executor_);
   if (!write.data.empty() && is_critical(nodes_.get_space())) {
     co_await throttle_write(write);
   }
-  for (SpaceWait space_wait; !hold.is_ended;) {
-    if (destager_.has_capacity(hold) ||
-        (write.data.empty() && destager_.has_reserve_for_zeros(hold))) {
+  for (SpaceWait space_wait; !lease.is_ended;) {
+    if (destager_.has_capacity(lease) ||
+        (write.data.empty() && destager_.has_reserve_for_zeros(lease))) {
       submit(write);
-      hold.pending_entry_count += write.entry_count;
+      lease.pending_entry_count += write.entry_count;
       while (!write.outcome) {
         co_await write.finished.wait();
       }
-      hold.pending_entry_count -= write.entry_count;
+      lease.pending_entry_count -= write.entry_count;
       if (write.outcome != Outcome::kNoSpace) {
-        destager_.check_budgets(hold);
+        destager_.check_budgets(lease);
         co_return *write.outcome;
       }
     } else if (!destager_.is_out_of_space()) {
-      destager_.check_budgets(hold);
+      destager_.check_budgets(lease);
       const Instant start_time = get_time();
-      co_await destager_.wait_for_capacity(write.hold);
+      co_await destager_.wait_for_capacity(write.lease);
       kBackpressureStage.add(get_time() - start_time);
       continue;
     }
@@ -92,7 +92,7 @@ Task<bool> WritePath::is_overwrite_in_outage(const PendingWrite& write) {
   if (write.data.empty() || !nodes_.has_outage()) {
     co_return false;
   }
-  const auto locations = co_await write.hold->view->find_locations(
+  const auto locations = co_await write.lease->view->find_locations(
       write.first_block, write.first_block + write.block_count);
   co_return locations&& std::ranges::none_of(
       *locations, [](const Location& location) { return location.entry.kind == EntryKind::kZero; });
@@ -123,7 +123,7 @@ Task<bool> WritePath::should_wait_for_space(const PendingWrite& write, SpaceWait
 Task<> WritePath::throttle_write(const PendingWrite& write) {
   const bool conserves_space = co_await is_overwrite_in_outage(write);
   const Semaphore::Permit lock = co_await throttle_lock_.acquire();
-  if (write.hold->is_ended || get_time() < fail_fast_end_time_) {
+  if (write.lease->is_ended || get_time() < fail_fast_end_time_) {
     co_return;
   }
   if (next_admission_time_ > get_time() + kMinThrottleDelay) {

@@ -15,9 +15,9 @@ class WritePath {
             const GatewayOptions& options);
 
   // Call once for each hold that may be written.
-  void add_hold(std::shared_ptr<Hold> hold);
+  void add_lease(std::shared_ptr<AttachmentLease> lease);
 
-  // Waits for buffer and disk space, and returns when the outcome is known or the hold has ended.
+  // Waits for buffer and disk space, and returns when the outcome is known or the lease has ended.
   // A write with data lies within one range, and fits in one chunk.
   Task<PendingWrite::Outcome> write_blocks(PendingWrite& write);
 

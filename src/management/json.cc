@@ -54,7 +54,7 @@ Json make_group_json(const GroupInfo& group) {
           {"leader", to_json_or_null(group.leader)},
           {"nodes", group.nodes},
           {"leaving_nodes", group.leaving_nodes},
-          {"settled", group.is_settled}};
+          {"settled", group.is_converged}};
 }
 
 Json make_metadata_node_json(const MetadataNodeInfo& node) {

@@ -87,7 +87,7 @@ Task<std::vector<GroupInfo>> describe_groups(Context context, const proto::Membe
   std::vector<GroupInfo> groups;
   for (const proto::GroupLayout& layout : membership.groups()) {
     GroupInfo& group = groups.emplace_back(format_group_name(layout.id()));
-    group.is_settled = layout.is_settled();
+    group.is_converged = layout.is_converged();
     const size_t voter_count = get_voter_addresses(layout).size();
     for (const std::string& address : layout.replica_addresses()) {
       (group.nodes.size() < voter_count ? group.nodes : group.leaving_nodes)
@@ -203,22 +203,22 @@ Task<Status> add_shards(Context context, uint32_t shard_count) {
   });
 }
 
-Task<Status> wait_until_groups_settled(Context context) {
+Task<Status> wait_until_groups_converged(Context context) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
-    std::vector<std::string> unsettled_names;
+    std::vector<std::string> changing_names;
     for (const proto::GroupLayout& layout : context.cluster.get_group_layouts()) {
-      if (!layout.is_settled()) {
-        unsettled_names.push_back(format_group_name(layout.id()));
+      if (!layout.is_converged()) {
+        changing_names.push_back(format_group_name(layout.id()));
       }
     }
-    if (unsettled_names.empty()) {
+    if (changing_names.empty()) {
       co_return Status();
     }
     if (get_time() + 2 * kSettlePollInterval >= context.deadline) {
       co_return make_error(ErrorCode::kUnavailable,
                            "these groups are still changing their replicas: {}",
-                           fmt::join(unsettled_names, ", "));
+                           fmt::join(changing_names, ", "));
     }
     co_await sleep_for(kSettlePollInterval);
   }

@@ -15,7 +15,7 @@ struct GroupInfo {
   std::optional<std::string> leader;  // Absent if none answers.
   std::vector<std::string> nodes;     // The preferred leader first.
   std::vector<std::string> leaving_nodes;
-  bool is_settled = false;
+  bool is_converged = false;
 };
 
 struct MetadataNodeInfo : MetadataNode {
@@ -43,6 +43,6 @@ Task<Status> rebalance_metadata(Context context, uint32_t voter_count);
 Task<Status> add_shards(Context context, uint32_t shard_count);
 
 // Returns once every group has exactly its recorded voters.
-Task<Status> wait_until_groups_settled(Context context);
+Task<Status> wait_until_groups_converged(Context context);
 
 }  // namespace caldera::management

@@ -115,7 +115,7 @@ void ShardServer::register_data_methods() {
   route_command(methods::kCloseSession, commands::kCloseSession);
   route_method(methods::kOpenAttachment, &Shard::open_attachment);
   route_command(methods::kClaimAttachment, commands::kClaimAttachment);
-  route_command(methods::kReleaseHold, commands::kReleaseHold);
+  route_command(methods::kReleaseLease, commands::kReleaseLease);
   route_method(methods::kCommit, &Shard::commit_entries);
   route_query(methods::kLoadMap, queries::load_map);
   route_query(methods::kLoadMapHeader, queries::load_map_header);

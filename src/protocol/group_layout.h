@@ -23,7 +23,7 @@ inline bool has_replica_at(const proto::GroupLayout& layout, const std::string& 
 
 // Whether the group is known to have a log, so that empty replicas must not form it again.
 inline bool is_formed(const proto::GroupLayout& layout) {
-  return layout.is_settled() || layout.layout_version() > 1;
+  return layout.is_converged() || layout.layout_version() > 1;
 }
 
 template <typename Texts>

@@ -47,7 +47,7 @@ Task<> Session::run_renewal_loop() {
     const Instant send_time = get_time();
     proto::RenewSessionRequest request;
     request.set_watermark(get_watermark());
-    request.set_is_urgent(send_time + lease_duration / 2 >= lease_expiry_);
+    request.set_skips_delay(send_time + lease_duration / 2 >= lease_expiry_);
     request.set_omits_lease(!observer_);
     // The leader may hold a renewal for a small part of the lease.
     const Duration hedge_delay =

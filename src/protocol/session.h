@@ -42,7 +42,8 @@ class Session {
     return cluster_.call_shard(shard_, method, std::move(request), options);
   }
 
-  // Ends the lease, and asks the shard to close the session, which releases its holds.
+  // Ends the read lease, and asks the shard to close the session, which releases its attachment
+  // leases.
   Task<Status> close(Instant deadline);
 
  private:

@@ -14,7 +14,7 @@ inline constexpr rpc::Method<proto::RenewSessionRequest, proto::RenewSessionResp
 inline constexpr rpc::Method<proto::CloseSessionRequest, proto::Empty> kCloseSession{202};
 inline constexpr rpc::Method<proto::OpenAttachmentRequest, proto::OpenAttachmentResponse>
     kOpenAttachment{203};
-inline constexpr rpc::Method<proto::ReleaseHoldRequest, proto::Empty> kReleaseHold{204};
+inline constexpr rpc::Method<proto::ReleaseLeaseRequest, proto::Empty> kReleaseLease{204};
 inline constexpr rpc::Method<proto::CommitRequest, proto::CommitResponse> kCommit{205};
 inline constexpr rpc::Method<proto::LoadMapRequest, proto::MapRoot> kLoadMap{206};
 inline constexpr rpc::Method<proto::LoadMapRequest, proto::MapHeader> kLoadMapHeader{207};

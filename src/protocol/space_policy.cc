@@ -10,15 +10,15 @@ constexpr double kLowFreeFraction = 0.2;
 constexpr double kFullPauseFreeFraction = 0.1;
 constexpr double kWorkingFreeFraction = 0.05;
 constexpr double kNoPauseFreeFraction = 0.03;
-constexpr double kMoveFreeFraction = kCriticalFreeFraction / 2;  // Writes cannot starve repair.
-constexpr double kMinThrottleFreeFraction = 0.002;               // A full cluster reaches ENOSPC.
+constexpr double kMoveFreeFraction = kLowFreeWatermark / 2;  // Writes cannot starve repair.
+constexpr double kMinThrottleFreeFraction = 0.002;           // A full cluster reaches ENOSPC.
 
 // A reserve unit holds a fragment of a usual chunk on all but tiny disks, and 8 of the largest
 // fragments on disks of 4 GiB or more.
 constexpr uint64_t kBaseReserveUnit = 1 * kMiB;
 constexpr uint64_t kMaxReserveUnit = 32 * kMiB;
 
-constexpr Duration kDelayPerBlock = 100us;  // At half of kCriticalFreeFraction.
+constexpr Duration kDelayPerBlock = 100us;  // At half of kLowFreeWatermark.
 // The time constant with which conserved space decays.
 constexpr Duration kConservationTime = 2min;
 constexpr Duration kMaxWriteDelay = 1s;
@@ -52,7 +52,7 @@ uint64_t get_reserved_bytes(proto::SpaceClass space_class, uint64_t capacity_byt
     case proto::SPACE_CLASS_MOVE:
       return 4 * unit + scale_bytes(capacity_bytes, kMoveFreeFraction);
     default:
-      return 4 * unit + scale_bytes(capacity_bytes, kCriticalFreeFraction);
+      return 4 * unit + scale_bytes(capacity_bytes, kLowFreeWatermark);
   }
 }
 
@@ -64,7 +64,7 @@ bool has_space_for(proto::SpaceClass space_class, const proto::NodeSpace& space)
 }
 
 double compute_victim_selectivity(const ClusterSpace& space) {
-  return normalize_fraction(space.get_free_fraction(), kCriticalFreeFraction, kAmpleFreeFraction);
+  return normalize_fraction(space.get_free_fraction(), kLowFreeWatermark, kHighFreeWatermark);
 }
 
 double compute_pause_weight(double free_fraction) {
@@ -77,7 +77,7 @@ uint64_t compute_relocation_budget(const ClusterSpace& space, size_t node_count)
          space.available_bytes / 8;
 }
 
-bool is_outage(double absent_fraction) { return absent_fraction >= kCriticalFreeFraction; }
+bool is_outage(double absent_fraction) { return absent_fraction >= kLowFreeWatermark; }
 
 bool has_working_space(uint64_t data_bytes, uint64_t capacity_bytes) {
   return data_bytes <= scale_bytes(capacity_bytes, 1 - kWorkingFreeFraction);
@@ -102,16 +102,16 @@ Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count,
                              bool conserves_space) {
   using Seconds = std::chrono::duration<double>;
   const auto compute_scarcity = [&](double min_free_fraction) {
-    return std::max(
-        kCriticalFreeFraction / std::max(space.get_free_fraction(), min_free_fraction) - 1, 0.0);
+    return std::max(kLowFreeWatermark / std::max(space.get_free_fraction(), min_free_fraction) - 1,
+                    0.0);
   };
   Seconds block_delay = kDelayPerBlock * compute_scarcity(kMinThrottleFreeFraction);
   if (conserves_space) {
     const double block_fraction =
         1.0 / (to_data_bytes(space.get_total_bytes()) / double{kBlockSize} + 1);
-    block_delay = std::max<Seconds>(block_delay, kConservationTime *
-                                                     (block_fraction / kCriticalFreeFraction) *
-                                                     compute_scarcity(block_fraction));
+    block_delay =
+        std::max<Seconds>(block_delay, kConservationTime * (block_fraction / kLowFreeWatermark) *
+                                           compute_scarcity(block_fraction));
   }
   return std::chrono::duration_cast<Duration>(
       std::min<Seconds>(block_delay * block_count, kMaxWriteDelay));

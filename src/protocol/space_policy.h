@@ -45,20 +45,20 @@ bool has_space_for(proto::SpaceClass space_class, const proto::NodeSpace& space)
 
 // --- Reclamation ---
 
-// With ample space, reclamation takes only cheap victims. With critical space, it takes any, and
-// writes slow down until their rate equals its own.
-inline constexpr double kAmpleFreeFraction = 0.15;
-inline constexpr double kCriticalFreeFraction = 0.02;
+// Above the high watermark of free space, reclamation takes only cheap victims. Below the low one,
+// it takes any, and writes slow down until their rate equals its own.
+inline constexpr double kHighFreeWatermark = 0.15;
+inline constexpr double kLowFreeWatermark = 0.02;
 
-inline bool is_ample(const ClusterSpace& space) {
-  return space.get_free_fraction() >= kAmpleFreeFraction;
+inline bool is_above_high_watermark(const ClusterSpace& space) {
+  return space.get_free_fraction() >= kHighFreeWatermark;
 }
 
 inline bool is_critical(const ClusterSpace& space) {
-  return space.get_free_fraction() < kCriticalFreeFraction;
+  return space.get_free_fraction() < kLowFreeWatermark;
 }
 
-// Rises from 0 with critical space to 1 with ample space.
+// Rises from 0 at the low watermark to 1 at the high watermark.
 double compute_victim_selectivity(const ClusterSpace& space);
 
 // Scales the pauses of destaging and compaction on a disk. In [0, 1].

@@ -78,7 +78,7 @@ class Leadership {
   T get_quorum_value(T FollowerProgress::* field, T own_value) const;
 
   Status check_not_transferring() const;
-  Status check_configuration_settled() const;
+  Status check_configuration_committed() const;
   Result<uint64_t> set_member(const proto::Member& member);
   Status remove_leaving_voter(const std::vector<std::string>& voters, Instant now);
   uint64_t append_configuration(const proto::Configuration& configuration);

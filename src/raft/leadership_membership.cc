@@ -22,7 +22,7 @@ Status Leadership::check_not_transferring() const {
 
 // A change that an earlier leader left uncommitted on another replica could form a quorum disjoint
 // from that of a new change. Committing an entry of this term first rules it out.
-Status Leadership::check_configuration_settled() const {
+Status Leadership::check_configuration_committed() const {
   RETURN_IF_ERROR(check_not_transferring());
   const uint64_t required_index = get_min_commit_index();
   if (state_.commit_index < required_index) {
@@ -63,7 +63,7 @@ Result<uint64_t> Leadership::remove_member(const std::string& address) {
   if (find_follower(address) == nullptr) {
     return state_.log.get_configuration_index();
   }
-  RETURN_IF_ERROR(check_configuration_settled());
+  RETURN_IF_ERROR(check_configuration_committed());
   proto::Configuration configuration = state_.log.get_configuration();
   auto& members = *configuration.mutable_members();
   members.erase(std::ranges::find(members, address, &proto::Member::address));
@@ -74,7 +74,7 @@ Result<uint64_t> Leadership::remove_member(const std::string& address) {
 // target cannot undo one.
 Status Leadership::advance_membership(uint64_t target_version,
                                       const std::vector<std::string>& voters, Instant now) {
-  RETURN_IF_ERROR(check_configuration_settled());
+  RETURN_IF_ERROR(check_configuration_committed());
   proto::Configuration configuration = state_.log.get_configuration();
   if (target_version < configuration.target_version()) {
     return make_error(ErrorCode::kConflict, "target_version {} is superseded by {}", target_version,
@@ -134,7 +134,7 @@ Status Leadership::remove_leaving_voter(const std::vector<std::string>& voters, 
 }
 
 Result<uint64_t> Leadership::set_member(const proto::Member& member) {
-  RETURN_IF_ERROR(check_configuration_settled());
+  RETURN_IF_ERROR(check_configuration_committed());
   proto::Configuration configuration = state_.log.get_configuration();
   auto& members = *configuration.mutable_members();
   const auto previous = std::ranges::find(members, member.address(), &proto::Member::address);
@@ -208,7 +208,7 @@ std::optional<proto::Member> Leadership::find_member_change(Instant now) const {
 // Repeating a configuration proves to any later candidate that it has committed.
 void Leadership::maintain_members(Instant now) {
   const std::optional<proto::Member> change = find_member_change(now);
-  if ((!change && !has_unconfirmed_removal_) || !check_configuration_settled()) {
+  if ((!change && !has_unconfirmed_removal_) || !check_configuration_committed()) {
     return;
   }
   if (change) {

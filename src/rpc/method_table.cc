@@ -28,7 +28,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {201, "RenewSession", kGateway | kWorker},
     {202, "CloseSession", kGateway | kWorker},
     {203, "OpenAttachment", kGateway},
-    {204, "ReleaseHold", kGateway},
+    {204, "ReleaseLease", kGateway},
     {205, "Commit", kGateway},
     {206, "LoadMap", kGateway | kWorker},
     {207, "LoadMapHeader", kGateway | kWorker},

@@ -64,7 +64,7 @@ class IoPacer {
       // A backlog of destages means that write buffers are filling up.
       const double backlog =
           priority == IoPriority::kDestage
-              ? std::min(1.0 * (start_time - arrival_time) / kUrgentDestageDelay, 1.0)
+              ? std::min(1.0 * (start_time - arrival_time) / kDestageDelayHighWatermark, 1.0)
               : 0;
       queue.pause_end_time =
           std::max(queue.pause_end_time, get_time()) +
@@ -84,7 +84,7 @@ class IoPacer {
   static constexpr Duration kContentionPeriod = 100ms;
   static constexpr double kDestagePauseFactor = 3;
   static constexpr double kBackgroundPauseFactor = 11;
-  static constexpr Duration kUrgentDestageDelay = 100ms;
+  static constexpr Duration kDestageDelayHighWatermark = 100ms;
   static constexpr Duration kMaxPause = 20ms;
 
   double get_pause_weight(IoPriority priority) const {

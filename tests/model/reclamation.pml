@@ -5,7 +5,7 @@
 //   NO_GARBAGE_CHECK    a commit may reference an object below the watermark
 //   NO_SESSION_CHECK    a closed session may publish an edit
 //   NO_WATERMARK        every unreferenced object counts as garbage
-//   NO_REFERENCE_CHECK  every settled object counts as garbage
+//   NO_REFERENCE_CHECK  every object past its watermark counts as garbage
 //   NO_EPOCH_CHECK      a fenced gateway may commit
 //   NO_VERSION_CHECK    a repeated commit applies again
 //   NO_LEASE_WAIT       a takeover does not wait for the previous holder's lease
@@ -89,7 +89,7 @@ bool was_applied[OBJECT_COUNT];
 active [GATEWAY_COUNT] proctype run_gateway() {
 end:
   do
-  // Revokes the other gateway's hold.
+  // Revokes the other gateway's lease.
   :: d_step { held_epoch[_pid] == 0 && holder != NONE -> holder = NONE; epoch++ }
   // Opens the attachment.
   :: d_step {

@@ -73,7 +73,7 @@ class Run {
   }
 
   bool verify_recovery() {
-    if (!run_step("metadata changes", wait_until_groups_settled(cluster_.make_context()))) {
+    if (!run_step("metadata changes", wait_until_groups_converged(cluster_.make_context()))) {
       return false;
     }
     if (ledger_.has_lost_rows()) {

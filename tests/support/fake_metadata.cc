@@ -48,7 +48,7 @@ Task<Result<proto::RenewSessionResponse>> FakeMetadata::handle_renew(
     co_return make_error(ErrorCode::kSessionClosed, "session {} is closed", request.session());
   }
   session->second = request.watermark();
-  if (!request.is_urgent()) {
+  if (!request.skips_delay()) {
     co_await sleep_for(kLeaseDuration / 8);
   }
   proto::RenewSessionResponse response;

@@ -20,7 +20,7 @@ struct Arguments {
   bool is_confirmed = false;
   uint32_t voter_count = 0;
   uint32_t shard_count = 0;
-  bool waits_until_settled = false;
+  bool waits_until_converged = false;
 };
 
 TableRow make_node_row(const MetadataNodeInfo& node) {
@@ -29,7 +29,7 @@ TableRow make_node_row(const MetadataNodeInfo& node) {
 }
 
 TableRow make_group_row(const GroupInfo& group) {
-  return {group.name, group.is_settled ? "settled" : "changing", group.leader.value_or("-"),
+  return {group.name, group.is_converged ? "settled" : "changing", group.leader.value_or("-"),
           fmt::to_string(fmt::join(group.nodes, ",")),
           group.leaving_nodes.empty() ? "-" : fmt::to_string(fmt::join(group.leaving_nodes, ","))};
 }
@@ -49,10 +49,10 @@ Status run_groups(const GlobalOptions& options) {
 }
 
 Status report_change(const GlobalOptions& options, const Arguments& arguments) {
-  if (arguments.waits_until_settled) {
+  if (arguments.waits_until_converged) {
     print_notice("Waiting until every group has its new replicas");
     RETURN_IF_ERROR(run_operation_for(options.get_timeout(kMoveTimeout), options,
-                                      management::wait_until_groups_settled));
+                                      management::wait_until_groups_converged));
   }
   return run_groups(options);
 }
@@ -96,7 +96,8 @@ void add_metadata_commands(Command& program) {
   const auto add_change = [&](const std::string& name, const std::string& description,
                               auto action) {
     return group.add_command(name, description, action, arguments)
-        .add_flag("--wait", arguments.waits_until_settled, "Return when the groups have finished");
+        .add_flag("--wait", arguments.waits_until_converged,
+                  "Return when the groups have finished");
   };
 
   group.add_command("list", "List the metadata nodes", run_list);

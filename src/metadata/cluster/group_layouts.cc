@@ -51,7 +51,7 @@ Result<proto::GroupLayout> make_next_layout(const proto::GroupLayout& current,
                       "group {} has not formed: start the metadata nodes at {}", next.id(),
                       fmt::join(current.replica_addresses(), ", "));
   }
-  next.set_is_settled(false);
+  next.set_is_converged(false);
   for (const std::string& address : current.replica_addresses()) {
     if (!has_replica_at(next, address)) {
       next.add_replica_addresses(address);
@@ -78,7 +78,7 @@ void create_initial_layouts(ClusterState& state, const proto::ClusterCommand::Bo
       layout.add_replica_addresses(members[(static_cast<int>(id) + index) % members.size()]);
     }
   }
-  state.cluster_group.set_is_settled(true);
+  state.cluster_group.set_is_converged(true);
 }
 
 Status set_group_layouts(ClusterState& state, const proto::SetGroupLayoutsRequest& request) {
@@ -109,7 +109,7 @@ void settle_group(ClusterState& state, const proto::SettleGroupRequest& request)
   const std::vector<std::string> voters = get_voter_addresses(*layout);
   layout->mutable_replica_addresses()->Assign(voters.begin(), voters.end());
   layout->set_leaving_count(0);
-  layout->set_is_settled(true);
+  layout->set_is_converged(true);
 }
 
 }  // namespace caldera

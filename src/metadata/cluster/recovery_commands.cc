@@ -27,7 +27,7 @@ void renew_layout(ClusterState& state, const proto::BeginRecoveryRequest::Group&
   proto::GroupLayout& layout = group.id() == 0 ? state.cluster_group : state.shards[group.id() - 1];
   layout.set_id(group.id());
   layout.set_layout_version(std::max(layout.layout_version() + 1, group.min_layout_version()));
-  layout.set_is_settled(false);
+  layout.set_is_converged(false);
   if (!std::ranges::all_of(group.members(), std::bind_front(has_replica_at, std::cref(layout)))) {
     *layout.mutable_replica_addresses() = group.members();
     layout.set_leaving_count(0);

@@ -33,7 +33,7 @@ Task<Status> ReplicaSupervisor::run() {
     bool is_changing = false;
     for (const proto::GroupLayout& layout : std::vector(cluster_.get_group_layouts())) {
       CO_RETURN_IF_ERROR(co_await follow_layout(layout));
-      is_changing |= !layout.is_settled();
+      is_changing |= !layout.is_converged();
     }
     if (view_count == cluster_.get_view_count()) {
       co_await cluster_.wait_for_view(get_time() + (is_changing ? kChangeInterval : kIdleInterval));
@@ -64,7 +64,7 @@ Task<Status> ReplicaSupervisor::follow_layout(const proto::GroupLayout& layout) 
   if (group == nullptr) {
     co_return groups_.open_shard(id, is_formed(layout) ? std::vector<Address>() : voters);
   }
-  if (group->is_leader() && layout.is_settled()) {
+  if (group->is_leader() && layout.is_converged()) {
     co_await return_leadership(*group, id, voters.front());
   } else if (group->is_leader()) {
     co_await settle_group(*group, id, {layout.layout_version(), std::move(voters)});
@@ -72,7 +72,7 @@ Task<Status> ReplicaSupervisor::follow_layout(const proto::GroupLayout& layout) 
   co_return Status();
 }
 
-// Whatever fails here is repeated, because the layout stays unsettled.
+// Whatever fails here is repeated, because the layout has not converged.
 Task<> ReplicaSupervisor::settle_group(raft::Group& group, ShardId id,
                                        raft::MembershipTarget target) {
   if (!group.advance_membership(target) ||
@@ -86,7 +86,7 @@ Task<> ReplicaSupervisor::settle_group(raft::Group& group, ShardId id,
   const Instant deadline = get_time() + kCallTimeout;
   if (co_await cluster_.get_cluster_group().call(methods::kSettleGroup, request,
                                                  {.deadline = deadline})) {
-    log_info("group settled: group={} layout_version={} voters={}", id, target.version,
+    log_info("group converged: group={} layout_version={} voters={}", id, target.version,
              fmt::join(target.voters, ","));
     std::ignore = co_await cluster_.refresh_view(deadline);
   }

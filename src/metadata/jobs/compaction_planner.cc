@@ -93,7 +93,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
 }
 
 void CompactionPlanner::pace_sweep() {
-  if (!is_idle() && is_ample(cluster_.get_space()) &&
+  if (!is_idle() && is_above_high_watermark(cluster_.get_space()) &&
       ++deferrable_job_count_ % options_.max_deferrable_job_count == 0) {
     sweep_resume_time_ = get_time() + options_.refresh_interval;
   }

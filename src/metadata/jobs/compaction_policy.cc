@@ -11,8 +11,8 @@ namespace {
 constexpr ReclaimThresholds kIdleThresholds = {.min_gain = 0.03, .min_scan_yield = 0.01};
 constexpr ReclaimThresholds kCriticalThresholds = {
     .min_gain = 0.02, .min_scan_yield = 0.03, .scan_overhead_entry_count = 4096};
-constexpr double kAmpleMinScore = 4;
-constexpr double kAmpleMinScanYield = 0.5;
+constexpr double kHighWatermarkMinScore = 4;
+constexpr double kHighWatermarkMinScanYield = 0.5;
 
 constexpr uint64_t kMaxEntriesPerCoalescedBlock = 256;
 
@@ -29,9 +29,9 @@ ReclaimThresholds compute_reclaim_thresholds(const ClusterSpace& space, bool is_
     thresholds.min_gain =
         std::lerp(kCriticalThresholds.min_gain, kIdleThresholds.min_gain, selectivity);
   } else {
-    thresholds.min_score = kAmpleMinScore * selectivity * selectivity;
+    thresholds.min_score = kHighWatermarkMinScore * selectivity * selectivity;
     thresholds.min_scan_yield =
-        std::lerp(thresholds.min_scan_yield, kAmpleMinScanYield, selectivity);
+        std::lerp(thresholds.min_scan_yield, kHighWatermarkMinScanYield, selectivity);
   }
   return thresholds;
 }

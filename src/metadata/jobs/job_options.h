@@ -24,8 +24,8 @@ struct JobOptions {
   size_t max_run_count = 8;
   // Reclamation is thorough once the shard has had no commit for this long.
   Duration idle_delay = 5s;
-  // Before that, and with ample space, this many jobs in `refresh_interval` start for ranges that
-  // are not urgent. Deleting a snapshot of all volumes makes every range due at once.
+  // Before that, and above kHighFreeWatermark, this many jobs in `refresh_interval` start for
+  // ranges that are not urgent. Deleting a snapshot of all volumes makes every range due at once.
   size_t max_deferrable_job_count = 16;
   // For one job. A range with more than 4 times as many entries gets a proportional limit.
   uint64_t max_relocated_block_count = 256 * kMiB / kBlockSize;

@@ -27,18 +27,18 @@ Result<AttachmentId*> get_attachment_field(ShardState& state, const proto::Targe
 }
 
 // Fences the holder's commits at once. Its reads may continue until it drains.
-void revoke_hold(ShardState& state, AttachmentId id) {
-  end_hold(state, id);
+void revoke_lease(ShardState& state, AttachmentId id) {
+  end_lease(state, id);
   const AttachmentState& attachment = state.attachments.get(id);
-  const HoldId hold{id, attachment.epoch};
-  state.sessions.get_mutable(attachment.session).revoked_holds[hold] = {attachment.target};
+  const LeaseId lease{id, attachment.epoch};
+  state.sessions.get_mutable(attachment.session).revoked_leases[lease] = {attachment.target};
   state.draining_targets.insert(attachment.target);
   if (state.observer != nullptr) {
-    state.observer->record_revocation(attachment.session, hold);
+    state.observer->record_revocation(attachment.session, lease);
   }
 }
 
-void begin_hold(ShardState& state, AttachmentId id, const proto::OpenAttachmentRequest& request) {
+void begin_lease(ShardState& state, AttachmentId id, const proto::OpenAttachmentRequest& request) {
   const SessionId session(request.session());
   AttachmentState& attachment = state.attachments.get_mutable(id);
   attachment.is_held = true;
@@ -46,7 +46,7 @@ void begin_hold(ShardState& state, AttachmentId id, const proto::OpenAttachmentR
   attachment.holder_token = request.holder_token();
   attachment.holder_address = request.nbd_address();
   attachment.destination_address.clear();
-  state.current_holds.emplace(session, id);
+  state.current_leases.emplace(session, id);
   if (!attachment.target.snapshot.empty()) {
     attachment.epoch = attachment.epoch + 1;
     return;
@@ -60,7 +60,7 @@ void begin_hold(ShardState& state, AttachmentId id, const proto::OpenAttachmentR
 void remove_attachment(ShardState& state, AttachmentId& field) {
   if (const AttachmentState* const attachment = state.attachments.find(field)) {
     if (attachment->is_held) {
-      revoke_hold(state, field);
+      revoke_lease(state, field);
     }
     state.attachments.erase(std::exchange(field, AttachmentId()));
   }
@@ -79,9 +79,9 @@ void displace_client(AttachmentState& attachment, ClientId client) {
   }
 }
 
-bool is_hold_current(const ShardState& state, SessionId session, HoldId hold) {
-  return state.current_holds.contains({session, hold.attachment}) &&
-         state.attachments.get(hold.attachment).epoch == hold.epoch;
+bool is_lease_current(const ShardState& state, SessionId session, LeaseId lease) {
+  return state.current_leases.contains({session, lease.attachment}) &&
+         state.attachments.get(lease.attachment).epoch == lease.epoch;
 }
 
 Status attach_target(ShardState& state, const proto::AttachRequest& request,
@@ -141,13 +141,13 @@ Status move_attachment(ShardState& state, const proto::MoveAttachmentsRequest& r
   }
   attachment->destination_address = request.nbd_address();
   if (attachment->is_held) {
-    revoke_hold(state, *field);
+    revoke_lease(state, *field);
   }
   return {};
 }
 
-proto::OpenAttachmentResponse describe_hold(const ShardState& state,
-                                            const AttachmentState& attachment) {
+proto::OpenAttachmentResponse describe_lease(const ShardState& state,
+                                             const AttachmentState& attachment) {
   const VolumeState& volume = state.volumes.get(attachment.target.volume);
   proto::OpenAttachmentResponse response;
   response.set_epoch(attachment.epoch.value);
@@ -174,9 +174,9 @@ proto::OpenAttachmentResponse describe_hold(const ShardState& state,
   return response;
 }
 
-void expire_hold(ShardState& state, SessionState& session, HoldId hold) {
-  const auto position = session.revoked_holds.find(hold);
-  if (position != session.revoked_holds.end() && !position->second.is_expired) {
+void expire_lease(ShardState& state, SessionState& session, LeaseId lease) {
+  const auto position = session.revoked_leases.find(lease);
+  if (position != session.revoked_leases.end() && !position->second.is_expired) {
     position->second.is_expired = true;
     finish_draining(state, position->second.target);
   }
@@ -246,34 +246,34 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
         attachment->gateway == request.group() ? ErrorCode::kConflict : ErrorCode::kFenced,
         "another process has opened attachment {} of shard {}", id, state.shard);
   }
-  const bool is_first_hold = attachment->epoch == Epoch();
+  const bool is_first_lease = attachment->epoch == Epoch();
   if (!attachment->is_held || attachment->session != session || !is_last_holder) {
     const AttachmentTarget target = attachment->target;
     if (attachment->is_held) {
-      revoke_hold(state, id);
+      revoke_lease(state, id);
     }
     if (state.draining_targets.contains(target)) {
-      return make_error(ErrorCode::kBusy, "the previous hold on {} is not yet released or expired",
+      return make_error(ErrorCode::kBusy, "the previous lease on {} is not yet released or expired",
                         state.format_target(target));
     }
-    begin_hold(state, id, request);
+    begin_lease(state, id, request);
   }
-  proto::OpenAttachmentResponse response = describe_hold(state, state.attachments.get(id));
-  response.set_is_first_hold(is_first_hold);
+  proto::OpenAttachmentResponse response = describe_lease(state, state.attachments.get(id));
+  response.set_is_first_lease(is_first_lease);
   return response;
 }
 
 Result<proto::Empty> claim_attachment(ShardState& state,
                                       const proto::ClaimAttachmentRequest& request) {
   const SessionId session(request.session());
-  const HoldId hold = from_proto(request.hold());
+  const LeaseId lease = from_proto(request.lease());
   const ClientId client(request.client());
   RETURN_IF_ERROR(state.get_session(session));
-  if (!is_hold_current(state, session, hold)) {
+  if (!is_lease_current(state, session, lease)) {
     return make_error(ErrorCode::kFenced, "session {} does not hold attachment {} under epoch {}",
-                      session, hold.attachment, hold.epoch);
+                      session, lease.attachment, lease.epoch);
   }
-  AttachmentState& attachment = state.attachments.get_mutable(hold.attachment);
+  AttachmentState& attachment = state.attachments.get_mutable(lease.attachment);
   if (client == attachment.writing_client) {
     return proto::Empty();
   }
@@ -320,28 +320,29 @@ Result<proto::Empty> set_volume_limits(ShardState& state,
   volume.limits = is_limited ? std::optional(limits) : std::nullopt;
   if (const AttachmentState* const attachment = state.attachments.find(volume.attachment);
       attachment != nullptr && attachment->is_held) {
-    revoke_hold(state, volume.attachment);
+    revoke_lease(state, volume.attachment);
   }
   return proto::Empty();
 }
 
-Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldRequest& request) {
+Result<proto::Empty> release_lease(ShardState& state, const proto::ReleaseLeaseRequest& request) {
   const SessionId id(request.session());
-  const HoldId hold = from_proto(request.hold());
+  const LeaseId lease = from_proto(request.lease());
   RETURN_IF_ERROR(state.get_session(id));
-  if (is_hold_current(state, id, hold)) {
-    end_hold(state, hold.attachment);
+  if (is_lease_current(state, id, lease)) {
+    end_lease(state, lease.attachment);
   }
   SessionState& session = state.sessions.get_mutable(id);
-  expire_hold(state, session, hold);
-  session.revoked_holds.erase(hold);
+  expire_lease(state, session, lease);
+  session.revoked_leases.erase(lease);
   return proto::Empty();
 }
 
-Result<proto::Empty> expire_holds(ShardState& state, const proto::shard_log::ExpireHolds& request) {
+Result<proto::Empty> expire_leases(ShardState& state,
+                                   const proto::shard_log::ExpireLeases& request) {
   if (SessionState* const session = state.sessions.find_mutable(SessionId(request.session()))) {
-    for (const proto::Hold& hold : request.holds()) {
-      expire_hold(state, *session, from_proto(hold));
+    for (const proto::AttachmentLease& lease : request.leases()) {
+      expire_lease(state, *session, from_proto(lease));
     }
   }
   return proto::Empty();

@@ -36,9 +36,9 @@ void restore_globals(ShardState& state, const records::Globals& record) {
 void restore_session(ShardState& state, const records::SessionRecord& record) {
   SessionState& session =
       state.sessions.insert(SessionId(record.id()), {record.owner(), record.watermark()});
-  for (const auto& revoked : record.revoked_holds()) {
+  for (const auto& revoked : record.revoked_leases()) {
     const AttachmentTarget target = from_proto(revoked.target());
-    session.revoked_holds[from_proto(revoked.hold())] = {target, revoked.is_expired()};
+    session.revoked_leases[from_proto(revoked.lease())] = {target, revoked.is_expired()};
     if (!revoked.is_expired()) {
       state.draining_targets.insert(target);
     }
@@ -180,7 +180,7 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
     attachment.displaced_clients.emplace(client);
   }
   if (record.is_held()) {
-    state.current_holds.emplace(record.session(), id);
+    state.current_leases.emplace(record.session(), id);
   }
 }
 

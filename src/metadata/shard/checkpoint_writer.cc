@@ -49,9 +49,9 @@ CheckpointRecord make_record(SessionId id, const SessionState& session) {
   output.set_id(id.value);
   output.set_owner(session.owner);
   output.set_watermark(session.watermark);
-  for (const auto& [hold, revoked] : session.revoked_holds) {
-    auto& element = *output.add_revoked_holds();
-    *element.mutable_hold() = to_proto(hold);
+  for (const auto& [lease, revoked] : session.revoked_leases) {
+    auto& element = *output.add_revoked_leases();
+    *element.mutable_lease() = to_proto(lease);
     *element.mutable_target() = to_proto(revoked.target);
     element.set_is_expired(revoked.is_expired);
   }

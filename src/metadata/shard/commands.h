@@ -55,8 +55,9 @@ Result<proto::BatchResponse> move_attachments(ShardState& state,
                                               const proto::MoveAttachmentsRequest& request);
 Result<proto::Empty> set_volume_limits(ShardState& state,
                                        const proto::SetVolumeLimitsRequest& request);
-Result<proto::Empty> release_hold(ShardState& state, const proto::ReleaseHoldRequest& request);
-Result<proto::Empty> expire_holds(ShardState& state, const proto::shard_log::ExpireHolds& request);
+Result<proto::Empty> release_lease(ShardState& state, const proto::ReleaseLeaseRequest& request);
+Result<proto::Empty> expire_leases(ShardState& state,
+                                   const proto::shard_log::ExpireLeases& request);
 
 // commit_command.cc
 Result<proto::CommitResponse> commit_entries(ShardState& state,
@@ -129,8 +130,8 @@ inline constexpr Command kCloseSession{3, close_session};
 inline constexpr Command kAttach{4, attach_targets};
 inline constexpr Command kDetach{5, detach_targets};
 inline constexpr Command kOpenAttachment{6, open_attachment};
-inline constexpr Command kReleaseHold{7, release_hold};
-inline constexpr Command kExpireHolds{8, expire_holds};
+inline constexpr Command kReleaseLease{7, release_lease};
+inline constexpr Command kExpireLeases{8, expire_leases};
 inline constexpr Command kCommit{9, commit_entries};
 inline constexpr Command kDestage{10, destage_tail};
 inline constexpr Command kCompact{11, compact_runs};
@@ -185,7 +186,7 @@ inline constexpr std::tuple kAllCommands{
     kDestage,
     kDetach,
     kDropUnusedRanges,
-    kExpireHolds,
+    kExpireLeases,
     kFlatten,
     kFlattenMaps,
     kFlattenVolumes,
@@ -197,7 +198,7 @@ inline constexpr std::tuple kAllCommands{
     kPrepareSnapshots,
     kProtectVolumes,
     kRecordUsage,
-    kReleaseHold,
+    kReleaseLease,
     kRenameVolumes,
     kRepair,
     kResizeVolumes,

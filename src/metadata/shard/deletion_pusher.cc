@@ -47,7 +47,7 @@ Task<> DeletionPusher::run_dispatch_loop() {
     co_await sleep_for(options_.deletion_interval);
     std::vector<NodeId> idle_nodes;
     for (std::optional cursor = ObjectId();
-         (cursor = queue_settled_objects(*cursor, idle_nodes));) {
+         (cursor = queue_garbage_objects(*cursor, idle_nodes));) {
       co_await yield_to_loop();
     }
     for (size_t index = 0; index < idle_nodes.size(); ++index) {
@@ -60,7 +60,7 @@ Task<> DeletionPusher::run_dispatch_loop() {
   }
 }
 
-std::optional<ObjectId> DeletionPusher::queue_settled_objects(ObjectId start,
+std::optional<ObjectId> DeletionPusher::queue_garbage_objects(ObjectId start,
                                                               std::vector<NodeId>& idle_nodes) {
   size_t object_count = 0;
   for (auto position = candidates_.lower_bound(start); position != candidates_.end();) {
@@ -68,13 +68,13 @@ std::optional<ObjectId> DeletionPusher::queue_settled_objects(ObjectId start,
     if (++object_count > kStepObjectCount) {
       return object;
     }
-    if (!state_.is_settled(object)) {
+    if (!state_.is_past_watermark(object)) {
       position = candidates_.lower_bound({object.session + 1, 0});
       continue;
     }
     for (const Candidate& candidate : position->second) {
       const FragmentId fragment{object, state_.shard, candidate.index};
-      // A segment may have been referenced again before it settled.
+      // A segment may have been referenced again before the watermark passed it.
       if (!state_.is_garbage(fragment) || state_.retired_nodes.contains(candidate.node)) {
         --fragment_count_;
         continue;

@@ -32,7 +32,7 @@ class DeletionPusher {
   Task<> run_dispatch_loop();
   // Makes one step from `start` on, and returns the start of the next. Appends the nodes whose
   // queue it created to `idle_nodes`.
-  std::optional<ObjectId> queue_settled_objects(ObjectId start, std::vector<NodeId>& idle_nodes);
+  std::optional<ObjectId> queue_garbage_objects(ObjectId start, std::vector<NodeId>& idle_nodes);
   Task<> send_deletions(NodeId node);
   Task<> pace_new_connection(NodeId node);
 

@@ -20,8 +20,8 @@ void DestageAdvisor::refresh_conditions() {
   tail_limit_ = compute_tail_limit();
 }
 
-std::vector<HoldId> DestageAdvisor::list_holds_to_destage(SessionId session) const {
-  std::vector<HoldId> holds;
+std::vector<LeaseId> DestageAdvisor::list_leases_to_destage(SessionId session) const {
+  std::vector<LeaseId> leases;
   for (const AttachmentId attachment : state_.list_held_attachments(session)) {
     const AttachmentTarget& target = state_.attachments.get(attachment).target;
     if (!target.snapshot.empty()) {
@@ -35,10 +35,10 @@ std::vector<HoldId> DestageAdvisor::list_holds_to_destage(SessionId session) con
     if (map.tail.size() >= tail_limit_ ||
         (!domains_.needs_old_copies() &&
          (has_lost_data(map) || std::ranges::any_of(map.segments, is_degraded)))) {
-      holds.push_back({attachment, map.epoch});
+      leases.push_back({attachment, map.epoch});
     }
   }
-  return holds;
+  return leases;
 }
 
 void DestageAdvisor::refresh_unusable_nodes() {

@@ -19,9 +19,9 @@ class DestageAdvisor {
   // Samples the states of the nodes and the total length of the tails.
   void refresh_conditions();
 
-  // Returns the holds of `session` whose maps have a degraded segment, an exposed one that can be
+  // Returns the leases of `session` whose maps have a degraded segment, an exposed one that can be
   // spread, or one of the longest tails of a shard that is over its budget.
-  std::vector<HoldId> list_holds_to_destage(SessionId session) const;
+  std::vector<LeaseId> list_leases_to_destage(SessionId session) const;
 
  private:
   static constexpr size_t kNoTailLimit = std::numeric_limits<size_t>::max();

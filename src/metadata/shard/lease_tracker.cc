@@ -9,8 +9,8 @@ namespace caldera {
 LeaseTracker::LeaseTracker(ShardReplica& replica, const ShardOptions& options)
     : replica_(replica), options_(options), term_(replica.get_leader_term()) {
   for (const auto& [id, session] : replica_.get_state().sessions) {
-    for (const auto& [hold, revoked] : session->revoked_holds) {
-      record_revocation(id, hold);
+    for (const auto& [lease, revoked] : session->revoked_leases) {
+      record_revocation(id, lease);
     }
   }
   tasks_.spawn(run_expiry_loop());
@@ -35,35 +35,35 @@ Instant LeaseTracker::get_lease_expiry(SessionId session) {
   return std::max(term_start_time_, sessions_[session].lease_start_time) + options_.lease_duration;
 }
 
-void LeaseTracker::record_revocation(SessionId session, HoldId hold) {
-  expiry_times_.emplace(get_lease_expiry(session), SessionHold(session, hold));
-  hold_revoked_.notify_all();
+void LeaseTracker::record_revocation(SessionId session, LeaseId lease) {
+  expiry_times_.emplace(get_lease_expiry(session), SessionLease(session, lease));
+  lease_revoked_.notify_all();
 }
 
-bool LeaseTracker::try_redirect(HoldId hold) {
+bool LeaseTracker::try_redirect(LeaseId lease) {
   const Instant now = get_time();
-  return now < redirect_deadlines_.try_emplace(hold, now + options_.lease_duration).first->second;
+  return now < redirect_deadlines_.try_emplace(lease, now + options_.lease_duration).first->second;
 }
 
 Task<> LeaseTracker::run_expiry_loop() {
   while (is_term_current()) {
-    for (auto& [session, request] : take_expired_holds()) {
+    for (auto& [session, request] : take_expired_leases()) {
       request.set_session(session.value);
-      tasks_.spawn(propose_with_retries(commands::kExpireHolds, std::move(request)));
+      tasks_.spawn(propose_with_retries(commands::kExpireLeases, std::move(request)));
     }
-    co_await hold_revoked_.wait_until(expiry_times_.empty() ? Instant::max()
-                                                            : expiry_times_.begin()->first);
+    co_await lease_revoked_.wait_until(expiry_times_.empty() ? Instant::max()
+                                                             : expiry_times_.begin()->first);
   }
 }
 
-std::map<SessionId, proto::shard_log::ExpireHolds> LeaseTracker::take_expired_holds() {
-  std::map<SessionId, proto::shard_log::ExpireHolds> requests;
+std::map<SessionId, proto::shard_log::ExpireLeases> LeaseTracker::take_expired_leases() {
+  std::map<SessionId, proto::shard_log::ExpireLeases> requests;
   const Instant now = get_time();
   while (!expiry_times_.empty() && expiry_times_.begin()->first <= now) {
-    const auto [id, hold] = expiry_times_.extract(expiry_times_.begin()).mapped();
+    const auto [id, lease] = expiry_times_.extract(expiry_times_.begin()).mapped();
     const SessionState* const session = replica_.get_state().sessions.find(id);
-    if (session != nullptr && session->revoked_holds.contains(hold)) {
-      *requests[id].add_holds() = to_proto(hold);
+    if (session != nullptr && session->revoked_leases.contains(lease)) {
+      *requests[id].add_leases() = to_proto(lease);
     }
   }
   return requests;

@@ -8,31 +8,31 @@
 
 namespace caldera {
 
-// The timers of one leader term: it expires revoked holds and closes silent sessions, and does
-// neither while a lease may cover them.
+// The timers of one leader term: it expires revoked leases and closes silent sessions, and does
+// neither while a read lease may cover them.
 //
-// A lease starts before its request arrives. Each request that an earlier leader answered arrived
-// before this term began, so every session is treated as renewed at construction.
+// A read lease starts before its request arrives. Each request that an earlier leader answered
+// arrived before this term began, so every session is treated as renewed at construction.
 class LeaseTracker {
  public:
   LeaseTracker(ShardReplica& replica, const ShardOptions& options);
 
   // Resets the timeout of the open session `session`. Fails with kUnavailable if its closing has
-  // been proposed: it must get no further lease.
+  // been proposed: it must get no further read lease.
   Status record_renewal(SessionId session);
 
-  // Records a lease for a request that arrived at `arrival_time`. Its response must list every hold
-  // that has been revoked so far.
+  // Records a read lease for a request that arrived at `arrival_time`. Its response must list every
+  // lease that has been revoked so far.
   void record_lease(SessionId session, Instant arrival_time);
 
-  // Returns when every lease granted to `session` so far ends.
+  // Returns when every read lease granted to `session` so far ends.
   Instant get_lease_expiry(SessionId session);
 
-  void record_revocation(SessionId session, HoldId hold);
+  void record_revocation(SessionId session, LeaseId lease);
 
-  // Returns whether a client is still sent to the destination of the move that followed `hold`. The
-  // destination has one lease duration from the first call to open the attachment.
-  bool try_redirect(HoldId hold);
+  // Returns whether a client is still sent to the destination of the move that followed `lease`.
+  // The destination has one lease duration from the first call to open the attachment.
+  bool try_redirect(LeaseId lease);
 
  private:
   struct SessionTimers {
@@ -42,11 +42,11 @@ class LeaseTracker {
     bool is_closing = false;
   };
 
-  using SessionHold = std::pair<SessionId, HoldId>;
+  using SessionLease = std::pair<SessionId, LeaseId>;
 
   Task<> run_expiry_loop();
   Task<> run_timeout_loop();
-  std::map<SessionId, proto::shard_log::ExpireHolds> take_expired_holds();
+  std::map<SessionId, proto::shard_log::ExpireLeases> take_expired_leases();
 
   // Repeats the proposal until it succeeds or this term ends.
   template <typename Request>
@@ -60,9 +60,9 @@ class LeaseTracker {
   uint64_t term_;
   Instant term_start_time_ = get_time();
   std::map<SessionId, SessionTimers> sessions_;
-  std::multimap<Instant, SessionHold> expiry_times_;
-  std::map<HoldId, Instant> redirect_deadlines_;
-  WaitQueue hold_revoked_;
+  std::multimap<Instant, SessionLease> expiry_times_;
+  std::map<LeaseId, Instant> redirect_deadlines_;
+  WaitQueue lease_revoked_;
   TaskScope tasks_;
 };
 

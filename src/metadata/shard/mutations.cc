@@ -246,10 +246,10 @@ void raise_watermark(ShardState& state, SessionId session, uint64_t watermark) {
   current = std::max(current, watermark);
 }
 
-void end_hold(ShardState& state, AttachmentId attachment) {
+void end_lease(ShardState& state, AttachmentId attachment) {
   AttachmentState& modified = state.attachments.get_mutable(attachment);
   modified.is_held = false;
-  state.current_holds.erase({modified.session, attachment});
+  state.current_leases.erase({modified.session, attachment});
   if (modified.target.snapshot.empty()) {
     MapState& map = modify_map(state, state.volumes.get(modified.target.volume).map);
     map.epoch = map.epoch + 1;
@@ -260,7 +260,7 @@ void end_hold(ShardState& state, AttachmentId attachment) {
 void finish_draining(ShardState& state, const AttachmentTarget& target) {
   state.draining_targets.erase(state.draining_targets.find(target));
   if (state.observer != nullptr) {
-    state.observer->record_hold_end();
+    state.observer->record_lease_end();
   }
 }
 

@@ -46,10 +46,10 @@ void shrink_unused_maps(ShardState& state);
 
 void raise_watermark(ShardState& state, SessionId session, uint64_t watermark);
 
-// Ends the current hold of `attachment`, and fences its commits.
-void end_hold(ShardState& state, AttachmentId attachment);
+// Ends the current lease of `attachment`, and fences its commits.
+void end_lease(ShardState& state, AttachmentId attachment);
 
-// Records that a revoked hold on `target` no longer serves reads.
+// Records that a revoked lease on `target` no longer serves reads.
 void finish_draining(ShardState& state, const AttachmentTarget& target);
 
 // Calls `apply_item(state, item)` for each of `items`, and collects the statuses.

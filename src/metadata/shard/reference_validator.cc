@@ -5,7 +5,8 @@
 namespace caldera {
 
 Status ReferenceValidator::claim_fragment(const FragmentId& fragment) {
-  if (!state_.sessions.contains(fragment.object.session) || state_.is_settled(fragment.object)) {
+  if (!state_.sessions.contains(fragment.object.session) ||
+      state_.is_past_watermark(fragment.object)) {
     return make_error(
         ErrorCode::kConflict,
         "fragment {} is below the watermark of its session, or the session is not open", fragment);

@@ -7,8 +7,8 @@ namespace caldera {
 // Checks the objects that one edit is about to reference. This is the rule that keeps is_garbage()
 // from turning false.
 //
-// The methods fail with kConflict for a name that is settled, referenced or used twice, or for a
-// retired node, and with kInvalidArgument for a malformed placement.
+// The methods fail with kConflict for a name that is past its watermark, referenced or used twice,
+// or for a retired node, and with kInvalidArgument for a malformed placement.
 class ReferenceValidator {
  public:
   explicit ReferenceValidator(const ShardState& state) : state_(state) {}

@@ -24,7 +24,8 @@ Result<proto::Empty> advance_watermark(ShardState& state,
   return proto::Empty();
 }
 
-// The holds end without draining: the client or the leader has established that the lease is over.
+// The leases end without draining: the client or the leader has established that the read lease is
+// over.
 Result<proto::Empty> close_session(ShardState& state, const proto::CloseSessionRequest& request) {
   const SessionId id(request.session());
   const SessionState* const session = state.sessions.find(id);
@@ -32,9 +33,9 @@ Result<proto::Empty> close_session(ShardState& state, const proto::CloseSessionR
     return proto::Empty();
   }
   for (const AttachmentId attachment : state.list_held_attachments(id)) {
-    end_hold(state, attachment);
+    end_lease(state, attachment);
   }
-  for (const auto& [hold, revoked] : session->revoked_holds) {
+  for (const auto& [lease, revoked] : session->revoked_leases) {
     if (!revoked.is_expired) {
       finish_draining(state, revoked.target);
     }

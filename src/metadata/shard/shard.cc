@@ -19,8 +19,8 @@ constexpr size_t kChunksPerItem = 2;
 constexpr size_t kMaxReturnedRangeItemCount = 1024;
 constexpr size_t kMaxReturnedItemCount = 16 * kMaxReturnedRangeItemCount;
 
-bool has_draining_hold(const SessionState& session) {
-  return std::ranges::any_of(session.revoked_holds,
+bool has_draining_lease(const SessionState& session) {
+  return std::ranges::any_of(session.revoked_leases,
                              [](const auto& entry) { return !entry.second.is_expired; });
 }
 
@@ -63,7 +63,8 @@ Result<proto::HistoryStatus> Shard::get_history_status() {
 
 Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessionRequest request) {
   const Instant arrival_time = get_time();
-  const Instant response_time = arrival_time + (request.is_urgent() ? 0s : options_.renewal_delay);
+  const Instant response_time =
+      arrival_time + (request.skips_delay() ? 0s : options_.renewal_delay);
   const SessionId id(request.session());
   CO_RETURN_IF_ERROR(co_await confirm_renewal(request));
   if (request.omits_lease()) {
@@ -71,10 +72,10 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
   }
   while (get_time() < response_time && get_leader_term() != 0) {
     const SessionState* const session = get_state().sessions.find(id);
-    if (session == nullptr || has_draining_hold(*session)) {
+    if (session == nullptr || has_draining_lease(*session)) {
       break;
     }
-    co_await holds_changed_.wait_until(response_time);
+    co_await leases_changed_.wait_until(response_time);
   }
   co_return grant_lease(id, arrival_time);
 }
@@ -104,11 +105,11 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(SessionId id, Instant arr
   leader->get_leases().record_lease(id, arrival_time);
   proto::RenewSessionResponse response;
   response.set_lease_duration_ms(options_.lease_duration / 1ms);
-  for (const auto& [hold, revoked] : session->revoked_holds) {
-    *response.add_revoked_holds() = to_proto(hold);
+  for (const auto& [lease, revoked] : session->revoked_leases) {
+    *response.add_revoked_leases() = to_proto(lease);
   }
-  for (const HoldId hold : leader->get_destage_advisor().list_holds_to_destage(id)) {
-    *response.add_holds_to_destage() = to_proto(hold);
+  for (const LeaseId lease : leader->get_destage_advisor().list_leases_to_destage(id)) {
+    *response.add_leases_to_destage() = to_proto(lease);
   }
   return response;
 }
@@ -293,10 +294,10 @@ Task<Status> Shard::wait_until_drained(AttachmentTarget target) {
   while (get_state().draining_targets.contains(target)) {
     if (get_leader_term() == 0) {
       co_return make_error(ErrorCode::kUnavailable,
-                           "shard {} changed its leader before the hold on volume {} ended",
+                           "shard {} changed its leader before the lease on volume {} ended",
                            get_state().shard, target.volume);
     }
-    co_await holds_changed_.wait();
+    co_await leases_changed_.wait();
   }
   co_return Status();
 }
@@ -306,9 +307,9 @@ Task<> Shard::follow_leadership() {
     if (get_leader_term() == 0) {
       leader_.reset();
       if (replica_.get_leader_term() != 0) {
-        leader_.emplace(replica_, cluster_, options_, holds_changed_);
+        leader_.emplace(replica_, cluster_, options_, leases_changed_);
       }
-      holds_changed_.notify_all();
+      leases_changed_.notify_all();
     }
     co_await replica_.get_group().wait_for_leadership_change();
   }

@@ -53,7 +53,7 @@ class Shard final : public ShardView {
   Task<Status> confirm_renewal(const proto::RenewSessionRequest& request);
   Result<proto::RenewSessionResponse> grant_lease(SessionId id, Instant arrival_time);
 
-  // Resumes when no revoked hold can serve reads of `target`. Fails with kUnavailable if this
+  // Resumes when no revoked lease can serve reads of `target`. Fails with kUnavailable if this
   // replica stops leading first.
   Task<Status> wait_until_drained(AttachmentTarget target);
 
@@ -63,7 +63,7 @@ class Shard final : public ShardView {
   ClusterClient& cluster_;
   const ShardOptions& options_;
   ShardReplica replica_;
-  WaitQueue holds_changed_;  // Also notified when leadership changes.
+  WaitQueue leases_changed_;  // Also notified when leadership changes.
   FailureDomainMap domains_;
   CommitDelays commit_delays_;
   Semaphore reference_scans_{1};

@@ -27,11 +27,11 @@ HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica, const Shard
 }  // namespace
 
 ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
-                         WaitQueue& holds_changed)
+                         WaitQueue& leases_changed)
     : replica_(replica),
       cluster_(cluster),
       options_(options),
-      holds_changed_(holds_changed),
+      leases_changed_(leases_changed),
       term_(replica.get_leader_term()),
       history_guard_(make_guarded_group(replica, options), cluster),
       leases_(replica, options),
@@ -64,12 +64,12 @@ void ShardLeader::record_unreferenced_fragment(NodeId node, const FragmentId& fr
   deletions_.add_fragment(node, fragment);
 }
 
-void ShardLeader::record_revocation(SessionId session, HoldId hold) {
-  leases_.record_revocation(session, hold);
-  holds_changed_.notify_all();
+void ShardLeader::record_revocation(SessionId session, LeaseId lease) {
+  leases_.record_revocation(session, lease);
+  leases_changed_.notify_all();
 }
 
-void ShardLeader::record_hold_end() { holds_changed_.notify_all(); }
+void ShardLeader::record_lease_end() { leases_changed_.notify_all(); }
 
 Task<> ShardLeader::follow_format_version() {
   while (true) {

@@ -11,9 +11,9 @@ namespace caldera {
 // The volatile state and the background work of a replica during one term as leader.
 class ShardLeader final : private ShardObserver {
  public:
-  // Notifies `holds_changed` whenever a hold is revoked, released or expired.
+  // Notifies `leases_changed` whenever an attachment lease is revoked, released or expired.
   ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
-              WaitQueue& holds_changed);
+              WaitQueue& leases_changed);
   ~ShardLeader() override;
 
   uint64_t get_term() const { return term_; }
@@ -29,8 +29,8 @@ class ShardLeader final : private ShardObserver {
  private:
   void record_map_change(MapId map) override;
   void record_unreferenced_fragment(NodeId node, const FragmentId& fragment) override;
-  void record_revocation(SessionId session, HoldId hold) override;
-  void record_hold_end() override;
+  void record_revocation(SessionId session, LeaseId lease) override;
+  void record_lease_end() override;
 
   Task<> follow_format_version();
   Task<> run_advisor_loop();
@@ -42,7 +42,7 @@ class ShardLeader final : private ShardObserver {
   ShardReplica& replica_;
   ClusterClient& cluster_;
   const ShardOptions& options_;
-  WaitQueue& holds_changed_;
+  WaitQueue& leases_changed_;
   uint64_t term_;
   HashSet<MapId> changed_maps_;
   HistoryGuard history_guard_;

@@ -13,10 +13,10 @@ const SnapshotState* VolumeState::find_snapshot(std::string_view snapshot_name) 
 
 bool ShardState::is_garbage(const FragmentId& fragment) const {
   return fragment.shard == shard && !references.find_object(fragment) &&
-         is_settled(fragment.object);
+         is_past_watermark(fragment.object);
 }
 
-bool ShardState::is_settled(ObjectId object) const {
+bool ShardState::is_past_watermark(ObjectId object) const {
   const SessionState* const session = sessions.find(object.session);
   return session != nullptr ? object.sequence < session->watermark
                             : history.includes_position(object.session.value);
@@ -52,9 +52,9 @@ std::set<MapId> ShardState::list_inheriting_maps(const VolumeState& volume) cons
 
 std::vector<AttachmentId> ShardState::list_held_attachments(SessionId session) const {
   std::vector<AttachmentId> held;
-  for (auto hold = current_holds.lower_bound({session, AttachmentId()});
-       hold != current_holds.end() && hold->first == session; ++hold) {
-    held.push_back(hold->second);
+  for (auto lease = current_leases.lower_bound({session, AttachmentId()});
+       lease != current_leases.end() && lease->first == session; ++lease) {
+    held.push_back(lease->second);
   }
   return held;
 }
@@ -114,14 +114,14 @@ proto::Target to_proto(const AttachmentTarget& target) {
   return message;
 }
 
-HoldId from_proto(const proto::Hold& message) {
+LeaseId from_proto(const proto::AttachmentLease& message) {
   return {AttachmentId(message.attachment()), Epoch(message.epoch())};
 }
 
-proto::Hold to_proto(HoldId hold) {
-  proto::Hold message;
-  message.set_attachment(hold.attachment.value);
-  message.set_epoch(hold.epoch.value);
+proto::AttachmentLease to_proto(LeaseId lease) {
+  proto::AttachmentLease message;
+  message.set_attachment(lease.attachment.value);
+  message.set_epoch(lease.epoch.value);
   return message;
 }
 

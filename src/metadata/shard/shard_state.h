@@ -57,13 +57,13 @@ struct AttachmentState {
   std::string gateway;
   std::string secret;
   bool is_shared = false;
-  // The newest hold, which is current if `is_held`.
+  // The newest lease, which is current if `is_held`.
   bool is_held = false;
   Epoch epoch;
   SessionId session;
   std::string holder_token;
   std::string holder_address;       // Where the other members of a gateway group reach the holder.
-  std::string destination_address;  // The member that a move has reserved the next hold for.
+  std::string destination_address;  // The member that a move has reserved the next lease for.
 
   ClientId last_client;
   // Absent until the first claim. Format version 1 has no claims, and only client 0.
@@ -71,14 +71,14 @@ struct AttachmentState {
   std::set<ClientId> displaced_clients;  // See is_client_displaced().
 };
 
-struct HoldId {
+struct LeaseId {
   AttachmentId attachment;
   Epoch epoch;
 
-  friend auto operator<=>(const HoldId&, const HoldId&) = default;
+  friend auto operator<=>(const LeaseId&, const LeaseId&) = default;
 };
 
-struct RevokedHold {
+struct RevokedLease {
   AttachmentTarget target;
   bool is_expired = false;  // Whether no lease covers it any more.
 };
@@ -86,7 +86,7 @@ struct RevokedHold {
 struct SessionState {
   std::string owner;
   uint64_t watermark = 0;
-  std::map<HoldId, RevokedHold> revoked_holds;
+  std::map<LeaseId, RevokedLease> revoked_leases;
 };
 
 // The version that a clone's creation retained.
@@ -131,9 +131,9 @@ class ShardObserver {
   // The map was created, modified or dropped.
   virtual void record_map_change(MapId map) = 0;
   virtual void record_unreferenced_fragment(NodeId node, const FragmentId& fragment) = 0;
-  virtual void record_revocation(SessionId session, HoldId hold) = 0;
-  // A revoked hold was released or has expired.
-  virtual void record_hold_end() = 0;
+  virtual void record_revocation(SessionId session, LeaseId lease) = 0;
+  // A revoked lease was released or has expired.
+  virtual void record_lease_end() = 0;
 };
 
 struct ShardState : ShardTables {
@@ -146,14 +146,14 @@ struct ShardState : ShardTables {
   ReferenceIndex references;
   uint64_t tail_entry_count = 0;
   std::set<MapId> unused_maps;  // Too large to drop in one command.
-  std::set<std::pair<SessionId, AttachmentId>> current_holds;
-  std::multiset<AttachmentTarget> draining_targets;  // One for each unexpired revoked hold.
+  std::set<std::pair<SessionId, AttachmentId>> current_leases;
+  std::multiset<AttachmentTarget> draining_targets;  // One for each unexpired revoked lease.
 
   // Whether `fragment` may be deleted. Once true, it stays true.
   bool is_garbage(const FragmentId& fragment) const;
 
   // Whether the session of `object` can no longer add a reference to it.
-  bool is_settled(ObjectId object) const;
+  bool is_past_watermark(ObjectId object) const;
 
   // Returns the referenced chunk `id`.
   std::optional<Chunk> find_chunk(ObjectId id) const;
@@ -181,7 +181,7 @@ struct ShardState : ShardTables {
 
 AttachmentTarget from_proto(const proto::Target& message);
 proto::Target to_proto(const AttachmentTarget& target);
-HoldId from_proto(const proto::Hold& message);
-proto::Hold to_proto(HoldId hold);
+LeaseId from_proto(const proto::AttachmentLease& message);
+proto::AttachmentLease to_proto(LeaseId lease);
 
 }  // namespace caldera

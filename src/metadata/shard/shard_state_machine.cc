@@ -19,7 +19,7 @@ constexpr size_t kMaxCachedResponseBytes = 16 * kMiB;
 bool is_proposed_while_halted(uint8_t type) {
   using namespace commands;
   constexpr std::array kTypes{kCloseSession.type, kConfirmUnpins.type, kDropUnusedRanges.type,
-                              kExpireHolds.type, kMarkMissing.type};
+                              kExpireLeases.type, kMarkMissing.type};
   return std::ranges::count(kTypes, type) != 0;
 }
 

@@ -93,7 +93,7 @@ TEST_F(FencingTest, AFrozenGatewayServesNothingAfterATakeover) {
   EXPECT_EQ(read_block(connect(create_and_attach_snapshot("after")), 0), make_block('c'));
 }
 
-TEST_F(FencingTest, ReleasesAHoldThatADelayedOpenHasCreated) {
+TEST_F(FencingTest, ReleasesALeaseThatADelayedOpenHasCreated) {
   start_cluster({.metadata = {.initial_shard_count = 1, .shard = {.tail_entry_budget = 1}},
                  .gateway = {.idle_volume_timeout = 20ms}});
   auto& client = cluster->get_client().create<std::unique_ptr<nbd::Client>>(

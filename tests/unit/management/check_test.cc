@@ -80,10 +80,10 @@ class CheckTest : public ClusterFixture {
     CO_ASSIGN_OR_RETURN(const auto response, co_await session->call(methods::kCommit, request));
     EXPECT_EQ(response.outcomes(0), proto::CommitResponse::APPLIED);
 
-    proto::ReleaseHoldRequest release;
-    release.mutable_hold()->set_attachment(open.attachment());
-    release.mutable_hold()->set_epoch(hold.epoch());
-    CO_RETURN_IF_ERROR(co_await session->call(methods::kReleaseHold, release));
+    proto::ReleaseLeaseRequest release;
+    release.mutable_lease()->set_attachment(open.attachment());
+    release.mutable_lease()->set_epoch(hold.epoch());
+    CO_RETURN_IF_ERROR(co_await session->call(methods::kReleaseLease, release));
     CO_RETURN_IF_ERROR(co_await detach_volumes(make_context(), {name}));
     co_return written.chunk;
   }

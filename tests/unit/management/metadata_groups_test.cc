@@ -22,7 +22,7 @@ class MetadataGroupsTest : public ClusterFixture {
   void SetUp() override {
     start_cluster(0, 1);
     ASSERT_THAT(run(create_volumes, make_names("v", kVolumeCount), kGiB), is_success());
-    ASSERT_THAT(run(wait_until_groups_settled), is_success());
+    ASSERT_THAT(run(wait_until_groups_converged), is_success());
   }
 
   void add_nodes(const std::vector<std::string>& names) {
@@ -34,7 +34,7 @@ class MetadataGroupsTest : public ClusterFixture {
 
   void replace_node(const std::string& name, const std::string& replacement) {
     ASSERT_THAT(run(move_metadata_replicas, name, replacement), is_success());
-    ASSERT_THAT(run(wait_until_groups_settled), is_success());
+    ASSERT_THAT(run(wait_until_groups_converged), is_success());
   }
 
   // Corrupts every page but the superblocks, among the first ones.
@@ -101,7 +101,7 @@ TEST_F(MetadataGroupsTest, ReplacementSurvivesACrashOfAnyNodeAtAnyStep) {
     victim.lose_power();
     expect_volumes();
     victim.restart();
-    ASSERT_THAT(run(wait_until_groups_settled), is_success());
+    ASSERT_THAT(run(wait_until_groups_converged), is_success());
     EXPECT_THAT(run(list_metadata_groups).value(),
                 Each(Field(&GroupInfo::nodes,
                            testing::AllOf(Contains(destination), Not(Contains(source))))));
@@ -135,14 +135,14 @@ TEST_F(MetadataGroupsTest, InvalidRequestsChangeNothing) {
   EXPECT_THAT(run(rebalance_metadata, 4), is_error(ErrorCode::kInvalidArgument, "is 4"));
   EXPECT_THAT(run(rebalance_metadata, 3), is_error(ErrorCode::kConflict, "cannot shrink"));
   EXPECT_THAT(run(add_shards, 1), is_error(ErrorCode::kConflict, "cannot shrink"));
-  EXPECT_THAT(run(list_metadata_groups).value(), Each(Field(&GroupInfo::is_settled, true)));
+  EXPECT_THAT(run(list_metadata_groups).value(), Each(Field(&GroupInfo::is_converged, true)));
 }
 
 TEST_F(MetadataGroupsTest, GroupsGrowAndSpreadOverNewNodes) {
   add_nodes(make_names("new-", 7));
   ASSERT_THAT(run(rebalance_metadata, 7), is_success());
   ASSERT_THAT(run(add_shards, 11), is_success());
-  ASSERT_THAT(run(wait_until_groups_settled), is_success());
+  ASSERT_THAT(run(wait_until_groups_converged), is_success());
   const std::vector<MetadataNodeInfo> nodes = run(list_metadata_nodes).value();
   EXPECT_THAT(nodes, Each(Field(&MetadataNodeInfo::replica_count, 7)));
   EXPECT_THAT(nodes, Each(Field(&MetadataNodeInfo::leader_count, testing::Le(2))));
@@ -206,7 +206,7 @@ TEST_F(MetadataGroupsTest, DamagedDisksAreKeptUntilTheirGroupsHaveAQuorum) {
 TEST_F(MetadataGroupsTest, ShardThatLostAllReplicasDoesNotStartEmpty) {
   add_nodes(make_names("new-", 10));
   ASSERT_THAT(run(rebalance_metadata, 0), is_success());
-  ASSERT_THAT(run(wait_until_groups_settled), is_success());
+  ASSERT_THAT(run(wait_until_groups_converged), is_success());
   const std::vector<std::string> names = run(list_metadata_groups).value().at(1).nodes;
   ASSERT_THAT(names, Each(testing::StartsWith("new-")));
   for (const std::string& name : names) {

@@ -124,7 +124,7 @@ TEST_F(QuorumDiagnosisTest, VacantVotersBlockNoRecoveryAndAddNoTolerance) {
   start_metadata_node("metadata-5");
   simulator.run_for(3s);
   ASSERT_THAT(run(move_metadata_replicas, "metadata-0", "metadata-5"), is_success());
-  ASSERT_THAT(run(wait_until_groups_settled), is_success());
+  ASSERT_THAT(run(wait_until_groups_converged), is_success());
   EXPECT_EQ(run(get_status).tolerated_metadata_failure_count, 1);
 }
 

@@ -110,7 +110,7 @@ TEST_F(JobSchedulerTest, FurtherWorkersPauseOnlyWhileNoJobIsClaimed) {
   EXPECT_FALSE(scheduler.is_standby(SessionId(2)));
 }
 
-TEST_F(JobSchedulerTest, PacesScansForReleasedVersionsOnlyWhileSpaceIsAmple) {
+TEST_F(JobSchedulerTest, PacesScansForReleasedVersionsOnlyAboveTheHighWatermark) {
   options.max_deferrable_job_count = 1;
   add_run(100);
   for (const uint64_t index : {1, 2}) {

@@ -26,7 +26,7 @@ class ShardAttachmentTest : public ShardMachineTest {
   Result<proto::Empty> claim_attachment(uint64_t client) {
     proto::ClaimAttachmentRequest request;
     request.set_session(writer.session.value);
-    *request.mutable_hold() = to_proto(writer.hold);
+    *request.mutable_lease() = to_proto(writer.lease);
     request.set_client(client);
     return apply_command(commands::kClaimAttachment, request);
   }
@@ -57,14 +57,14 @@ TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckp
       EXPECT_EQ(has_error(claim_attachment(other), ErrorCode::kPermissionDenied), other != client);
     }
   }
-  EXPECT_EQ(get_state().attachments.get(writer.hold.attachment).displaced_clients.size(),
+  EXPECT_EQ(get_state().attachments.get(writer.lease.attachment).displaced_clients.size(),
             kMaxDisplacedClientCount);
 }
 
-TEST_F(ShardAttachmentTest, AClaimOfAnEndedHoldDisplacesNobody) {
+TEST_F(ShardAttachmentTest, AClaimOfAnEndedLeaseDisplacesNobody) {
   activate_newest_format();
   ASSERT_TRUE(claim_attachment(0));
-  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
   EXPECT_TRUE(has_error(claim_attachment(add_client()), ErrorCode::kFenced));
   writer = open_volume(1);
   EXPECT_TRUE(claim_attachment(0));
@@ -77,7 +77,7 @@ TEST_F(ShardAttachmentTest, OpenNeedsTheSecretAndTheGateway) {
   wrong_gateway.mutable_attachments(0)->set_gateway("gateway-1");
   EXPECT_TRUE(has_error(open_attachment(open_session(), wrong_secret), ErrorCode::kFenced));
   EXPECT_TRUE(has_error(open_attachment(open_session(), wrong_gateway), ErrorCode::kFenced));
-  EXPECT_EQ(open_attachment(writer.session, original)->epoch(), writer.hold.epoch.value);
+  EXPECT_EQ(open_attachment(writer.session, original)->epoch(), writer.lease.epoch.value);
 }
 
 TEST_F(ShardAttachmentTest, ForceFencesAtOnceAndTheNewHolderWaitsForTheRelease) {
@@ -87,22 +87,22 @@ TEST_F(ShardAttachmentTest, ForceFencesAtOnceAndTheNewHolderWaitsForTheRelease) 
   EXPECT_TRUE(has_error(open_attachment(writer.session, original), ErrorCode::kFenced));
   const SessionId session = open_session();
   EXPECT_TRUE(has_error(open_attachment(session, forced), ErrorCode::kBusy));
-  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
   const auto opened = open_attachment(session, forced);
-  EXPECT_GT(opened->epoch(), writer.hold.epoch.value);
+  EXPECT_GT(opened->epoch(), writer.lease.epoch.value);
 }
 
-TEST_F(ShardAttachmentTest, ExpiredHoldStaysListedUntilItIsReleased) {
+TEST_F(ShardAttachmentTest, ExpiredLeaseStaysListedUntilItIsReleased) {
   const SessionId session = open_session();
   EXPECT_TRUE(has_error(open_attachment(session, original), ErrorCode::kBusy));
-  proto::shard_log::ExpireHolds request;
+  proto::shard_log::ExpireLeases request;
   request.set_session(writer.session.value);
-  *request.add_holds() = to_proto(writer.hold);
-  ASSERT_TRUE(apply_command(commands::kExpireHolds, request));
+  *request.add_leases() = to_proto(writer.lease);
+  ASSERT_TRUE(apply_command(commands::kExpireLeases, request));
   EXPECT_TRUE(open_attachment(session, original));
-  EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_holds.contains(writer.hold));
-  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
-  EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_holds.empty());
+  EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_leases.contains(writer.lease));
+  ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
+  EXPECT_TRUE(get_state().sessions.get(writer.session).revoked_leases.empty());
   EXPECT_EQ(get_map(writer).holder, session);
 }
 
@@ -123,10 +123,10 @@ TEST_F(ShardAttachmentTest, OnlyTheLastHolderCanResume) {
   EXPECT_TRUE(has_error(open_and_close("first", true), ErrorCode::kFenced));
 }
 
-TEST_F(ShardAttachmentTest, DelayedReleaseDoesNotEndALaterHold) {
-  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+TEST_F(ShardAttachmentTest, DelayedReleaseDoesNotEndALaterLease) {
+  ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
   ASSERT_TRUE(open_attachment(writer.session, original));
-  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
   EXPECT_EQ(get_map(writer).holder, writer.session);
 }
 
@@ -139,7 +139,7 @@ TEST_F(ShardAttachmentTest, DelayedDetachDoesNotRemoveALaterAttachment) {
   EXPECT_EQ(queries::list_volumes(get_state(), {}, 10)->volumes(0).gateway(), "gateway-1");
 }
 
-TEST_F(ShardAttachmentTest, SnapshotHoldDoesNotFenceTheVolume) {
+TEST_F(ShardAttachmentTest, SnapshotLeaseDoesNotFenceTheVolume) {
   commit_entries(writer, 1, {make_journal_entry(0, 0)});
   create_snapshot(1, "daily");
   const auto attached =

@@ -48,7 +48,7 @@ TEST_F(ShardCommitTest, FailedCommitDoesNotAffectTheRestOfItsBatch) {
   auto request = make_commit_request(
       writer, 1, {make_journal_entry(0, 0), make_journal_entry(kVolumeBlockCount, 1)});
   *request.add_commits() = valid.commits(0);
-  request.mutable_commits(1)->set_epoch(writer.hold.epoch.value + 1);
+  request.mutable_commits(1)->set_epoch(writer.lease.epoch.value + 1);
   request.add_commits()->set_map(999);
   *request.add_commits() = valid.commits(0);
   EXPECT_THAT(apply_command(commands::kCommit, request)->outcomes(),

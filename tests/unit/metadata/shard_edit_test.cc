@@ -53,9 +53,9 @@ TEST_F(ShardEditTest, DestageNeedsTheCurrentEpochAndNoOtherHolder) {
   Writer worker = writer;
   worker.session = open_session();
   expect_rejection(commands::kDestage, make_destage_request(worker, 0, {}), ErrorCode::kFenced);
-  ASSERT_TRUE(apply_command(commands::kReleaseHold, make_release_request(writer)));
+  ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
   expect_rejection(commands::kDestage, make_destage_request(writer, 0, {}), ErrorCode::kFenced);
-  worker.hold.epoch = get_map(writer).epoch;
+  worker.lease.epoch = get_map(writer).epoch;
   EXPECT_TRUE(apply_command(commands::kDestage, make_destage_request(worker, 0, {})));
 }
 

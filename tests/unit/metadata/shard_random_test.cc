@@ -43,7 +43,7 @@ class ShardRandomTest : public ShardMachineTest, public testing::WithParamInterf
       const bool is_garbage_now = get_state().is_garbage(fragment);
       ASSERT_TRUE(is_garbage_now || !was_garbage) << fmt::format("fragment={}", fragment);
       ASSERT_EQ(is_garbage_now,
-                !referenced.contains(fragment) && get_state().is_settled(fragment.object));
+                !referenced.contains(fragment) && get_state().is_past_watermark(fragment.object));
       was_garbage = is_garbage_now;
     }
   }
@@ -57,7 +57,7 @@ class ShardRandomTest : public ShardMachineTest, public testing::WithParamInterf
     ASSERT_TRUE(restore_pieces(replica_, expected_pieces_));
     const ShardState& restored = replica_.get_state();
     ASSERT_EQ(restored.tail_entry_count, get_state().tail_entry_count);
-    ASSERT_EQ(restored.current_holds, get_state().current_holds);
+    ASSERT_EQ(restored.current_leases, get_state().current_leases);
     ASSERT_EQ(restored.draining_targets, get_state().draining_targets);
     ASSERT_EQ(restored.references.get_incomplete_object_count(),
               get_state().references.get_incomplete_object_count());
@@ -183,7 +183,7 @@ class ShardRandomTest : public ShardMachineTest, public testing::WithParamInterf
         (void)apply_command(commands::kDetach, make_targets_request(volume));
         break;
       case 2:
-        (void)apply_command(commands::kReleaseHold,
+        (void)apply_command(commands::kReleaseLease,
                             make_release_request(writers_[draw_below(writers_.size())]));
         break;
       case 3:

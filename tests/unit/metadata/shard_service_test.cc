@@ -141,7 +141,7 @@ class ShardServiceTest : public testing::TestWithParam<uint64_t> {
     holder.process = &simulator.add_process("gateway");
     const auto record_renewal = [this](const Result<proto::RenewSessionResponse>& response) {
       holder.last_renewal = response.value_or(proto::RenewSessionResponse());
-      holder.has_seen_revocation |= !holder.last_renewal.revoked_holds().empty();
+      holder.has_seen_revocation |= !holder.last_renewal.revoked_leases().empty();
     };
     auto session = holder.process->run(
         Session::open(create_client(*holder.process), kShard, "gateway-0", record_renewal));
@@ -179,7 +179,7 @@ class ShardServiceTest : public testing::TestWithParam<uint64_t> {
   }
 
   bool wait_for_destage_advice(Duration timeout) {
-    return simulator.run_until([&] { return !holder.last_renewal.holds_to_destage().empty(); },
+    return simulator.run_until([&] { return !holder.last_renewal.leases_to_destage().empty(); },
                                timeout);
   }
 
@@ -220,14 +220,14 @@ TEST_P(ShardServiceTest, DetachReturnsAsSoonAsTheHolderReleases) {
       simulator.run_until([&] { return holder.has_seen_revocation; }, kOptions.renewal_delay / 4));
   simulator.run_for(100ms);
   EXPECT_FALSE(response);
-  call_shard(methods::kReleaseHold, make_release_request(holder.writer));
+  call_shard(methods::kReleaseLease, make_release_request(holder.writer));
   EXPECT_TRUE(simulator.run_until([&] { return response.has_value(); }, 100ms));
 }
 
 TEST_P(ShardServiceTest, RenewalsThatListTheRevocationDoNotDelayItsExpiry) {
   force_attach();
   simulator.run_for(2 * kOptions.renewal_delay);
-  EXPECT_EQ(holder.last_renewal.revoked_holds_size(), 1);
+  EXPECT_EQ(holder.last_renewal.revoked_leases_size(), 1);
 }
 
 TEST_P(ShardServiceTest, ForcedAttachOutlastsTheLeaseOfAPartitionedHolder) {
@@ -360,8 +360,8 @@ TEST_P(ShardServiceTest, AdvisesDestagingAfterANodeStaysDown) {
   EXPECT_FALSE(wait_for_destage_advice(kOptions.node_down_delay - 1s));
   EXPECT_EQ(call_shard(methods::kGetShardStatistics, {}).degraded_segment_count(), 1);
   ASSERT_TRUE(wait_for_destage_advice(10s));
-  EXPECT_EQ(holder.last_renewal.holds_to_destage(0).attachment(),
-            holder.writer.hold.attachment.value);
+  EXPECT_EQ(holder.last_renewal.leases_to_destage(0).attachment(),
+            holder.writer.lease.attachment.value);
 }
 
 TEST_P(ShardServiceTest, AdvisesDestagingOfAMissingSegment) {

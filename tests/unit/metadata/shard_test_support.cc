@@ -65,17 +65,17 @@ proto::OpenAttachmentRequest make_open_request(SessionId session,
   return request;
 }
 
-proto::ReleaseHoldRequest make_release_request(const Writer& writer) {
-  proto::ReleaseHoldRequest request;
+proto::ReleaseLeaseRequest make_release_request(const Writer& writer) {
+  proto::ReleaseLeaseRequest request;
   request.set_session(writer.session.value);
-  *request.mutable_hold() = to_proto(writer.hold);
+  *request.mutable_lease() = to_proto(writer.lease);
   return request;
 }
 
 Writer make_writer(const proto::OpenAttachmentRequest& request,
                    const proto::OpenAttachmentResponse& response) {
   return {.session = SessionId(request.session()),
-          .hold = {AttachmentId(request.attachment()), Epoch(response.epoch())},
+          .lease = {AttachmentId(request.attachment()), Epoch(response.epoch())},
           .map = MapId(response.map())};
 }
 
@@ -87,7 +87,7 @@ proto::CommitRequest make_commit_request(const Writer& writer, uint64_t segment_
   *request.add_placements()->mutable_nodes() = to_proto(make_chunk({})).nodes();
   proto::MapCommit& commit = *request.add_commits();
   commit.set_map(writer.map.value);
-  commit.set_epoch(writer.hold.epoch.value);
+  commit.set_epoch(writer.lease.epoch.value);
   commit.set_base_version(writer.version.value);
   commit.set_segment_sequence(segment_sequence);
   for (const CommitEntry& entry : entries) {
@@ -104,7 +104,7 @@ proto::DestageRequest make_destage_request(const Writer& writer, uint64_t base_v
   proto::DestageRequest request;
   request.set_session(writer.session.value);
   request.set_map(writer.map.value);
-  request.set_epoch(writer.hold.epoch.value);
+  request.set_epoch(writer.lease.epoch.value);
   request.set_base_version(base_version);
   request.set_last_version(writer.version.value);
   proto::Range& range = *request.add_additions();

@@ -18,7 +18,7 @@ inline constexpr auto kRejected = proto::CommitResponse::REJECTED;
 // What a gateway knows about a volume that it holds.
 struct Writer {
   SessionId session;
-  HoldId hold;
+  LeaseId lease;
   MapId map;
   Version version;
 };
@@ -38,7 +38,7 @@ proto::AttachRequest make_attach_request(uint64_t volume, const std::string& gat
                                          const std::string& snapshot = "");
 proto::OpenAttachmentRequest make_open_request(SessionId session,
                                                const proto::AttachResponse& attached);
-proto::ReleaseHoldRequest make_release_request(const Writer& writer);
+proto::ReleaseLeaseRequest make_release_request(const Writer& writer);
 Writer make_writer(const proto::OpenAttachmentRequest& request,
                    const proto::OpenAttachmentResponse& response);
 

@@ -144,7 +144,7 @@ TEST_F(ShardVolumeTest, CheckpointKeepsTheChainDepthAndTheDestinationOfAMove) {
   ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
   EXPECT_EQ(get_map(writer).chain_depth, 1);
   EXPECT_EQ(get_map(writer).holder, SessionId());
-  EXPECT_EQ(get_state().attachments.get(writer.hold.attachment).destination_address,
+  EXPECT_EQ(get_state().attachments.get(writer.lease.attachment).destination_address,
             "member:10809");
 }
 

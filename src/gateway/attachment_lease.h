@@ -13,12 +13,13 @@ namespace caldera {
 class ShardSession;
 
 // The right to serve one attachment under one epoch, and the state that is valid for that long.
-// A hold ends when it is revoked, when its session closes, or when a commit is rejected. Its volume
-// then opens a new one, whose epoch stops every commit of this one that may still be in transit.
+// An attachment lease ends when it is revoked, when its session closes, or when a commit is
+// rejected. Its volume then opens a new one, whose epoch stops every commit of this one that may
+// still be in transit.
 //
-// One thread owns a hold. While that thread waits for a write or a seal, the CommitPipeline reads
-// the hold's identifiers and `is_ended`, and changes `pipeline_state`.
-struct Hold : ListHook, std::enable_shared_from_this<Hold> {
+// One thread owns an attachment lease. While that thread waits for a write or a seal, the
+// CommitPipeline reads the lease's identifiers and `is_ended`, and changes `pipeline_state`.
+struct AttachmentLease : ListHook, std::enable_shared_from_this<AttachmentLease> {
   void end() {
     is_ended = true;
     state_changed->notify_all();
@@ -37,10 +38,10 @@ struct Hold : ListHook, std::enable_shared_from_this<Hold> {
   Epoch epoch;
   std::shared_ptr<MapView> view;
   std::shared_ptr<WaitQueue> state_changed;  // The volume's.
-  const Executor* owner_executor = nullptr;  // Set if the hold may be written.
+  const Executor* owner_executor = nullptr;  // Set if the lease may be written.
   std::atomic<bool> is_ended = false;
 
-  // The map's version when this hold ended. The next hold of the same volume determines it.
+  // The map's version when this lease ended. The next lease of the same volume determines it.
   std::optional<Version> final_version;
 
   Version requested_destage_version;  // The entries up to it are destaged at once.

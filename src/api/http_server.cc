@@ -154,8 +154,8 @@ Task<> serve_http(std::unique_ptr<Listener> listener, HttpHandler handler, HttpL
   while (true) {
     Result<std::unique_ptr<Stream>> stream = co_await listener->accept();
     if (!stream) {
-      log_warning("http_accept_failed: address={} error={}", listener->get_address(),
-                  stream.error());
+      log_warning("http_accept_failed",
+                  {{"address", listener->get_address()}, {"error", stream.error()}});
       co_await sleep_for(kAcceptRetryDelay);
     } else if (connections.size() >= limits.max_connection_count) {
       kConnectionsRejected.add();

@@ -114,7 +114,7 @@ Task<HttpResponse> Service::handle_request(const HttpRequest& request) {
     kUnauthorizedRequests.add();
     if (get_time() >= next_refusal_log_time_) {
       next_refusal_log_time_ = get_time() + kRefusalLogInterval;
-      log_warning("api request refused: peer={}", request.peer);
+      log_warning("api request refused", {{"peer", request.peer}});
     }
     co_return make_unauthorized_response();
   }
@@ -134,7 +134,7 @@ Task<HttpResponse> Service::dispatch_audited_request(const HttpRequest& request,
     record.update(details);
     Status status = append_audit_record(options_.audit_log_path, record);
     if (!status) {
-      log_error("audit_record_failed: id={} record={} error={}", id, event, status.error());
+      log_error("audit_record_failed", {{"id", id}, {"record", event}, {"error", status.error()}});
     }
     return status;
   };

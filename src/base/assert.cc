@@ -8,7 +8,8 @@ namespace caldera {
 
 void fail_assertion(const char* condition, std::source_location location) {
   set_log_sink({});  // A test's sink may discard messages.
-  log_error("assertion failed at {}:{}: {}", location.file_name(), location.line(), condition);
+  log_error("assertion failed",
+            {{"file", location.file_name()}, {"line", location.line()}, {"error", condition}});
   std::abort();
 }
 

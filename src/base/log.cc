@@ -5,9 +5,7 @@
 
 #include <array>
 #include <atomic>
-#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
-#include <regex>
 #include <utility>
 
 namespace caldera {
@@ -43,25 +41,23 @@ std::string escape_control_characters(std::string_view text) {
   return escaped;
 }
 
-std::string format_json_members(std::string pattern, fmt::format_args arguments) {
-  // The start of a field, or of the error.
-  static const std::regex kSeparator(R"(:? (\w+)=|: (?=\{))");
-  boost::replace_all(pattern, "{:?}", "{}");
-  const std::string message = fmt::vformat(pattern, arguments);
-  const auto get_message_offset = [&](size_t pattern_offset) {
-    return fmt::vformat(pattern.substr(0, pattern_offset), arguments).size();
-  };
-  nlohmann::ordered_json object;
-  std::string key = "event";
-  size_t value_offset = 0;
-  for (std::sregex_iterator match(pattern.begin(), pattern.end(), kSeparator), end; match != end;
-       ++match) {
-    const size_t separator_offset = get_message_offset(match->position());
-    object.emplace(key, message.substr(value_offset, separator_offset - value_offset));
-    key = (*match)[1].matched ? match->str(1) : "error";
-    value_offset = separator_offset + match->length();
+std::string format_text_line(std::string_view event, LogFields fields) {
+  std::string line(event);
+  for (const LogField& field : fields) {
+    line += field.get_key() == "error"
+                ? ": "
+                : fmt::format("{} {}=", &field == fields.begin() ? ":" : "", field.get_key());
+    const std::string value = field.format_value();
+    line += field.get_style() == LogField::kQuoted ? fmt::format("{:?}", value) : value;
   }
-  object.emplace(key, message.substr(value_offset));
+  return escape_control_characters(line);
+}
+
+std::string format_json_members(std::string_view event, LogFields fields) {
+  nlohmann::ordered_json object{{"event", event}};
+  for (const LogField& field : fields) {
+    object.emplace(std::string(field.get_key()), field.format_value());
+  }
   const std::string text = object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   return text.substr(1, text.size() - 2);
 }
@@ -76,18 +72,16 @@ void set_log_sink(std::function<void(LogLevel, std::string_view)> sink) {
   thread_sink = std::move(sink);
 }
 
-std::string format_log_message(LogFormat format, fmt::string_view pattern,
-                               fmt::format_args arguments) {
-  return format == LogFormat::kJson
-             ? format_json_members({pattern.begin(), pattern.end()}, arguments)
-             : escape_control_characters(fmt::vformat(pattern, arguments));
+std::string format_log_message(LogFormat format, std::string_view event, LogFields fields) {
+  return format == LogFormat::kJson ? format_json_members(event, fields)
+                                    : format_text_line(event, fields);
 }
 
-void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+void write_log(LogLevel level, std::string_view event, LogFields fields) {
   if (level < minimum_level) {
     return;
   }
-  const std::string message = format_log_message(output_format, format, arguments);
+  const std::string message = format_log_message(output_format, event, fields);
   if (thread_sink) {
     thread_sink(level, message);
     return;

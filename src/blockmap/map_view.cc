@@ -7,13 +7,13 @@
 #include "blockmap/overlay.h"
 #include "protocol/map_loader.h"
 #include "protocol/shard_methods.h"
+#include "runtime/backoff.h"
 
 namespace caldera {
 namespace {
 
 constexpr Version kHeadVersion(std::numeric_limits<uint64_t>::max());
-constexpr Duration kRetryStep = 10ms;
-constexpr Duration kMaxRetryDelay = 250ms;
+constexpr Backoff kRetryBackoff{.min_delay = 10ms, .max_delay = 250ms};
 constexpr ptrdiff_t kLossConfirmationCount = 4;
 
 }  // namespace
@@ -292,7 +292,7 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
     }
     co_return Status();
   }
-  co_await sleep_for(std::min<Duration>(kRetryStep * (failure_count - 1), kMaxRetryDelay));
+  co_await sleep_for(kRetryBackoff.get_delay(failure_count - 1));
   std::vector<uint64_t> edit_counts;
   bool is_converged = true;
   for (MapView* view = this; view != nullptr; view = view->get_loaded_parent()) {

@@ -219,8 +219,9 @@ Task<Status> BlockReader::read_cells(StripeRequest request, std::span<const Jour
       if (decode_block(data, sources, position * kCellSize, checksum, block)) {
         continue;
       }
-      log_warning("journal block checksum mismatch: shard={} segment={} block={}", request.shard,
-                  request.segment->id, blocks[position].index);
+      log_warning("journal block checksum mismatch", {{"shard", request.shard},
+                                                      {"segment", request.segment->id},
+                                                      {"block", blocks[position].index}});
       data = co_await stripes_.read_all(request);
       is_salvaged = true;
     }

@@ -29,7 +29,7 @@ void FailureDetector::record_failure(NodeId node) {
   }
   history.probe_delay =
       compute_probe_delay(history.probe_delay, /*is_flapping=*/get_time() < history.probation_end);
-  log_debug("storage node suspected: node={}", node);
+  log_debug("storage node suspected", {{"node", node}});
   probed_nodes_.push_back(node);
   probes_.spawn(probe_until_recovered(node));
 }

@@ -1,11 +1,13 @@
 #include "chunk/late_nodes.h"
 
+#include "runtime/backoff.h"
+
 namespace caldera {
 namespace {
 
 // A healthy node on a busy machine also stalls, but less often than this.
 constexpr Duration kProbation = 100ms;
-constexpr Duration kMaxProbeInterval = 1s;
+constexpr Backoff kProbeBackoff{.min_delay = kMinProbeDelay, .max_delay = 1s};
 
 }  // namespace
 
@@ -23,9 +25,8 @@ Task<> LateNodes::probe_until_timely(NodeId node, Probe probe) {
        get_time() < probe_time && !latency_.is_congested();) {
     co_await sleep_for(kMinProbeDelay);
   }
-  for (Duration interval{}; co_await probe();
-       interval = std::clamp(2 * interval, kMinProbeDelay, kMaxProbeInterval)) {
-    co_await sleep_for(interval);
+  for (size_t retry_count = 0; co_await probe(); ++retry_count) {
+    co_await sleep_for(kProbeBackoff.get_delay(retry_count));
   }
   histories_[node] = {probe_delay, get_time() + kProbation};
   late_nodes_.erase(node);

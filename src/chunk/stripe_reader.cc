@@ -229,7 +229,7 @@ void StripeReader::start_corruption_report(const StripeRequest& request, uint32_
 }
 
 Task<> StripeReader::report_corruption(NodeId node, FragmentId fragment) {
-  log_warning("corrupt fragment read: fragment={} node={}", fragment, node);
+  log_warning("corrupt fragment read", {{"fragment", fragment}, {"node", node}});
   proto::VerifyRequest request;
   append_record(*request.mutable_fragments(), fragment);
   // If the report is lost, the next read or the node's scrub finds the damage again.

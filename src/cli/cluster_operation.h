@@ -4,9 +4,9 @@
 #include "cli/command.h"
 #include "cli/config/cluster_access.h"
 #include "cli/credential_directory.h"
-#include "cli/secure_loop.h"
 #include "management/context.h"
 #include "management/quorum_diagnosis.h"
+#include "rpc/tls_loop.h"
 
 namespace caldera::cli {
 
@@ -36,17 +36,18 @@ auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function m
   ASSIGN_OR_RETURN(const std::string config_path, options.get_config_path());
   ASSIGN_OR_RETURN(const ClusterAccess access, load_toml_file(config_path, read_cluster_access));
   RETURN_IF_ERROR(check_credential_role(access.credentials_path, Role::kAdmin));
-  ASSIGN_OR_RETURN(const SecureLoop secure, SecureLoop::create(access.credentials_path));
-  ClusterClient cluster(secure.get_runtime(), {.metadata_addresses = access.metadata_addresses,
-                                               .tracks_storage_nodes = false});
+  ASSIGN_OR_RETURN(const auto credentials, rpc::load_credentials(access.credentials_path));
+  ASSIGN_OR_RETURN(const rpc::TlsLoop tls, rpc::TlsLoop::create(credentials));
+  ClusterClient cluster(tls.get_runtime(), {.metadata_addresses = access.metadata_addresses,
+                                            .tracks_storage_nodes = false});
   const management::Context context{
       .cluster = cluster,
       .deadline = get_time() + timeout,
       .query_timeout = options.get_timeout(management::kDefaultQueryTimeout)};
-  auto result = secure.loop->run(run_until_rejected(cluster, make_task(context, *secure.loop)));
+  auto result = tls.loop->run(run_until_rejected(cluster, make_task(context, *tls.loop)));
   if (has_error(result, ErrorCode::kUnavailable)) {
     return std::unexpected(
-        secure.loop->run(management::add_quorum_diagnosis(context, std::move(result).error())));
+        tls.loop->run(management::add_quorum_diagnosis(context, std::move(result).error())));
   }
   return result;
 }

@@ -26,8 +26,8 @@ std::string format_canonical_ip(const uring::SocketAddress& address) {
 std::vector<std::string> list_interface_ips() {
   ifaddrs* interfaces = nullptr;
   if (::getifaddrs(&interfaces) != 0) {
-    log_warning("network interfaces not listed, so only `host` identifies this machine: errno={}",
-                errno);
+    log_warning("network interfaces not listed, so only `host` identifies this machine",
+                {{"errno", errno}});
     return {};
   }
   const ScopeExit free_interfaces([&] { ::freeifaddrs(interfaces); });

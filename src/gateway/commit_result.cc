@@ -46,10 +46,13 @@ void finish_commit(const CommitResult& result) {
       finish_writes(stored.writes, Outcome::kApplied);
     } else {
       if (!lease.is_ended) {
-        log_warning("commit not applied: shard={} map={} epoch={}: {}",
-                    lease.session->get_session().get_shard(), lease.view->get_map(), lease.epoch,
-                    response ? proto::CommitResponse::Outcome_Name(response->outcomes(index))
-                             : response.error().message);
+        log_warning(
+            "commit not applied",
+            {{"shard", lease.session->get_session().get_shard()},
+             {"map", lease.view->get_map()},
+             {"epoch", lease.epoch},
+             {"error", response ? proto::CommitResponse::Outcome_Name(response->outcomes(index))
+                                : response.error().message}});
         lease.end();
       }
       finish_writes(stored.writes,

@@ -235,7 +235,7 @@ Task<> Destager::run_destage(Entry& entry) {
   } else {
     entry.retry_time = get_time() + kRetryDelay;
     if (!lease.is_ended && !is_out_of_space_) {
-      log_warning("destage failed: map={}: {}", lease.view->get_map(), status.error());
+      log_warning("destage failed", {{"map", lease.view->get_map()}, {"error", status.error()}});
     }
   }
   entry.is_running = false;

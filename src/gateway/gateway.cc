@@ -45,8 +45,8 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
 
 void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
   if (connections_.size() >= kMaxConnectionCount) {
-    log_warning("NBD connection refused: peer={} limit={}", stream->get_peer_name(),
-                kMaxConnectionCount);
+    log_warning("NBD connection refused",
+                {{"peer", stream->get_peer_name()}, {"limit", kMaxConnectionCount}});
     return;
   }
   connections_.spawn(serve_connection(std::move(stream), std::move(handshake)));
@@ -79,7 +79,8 @@ Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake 
                                                        std::bind_front(&Gateway::open_device, this),
                                                        {.shared_memory = request_memory_});
   if (!status) {
-    log_debug("NBD connection ended: peer={}: {}", stream->get_peer_name(), status.error());
+    log_debug("NBD connection ended",
+              {{"peer", stream->get_peer_name()}, {"error", status.error()}});
   }
 }
 

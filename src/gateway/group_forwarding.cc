@@ -48,7 +48,7 @@ Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stre
   const Instant deadline = get_time() + nbd::kDefaultHandshakeTimeout;
   while (const auto holder = co_await find_holder(open_device, handshake.export_name)) {
     if (const auto server = co_await connect_to_holder(network, start_tls, *holder, handshake)) {
-      log_info("NBD connection forwarded: peer={} holder={}", client.get_peer_name(), *holder);
+      log_info("NBD connection forwarded", {{"peer", client.get_peer_name()}, {"holder", *holder}});
       TaskScope tasks;
       tasks.spawn(wait_for_holder_change(open_device, handshake.export_name, *holder));
       tasks.spawn(nbd::relay_streams(client, *server));
@@ -58,8 +58,9 @@ Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stre
       co_return true;
     }
     if (get_time() >= deadline) {
-      log_warning("NBD connection not forwarded: peer={} holder={} is unreachable",
-                  client.get_peer_name(), *holder);
+      log_warning("NBD connection not forwarded", {{"peer", client.get_peer_name()},
+                                                   {"holder", *holder},
+                                                   {"error", "the holder is unreachable"}});
       co_return true;
     }
     co_await sleep_for(kConnectRetryDelay);

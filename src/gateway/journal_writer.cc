@@ -7,6 +7,7 @@
 #include "chunk/fragment_mask.h"
 #include "gateway/shard_session.h"
 #include "protocol/storage_methods.h"
+#include "runtime/backoff.h"
 
 namespace caldera {
 namespace {
@@ -24,8 +25,7 @@ constexpr Duration kMaxBatchInterval = 2500us;
 constexpr uint64_t kMinOverlapBlockCount = 32;
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
-constexpr Duration kRetryStep = 20ms;
-constexpr Duration kMaxRetryDelay = 250ms;
+constexpr Backoff kRetryBackoff{.min_delay = 10ms, .max_delay = 250ms};
 
 // Hedges are limited to a share of the batches, so that overload does not amplify itself.
 constexpr double kHedgesPerBatch = 0.02;
@@ -47,9 +47,8 @@ constexpr uint64_t kMaxPlacementBudget = 1 * kGiB;
 
 // The first retries are immediate, because each can replace one failed node.
 Duration get_retry_delay(size_t retry_count) {
-  return retry_count < kParityFragmentCount
-             ? Duration::zero()
-             : std::min<Duration>(kRetryStep * retry_count, kMaxRetryDelay);
+  return retry_count < kParityFragmentCount ? Duration::zero()
+                                            : kRetryBackoff.get_delay(retry_count);
 }
 
 void update_mean(Duration& mean, Duration sample) { mean += (sample - mean) / 16; }
@@ -202,7 +201,7 @@ Task<> JournalWriter::append_cells(Attempt& attempt, uint32_t index, proto::Appe
     }
     co_return;
   }
-  log_debug("append failed: node={}: {}", node, result.error());
+  log_debug("append failed", {{"node", node}, {"error", result.error()}});
   attempt.has_failed = true;
   failed_nodes_.push_back(node);
   if (placement_ == attempt.placement) {

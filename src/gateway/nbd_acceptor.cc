@@ -16,7 +16,8 @@ Task<> run_handshake(std::unique_ptr<Stream> stream, const ConnectionHandler& ha
                                            : nbd::begin_handshake(*stream))) {
     co_await handler(std::move(stream), *std::move(handshake));
   } else {
-    log_debug("NBD handshake ended: peer={}: {}", stream->get_peer_name(), handshake.error());
+    log_debug("NBD handshake ended",
+              {{"peer", stream->get_peer_name()}, {"error", handshake.error()}});
   }
 }
 
@@ -29,7 +30,7 @@ Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler 
     if (auto stream = co_await listener->accept()) {
       handshakes.spawn(run_handshake(*std::move(stream), handler, start_tls));
     } else {
-      log_warning("NBD client not accepted: {}", stream.error());
+      log_warning("NBD client not accepted", {{"error", stream.error()}});
       co_await sleep_for(kAcceptRetryDelay);
     }
     while (handshakes.size() >= kMaxHandshakeCount) {

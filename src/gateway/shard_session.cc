@@ -40,7 +40,8 @@ Task<> ShardSession::release_lease(AttachmentId attachment, Epoch epoch) {
   request.mutable_lease()->set_attachment(attachment.value);
   request.mutable_lease()->set_epoch(epoch.value);
   if (const auto result = co_await session_->call(methods::kReleaseLease, request); !result) {
-    log_debug("lease not released: attachment={} epoch={}: {}", attachment, epoch, result.error());
+    log_debug("lease not released",
+              {{"attachment", attachment}, {"epoch", epoch}, {"error", result.error()}});
   }
   releasing_leases_.erase({attachment, epoch});
 }
@@ -119,7 +120,7 @@ Task<> SessionTable::close_sessions(Instant deadline) {
   }
   for (const Status& status : co_await wait_for_all(std::move(closes))) {
     if (!status) {
-      log_warning("session not closed: {}", status.error());
+      log_warning("session not closed", {{"error", status.error()}});
     }
   }
 }

@@ -47,7 +47,8 @@ Task<> Volume::run(std::function<bool()> is_in_use) {
     }
   }
   if (lease_) {
-    log_info("volume closed: name={:?}: {}", description_.name(), *failure_);
+    log_info("volume closed",
+             {{"name", description_.name(), LogField::kQuoted}, {"error", *failure_}});
     lease_->end();
     lease_->session->start_release(lease_->attachment, lease_->epoch);
     lease_ = nullptr;
@@ -190,7 +191,8 @@ Task<Status> Volume::open_lease() {
   }
   lease_ = std::move(opened.lease);
   description_ = std::move(opened.description);
-  log_info("volume opened: name={:?} epoch={}", description_.name(), lease_->epoch);
+  log_info("volume opened",
+           {{"name", description_.name(), LogField::kQuoted}, {"epoch", lease_->epoch}});
   co_return Status();
 }
 

@@ -61,9 +61,11 @@ Task<> WriterArbiter::claim_attachment(ClientId client, Future<Status> result) {
   Status status = co_await volume_.claim_attachment(client, std::move(earlier_clients));
   if (status) {
     writer_serial_ = 0;
-    log_info("writer changed: name={:?} client={}", volume_.get_description().name(), client);
+    log_info("writer changed",
+             {{"name", volume_.get_description().name(), LogField::kQuoted}, {"client", client}});
   } else {
-    log_info("writer refused: name={:?}: {}", volume_.get_description().name(), status.error());
+    log_info("writer refused", {{"name", volume_.get_description().name(), LogField::kQuoted},
+                                {"error", status.error()}});
   }
   result.set_value(std::move(status));
 }

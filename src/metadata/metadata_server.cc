@@ -76,8 +76,9 @@ class MetadataNode {
       return record_leader(std::move(request));
     });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
-    log_info("metadata node started: name={} address={} is_in_metadata_addresses={}", options_.name,
-             options_.address, is_initial_member());
+    log_info("metadata node started", {{"name", options_.name},
+                                       {"address", options_.address},
+                                       {"is_in_metadata_addresses", is_initial_member()}});
     TaskScope tasks;
     tasks.spawn(send_heartbeats());
     tasks.spawn(follow_format_version());

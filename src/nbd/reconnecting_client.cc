@@ -2,12 +2,12 @@
 
 #include "base/log.h"
 #include "nbd/client_negotiation.h"
+#include "runtime/backoff.h"
 
 namespace caldera::nbd {
 namespace {
 
-constexpr Duration kMinRetryDelay = 50ms;
-constexpr Duration kMaxRetryDelay = 1s;
+constexpr Backoff kConnectBackoff{.min_delay = 50ms, .max_delay = 1s};
 constexpr Duration kGreetingTimeout = 5s;
 constexpr Duration kProbeInterval = 1s;
 
@@ -73,13 +73,13 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
 
 Task<Status> ReconnectingClient::ensure_connection() {
   const Semaphore::Permit lock = co_await connect_lock_.acquire();
-  for (Duration delay = kMinRetryDelay; !connection_; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (size_t attempt_count = 1; !connection_; ++attempt_count) {
     if (get_time() >= connect_deadline_) {
       co_return make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", uri_.address,
                            last_error_);
     }
     co_await sleep_until(next_attempt_time_);
-    next_attempt_time_ = get_time() + delay;
+    next_attempt_time_ = get_time() + kConnectBackoff.get_delay(attempt_count);
     auto connection = co_await attempt_connection();
     if (connection) {
       connection_ = *std::move(connection);
@@ -104,7 +104,7 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection() {
 }
 
 void ReconnectingClient::drop_connection(const Error& error) {
-  log_warning("NBD connection lost, reconnecting: server={}: {}", uri_.address, error);
+  log_warning("NBD connection lost, reconnecting", {{"server", uri_.address}, {"error", error}});
   last_error_ = error.message;
   connect_deadline_ = reconnection_timeout_ ? get_time() + *reconnection_timeout_ : Instant::max();
   std::exchange(connection_, nullptr)->abort(error.message);

@@ -66,7 +66,7 @@ Task<> ClusterClient::send_service_heartbeats(proto::ServiceHeartbeatRequest req
   while (true) {
     if (const auto response = co_await cluster_group_.call(methods::kServiceHeartbeat, request);
         !response) {
-      log_warning("heartbeat rejected: name={}: {}", request.name(), response.error());
+      log_warning("heartbeat rejected", {{"name", request.name()}, {"error", response.error()}});
     }
     co_await sleep_for(scale_heartbeat_interval(interval));
   }
@@ -172,7 +172,7 @@ Task<> ClusterClient::run_refresh_loop() {
     const auto view = co_await cluster_group_.call(methods::kGetClusterView, request);
     view_status_ = view ? apply_view(*view) : std::unexpected(view.error());
     if (!view_status_) {
-      log_warning("cluster view not loaded: {}", view_status_.error());
+      log_warning("cluster view not loaded", {{"error", view_status_.error()}});
       view_changed_.notify_all();
       co_await sleep_for(options_.refresh_interval);
       continue;

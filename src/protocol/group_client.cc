@@ -4,6 +4,7 @@
 
 #include "base/format_version.h"
 #include "rpc/error_details.h"
+#include "runtime/backoff.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
@@ -11,8 +12,7 @@ namespace {
 
 constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr size_t kEqualTimeoutCount = 6;
-constexpr Duration kBackoffStep = 2ms;
-constexpr Duration kMaxBackoff = 50ms;
+constexpr Backoff kRetryBackoff{.min_delay = 250us, .max_delay = 50ms};
 constexpr Duration kHedgeInterval = 50ms;
 
 // A control request stays queued at an overloaded leader, while hedges check for a successor.
@@ -144,7 +144,7 @@ class GroupClient::Call {
         options_.attempt_timeout < kMaxAttemptTimeout) {
       options_.attempt_timeout *= 2;
     }
-    retry_time_ = get_time() + std::min<Duration>(kBackoffStep * failure_count_++, kMaxBackoff);
+    retry_time_ = get_time() + kRetryBackoff.get_delay(failure_count_++);
     if (group_.retry_jitter_ > Duration::zero()) {
       retry_time_ += group_.random_->draw_duration(Duration::zero(), group_.retry_jitter_);
     }

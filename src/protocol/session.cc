@@ -56,7 +56,8 @@ Task<> Session::run_renewal_loop() {
         co_await call(methods::kRenewSession, request, {.hedge_delay = hedge_delay});
     is_closed_ = has_error(response, ErrorCode::kSessionClosed);
     if (!response) {
-      log_warning("session not renewed: shard={} session={}: {}", shard_, id_, response.error());
+      log_warning("session not renewed",
+                  {{"shard", shard_}, {"session", id_}, {"error", response.error()}});
     }
     if (observer_ && (response || is_closed_)) {
       observer_(response);

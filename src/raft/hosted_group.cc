@@ -51,7 +51,7 @@ void HostedGroup::receive_message(const Envelope& envelope) {
     const bool was_halted = !conflict.empty();
     replica_.receive_message(envelope, get_time());
     if (!was_halted && !conflict.empty()) {
-      log_error("raft_group_halted: group={} conflict={}", id_, conflict);
+      log_error("raft_group_halted", {{"group", id_}, {"conflict", conflict}});
     }
     update_leadership();
     process_output_.schedule_last();
@@ -129,7 +129,8 @@ void HostedGroup::update_leadership() {
   if (std::exchange(announced_leader_term_, leader_term) == leader_term) {
     return;
   }
-  log_info("raft_leadership_changed: group={} term={} is_leader={}", id_, get_term(), is_leader());
+  log_info("raft_leadership_changed",
+           {{"group", id_}, {"term", get_term()}, {"is_leader", is_leader()}});
   while (!proposals_.empty()) {
     finish_proposal(std::unexpected(make_unknown_outcome_error()));
   }
@@ -152,7 +153,8 @@ void HostedGroup::start_checkpoint_transfers(Instant now) {
 }
 
 Task<> HostedGroup::transfer_checkpoint(std::string address) {
-  log_info("raft_checkpoint_sending: group={} follower={} index={}", id_, address, applied_index_);
+  log_info("raft_checkpoint_sending",
+           {{"group", id_}, {"follower", address}, {"index", applied_index_}});
   proto::CheckpointPiece identity;
   identity.set_group(id_);
   identity.set_term(get_term());
@@ -161,8 +163,8 @@ Task<> HostedGroup::transfer_checkpoint(std::string address) {
       context_.transport, address, std::move(identity), state_machine_.capture_checkpoint(),
       replica_.get_state().log.get_prefix(applied_index_));
   if (!status) {
-    log_warning("raft_checkpoint_not_sent: group={} follower={} error={}", id_, address,
-                status.error());
+    log_warning("raft_checkpoint_not_sent",
+                {{"group", id_}, {"follower", address}, {"error", status.error()}});
   }
   // The follower reports its new position in response to a heartbeat.
   co_await sleep_for(context_.options.election_timeout);
@@ -212,7 +214,7 @@ void HostedGroup::discard_replica(uint64_t target_version) {
 }
 
 void HostedGroup::discard_state(uint64_t removal_version) {
-  log_info("raft_replica_discarded: group={} index={}", id_, applied_index_);
+  log_info("raft_replica_discarded", {{"group", id_}, {"index", applied_index_}});
   replica_.discard_state(removal_version);
   is_suspended_ = true;
   applied_index_ = 0;
@@ -239,7 +241,7 @@ GroupCapture HostedGroup::capture_group() {
 
 void HostedGroup::complete_checkpoint() {
   if (std::exchange(is_suspended_, false)) {
-    log_info("raft_checkpoint_installed: group={} index={}", id_, applied_index_);
+    log_info("raft_checkpoint_installed", {{"group", id_}, {"index", applied_index_}});
     installation_.set_value({});
   }
   process_output_.schedule_last();

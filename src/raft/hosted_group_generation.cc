@@ -24,8 +24,10 @@ Task<Status> HostedGroup::start_generation(GenerationStart start) {
 // An uncommitted entry here may have been committed, and acknowledged, by the lost replicas.
 void HostedGroup::install_generation(GenerationStart start) {
   const std::vector<Entry> entries = replica_.get_state().log.get_entries(applied_index_ + 1);
-  log_warning("raft_generation_started: group={} generation={} last_index={} is_restore={}", id_,
-              start.generation, applied_index_ + entries.size(), start.restorer != nullptr);
+  log_warning("raft_generation_started", {{"group", id_},
+                                          {"generation", start.generation},
+                                          {"last_index", applied_index_ + entries.size()},
+                                          {"is_restore", start.restorer != nullptr}});
   replica_.start_generation(get_first_index(start.generation), get_time());
   update_leadership();
   is_suspended_ = true;

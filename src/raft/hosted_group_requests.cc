@@ -162,7 +162,7 @@ proto::ReplicaReport HostedGroup::make_report() const {
 void HostedGroup::declare_lost(const proto::LostReplicas& replicas) {
   for (const proto::Member& member : list_recovery_members(replica_.get_state().log)) {
     if (std::ranges::count(replicas.replica_ids(), member.replica_id()) != 0) {
-      log_warning("raft_member_declared_lost: group={} member={}", id_, member.address());
+      log_warning("raft_member_declared_lost", {{"group", id_}, {"member", member.address()}});
       replica_.declare_lost(member.replica_id());
     }
   }

@@ -148,7 +148,7 @@ Status Store::replay_record(ByteSpan record) {
 
 Task<> Store::run_store(std::function<Task<>()> wait_until_replicated) {
   if (damage_) {
-    log_error("raft_log_damaged: action=wait_for_other_replicas error={}", *damage_);
+    log_error("raft_log_damaged", {{"action", "wait_for_other_replicas"}, {"error", *damage_}});
     co_await wait_until_replicated();
     if (Status status = co_await repair_disk(); !status) {
       failure_.set_value(std::move(status).error());
@@ -162,7 +162,7 @@ Task<> Store::run_store(std::function<Task<>()> wait_until_replicated) {
 
 // Stores what was readable. The replicas then catch up like those of an old disk.
 Task<Status> Store::repair_disk() {
-  log_warning("raft_log_repairing: needs_format={}", log_ == nullptr);
+  log_warning("raft_log_repairing", {{"needs_format", log_ == nullptr}});
   if (!log_) {
     CO_ASSIGN_OR_RETURN(log_, co_await wal::Log::format(disk_, random_, make_log_options(),
                                                         make_damage_checkpoint()));

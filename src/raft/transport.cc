@@ -26,7 +26,7 @@ Transport::Peer* Transport::find_or_add_peer(const std::string& address) {
   }
   Result<Address> parsed = parse_address(address);
   if (!parsed) {
-    log_warning("raft_peer_ignored: error={}", parsed.error());
+    log_warning("raft_peer_ignored", {{"error", parsed.error()}});
     return nullptr;
   }
   Peer& peer = peers_[address];
@@ -66,7 +66,7 @@ void Transport::handle_batch(rpc::Received<proto::MessageBatch> batch) {
   Peer* peer = find_or_add_peer(sender);
   const Result<std::vector<Entry>> entries = Entry::parse_all(batch.payload.get_bytes());
   if (!entries) {
-    log_warning("raft_batch_dropped: sender={} error={}", sender, entries.error());
+    log_warning("raft_batch_dropped", {{"sender", sender}, {"error", entries.error()}});
   }
   if (peer == nullptr || !entries) {
     return;
@@ -74,8 +74,9 @@ void Transport::handle_batch(rpc::Received<proto::MessageBatch> batch) {
   std::span<const Entry> remaining = *entries;
   for (proto::Message& message : *batch.body.mutable_messages()) {
     if (message.entry_count() > remaining.size()) {
-      log_warning("raft_batch_dropped: sender={} entry_count={} remaining_count={}", sender,
-                  message.entry_count(), remaining.size());
+      log_warning("raft_batch_dropped", {{"sender", sender},
+                                         {"entry_count", message.entry_count()},
+                                         {"remaining_count", remaining.size()}});
       return;
     }
     const std::span<const Entry> taken = remaining.first(message.entry_count());

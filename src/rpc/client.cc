@@ -113,7 +113,7 @@ void Client::notify_untyped(const Address& address, uint16_t method_id,
   Result<OutgoingFrame> frame = encode_frame(
       {.method_id = method_id, .request_id = kNotificationId}, request, std::move(payload));
   if (!frame) {
-    log_error("rpc_notification_dropped: method_id={} error={}", method_id, frame.error());
+    log_error("rpc_notification_dropped", {{"method_id", method_id}, {"error", frame.error()}});
     return;
   }
   connection.require_server_role(get_server_roles(method_id));

@@ -104,7 +104,7 @@ Task<> Server::accept_connections() {
     }
     Result<std::unique_ptr<Stream>> stream = co_await state_->listener->accept();
     if (!stream) {
-      log_warning("rpc_accept_failed: address={} error={}", get_address(), stream.error());
+      log_warning("rpc_accept_failed", {{"address", get_address()}, {"error", stream.error()}});
       co_await sleep_for(kAcceptRetryDelay);
     } else if (state_->connections.size() >= state_->options.max_connection_count) {
       kConnectionsRejected.add();

@@ -154,8 +154,9 @@ void ServerConnection::dispatch_request(IncomingFrame frame, Semaphore::Permit p
   if ((method->second.caller_roles & to_role_set(peer_role_)) == 0) {
     kRequestsDenied.add();
     if (!std::exchange(has_logged_denial_, true)) {
-      log_warning("rpc_request_denied: peer={} role={} method_id={}", stream_->get_peer_name(),
-                  format_role(peer_role_), header.method_id);
+      log_warning("rpc_request_denied", {{"peer", stream_->get_peer_name()},
+                                         {"role", format_role(peer_role_)},
+                                         {"method_id", header.method_id}});
     }
     send_error(header.request_id, make_denial_error(header.method_id, peer_role_));
     return;
@@ -209,7 +210,7 @@ void ServerConnection::handle_timeout() {
 }
 
 void ServerConnection::close_stream(const Error& reason) {
-  log_debug("rpc_connection_closed: peer={} reason={}", stream_->get_peer_name(), reason);
+  log_debug("rpc_connection_closed", {{"peer", stream_->get_peer_name()}, {"reason", reason}});
   is_closed_ = true;
   closed_.notify_all();
 }

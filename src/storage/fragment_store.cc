@@ -224,7 +224,7 @@ Task<bool> FragmentStore::check_for_damage(FragmentId id) {
     co_return false;
   }
   if (damaged_fragments_.insert(id).second) {
-    log_warning("damaged fragment found: fragment={} error={}", id, status.error());
+    log_warning("damaged fragment found", {{"fragment", id}, {"error", status.error()}});
     observers_.on_damaged(id);
   }
   co_return true;

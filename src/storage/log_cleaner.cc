@@ -70,7 +70,7 @@ Task<> LogCleaner::run_cleaning_loop() {
     if (has_error(status, ErrorCode::kIo)) {
       state_.log->fail_log(status.error());
     } else if (!status) {
-      log_warning("log cleaning failed: {}", status.error());
+      log_warning("log cleaning failed", {{"error", status.error()}});
     }
   }
 }

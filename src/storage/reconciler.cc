@@ -78,7 +78,7 @@ Task<> Reconciler::run_passes() {
     const bool is_first_pass = ++started_pass_count_ == 1;
     Result<size_t> page_count;
     while (!(page_count = co_await run_pass())) {
-      log_debug("reconciliation failed: shard={} error={}", shard_, page_count.error());
+      log_debug("reconciliation failed", {{"shard", shard_}, {"error", page_count.error()}});
       co_await sleep_for(options_.retry_interval);
     }
     ++finished_pass_count_;
@@ -152,7 +152,8 @@ Task<Result<size_t>> Reconciler::compare_references() {
 }
 
 Task<Status> Reconciler::report_missing(const std::vector<FragmentId>& fragments) {
-  log_info("reporting missing fragments: shard={} fragment_count={}", shard_, fragments.size());
+  log_info("reporting missing fragments",
+           {{"shard", shard_}, {"fragment_count", fragments.size()}});
   proto::ReportMissingRequest request;
   request.set_fragments(encode_records(fragments));
   CO_RETURN_IF_ERROR(

@@ -13,7 +13,8 @@ Task<Status> load_part(wal::DiskSpace& space, const wal::BlobPart& part, ReplayS
     CO_ASSIGN_OR_RETURN(const Buffer records, std::move(intact));
     co_return apply_records(replay, 0, records.get_bytes());
   }
-  log_warning("checkpoint is damaged, continuing with its well-formed records: {}", intact.error());
+  log_warning("checkpoint is damaged, continuing with its well-formed records",
+              {{"error", intact.error()}});
   CO_ASSIGN_OR_RETURN(
       const wal::SalvagedData pages,
       co_await wal::salvage_extents(space.get_disk(), part.allocation->get_extents(), 0,
@@ -81,8 +82,8 @@ Task<Status> recover_state(StoreState& state) {
   if (outcome == wal::ReplayOutcome::kComplete && dropped_count == 0) {
     co_return Status();
   }
-  log_warning("disk has lost records, continuing without them: skipped_bytes={} dropped_count={}",
-              log.get_skipped_bytes(), dropped_count);
+  log_warning("disk has lost records, continuing without them",
+              {{"skipped_bytes", log.get_skipped_bytes()}, {"dropped_count", dropped_count}});
   co_return co_await write_checkpoint(state);
 }
 

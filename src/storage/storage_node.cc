@@ -32,12 +32,12 @@ class ClusterMembership {
         if (const Status status = co_await adopt_identity(*response); !status) {
           co_return status.error();
         }
-        log_warning("heartbeat rejected: {}", co_await send_heartbeats(*response));
+        log_warning("heartbeat rejected", {{"error", co_await send_heartbeats(*response)}});
       } else if (has_error(response, ErrorCode::kInvalidArgument) ||
                  has_error(response, ErrorCode::kPermissionDenied)) {
         co_return response.error();
       } else {
-        log_warning("registration failed: {}", response.error());
+        log_warning("registration failed", {{"error", response.error()}});
       }
       co_await sleep_for(options_.heartbeat_interval);
     }
@@ -76,15 +76,17 @@ class ClusterMembership {
           fmt::join(to_bytes(assigned.cluster_uuid), ""));
     }
     co_await raise_format_version(response.format_version());
-    log_info("storage node registered: name={} node={} address={}", options_.name, assigned.node,
-             options_.advertised_address);
+    log_info("storage node registered", {{"name", options_.name},
+                                         {"node", assigned.node},
+                                         {"address", options_.advertised_address}});
     co_return Status();
   }
 
   // After a failure the disk keeps its format, and the next view repeats the attempt.
   Task<> raise_format_version(FormatVersion version) {
     if (const Status status = co_await store_.raise_format_version(version); !status) {
-      log_warning("disk format not raised: format_version={} error={}", version, status.error());
+      log_warning("disk format not raised",
+                  {{"format_version", version}, {"error", status.error()}});
     }
   }
 
@@ -95,7 +97,7 @@ class ClusterMembership {
       co_await raise_format_version(cluster_.get_format_version());
       const Revocations& revocations = cluster_.get_runtime().network.get_revocations();
       if (const Status status = co_await store_.store_revocations(revocations); !status) {
-        log_warning("revocations not stored: {}", status.error());
+        log_warning("revocations not stored", {{"error", status.error()}});
       }
     }
   }

@@ -123,7 +123,7 @@ Task<size_t> Sweeper::sweep_shard(ShardId shard, std::vector<FragmentId> fragmen
   auto garbage = response ? parse_records<FragmentId>(response->garbage_fragments())
                           : std::unexpected(response.error());
   if (!garbage) {
-    log_debug("sweep skips a shard: shard={} error={}", shard, garbage.error());
+    log_debug("sweep skips a shard", {{"shard", shard}, {"error", garbage.error()}});
     backoff_[shard] = get_time() + options_.pass_interval;
     co_return 0;
   }

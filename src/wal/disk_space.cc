@@ -120,8 +120,8 @@ Task<Result<Buffer>> DiskSpace::read_blob_part(BlobPart part) {
   if ((has_parity_error && correct_page(data.get_bytes(), syndrome.get_bytes(), part.checksum)) ||
       (salvages_ && !pages.has_unreadable_sectors &&
        correct_bit_flip(data.get_bytes(), checksum ^ part.checksum))) {
-    log_warning("checkpoint part is damaged, and was corrected: offset={} length={}",
-                extents.front().offset, part.length);
+    log_warning("checkpoint part is damaged, and was corrected",
+                {{"offset", extents.front().offset}, {"length", part.length}});
     co_return data;
   }
   co_return make_error(ErrorCode::kCorrupt,

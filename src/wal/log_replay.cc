@@ -72,7 +72,7 @@ Task<Result<bool>> Log::recover_next_zone(const LogReader& reader) {
   if (const auto deferred = deferred_zones_.extract(index)) {
     zone.set_extents(deferred.mapped());
   } else {
-    log_warning("zone announcement is lost, searching the disk: zone_index={}", index);
+    log_warning("zone announcement is lost, searching the disk", {{"zone_index", index}});
     CO_ASSIGN_OR_RETURN(const std::optional<Extent> extent,
                         co_await search_for_zone(space_.get_disk(), superblock_, index));
     if (!extent) {
@@ -101,7 +101,7 @@ Task<Result<std::optional<ParsedBatch>>> Log::recover_batch(LogReader& reader,
       }
     }
     if (batch && batch->position == position) {
-      log_warning("log batch is damaged, and its records were recovered: position={}", position);
+      log_warning("log batch is damaged, and its records were recovered", {{"position", position}});
       has_damaged_batches_ = lacks_redundancy_ = true;
       co_return batch;
     }

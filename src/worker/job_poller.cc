@@ -50,7 +50,8 @@ Task<> JobPoller::run() {
       co_return;
     }
     if (!*response) {
-      log_warning("job poll failed: shard={}: {}", session_.get_shard(), response->error());
+      log_warning("job poll failed",
+                  {{"shard", session_.get_shard()}, {"error", response->error()}});
       co_await sleep_for(kRetryDelay);
       continue;
     }
@@ -95,8 +96,11 @@ Task<> JobPoller::run_job(proto::Job job) {
                                has_error(status, ErrorCode::kFenced);
     if (!is_superseded) {
       const auto [kind, map] = get_kind_and_map(job);
-      log_warning("job failed: shard={} job={} kind={} map={}: {}", session_.get_shard(), job.id(),
-                  kind, map, status.error());
+      log_warning("job failed", {{"shard", session_.get_shard()},
+                                 {"job", job.id()},
+                                 {"kind", kind},
+                                 {"map", map},
+                                 {"error", status.error()}});
     }
     failed_jobs_.push_back(job.id());
   }

@@ -109,13 +109,13 @@ class Worker final : public JobExecutor {
     while (true) {
       const auto session = co_await Session::open(cluster_, shard, options_.name);
       if (!session) {
-        log_warning("session not opened: shard={}: {}", shard, session.error());
+        log_warning("session not opened", {{"shard", shard}, {"error", session.error()}});
         co_await sleep_for(options_.heartbeat_interval);
         continue;
       }
       co_await JobPoller(**session, *this).run();
-      log_warning("session closed, jobs cancelled: shard={} session={}", shard,
-                  (*session)->get_id());
+      log_warning("session closed, jobs cancelled",
+                  {{"shard", shard}, {"session", (*session)->get_id()}});
       events_.notify_all();
     }
   }

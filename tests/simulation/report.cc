@@ -29,7 +29,7 @@ void Report::count_log_message(std::string_view message) {
 
 void Report::add_event(std::string_view message) {
   is_logging_ = true;
-  log_info("{}", message);
+  log_info(message);
   is_logging_ = false;
   const int64_t time = simulator_.get_time().time_since_epoch().count();
   trace_checksum_ = compute_checksum(get_record_bytes(time), trace_checksum_);

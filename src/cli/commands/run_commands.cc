@@ -1,15 +1,15 @@
 #include <unistd.h>
 
 #include "base/format_version.h"
-#include "cli/api_thread.h"
+#include "cli/api_server.h"
 #include "cli/commands/commands.h"
 #include "cli/config/node_config.h"
 #include "cli/credential_directory.h"
 #include "cli/files.h"
 #include "cli/machine_keys.h"
 #include "cli/pid_file.h"
-#include "cli/secure_loop.h"
 #include "rpc/server.h"
+#include "rpc/service_thread.h"
 #include "runtime/disk_buffer_pool.h"
 #include "wal/blank_disk.h"
 
@@ -30,11 +30,12 @@ Task<Status> serve_until_signal(EventLoop& loop, Task<Status> role) {
   co_return status.value_or(Status());
 }
 
-Result<SecureLoop> create_loop(const NodeConfig& node) {
-  return SecureLoop::create(node.access.credentials_path, node.source_host);
+Result<rpc::TlsLoop> create_loop(const NodeConfig& node) {
+  ASSIGN_OR_RETURN(const auto credentials, rpc::load_credentials(node.access.credentials_path));
+  return rpc::TlsLoop::create(credentials, node.source_host);
 }
 
-Task<Status> serve_storage_until_signal(const SecureLoop& secure, Disk& disk,
+Task<Status> serve_storage_until_signal(const rpc::TlsLoop& tls, Disk& disk,
                                         StorageOptions options) {
 #if !__has_feature(address_sanitizer)  // It cannot check the slices of a slab.
   DiskBufferPool buffer_pool;
@@ -42,7 +43,7 @@ Task<Status> serve_storage_until_signal(const SecureLoop& secure, Disk& disk,
   options.machine_keys = detect_machine_keys(options.advertised_address,
                                              options.host != options.advertised_address.host);
   co_return co_await serve_until_signal(
-      *secure.loop, run_storage_node(secure.get_runtime(), disk, std::move(options)));
+      *tls.loop, run_storage_node(tls.get_runtime(), disk, std::move(options)));
 }
 
 Task<> report_signal(EventLoop& loop, Future<Status> termination) {
@@ -51,28 +52,28 @@ Task<> report_signal(EventLoop& loop, Future<Status> termination) {
 }
 
 // On SIGTERM or SIGINT, the node first hands its groups to other leaders.
-Task<Status> serve_metadata_until_signal(const SecureLoop& secure, Disk& disk,
+Task<Status> serve_metadata_until_signal(const rpc::TlsLoop& tls, Disk& disk,
                                          MetadataOptions options) {
   const Future<Status> termination;
   TaskScope scope;
-  scope.spawn(report_signal(*secure.loop, termination));
-  co_return co_await run_metadata_node(secure.get_runtime(), disk, std::move(options), termination);
+  scope.spawn(report_signal(*tls.loop, termination));
+  co_return co_await run_metadata_node(tls.get_runtime(), disk, std::move(options), termination);
 }
 
 template <typename Config,
-          Task<Status> (*serve)(const SecureLoop&, Disk&, decltype(Config::options))>
+          Task<Status> (*serve)(const rpc::TlsLoop&, Disk&, decltype(Config::options))>
 Status serve_disk_role(const Config& config) {
-  ASSIGN_OR_RETURN(const SecureLoop secure, create_loop(config.node));
+  ASSIGN_OR_RETURN(const rpc::TlsLoop tls, create_loop(config.node));
   if (config.disk.create_size > 0) {
     RETURN_IF_ERROR(ensure_directory(config.disk.path.parent_path()));
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk,
-                   secure.loop->open_disk(config.disk.path, config.disk.create_size));
+                   tls.loop->open_disk(config.disk.path, config.disk.create_size));
   if (config.disk.create_size == 0 && disk->get_size() < kMinDeviceSize) {
     return make_error(ErrorCode::kInvalidArgument, "device {} is too small: size_bytes={}",
                       config.disk.path.string(), disk->get_size());
   }
-  Status status = secure.loop->run(serve(secure, *disk, config.options));
+  Status status = tls.loop->run(serve(tls, *disk, config.options));
   if (has_error(status, ErrorCode::kCorrupt) ||
       (!status && status.error().detail == wal::kNotBlankDetail)) {
     status.error().message += fmt::format(
@@ -83,9 +84,13 @@ Status serve_disk_role(const Config& config) {
 }
 
 Status serve_metadata(const MetadataConfig& config) {
-  ApiThread api_thread;
+  rpc::ServiceThread<ApiServer> api_thread;
   if (config.api) {
-    RETURN_IF_ERROR(api_thread.start(config.node, *config.api));
+    const NodeConfig& node = config.node;
+    ASSIGN_OR_RETURN(const auto credentials, rpc::load_credentials(node.access.credentials_path));
+    RETURN_IF_ERROR(ensure_directory(config.api->audit_log_path.parent_path()));
+    RETURN_IF_ERROR(
+        api_thread.start(credentials, node.source_host, credentials, node.access, *config.api));
   }
   return serve_disk_role<MetadataConfig, serve_metadata_until_signal>(config);
 }
@@ -97,11 +102,11 @@ Status serve_gateway(const GatewayConfig& config) {
 }
 
 Status serve_worker(const WorkerConfig& config) {
-  ASSIGN_OR_RETURN(const SecureLoop secure, create_loop(config.node));
-  rpc::Server counter_server(secure.get_runtime());
+  ASSIGN_OR_RETURN(const rpc::TlsLoop tls, create_loop(config.node));
+  rpc::Server counter_server(tls.get_runtime());
   RETURN_IF_ERROR(counter_server.listen(config.node.listen_address));
-  return secure.loop->run(
-      serve_until_signal(*secure.loop, run_worker(secure.get_runtime(), config.options)));
+  return tls.loop->run(
+      serve_until_signal(*tls.loop, run_worker(tls.get_runtime(), config.options)));
 }
 
 template <Role kRole, auto read_config, auto serve>
@@ -115,14 +120,15 @@ Status run_node(const GlobalOptions& options) {
   }
   set_log_level(node.log_level);
   set_log_format(node.log_format);
-  log_info("node starting: name={} version={} pid={}", node.name, get_release_version(), getpid());
+  log_info("node starting",
+           {{"name", node.name}, {"version", get_release_version()}, {"pid", getpid()}});
   ASSIGN_OR_RETURN(const Role role, check_credential_role(node.access.credentials_path, kRole));
   if (role != kRole) {
-    log_warning("the credentials give full access: role={} expected_role={}", format_role(role),
-                format_role(kRole));
+    log_warning("the credentials give full access",
+                {{"role", format_role(role)}, {"expected_role", format_role(kRole)}});
   }
   RETURN_IF_ERROR(serve(config));
-  log_info("node stopped: name={}", node.name);
+  log_info("node stopped", {{"name", node.name}});
   return {};
 }
 

@@ -54,7 +54,7 @@ class RelayServer {
       if (auto stream = co_await listener.accept()) {
         clients_.spawn(serve_client(*std::move(stream)));
       } else {
-        log_warning("client not accepted: {}", stream.error());
+        log_warning("client not accepted", {{"error", stream.error()}});
         co_await sleep_for(kAcceptRetryDelay);
       }
     }
@@ -63,7 +63,7 @@ class RelayServer {
   Task<> serve_client(std::unique_ptr<Stream> stream) {
     const Status status = co_await nbd_relay_.serve_client(*stream);
     if (!status && !has_error(status, ErrorCode::kUnavailable)) {
-      log_warning("client disconnected: {}", status.error());
+      log_warning("client disconnected", {{"error", status.error()}});
     }
   }
 
@@ -75,7 +75,7 @@ class RelayServer {
         if (clients_.empty()) {
           co_return;
         }
-        log_warning("termination signal ignored: client_count={}", clients_.size());
+        log_warning("termination signal ignored", {{"client_count", clients_.size()}});
       }
     }
   }
@@ -90,7 +90,7 @@ class RelayServer {
       }
       const Result<nbd::RelayTarget> target = load_target(relay_, {});
       if (target && co_await nbd::is_target_revoked(network_, *target) && clients_.empty()) {
-        log_info("relay removed, because its attachment is revoked: name={}", relay_.name);
+        log_info("relay removed, because its attachment is revoked", {{"name", relay_.name}});
         relay_.remove_files();
         co_return;
       }
@@ -123,7 +123,7 @@ Status run_relay(const Relay& relay) {
   ASSIGN_OR_RETURN(const auto listener,
                    loop->get_network().listen({.host = relay.get_socket_path()}));
   RETURN_IF_ERROR(relay.set_socket_owner(config.socket_owner));
-  log_info("relay starting: name={} pid={}", relay.name, getpid());
+  log_info("relay starting", {{"name", relay.name}, {"pid", getpid()}});
   RelayServer server(relay, loop->get_network());
   loop->run(server.serve_until_idle_exit(*listener, signals));
   return {};

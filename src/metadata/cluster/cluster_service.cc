@@ -154,7 +154,7 @@ Task<> ClusterService::lead_term() {
   const uint64_t term = context_.group.get_term();
   while (!context_.get_state().is_bootstrapped()) {
     if (const Status status = co_await bootstrap_cluster(); !status) {
-      log_warning("cluster bootstrap will be retried: error={}", status.error());
+      log_warning("cluster bootstrap will be retried", {{"error", status.error()}});
       co_await sleep_for(context_.options.liveness_interval);
     }
   }

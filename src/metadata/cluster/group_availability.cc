@@ -32,8 +32,8 @@ Task<> wait_until_groups_available(ClusterClient& cluster, Address address) {
     if (status) {
       co_return;
     }
-    log_error("the damaged disk is kept, because it may hold the last copy of a group: error={}",
-              status.error());
+    log_error("the damaged disk is kept, because it may hold the last copy of a group",
+              {{"error", status.error()}});
     co_await sleep_for(kRetryDelay);
   }
 }

@@ -264,7 +264,8 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
     return;
   }
   if (info.id() != 0 && info.is_up() != is_up) {
-    log_info("storage node is {}: name={} node={}", is_up ? "up" : "down", info.name(), info.id());
+    log_info(is_up ? "storage node is up" : "storage node is down",
+             {{"name", info.name()}, {"node", info.id()}});
   }
   info.set_id(node.record.id());
   info.set_name(registration.name());

@@ -77,7 +77,7 @@ Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesReque
   if (retirement.nodes().empty()) {
     co_return Status();
   }
-  log_info("storage nodes retired in every shard: nodes={}", fmt::join(retirement.nodes(), ","));
+  log_info("storage nodes retired in every shard", {{"nodes", fmt::join(retirement.nodes(), ",")}});
   co_return co_await propose_cluster_command(context.group, std::move(command));
 }
 
@@ -89,7 +89,7 @@ Task<> retire_nodes_in_shards(ClusterContext context) {
     bool has_pending_nodes = !draining_nodes.empty();
     if (has_pending_nodes) {
       if (const Status status = co_await begin_retirements(context, draining_nodes); !status) {
-        log_warning("drain check will be retried: error={}", status.error());
+        log_warning("drain check will be retried", {{"error", status.error()}});
       }
     }
     for (const proto::NodeState state : {proto::NODE_STATE_RETIRED, proto::NODE_STATE_DRAINING}) {
@@ -99,7 +99,7 @@ Task<> retire_nodes_in_shards(ClusterContext context) {
       }
       has_pending_nodes = true;
       if (const Status status = co_await retire_nodes(context, std::move(request)); !status) {
-        log_warning("node retirement will be retried: error={}", status.error());
+        log_warning("node retirement will be retried", {{"error", status.error()}});
       }
     }
     if (has_pending_nodes) {

@@ -130,8 +130,8 @@ Task<> execute_operation(const ClusterContext& context, std::string request_id,
     const uint64_t operation_id = operation.id();
     OperationStep step(context, operation);
     if (const Status status = co_await step.run(); !status) {
-      log_warning("volume operation will be retried: operation={} error={}", operation_id,
-                  status.error());
+      log_warning("volume operation will be retried",
+                  {{"operation", operation_id}, {"error", status.error()}});
       co_await sleep_for(kRetryDelay);
     }
   }

@@ -69,8 +69,8 @@ Task<Status> supervise_rebalance(const ClusterContext& context) {
       CO_ASSIGN_OR_RETURN(exposed_count, co_await count_exposed_chunks(context));
     }
     if (exposed_count && exposure.record_value(*exposed_count)) {
-      log_info("rebalance ends: imbalance_bytes={} exposed_chunk_count={}", imbalance_bytes,
-               *exposed_count);
+      log_info("rebalance ends",
+               {{"imbalance_bytes", imbalance_bytes}, {"exposed_chunk_count", *exposed_count}});
       proto::ClusterCommand command;
       command.mutable_set_rebalance()->set_is_running(false);
       co_return co_await propose_cluster_command(context.group, std::move(command));
@@ -85,7 +85,7 @@ Task<Status> supervise_rebalance(const ClusterContext& context) {
 Task<> supervise_rebalances(ClusterContext context) {
   while (true) {
     if (const Status status = co_await supervise_rebalance(context); !status) {
-      log_warning("rebalance supervision will be retried: error={}", status.error());
+      log_warning("rebalance supervision will be retried", {{"error", status.error()}});
     }
     co_await sleep_for(context.options.heartbeat_interval);
   }

@@ -174,7 +174,7 @@ class Reconciliation {
       CO_ASSIGN_OR_RETURN(const auto lost, co_await call_group(ShardId(link.parent().shard()),
                                                                methods::kRestorePins, request));
       if (!lost.links().empty()) {
-        log_error("the parent of a clone is lost: shard={} volume={}", shard, clone);
+        log_error("the parent of a clone is lost", {{"shard", shard}, {"volume", clone}});
         CO_RETURN_IF_ERROR(co_await call_group(shard, methods::kSeverParents, lost));
       }
     }
@@ -221,7 +221,7 @@ class Reconciliation {
 
   Task<Result<proto::BatchResponse>> rename_volume(VolumeLocation location,
                                                    const std::string& name) {
-    log_warning("a recovered volume has lost its name to a newer one: new_name={}", name);
+    log_warning("a recovered volume has lost its name to a newer one", {{"new_name", name}});
     proto::RenameVolumesRequest request;
     proto::RenameVolumesRequest::Item& item = *request.add_items();
     item.set_volume(location.volume.value);
@@ -256,7 +256,7 @@ Task<> execute_recoveries(ClusterContext context) {
     }
     Reconciliation reconciliation(context);
     if (const Status status = co_await reconciliation.run(); !status) {
-      log_warning("metadata reconciliation will be retried: error={}", status.error());
+      log_warning("metadata reconciliation will be retried", {{"error", status.error()}});
       co_await sleep_for(kRetryDelay);
     }
   }

@@ -86,8 +86,9 @@ Task<> ReplicaSupervisor::settle_group(raft::Group& group, ShardId id,
   const Instant deadline = get_time() + kCallTimeout;
   if (co_await cluster_.get_cluster_group().call(methods::kSettleGroup, request,
                                                  {.deadline = deadline})) {
-    log_info("group converged: group={} layout_version={} voters={}", id, target.version,
-             fmt::join(target.voters, ","));
+    log_info("group settled", {{"group", id},
+                               {"layout_version", target.version},
+                               {"voters", fmt::join(target.voters, ",")}});
     std::ignore = co_await cluster_.refresh_view(deadline);
   }
 }
@@ -102,7 +103,7 @@ Task<> ReplicaSupervisor::return_leadership(raft::Group& group, ShardId id,
   if (get_time() - start_time >= leader_return_delay_) {
     preferred_leader_times_.erase(id);
     if (co_await group.transfer_leadership(preferred_leader)) {
-      log_info("leadership returned: group={} leader={}", id, preferred_leader);
+      log_info("leadership returned", {{"group", id}, {"leader", preferred_leader}});
     }
   }
 }

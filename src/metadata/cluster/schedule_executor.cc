@@ -25,8 +25,8 @@ Task<> execute_run(const ClusterContext& context, Schedule schedule) {
     if (status) {
       co_return;
     }
-    log_warning("scheduled snapshots will be retried: name={} error={}",
-                format_snapshot_name(schedule), status.error());
+    log_warning("scheduled snapshots will be retried",
+                {{"name", format_snapshot_name(schedule)}, {"error", status.error()}});
     co_await sleep_for(kRetryDelay);
   }
 }

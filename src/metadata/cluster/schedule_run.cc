@@ -35,12 +35,12 @@ class RunAttempt {
     }
     CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));
     if (created_count_ != 0) {
-      log_info("scheduled snapshots taken: name={} volume_count={}", creation_.name(),
-               created_count_);
+      log_info("scheduled snapshots taken",
+               {{"name", creation_.name()}, {"volume_count", created_count_}});
     }
     if (skipped_count_ != 0) {
-      log_warning("scheduled snapshots skipped: name={} volume_count={}", creation_.name(),
-                  skipped_count_);
+      log_warning("scheduled snapshots skipped",
+                  {{"name", creation_.name()}, {"volume_count", skipped_count_}});
     }
     proto::ClusterCommand command;
     *command.mutable_finish_schedule_run() = schedule_.last_run();
@@ -81,8 +81,9 @@ class RunAttempt {
       return context_.cluster.get_cluster_group().call(methods::kChangeVolumes, request);
     });
     if (!response) {
-      log_warning("volume group skipped: name={} group={} error={}", creation_.name(), group.name(),
-                  response.error());
+      log_warning(
+          "volume group skipped",
+          {{"name", creation_.name()}, {"group", group.name()}, {"error", response.error()}});
     }
     (response ? created_count_ : skipped_count_) += group.volumes_size();
     co_return Status();

@@ -51,7 +51,7 @@ Task<> delete_expired_volumes(ClusterContext context) {
     request.set_request_id(fmt::format("expiry {}", context.cluster.get_runtime().random()));
     if (co_await context.cluster.get_cluster_group().call(
             methods::kChangeVolumes, request, {.deadline = get_time() + kDeletionTimeout})) {
-      log_info("expired volumes deleted: names={}", fmt::join(request.names(), ","));
+      log_info("expired volumes deleted", {{"names", fmt::join(request.names(), ",")}});
     }
   }
 }

@@ -128,8 +128,11 @@ Task<> HistoryGuard::halt_if_rolled_back(NodeId node, uint64_t known_position) {
       known_position <= status_.witness_position()) {
     co_return;
   }
-  log_error("metadata rolled back, group halted: group={} position={} node={} node_position={}",
-            group_.id, group_.get_history().get_position(), node, known_position);
+  log_error("metadata rolled back, group halted",
+            {{"group", group_.id},
+             {"position", group_.get_history().get_position()},
+             {"node", node},
+             {"node_position", known_position}});
   const bool was_halted = !check_not_rolled_back();
   advance_state(HistoryStatus::STATE_ROLLED_BACK);
   status_.set_witness(node.value);

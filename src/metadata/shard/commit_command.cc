@@ -179,7 +179,8 @@ Outcome commit_to_map(ShardState& state, MapState& map, const proto::CommitReque
   }
   TailAppender appender(state, map, request, commit);
   if (const Status status = appender.validate_commit(); !status) {
-    log_debug("commit rejected: shard={} map={}: {}", state.shard, map.id, status.error());
+    log_debug("commit rejected",
+              {{"shard", state.shard}, {"map", map.id}, {"error", status.error()}});
     return proto::CommitResponse::REJECTED;
   }
   appender.append_commit();

@@ -111,7 +111,8 @@ Task<> DeletionPusher::send_deletions(NodeId node) {
     const auto response =
         co_await guard_.call_with_claim(node, methods::kDelete, std::move(request));
     if (!response) {
-      log_debug("deletions not pushed: shard={} node={}: {}", state_.shard, node, response.error());
+      log_debug("deletions not pushed",
+                {{"shard", state_.shard}, {"node", node}, {"error", response.error()}});
       break;
     }
   }

@@ -66,8 +66,8 @@ Task<> HiddenVersionReclaimer::run_loop() {
     }
     co_await calls.join();
     if (const proto::FlattenMapsRequest request = select_maps(); !request.maps().empty()) {
-      log_info("flattening children of deleted snapshots: shard={} map_count={}", state_.shard,
-               request.maps_size());
+      log_info("flattening children of deleted snapshots",
+               {{"shard", state_.shard}, {"map_count", request.maps_size()}});
       (void)co_await replica_.propose(commands::kFlattenMaps, request);
     }
   }

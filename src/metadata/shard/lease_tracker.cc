@@ -87,8 +87,8 @@ Task<> LeaseTracker::run_timeout_loop() {
       SessionTimers& timers = sessions_[id];
       timers.silent_duration += options_.maintenance_interval;
       if (timers.silent_duration >= timeout && !std::exchange(timers.is_closing, true)) {
-        log_info("closing silent session: shard={} session={} owner={}", state.shard, id,
-                 session->owner);
+        log_info("closing silent session",
+                 {{"shard", state.shard}, {"session", id}, {"owner", session->owner}});
         silent_sessions.push_back(id);
       }
     }

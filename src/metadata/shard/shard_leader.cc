@@ -91,8 +91,8 @@ Task<> ShardLeader::run_drop_loop() {
   while (true) {
     co_await sleep_for(options_.maintenance_interval);
     if (!state.unused_maps.empty()) {
-      log_info("dropping unused maps: shard={} map_count={}", state.shard,
-               state.unused_maps.size());
+      log_info("dropping unused maps",
+               {{"shard", state.shard}, {"map_count", state.unused_maps.size()}});
     }
     while (!state.unused_maps.empty()) {
       (void)co_await replica_.propose(commands::kDropUnusedRanges, proto::Empty());

@@ -55,7 +55,5 @@ test has the old budget and checks safety only. Each passed 6,000 seeds.
 
 ## Still open
 
-- At version 1, a rollback with a restart of all storage nodes is undetected if no lost session is newer
-  than the copies. And if a mix of forked and current disks restarts together, the current ones are
-  overwritten unless a leader has changed since the copies. Both fixes need new durable state.
+- Two cases at version 1 needed new durable state. [They were closed later](safety-at-version-1.md).
 - A conflict that is more than 256 terms old is not detected.

@@ -39,6 +39,7 @@ witnesses, which get the first change after a pause at once. An ordinary failove
   before any storage node had tried to register (54 of 600 seeds). Lookups on old disks did the same (43 of
   600). Lookups now wait too, and a cluster with fewer than 4 storage hosts counts as unconfirmed.
 - Version 1 could store a position as the deletion of a fragment that cannot exist, which 0.1.0 ignores.
-  That was rejected: it gives an old record a new meaning before the upgrade is finalized.
+  That was rejected: it gives an old record a new meaning before the upgrade is finalized. [It was
+  adopted later](safety-at-version-1.md).
 
 `tests/model/metadata_rollback.pml` has a counterexample for each of four rules.

@@ -27,6 +27,7 @@ duplicate of a claim is harmless. The price: a migration back to a former host n
 
 Client 0 has the URI of 0.1.0. Format version 1 has only that client, which counts as the writer. So
 the gateway has no branch for the version, and the first later client displaces it.
+[Version 1 got distinct clients later](safety-at-version-1.md).
 
 ## Between the connections of one client
 

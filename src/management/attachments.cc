@@ -142,13 +142,11 @@ Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const 
   return attachments;
 }
 
-std::string format_uri(const NbdEndpoint& endpoint, const ExportName& name) {
+std::string format_uri(const NbdEndpoint& endpoint, std::string_view export_name) {
   const auto& [address, requires_tls] = endpoint;
   return address.starts_with('/')
-             ? fmt::format("nbd+unix:///{}?socket={}", format_export_name(name),
-                           percent_encode_path(address))
-             : fmt::format("{}://{}/{}", requires_tls ? "nbds" : "nbd", address,
-                           format_export_name(name));
+             ? fmt::format("nbd+unix:///{}?socket={}", export_name, percent_encode_path(address))
+             : fmt::format("{}://{}/{}", requires_tls ? "nbds" : "nbd", address, export_name);
 }
 
 Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targets& targets,
@@ -177,8 +175,9 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         attachments[index].gateway = result.gateway();
         attachments[index].uri =
             format_uri(gateways.endpoints.at(result.gateway()),
-                       {targets[index].shard, AttachmentId(result.attachment()), result.secret(),
-                        ClientId(result.client())});
+                       format_export_name({targets[index].shard, AttachmentId(result.attachment()),
+                                           result.secret(), ClientId(result.client())},
+                                          context.cluster.get_format_version()));
         return {};
       }));
   co_return attachments;

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/format_version.h"
 #include "base/result.h"
 #include "protocol/identifiers.h"
 
@@ -34,7 +35,10 @@ struct ExportName {
 };
 
 // Returns "SHARD-ATTACHMENT-CLIENT-SECRET", with the secret in hexadecimal. Client 0 is omitted.
-std::string format_export_name(const ExportName& name);
+// In format version 1, leading zeros of SHARD and ATTACHMENT encode the client instead, so that
+// release 0.1.0 accepts the name.
+std::string format_export_name(const ExportName& name,
+                               FormatVersion version = kNewestFormatVersion);
 
 // Fails with kNotFound. The message does not repeat `text`.
 Result<ExportName> parse_export_name(std::string_view text);

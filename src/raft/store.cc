@@ -54,14 +54,11 @@ void Store::attach_client(GroupId id, StoreClient& client) {
   }
 }
 
-void Store::append_write(GroupId id, Write write) {
+void Store::append_write(GroupId id, const Write& write) {
   if (damage_) {
     CALDERA_ASSERT(write.entries.empty());
     groups_.at(id).client->complete_write();
     return;
-  }
-  if (get_format_version() == kFormatVersion1) {
-    write.commit_index = 0;
   }
   const std::string header = encode_write_header(id, write);
   boost::container::small_vector<ByteSpan, 8> parts{to_bytes(header)};
@@ -163,9 +160,6 @@ Task<Status> Store::write_checkpoint(bool rewrites_all_blobs) {
     description.set_id(id);
     *description.mutable_hard_state() = capture.hard_state;
     *description.mutable_prefix() = capture.prefix;
-    if (requested_format_version_ == kFormatVersion1) {
-      description.mutable_prefix()->clear_term_starts();
-    }
     GroupRecord& group = groups_.at(id);
     if (capture.prefix.index() != group.state_index || (rewrites_all_blobs && capture.state)) {
       CO_ASSIGN_OR_RETURN(group.state_blob, co_await write_blob(log_->get_space(), *capture.state));

@@ -65,7 +65,7 @@ class Store {
 
   // Adds `write` to the group commit of this loop iteration. A damaged disk drops it instead, which
   // is safe for a term and a vote: the replica then behaves like one with an old disk.
-  void append_write(GroupId id, Write write);
+  void append_write(GroupId id, const Write& write);
 
   // Starts a checkpoint as soon as none is running.
   void request_checkpoint();

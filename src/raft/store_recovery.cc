@@ -26,8 +26,8 @@ wal::Checkpoint make_damage_checkpoint() {
   return {.header = header.SerializeAsString(), .blobs = std::vector<wal::Blob>(kBlobsPerGroup)};
 }
 
-// A leader proposes commands only after the first entry of its term has committed. Format version 1
-// stores no commit index, so this lower bound is what keeps another history from replacing `log`.
+// A leader proposes commands only after the first entry of its term has committed. Release 0.1.0
+// stored no commit index, so this lower bound is what keeps another history from replacing `log`.
 uint64_t infer_commit_index(const Log& log) {
   uint64_t index = log.get_last_index();
   while (index > log.get_prefix_index() && log.get_entry(index).get_type() != EntryType::kCommand) {

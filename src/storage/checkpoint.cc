@@ -5,10 +5,10 @@ namespace {
 
 std::string encode_cluster_records(const StoreState& state, FormatVersion version) {
   std::string records;
+  for (const auto& [group, position] : state.index.get_history_positions()) {
+    records += encode_history_record(group, position);
+  }
   if (std::max(version, state.log->get_format_version()) >= kFormatVersion2) {
-    for (const auto& [group, position] : state.index.get_history_positions()) {
-      records += encode_history_record(group, position);
-    }
     records += encode_revocation_record(state.revocations);
   }
   return records;

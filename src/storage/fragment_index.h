@@ -79,7 +79,7 @@ class FragmentIndex {
   void raise_history_position(ShardId group, uint64_t position);
   void clear_history_positions() { history_positions_.clear(); }
 
-  // Gives each shard without a position, as in format version 1, that of its newest session here.
+  // Gives each shard without a position, as after release 0.1.0, that of its newest session here.
   void infer_history_positions();
 
   // The bytes that fragments occupy.

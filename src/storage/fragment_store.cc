@@ -270,10 +270,8 @@ proto::NodeSpace FragmentStore::get_space() const {
 }
 
 Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position) {
-  if (state_->log->get_format_version() >= kFormatVersion2) {
-    CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_history_record(group, position))));
-    cleaner_.notify_change();
-  }
+  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_history_record(group, position))));
+  cleaner_.notify_change();
   state_->index.raise_history_position(group, position);
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());
 }

@@ -81,7 +81,7 @@ class FragmentStore {
   Task<Status> raise_format_version(FormatVersion version);
   FormatVersion get_format_version() const { return state_->log->get_format_version(); }
 
-  // Raises FragmentIndex::get_history_position() at once, and durably from format version 2 on.
+  // Raises FragmentIndex::get_history_position() at once, and returns when that is durable.
   Task<Status> store_history_position(ShardId group, uint64_t position);
 
   // Writes a checkpoint if `revocations` has grown. After a failure, the next one stores them.

@@ -15,9 +15,11 @@ enum class RecordType : uint32_t {
   kChunk = 3,
   kSegment = 4,
   kScrub = 5,
-  kHistory = 6,
   kRevocation = 7
 };
+
+// A history record is the deletion of a name with this index, which release 0.1.0 ignores.
+constexpr uint32_t kHistoryIndex = UINT32_MAX;
 
 // Followed by a FragmentHeader for kChunk and kSegment or a ScrubHeader for kScrub, and by `count`
 // array elements.
@@ -90,7 +92,11 @@ Status apply_append(ReplayState& state, ByteSpan& input, uint32_t count,
 Status apply_delete(FragmentIndex& index, ByteSpan& input, uint32_t count) {
   ASSIGN_OR_RETURN(const auto fragments, consume_array<FragmentId>(input, count));
   for (const FragmentId& id : fragments) {
-    index.erase_fragment(id);
+    if (id.index == kHistoryIndex) {
+      index.raise_history_position(id.shard, id.object.session.value);
+    } else {
+      index.erase_fragment(id);
+    }
   }
   return {};
 }
@@ -143,12 +149,6 @@ Status apply_scrub(ReplayState& state, ByteSpan& input, uint32_t count) {
   return {};
 }
 
-Status apply_history(FragmentIndex& index, ByteSpan& input, ShardId group) {
-  ASSIGN_OR_RETURN(const auto position, consume_record<uint64_t>(input));
-  index.raise_history_position(group, position);
-  return {};
-}
-
 Status apply_revocation(ReplayState& state, ByteSpan& input, uint32_t count) {
   ASSIGN_OR_RETURN(const auto requires_role, consume_record<uint64_t>(input));
   ASSIGN_OR_RETURN(const auto serial_numbers, consume_array<uint64_t>(input, count));
@@ -171,8 +171,6 @@ Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_po
       return apply_scrub(state, input, header.count);
     case RecordType::kRevocation:
       return apply_revocation(state, input, header.count);
-    case RecordType::kHistory:
-      return apply_history(state.index, input, ShardId(header.count));
   }
   return make_error(ErrorCode::kUnsupported,
                     "storage record has the unknown type {}: a newer release may have written it",
@@ -210,10 +208,7 @@ std::string encode_delete_record(std::span<const FragmentId> fragments) {
 }
 
 std::string encode_history_record(ShardId group, uint64_t position) {
-  std::string output;
-  append_record(output, RecordHeader{RecordType::kHistory, group.value});
-  append_record(output, position);
-  return output;
+  return encode_delete_record(std::array{FragmentId{{SessionId(position)}, group, kHistoryIndex}});
 }
 
 std::string encode_revocation_record(const Revocations& revocations) {
@@ -247,7 +242,7 @@ uint64_t get_checkpoint_size(const FragmentIndex& index) {
   static_assert(sizeof(wal::Extent) == sizeof(SegmentExtent));
   return index.get_fragment_count() * (sizeof(RecordHeader) + sizeof(FragmentHeader)) +
          index.get_extent_count() * sizeof(SegmentExtent) +
-         index.get_history_positions().size() * (sizeof(RecordHeader) + sizeof(uint64_t));
+         index.get_history_positions().size() * (sizeof(RecordHeader) + sizeof(FragmentId));
 }
 
 Status validate_extent_lengths(std::span<const AppendExtent> extents, uint64_t data_size) {

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.client import Client, expect_nbd_error
 from harness.cluster import DEFAULT_OPTIONS, Cluster, run_caldera
 from harness.load import create_populated_volume
 from harness.waiting import wait_until
@@ -71,6 +72,27 @@ def test_previous_release_opens_the_disks_until_the_finalization(old):
         assert "format version 2" in refusal.stderr
         assert hashlib.sha256(disk_path.read_bytes()).digest() == digest
     new.start_all()
+    volume.verify()
+
+
+def test_clients_are_told_apart_before_and_after_a_return_to_the_previous_release(old):
+    new = Cluster(old.directory)
+    volume = create_populated_volume(old, size="1M")
+    for cluster in (new, old, new):
+        old.kill_nodes(*old.get_node_names())
+        cluster.start_all()
+        previous_uri = volume.uri
+        volume.reconnect()
+        volume.modify(5)
+        volume.reconnect(cluster.attach("vm"))
+        volume.modify(5)
+        if cluster is new:
+            new.kill_nodes(*new.get_node_names())
+            new.start_all()
+            with expect_nbd_error("EPERM"):
+                Client(previous_uri).write(0, b"displaced")
+    volume.reconnect()
+    volume.modify(5)
     volume.verify()
 
 

@@ -53,7 +53,12 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
   if (!is_bootstrapped() && !command.has_bootstrap()) {
     return make_error(ErrorCode::kUnavailable, "the cluster is not bootstrapped yet");
   }
-  if (format_version >= kFormatVersion2) {
+  const bool is_proposed_while_halted = command.has_change_history() ||
+                                        command.has_register_service() ||
+                                        command.has_register_storage_node();
+  if (format_version < kFormatVersion2 && (is_proposed_while_halted || command.has_bootstrap())) {
+    history.skip_index(index);
+  } else {
     history.advance_to_index(index);
   }
   switch (command.command_case()) {

@@ -21,7 +21,7 @@ struct ClusterState {
   std::vector<proto::GroupLayout> shards;  // Element I is shard I + 1.
   proto::GroupLayout cluster_group;
   FormatVersion format_version = kFormatVersion1;
-  History history;          // Empty in format version 1.
+  History history;
   uint32_t generation = 0;  // Of the last recovery of any group.
   NodeRegistry nodes;
   ScheduleTable schedules;

@@ -51,8 +51,8 @@ class ClusterCheckpoint final : public raft::Checkpoint {
     for (const auto& [name, schedule] : state_->schedules.get_schedules()) {
       *header.add_schedules() = schedule;
     }
+    *header.mutable_history() = state_->history.get_record();
     if (state_->format_version >= kFormatVersion2) {
-      *header.mutable_history() = state_->history.get_record();
       *header.mutable_revocations() = rpc::encode_revocations(state_->revocations);
     }
     header.set_generation(state_->generation);
@@ -139,6 +139,9 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     state_->cluster_uuid = header.cluster_uuid();
     state_->shards.assign(header.shards().begin(), header.shards().end());
     state_->history = History(header.history());
+    if (!header.has_history()) {
+      state_->history.include_until(UINT64_MAX);  // The next command lowers it.
+    }
     state_->revocations = rpc::decode_revocations(header.revocations());
     state_->generation = header.generation();
     state_->nodes.restore_last_skipped_host(HostId(header.last_skipped_host()));

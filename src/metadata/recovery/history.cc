@@ -26,7 +26,7 @@ bool History::includes_position(uint64_t position) const {
   const auto& bounds = record_.gap_bounds();
   const auto bound = std::ranges::lower_bound(bounds, position);
   const bool is_in_gap = (bound - bounds.begin()) % 2 == 1 && *bound != position;
-  return position <= std::max(get_position(), included_position_) && !is_in_gap;
+  return position <= std::max(get_position(), record_.position_bound()) && !is_in_gap;
 }
 
 void History::apply_change(const proto::ChangeHistoryRequest& change) {

@@ -37,14 +37,17 @@ class History {
   bool is_reconciling() const { return get_phase() == proto::RECOVERY_PHASE_RECONCILING; }
   bool is_reclamation_suspended() const { return get_phase() != proto::RECOVERY_PHASE_NONE; }
 
-  // Precedes each command.
+  // One of them precedes each command. Format version 1 skips those that a halted group proposes:
+  // without timelines, they would let it reach the positions that it has lost.
   void advance_to_index(uint64_t index) {
     previous_position_ = get_position();
     record_.set_position(index + record_.offset());
+    record_.clear_position_bound();
   }
+  void skip_index(uint64_t index) { include_until(std::min(record_.position_bound(), index - 1)); }
 
-  // For a checkpoint of format version 1, whose position is unknown, but not above `applied_index`.
-  void include_until(uint64_t applied_index) { included_position_ = applied_index; }
+  // For a checkpoint of release 0.1.0, whose position is unknown, but not above `bound`.
+  void include_until(uint64_t bound) { record_.set_position_bound(bound); }
 
   void apply_change(const proto::ChangeHistoryRequest& change);
 
@@ -54,7 +57,6 @@ class History {
 
  private:
   proto::HistoryRecord record_;
-  uint64_t included_position_ = 0;
   uint64_t previous_position_ = 0;  // Valid while a command is applied.
 };
 

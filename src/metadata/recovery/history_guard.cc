@@ -75,15 +75,15 @@ Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known
 Task<> HistoryGuard::guard_history() {
   const bool lacks_witnesses = group_.requires_witnesses && cluster_.get_view_count() != 0 &&
                                cluster_.get_storage_nodes().size() <= kMaxSilentWitnessCount;
-  // Format version 1 cannot record that an earlier leader had a confirmation.
   const bool needs_confirmation = lacks_witnesses || group_.replica.may_follow_recovery() ||
-                                  group_.get_history().needs_confirmation() ||
-                                  group_.replica.get_format_version() < kFormatVersion2;
+                                  group_.get_history().needs_confirmation();
   if (!needs_confirmation) {
     advance_state(HistoryStatus::STATE_CURRENT);
   }
   proto::ChangeHistoryRequest timeline;
-  timeline.set_gap_length(1 + cluster_.get_runtime().random.draw_below(UINT32_MAX));
+  if (group_.replica.get_format_version() >= kFormatVersion2) {
+    timeline.set_gap_length(1 + cluster_.get_runtime().random.draw_below(UINT32_MAX));
+  }
   timeline.set_needs_confirmation(needs_confirmation);
   co_await commit_change(timeline);
   if (needs_confirmation) {
@@ -107,8 +107,7 @@ void HistoryGuard::advance_state(HistoryStatus::State state) {
 }
 
 Task<> HistoryGuard::commit_change(proto::ChangeHistoryRequest change) {
-  while (group_.replica.get_format_version() >= kFormatVersion2 &&
-         !co_await group_.propose_change(change)) {
+  while (!co_await group_.propose_change(change)) {
     co_await sleep_for(kRetryInterval);
   }
 }
@@ -138,33 +137,8 @@ Task<> HistoryGuard::halt_if_rolled_back(NodeId node, uint64_t known_position) {
   status_.set_witness(node.value);
   status_.set_witness_position(known_position);
   if (!was_halted) {
-    tasks_.spawn(keep_group_halted());
+    tasks_.spawn(set_needs_confirmation(true));  // Makes the next leader halt too.
   }
-}
-
-// Makes the next leader halt too. In format version 1, a witness that restarts forgets its
-// position.
-Task<> HistoryGuard::keep_group_halted() {
-  while (group_.replica.get_format_version() < kFormatVersion2) {
-    std::vector<Task<Result<uint64_t>>> calls;
-    for (const NodeId node : select_witnesses(group_.id, cluster_.get_storage_nodes())) {
-      calls.push_back(raise_position(node, status_.witness_position()));
-    }
-    co_await wait_for_all(std::move(calls));
-    co_await sleep_for(kPublishInterval);
-  }
-  co_await set_needs_confirmation(true);
-}
-
-Task<Result<uint64_t>> HistoryGuard::raise_position(NodeId node, uint64_t position) {
-  proto::ClaimHistoryRequest request;
-  request.mutable_claim()->set_cluster_uuid(cluster_.get_cluster_uuid());
-  request.mutable_claim()->set_group(group_.id.value);
-  request.mutable_claim()->set_position(position);
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await cluster_.call_node(node, methods::kClaimHistory, request, {},
-                                                  {.lane = rpc::Lane::kBulk}));
-  co_return response.body.known_position();
 }
 
 Task<> HistoryGuard::wait_for_witnesses() {
@@ -174,8 +148,6 @@ Task<> HistoryGuard::wait_for_witnesses() {
   std::set<NodeId> confirming_nodes;
   TaskScope queries;
   while (check_not_rolled_back()) {
-    // A new group gets format version 2 only now, and its next leader must wait too.
-    co_await set_needs_confirmation(true);
     const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
     const bool has_witnesses = witnesses.size() > kMaxSilentWitnessCount;
     if (!has_witnesses && !group_.requires_witnesses) {
@@ -199,8 +171,12 @@ Task<> HistoryGuard::wait_for_witnesses() {
 
 Task<> HistoryGuard::query_witness(NodeId node, std::set<NodeId>& confirming_nodes) {
   const ScopeExit end_call([&] { called_nodes_.erase(node); });
-  if (const auto known_position = co_await raise_position(node, 0);
-      known_position && make_claim(node, *known_position)) {
+  proto::ClaimHistoryRequest request;
+  request.mutable_claim()->set_cluster_uuid(cluster_.get_cluster_uuid());
+  request.mutable_claim()->set_group(group_.id.value);
+  const auto response = co_await cluster_.call_node(node, methods::kClaimHistory, request, {},
+                                                    {.lane = rpc::Lane::kBulk});
+  if (response && make_claim(node, response->body.known_position())) {
     confirming_nodes.insert(node);
   }
 }

@@ -69,9 +69,6 @@ class HistoryGuard {
   Task<> commit_change(proto::ChangeHistoryRequest change);
   Task<> set_needs_confirmation(bool needs_confirmation);
   Task<> halt_if_rolled_back(NodeId node, uint64_t known_position);
-  Task<> keep_group_halted();
-  // Returns the position that `node` had before.
-  Task<Result<uint64_t>> raise_position(NodeId node, uint64_t position);
   Task<> wait_for_witnesses();
   Task<> query_witness(NodeId node, std::set<NodeId>& confirming_nodes);
   Task<> wait_for_other_groups();

@@ -66,17 +66,9 @@ void remove_attachment(ShardState& state, AttachmentId& field) {
   }
 }
 
-bool has_distinct_clients(const ShardState& state, const AttachmentState& attachment) {
-  return state.format_version >= kFormatVersion2 && !attachment.is_shared &&
-         attachment.target.snapshot.empty();
-}
-
-void displace_client(AttachmentState& attachment, ClientId client) {
-  std::set<ClientId>& displaced = attachment.displaced_clients;
-  displaced.insert(client);
-  if (displaced.size() > kMaxDisplacedClientCount) {
-    displaced.erase(displaced.begin());
-  }
+// Release 0.1.0 lets every client write, so its commands void the earlier displacements.
+bool is_from_previous_release(const ShardState& state, const auto& request) {
+  return state.format_version < kFormatVersion2 && !request.tracks_clients();
 }
 
 bool is_lease_current(const ShardState& state, SessionId session, LeaseId lease) {
@@ -109,11 +101,13 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
   if (attachment->gateway != item.gateway()) {
     return state.check_detached(*field);
   }
-  if (has_distinct_clients(state, *attachment)) {
+  if (is_from_previous_release(state, request)) {
+    attachment->clients = {.last = attachment->clients.last};
+  } else if (!attachment->is_shared && attachment->target.snapshot.empty()) {
     if (is_new) {
-      attachment->writing_client.reset();
+      attachment->clients = {.is_last_known = true, .writer = std::nullopt};
     } else if (attachment->secret != item.secret()) {
-      result.set_client(++attachment->last_client.value);
+      result.set_client(++attachment->clients.last.value);
     }
   }
   result.set_attachment(field->value);
@@ -154,10 +148,10 @@ proto::OpenAttachmentResponse describe_lease(const ShardState& state,
   response.set_name(state.format_target(attachment.target));
   response.set_is_shared(attachment.is_shared);
   response.set_volume(attachment.target.volume.value);
-  if (attachment.writing_client) {
-    response.set_writing_client(attachment.writing_client->value);
+  if (attachment.clients.writer) {
+    response.set_writing_client(attachment.clients.writer->value);
   }
-  for (const ClientId client : attachment.displaced_clients) {
+  for (const ClientId client : attachment.clients.displaced) {
     response.add_displaced_clients(client.value);
   }
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
@@ -258,6 +252,10 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
     }
     begin_lease(state, id, request);
   }
+  if (is_from_previous_release(state, request)) {
+    AttachmentClients& clients = state.attachments.get_mutable(id).clients;
+    clients = {.last = clients.last};
+  }
   proto::OpenAttachmentResponse response = describe_lease(state, state.attachments.get(id));
   response.set_is_first_lease(is_first_lease);
   return response;
@@ -274,21 +272,26 @@ Result<proto::Empty> claim_attachment(ShardState& state,
                       session, lease.attachment, lease.epoch);
   }
   AttachmentState& attachment = state.attachments.get_mutable(lease.attachment);
-  if (client == attachment.writing_client) {
+  if (client == attachment.clients.writer) {
     return proto::Empty();
   }
-  if (client > attachment.last_client ||
-      is_client_displaced(attachment.displaced_clients, client)) {
+  if (!attachment.clients.try_set_writer(client)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "client {} of {} is displaced or unknown: 'caldera volume attach' prints a "
                       "URI that may write",
                       client, state.format_target(attachment.target));
   }
-  if (const auto previous_client = std::exchange(attachment.writing_client, client)) {
-    displace_client(attachment, *previous_client);
-  }
   for (const uint64_t displaced_client : request.displaced_clients()) {
-    displace_client(attachment, ClientId(displaced_client));
+    attachment.clients.displace_client(ClientId(displaced_client));
+  }
+  return proto::Empty();
+}
+
+Result<proto::Empty> set_clients(ShardState& state, const proto::shard_log::SetClients& request) {
+  for (const proto::shard_log::SetClients::Item& item : request.items()) {
+    if (auto* const attachment = state.attachments.find_mutable(AttachmentId(item.attachment()))) {
+      attachment->clients = decode_clients(item.clients());
+    }
   }
   return proto::Empty();
 }

@@ -160,25 +160,17 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
 
 void restore_attachment(ShardState& state, const records::AttachmentRecord& record) {
   const AttachmentId id(record.id());
-  AttachmentState& attachment =
-      state.attachments.insert(id, {.target = from_proto(record.target()),
-                                    .gateway = record.gateway(),
-                                    .secret = record.secret(),
-                                    .is_shared = record.is_shared(),
-                                    .is_held = record.is_held(),
-                                    .epoch = Epoch(record.epoch()),
-                                    .session = SessionId(record.session()),
-                                    .holder_token = record.holder_token(),
-                                    .holder_address = record.holder_address(),
-                                    .destination_address = record.destination_address(),
-                                    .last_client = ClientId(record.last_client()),
-                                    .writing_client = ClientId(record.writing_client())});
-  if (record.is_unclaimed()) {
-    attachment.writing_client.reset();
-  }
-  for (const uint64_t client : record.displaced_clients()) {
-    attachment.displaced_clients.emplace(client);
-  }
+  state.attachments.insert(id, {.target = from_proto(record.target()),
+                                .gateway = record.gateway(),
+                                .secret = record.secret(),
+                                .is_shared = record.is_shared(),
+                                .is_held = record.is_held(),
+                                .epoch = Epoch(record.epoch()),
+                                .session = SessionId(record.session()),
+                                .holder_token = record.holder_token(),
+                                .holder_address = record.holder_address(),
+                                .destination_address = record.destination_address(),
+                                .clients = decode_clients(record.clients())});
   if (record.is_held()) {
     state.current_leases.emplace(record.session(), id);
   }

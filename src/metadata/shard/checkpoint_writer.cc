@@ -20,9 +20,7 @@ CheckpointRecord make_globals_record(const ShardTables& tables) {
     element.set_schedule(schedule);
     element.set_run(run);
   }
-  if (tables.format_version >= kFormatVersion2) {
-    *output.mutable_history() = tables.history.get_record();
-  }
+  *output.mutable_history() = tables.history.get_record();
   output.set_applied_index(tables.applied_index);
   output.set_last_identifier(tables.last_identifier);
   output.set_creation_watermark(tables.creation_watermark.value);
@@ -148,12 +146,7 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_holder_token(attachment.holder_token);
   output.set_holder_address(attachment.holder_address);
   output.set_destination_address(attachment.destination_address);
-  output.set_last_client(attachment.last_client.value);
-  output.set_is_unclaimed(!attachment.writing_client);
-  output.set_writing_client(attachment.writing_client.value_or(ClientId()).value);
-  for (const ClientId client : attachment.displaced_clients) {
-    output.add_displaced_clients(client.value);
-  }
+  *output.mutable_clients() = encode_clients(attachment.clients);
   return record;
 }
 

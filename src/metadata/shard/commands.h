@@ -49,6 +49,7 @@ bool is_reserved_for_other_member(const AttachmentState& attachment,
                                   const proto::OpenAttachmentRequest& request);
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request);
+Result<proto::Empty> set_clients(ShardState& state, const proto::shard_log::SetClients& request);
 Result<proto::Empty> claim_attachment(ShardState& state,
                                       const proto::ClaimAttachmentRequest& request);
 Result<proto::BatchResponse> move_attachments(ShardState& state,
@@ -152,13 +153,14 @@ inline constexpr Command kSetVolumeLimits{25, set_volume_limits};
 inline constexpr Command kFlattenVolumes{26, flatten_volumes};
 inline constexpr Command kFlatten{27, advance_flattening};
 inline constexpr Command kMoveAttachments{28, move_attachments};
-inline constexpr Command kClaimAttachment{29, claim_attachment, kFormatVersion2};
+inline constexpr Command kClaimAttachment{29, claim_attachment};
 inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
+inline constexpr Command kSetClients{31, set_clients};
 inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 inline constexpr Command kPrepareSnapshots{42, prepare_snapshots, kFormatVersion2};
 inline constexpr Command kResolveSnapshots{43, resolve_snapshots, kFormatVersion2};
-inline constexpr Command kChangeHistory{50, change_history, kFormatVersion2};
+inline constexpr Command kChangeHistory{50, change_history};
 inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2};
 inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
 inline constexpr Command kSeverParents{53, sever_parents, kFormatVersion2};
@@ -206,6 +208,7 @@ inline constexpr std::tuple kAllCommands{
     kRestorePins,
     kRetireNodes,
     kRollbackVolumes,
+    kSetClients,
     kSetVolumeLimits,
     kSeverParents,
     kStartGeneration,

@@ -139,6 +139,7 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     // A new session may open before its first renewal, and must not count as expired.
     leader->get_leases().record_lease(SessionId(request.session()), get_time());
   }
+  request.set_tracks_clients(true);
   co_return co_await replica_.propose(commands::kOpenAttachment, request);
 }
 
@@ -255,6 +256,7 @@ Task<Result<proto::Empty>> Shard::activate_format(proto::ActivateFormatRequest r
 }
 
 Task<Result<proto::AttachResponse>> Shard::attach_targets(proto::AttachRequest request) {
+  request.set_tracks_clients(true);
   CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kAttach, request));
   for (const proto::AttachRequest::Item& item : request.items()) {
     CO_RETURN_IF_ERROR(co_await wait_until_drained(from_proto(item.target())));

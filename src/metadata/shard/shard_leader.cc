@@ -16,6 +16,27 @@ Task<Status> propose_history_change(ShardReplica* replica, proto::ChangeHistoryR
   co_return Status();
 }
 
+// After a return to release 0.1.0, only the replicas that wrote no checkpoint still know the
+// clients. So a leader replicates its own, before any command that depends on them.
+Task<> replicate_clients(ShardReplica& replica) {
+  constexpr int kMaxItemCount = 4096;
+  std::vector<proto::shard_log::SetClients> requests;
+  for (const auto& [id, attachment] : replica.get_state().attachments) {
+    if (requests.empty() || requests.back().items_size() == kMaxItemCount) {
+      requests.emplace_back();
+    }
+    proto::shard_log::SetClients::Item& item = *requests.back().add_items();
+    item.set_attachment(id.value);
+    *item.mutable_clients() = encode_clients(attachment->clients);
+  }
+  std::vector<Task<Result<proto::Empty>>> proposals;
+  proposals.reserve(requests.size());
+  for (const proto::shard_log::SetClients& request : requests) {
+    proposals.push_back(replica.propose(commands::kSetClients, request));
+  }
+  co_await wait_for_all(std::move(proposals));
+}
+
 HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica, const ShardOptions& options) {
   return {.id = replica.get_state().shard,
           .replica = replica.get_group(),
@@ -39,6 +60,9 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
       destage_advisor_(replica.get_state(), cluster, options),
       reclaimer_(replica, cluster, options) {
   replica_.set_observer(this);
+  if (replica.get_state().format_version < kFormatVersion2) {
+    tasks_.spawn(replicate_clients(replica));
+  }
   tasks_.spawn(follow_format_version());
   tasks_.spawn(run_advisor_loop());
   tasks_.spawn(run_drop_loop());

@@ -11,6 +11,7 @@
 
 #include "base/format_version.h"
 #include "metadata/recovery/history.h"
+#include "metadata/shard/attachment_clients.h"
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
 #include "protocol/export_name.h"
@@ -64,11 +65,7 @@ struct AttachmentState {
   std::string holder_token;
   std::string holder_address;       // Where the other members of a gateway group reach the holder.
   std::string destination_address;  // The member that a move has reserved the next lease for.
-
-  ClientId last_client;
-  // Absent until the first claim. Format version 1 has no claims, and only client 0.
-  std::optional<ClientId> writing_client = ClientId();
-  std::set<ClientId> displaced_clients;  // See is_client_displaced().
+  AttachmentClients clients;
 };
 
 struct LeaseId {

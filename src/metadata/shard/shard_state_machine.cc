@@ -14,13 +14,24 @@ constexpr size_t kCommandHeaderSize = 2;
 constexpr size_t kMaxCachedResponseCount = 4096;
 constexpr size_t kMaxCachedResponseBytes = 16 * kMiB;
 
-// Format version 1 has no timelines, so these commands must not let a shard that was rolled back
-// reach the positions that it has lost.
+constexpr uint8_t kWrapperType = commands::kExpireLeases.type;
+
+// Release 0.1.0 would stop at these types, so format version 1 puts them in a WrappedCommand.
+constexpr std::array kWrappedTypes{commands::kChangeHistory.type, commands::kClaimAttachment.type,
+                                   commands::kSetClients.type};
+
 bool is_proposed_while_halted(uint8_t type) {
   using namespace commands;
   constexpr std::array kTypes{kCloseSession.type, kConfirmUnpins.type, kDropUnusedRanges.type,
                               kExpireLeases.type, kMarkMissing.type};
   return std::ranges::count(kTypes, type) != 0;
+}
+
+std::string encode_entry(uint8_t type, const google::protobuf::MessageLite& request,
+                         FormatVersion version) {
+  std::string command{static_cast<char>(version), static_cast<char>(type)};
+  request.AppendToString(&command);
+  return command;
 }
 
 std::string encode_error(const Error& error) {
@@ -86,12 +97,25 @@ void ShardStateMachine::add_handler(commands::Command<Request, Response> command
 std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
   // A replica stops before it stores a command of a newer release.
   CALDERA_ASSERT(get_command_version(command) <= kNewestFormatVersion);
-  Handler& handler = handlers_[static_cast<uint8_t>(command[1])];
-  CALDERA_ASSERT(handler != nullptr);
   state_.applied_index = index;
-  if (state_.format_version >= kFormatVersion2 || !is_proposed_while_halted(command[1])) {
+  if (state_.format_version < kFormatVersion2 && is_proposed_while_halted(command[1])) {
+    state_.history.skip_index(index);
+  } else {
     state_.history.advance_to_index(index);
   }
+  if (command[1] == kWrapperType) {
+    const auto wrapper = parse_message<proto::shard_log::WrappedCommand>(
+        to_bytes(command.substr(kCommandHeaderSize)));
+    if (wrapper && !wrapper->command().empty()) {
+      return call_handler(wrapper->command());
+    }
+  }
+  return call_handler(command);
+}
+
+std::string ShardStateMachine::call_handler(std::string_view command) {
+  Handler& handler = handlers_[static_cast<uint8_t>(command.at(1))];
+  CALDERA_ASSERT(handler != nullptr);
   return handler(command.substr(kCommandHeaderSize));
 }
 
@@ -110,9 +134,13 @@ FormatVersion ShardStateMachine::get_command_version(std::string_view command) c
 
 std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request,
                            FormatVersion version) {
-  std::string command{static_cast<char>(version), static_cast<char>(type)};
-  request.AppendToString(&command);
-  return command;
+  std::string command = encode_entry(type, request, version);
+  if (version >= kFormatVersion2 || std::ranges::count(kWrappedTypes, type) == 0) {
+    return command;
+  }
+  proto::shard_log::WrappedCommand wrapper;
+  wrapper.set_command(std::move(command));
+  return encode_entry(kWrapperType, wrapper, version);
 }
 
 Status decode_result(std::string_view result, google::protobuf::MessageLite& response) {

@@ -30,6 +30,7 @@ class ShardStateMachine final : public raft::StateMachine {
 
   template <typename Request, typename Response>
   void add_handler(commands::Command<Request, Response> command);
+  std::string call_handler(std::string_view command);
 
   ShardState state_;
   std::array<Handler, 256> handlers_;  // By command type.

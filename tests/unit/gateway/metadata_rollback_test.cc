@@ -1,6 +1,7 @@
 // All metadata nodes start on old or blank disks, and later on their current ones.
 #include "management/upgrade.h"
 #include "management/volumes.h"
+#include "protocol/cluster_management_methods.h"
 #include "protocol/history_methods.h"
 #include "unit/gateway/metadata_loss_fixture.h"
 
@@ -19,9 +20,15 @@ class MetadataRollbackTest : public MetadataLossFixture {
   }
 };
 
+class DiskReturnTest : public MetadataRollbackTest,
+                       public testing::WithParamInterface<FormatVersion> {};
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, DiskReturnTest,
+                         testing::Values(kFormatVersion1, kFormatVersion2));
+
 // The lost write is in a session that the old disks know, and the other shard is idle.
-TEST_F(MetadataRollbackTest, RollbackOfOneWriteIsReportedAndDeletesNothing) {
-  start_cluster();
+TEST_P(DiskReturnTest, RollbackOfOneWriteIsReportedAndDeletesNothing) {
+  start_cluster(GetParam());
   nbd::Client& client = connect(volume_uri);
   run_for(3s);
   const Images old_images = save_images();
@@ -131,11 +138,73 @@ TEST_F(MetadataRollbackTest, IdleGroupsDoNotServeFromDisksThatHoldAConflict) {
   expect_block_after_return(current_images, 'b');
 }
 
-class DiskReturnTest : public MetadataRollbackTest,
-                       public testing::WithParamInterface<FormatVersion> {};
+TEST_P(DiskReturnTest, RollbackOfTheClusterGroupAloneIsReported) {
+  start_cluster(GetParam());
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  run_for(60s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(run(
+      cluster->make_context().cluster.get_cluster_group().call(methods::kSetRebalance, {}, {})));
+  run_for(2s);
+  const Images current_images = save_images();
 
-INSTANTIATE_TEST_SUITE_P(FormatVersions, DiskReturnTest,
-                         testing::Values(kFormatVersion1, kFormatVersion2));
+  restart_nodes(NodeRole::kMetadata, old_images);
+  restart_nodes(NodeRole::kStorage);
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  expect_block_after_return(current_images, 'b');
+}
+
+TEST_P(DiskReturnTest, ForkedDisksOverwriteNoCurrentDiskThatRestartsWithThem) {
+  start_cluster(GetParam());
+  nbd::Client& client = connect(volume_uri);
+  run_for(3s);
+  const Images old_images = save_images();
+  for (const char value : {'a', 'a', 'b'}) {
+    ASSERT_TRUE(write_block(client, 0, value));
+    run_for(100ms);
+  }
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(10s);
+  restart_nodes(NodeRole::kMetadata, {current_images.begin(), current_images.begin() + 3});
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "committed entries conflict");
+  Images returned_images = current_images;
+  std::ranges::copy_n(save_images().begin(), 3, returned_images.begin());
+  expect_block_after_return(returned_images, 'b');
+}
+
+TEST_P(DiskReturnTest, OrdinaryFailoverNeedsNoWitness) {
+  start_cluster(GetParam());
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.lose_power();
+  }
+  for (size_t index = 0; index < kMetadataNodeCount; ++index) {
+    get_process(NodeRole::kMetadata, index).restart();
+    run_for(5s);
+  }
+  EXPECT_THAT(get_status().problems,
+              testing::Not(testing::Contains(testing::HasSubstr("metadata is current"))));
+}
+
+TEST_P(DiskReturnTest, DisplacedClientStaysDisplacedAcrossRestartsAndAFinalization) {
+  start_cluster(GetParam());
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  const nbd::Uri second_uri = attach_volume(kVolume);
+  ASSERT_TRUE(write_block(connect(second_uri), 0, 'b'));
+  for (const bool is_finalized : {false, true}) {
+    if (is_finalized) {
+      ASSERT_TRUE(run(management::finalize_upgrade(cluster->make_context())));
+    }
+    restart_nodes(NodeRole::kMetadata);
+    get_process(NodeRole::kGateway).restart();
+    run_for(10s);
+    EXPECT_FALSE(write_block(connect(volume_uri), 0, 'a'));
+    EXPECT_TRUE(write_block(connect(second_uri), 0, 'b'));
+  }
+}
 
 TEST_P(DiskReturnTest, CurrentDisksMayReturnOneAtATime) {
   start_cluster(GetParam());

@@ -274,6 +274,7 @@ TEST_F(ClusterStateTest, RestoresCapturedStateDespiteLaterCommands) {
     EXPECT_TRUE(register_node("b", "host", "disk-3"));
     return read_pieces(*machine->capture_checkpoint());
   };
+  const uint64_t checkpoint_index = last_index;
   const std::vector<std::string> expected_pieces = apply_later_commands();
 
   machine = std::make_unique<ClusterStateMachine>();
@@ -282,6 +283,7 @@ TEST_F(ClusterStateTest, RestoresCapturedStateDespiteLaterCommands) {
     ASSERT_TRUE(restorer->add_piece(piece));
   }
   ASSERT_TRUE(restorer->finish());
+  last_index = checkpoint_index;
   EXPECT_EQ(apply_later_commands(), expected_pieces);
 }
 
@@ -291,9 +293,10 @@ TEST_F(ClusterStateTest, MatchesGoldenBytes) {
             "\x08\x01\x12\x0b\x0a\x02id\x10\x02\x1a\x03m:1"s);
   ASSERT_TRUE(run_operation(make_create("r", {"v"})));
   EXPECT_THAT(read_pieces(*machine->capture_checkpoint()),
-              testing::ElementsAre("\x0a\x2c\x08\x01\x12\x02id\x1a\x09\x08\x01\x12\x03m:1\x18\x01"
+              testing::ElementsAre("\x0a\x31\x08\x01\x12\x02id\x1a\x09\x08\x01\x12\x03m:1\x18\x01"
                                    "\x1a\x09\x08\x02\x12\x03m:1\x18\x01\x20\x01\x28\x01"
-                                   "\xa2\x01\x09\x12\x03m:1\x18\x01\x28\x01"s,
+                                   "\xa2\x01\x09\x12\x03m:1\x18\x01\x28\x01"
+                                   "\x92\x03\x02\x08\x03"s,
                                    "\x22\x09\x0a\x01v\x12\x04\x08\x01\x10\x01"s,
                                    "\x32\x05\x0a\x01r\x12\x00"s));
 }

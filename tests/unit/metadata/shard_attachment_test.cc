@@ -20,6 +20,7 @@ class ShardAttachmentTest : public ShardMachineTest {
   uint64_t add_client() {
     auto request = make_attach_request(1, "gateway-0");
     request.mutable_items(0)->mutable_secret()->front() = 'x';
+    request.set_tracks_clients(true);
     return apply_command(commands::kAttach, request)->attachments(0).client();
   }
 
@@ -48,6 +49,11 @@ TEST_F(ShardAttachmentTest, SameGatewayKeepsItsAttachmentAndAnotherIsRefused) {
 
 TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckpoints) {
   activate_newest_format();
+  ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
+  proto::TargetsRequest detach;
+  detach.add_targets()->set_volume(1);
+  ASSERT_TRUE(apply_command(commands::kDetach, detach));
+  writer = open_volume(1);  // Unlike one of release 0.1.0, this attachment knows its last client.
   ASSERT_TRUE(claim_attachment(0));
   for (size_t count = 0; count < 3 * kMaxDisplacedClientCount; ++count) {
     const uint64_t client = add_client();
@@ -57,7 +63,7 @@ TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckp
       EXPECT_EQ(has_error(claim_attachment(other), ErrorCode::kPermissionDenied), other != client);
     }
   }
-  EXPECT_EQ(get_state().attachments.get(writer.lease.attachment).displaced_clients.size(),
+  EXPECT_EQ(get_state().attachments.get(writer.lease.attachment).clients.displaced.size(),
             kMaxDisplacedClientCount);
 }
 
@@ -68,6 +74,29 @@ TEST_F(ShardAttachmentTest, AClaimOfAnEndedLeaseDisplacesNobody) {
   EXPECT_TRUE(has_error(claim_attachment(add_client()), ErrorCode::kFenced));
   writer = open_volume(1);
   EXPECT_TRUE(claim_attachment(0));
+}
+
+TEST_F(ShardAttachmentTest, CommandsOfThePreviousReleaseVoidDisplacements) {
+  ASSERT_TRUE(claim_attachment(add_client()));
+  ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
+  EXPECT_TRUE(has_error(claim_attachment(0), ErrorCode::kPermissionDenied));
+  attach_volume("gateway-0");
+  EXPECT_TRUE(claim_attachment(0));
+
+  ASSERT_TRUE(claim_attachment(add_client()));
+  ASSERT_TRUE(open_attachment(writer.session, original));
+  EXPECT_TRUE(claim_attachment(0));
+}
+
+TEST_F(ShardAttachmentTest, ClientWhoseRecordWasDroppedMayWriteAndKeepsItsNumber) {
+  ASSERT_TRUE(claim_attachment(add_client()));
+  ASSERT_TRUE(claim_attachment(add_client()));
+  proto::shard_log::SetClients request;
+  request.add_items()->set_attachment(original.attachments(0).attachment());
+  ASSERT_TRUE(apply_command(commands::kSetClients, request));
+  EXPECT_TRUE(claim_attachment(1));
+  EXPECT_TRUE(claim_attachment(2));
+  EXPECT_EQ(add_client(), 3);
 }
 
 TEST_F(ShardAttachmentTest, OpenNeedsTheSecretAndTheGateway) {

@@ -14,7 +14,7 @@ TEST_F(ShardCheckpointTest, EncodingsMatchTheGoldenBytes) {
   EXPECT_EQ(machine.apply(5, command), "\x00\x08\x05"s);
   EXPECT_THAT(read_pieces(*machine.capture_checkpoint()),
               testing::ElementsAre("\x01\0\0\0"
-                                   "\x04\0\0\0\x0a\x02\x08\x05"
+                                   "\x09\0\0\0\x0a\x07\x08\x05\x92\x03\x02\x08\x05"
                                    "\x07\0\0\0\x12\x05\x08\x05\x12\x01g"s));
 }
 

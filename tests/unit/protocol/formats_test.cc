@@ -104,6 +104,17 @@ TEST(ExportNameTest, NamesEveryClientButTheFirst) {
   EXPECT_EQ(format_export_name(name), text);
 }
 
+TEST(ExportNameTest, FormatVersion1EncodesTheClientInLeadingZeros) {
+  ExportName name{ShardId(3), AttachmentId(40), std::string(kAttachmentSecretSize, '\0')};
+  for (const uint64_t client : {0UL, 1UL, 32UL, 65567UL, 65568UL, UINT64_MAX, 34UL}) {
+    name.client = ClientId(client);
+    const std::string text = format_export_name(name, kFormatVersion1);
+    EXPECT_LE(text.size(), 4096);
+    EXPECT_EQ(format_export_name(parse_export_name(text).value()), format_export_name(name));
+  }
+  EXPECT_EQ(format_export_name(name, kFormatVersion1), "03-0040-" + std::string(32, '0'));
+}
+
 TEST(ExportNameTest, RejectsMalformedNamesWithoutRepeatingThem) {
   const std::string secret(2 * kAttachmentSecretSize, 'a');
   for (const std::string& text :

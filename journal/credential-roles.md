@@ -16,7 +16,7 @@ another cluster's files was told that there was no quorum.
 | The role of `credentials create NAME` | Required; always `admin`; from the name | From a name like `gateway-3`, and else `admin`. The documented commands of 0.1.0 have no role and use any name. |
 | Is the name bound to the node? | Yes; no | No. 0.1.0 documents that any name is accepted. The role in a heartbeat is checked. |
 | How does a revocation spread? | A CRL file on each host; the cluster view | The view, which every process polls already. The set only grows, so sources merge in any order. |
-| Does a node store it? | Wait for a view before serving; store it | Storage nodes put it in their checkpoint, because they must serve reads and recoveries without the cluster group. Gateways and workers serve only statistics. |
+| Does a node store it? | Wait for a view before serving; store it | Storage nodes put it in their checkpoint, because they must serve reads and recoveries without the cluster group. Gateways and workers have no disk, and close inbound RPC connections until their first view. |
 
 A server tests one bit for each request, and a client reads one table entry and tests it. The cost was
 not measured.

@@ -71,6 +71,19 @@ Task<Result<Json>> list_credentials(Context context, const Json& arguments) {
                    arguments);
 }
 
+Task<Result<Json>> revoke_credentials(Context context, const Json& arguments) {
+  Revocations revocations{.requires_role = arguments.value("without_role", false)};
+  for (const std::string& text : arguments.value("serial_numbers", std::vector<std::string>())) {
+    CO_ASSIGN_OR_RETURN(const uint64_t serial_number, management::parse_serial_number(text));
+    revocations.serial_numbers.insert(serial_number);
+  }
+  if (revocations.serial_numbers.empty() != revocations.requires_role) {
+    co_return make_error(ErrorCode::kInvalidArgument, "pass either serial_numbers or without_role");
+  }
+  co_return co_await run_without_content(management::revoke_credentials(
+      context, std::move(revocations), arguments.value("force", false)));
+}
+
 Task<Result<Json>> drain_nodes(Context context, const Json& arguments) {
   return run_without_content(management::start_drain(context, get_node_selection(arguments)));
 }

@@ -12,7 +12,7 @@ inline constexpr uint64_t kMaxPageSize = 10000;
 using Handler = Task<Result<Json>>(management::Context context, const Json& arguments);
 
 Handler get_status, get_metrics, get_activity, get_openapi_document, finalize_upgrade;
-Handler check_cluster;
+Handler check_cluster, revoke_credentials;
 Handler list_nodes, list_credentials, drain_nodes, cancel_drain, list_drains, remove_nodes;
 Handler assess_stop, start_maintenance, end_maintenance;
 Handler get_rebalance, start_rebalance, cancel_rebalance;

@@ -24,6 +24,9 @@ constexpr Parameter kDeep{"deep", kBoolean, false, "Also verifies all checksums 
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
 constexpr Parameter kForceDetach{"force", kBoolean, false, "Also if a writer is connected"};
 constexpr Parameter kForceRemoval{"force", kBoolean, false, "Also a gateway that has volumes"};
+constexpr Parameter kForceRevocation{"force", kBoolean, false, "Also if a running node uses them"};
+constexpr Parameter kSerialNumbers{"serial_numbers", kStringList, false, "16 hexadecimal digits"};
+constexpr Parameter kWithoutRole{"without_role", kBoolean, false, "All that release 0.1.0 issued"};
 constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
 constexpr Parameter kIops{"iops", kInteger, false, "0 is unlimited"};
 constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0 is unlimited"};
@@ -73,6 +76,9 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/credentials", "list_credentials",
      "List the credentials that the running nodes use", {kLimit, kAfter, kSearch},
      "CredentialPage", handlers::list_credentials},
+    {"POST", "/v1/credentials/revoke", "revoke_credentials",
+     "Make every node refuse credentials", {kSerialNumbers, kWithoutRole, kForceRevocation}, "",
+     handlers::revoke_credentials},
     {"POST", "/v1/nodes/{node}/drain", "drain_node",
      "Start to move all fragments off a storage node", {kOtherNodes}, "",
      handlers::drain_nodes},

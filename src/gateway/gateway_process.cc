@@ -26,12 +26,12 @@ struct PipelineService : SharedPipeline {
 
 // The main thread serves RPC, and has no view of its own.
 Task<> forward_revocations(ClusterClient& cluster, const rpc::TlsLoop& main_node) {
-  for (Revocations forwarded;; co_await cluster.wait_for_view(Instant::max())) {
+  for (std::optional<Revocations> forwarded;; co_await cluster.wait_for_view(Instant::max())) {
     const Revocations& revocations = cluster.get_runtime().network.get_revocations();
-    if (!forwarded.includes(revocations)) {
+    if (cluster.get_view_count() != 0 && !(forwarded && forwarded->includes(revocations))) {
       forwarded = revocations;
       main_node.loop->post(
-          [&main_node, forwarded] { main_node.network->add_revocations(forwarded); });
+          [&main_node, forwarded] { main_node.network->add_revocations(*forwarded); });
     }
   }
 }
@@ -89,7 +89,7 @@ Status run_gateway_process(GatewayProcessOptions options) {
     ASSIGN_OR_RETURN(listeners.emplace_back(), node.loop->get_network().listen(address));
   }
   // The RPC address is bound last, so a listener on it implies the NBD listeners.
-  rpc::Server counter_server(node.get_runtime());
+  rpc::Server counter_server(node.get_runtime(), {.requires_revocations = true});
   counter_server.handle(methods::kGetVolumeActivity, get_volume_activity);
   RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
 

@@ -1,5 +1,7 @@
 #include "management/credentials.h"
 
+#include <charconv>
+
 #include "management/health.h"
 #include "management/requests.h"
 #include "management/statistics_client.h"
@@ -65,6 +67,17 @@ Task<Status> wait_until_nodes_have_revocations(Context context) {
 }
 
 }  // namespace
+
+Result<uint64_t> parse_serial_number(std::string_view text) {
+  uint64_t serial_number = 0;
+  if (text.size() != kSerialNumberLength ||
+      std::from_chars(text.begin(), text.end(), serial_number, 16).ptr != text.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{:?} is not a serial number of {} hexadecimal digits", text,
+                      kSerialNumberLength);
+  }
+  return serial_number;
+}
 
 Task<Result<std::vector<NodeCredential>>> list_node_credentials(Context context) {
   CO_ASSIGN_OR_RETURN(const std::vector<NodeInfo> nodes, co_await list_nodes(context));

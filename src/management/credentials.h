@@ -11,6 +11,9 @@ inline std::string format_serial_number(uint64_t serial_number) {
   return fmt::format("{:0{}x}", serial_number, kSerialNumberLength);
 }
 
+// Fails with kInvalidArgument.
+Result<uint64_t> parse_serial_number(std::string_view text);
+
 struct NodeCredential {
   NodeInfo node;
   std::optional<Identity> identity;  // Absent if the node is down or does not answer.

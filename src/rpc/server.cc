@@ -106,7 +106,9 @@ Task<> Server::accept_connections() {
     if (!stream) {
       log_warning("rpc_accept_failed", {{"address", get_address()}, {"error", stream.error()}});
       co_await sleep_for(kAcceptRetryDelay);
-    } else if (state_->connections.size() >= state_->options.max_connection_count) {
+    } else if (state_->connections.size() >= state_->options.max_connection_count ||
+               (state_->options.requires_revocations &&
+                !state_->network.are_revocations_loaded())) {
       kConnectionsRejected.add();
     } else {
       state_->connections.spawn(serve_connection(*state_, *std::move(stream)));

@@ -14,6 +14,9 @@
 namespace caldera::rpc {
 
 struct ServerOptions {
+  // Closes every connection until Network::are_revocations_loaded(). For a role without a disk.
+  bool requires_revocations = false;
+
   size_t max_connection_count = 32768;
 
   // A request beyond this many running handlers of its connection fails with kOverloaded.

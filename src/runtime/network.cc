@@ -57,6 +57,7 @@ size_t hash_value(const Address& address) {
 }
 
 void Network::add_revocations(const Revocations& revocations) {
+  are_revocations_loaded_ = true;
   if (!revocations_.includes(revocations)) {
     revocations_.merge(revocations);
     disconnect_revoked_peers();

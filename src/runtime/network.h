@@ -105,11 +105,14 @@ class Network {
   // Ends the connections of the peers in `revocations`, and refuses them from now on.
   void add_revocations(const Revocations& revocations);
   const Revocations& get_revocations() const { return revocations_; }
+  // Whether add_revocations() has been called, even with an empty set.
+  bool are_revocations_loaded() const { return are_revocations_loaded_; }
 
  private:
   virtual void disconnect_revoked_peers() {}
 
   Revocations revocations_;
+  bool are_revocations_loaded_ = false;
 };
 
 }  // namespace caldera

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.api import ApiClient
 from harness.cluster import Cluster, run_caldera
 from harness.load import create_populated_volume
 from harness.waiting import wait_until
@@ -58,7 +59,12 @@ def test_credentials_are_replaced_without_stopping_the_cluster(cluster: Cluster)
     leaked = [(directory / f"{name}.pem").rename(directory / f"{name}.old") for name in names]
     assert list_accepting_nodes(cluster, leaked[0]) == cluster.get_node_names()
 
-    cluster.run("credentials", "revoke", *leaked[1:], listed["gateway-1"]["serial_number"],
+    api, route = ApiClient(cluster), "/v1/credentials/revoke"
+    in_use = {"serial_numbers": [listed["gateway-1"]["serial_number"]]}
+    for body, status in (({}, 400), ({"serial_numbers": ["gateway-1"]}, 400), (in_use, 409)):
+        assert api.send_request("POST", route, json.dumps(body)).status == status
+    api.call("POST", route, force=True, **in_use)
+    cluster.run("credentials", "revoke", leaked[1], listed["storage-0"]["serial_number"],
                 "--force", "--yes")
 
     for path in leaked:
@@ -72,7 +78,8 @@ def test_credentials_are_replaced_without_stopping_the_cluster(cluster: Cluster)
     cluster.wait_until_healthy()
 
     cluster.kill_nodes(*cluster.get_node_names())
-    cluster.start_nodes("storage-1", "metadata-1")  # Without a quorum, they have only their disks.
+    # Without a quorum, they have only their disks.
+    cluster.start_nodes("storage-1", "metadata-1", "gateway-0", "worker-0")
     assert not list_accepting_nodes(cluster, leaked[0])
     cluster.start_all()
     wait_until(lambda: not any(list_accepting_nodes(cluster, path) for path in leaked),

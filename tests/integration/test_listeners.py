@@ -41,10 +41,11 @@ def is_tls_client_accepted(address: tuple[str, int], credentials: Path | None) -
     context.verify_mode = ssl.CERT_NONE
     if credentials:
         context.load_cert_chain(credentials)
-    with context.wrap_socket(socket.create_connection(address, TIMEOUT_SECONDS)) as connection:
+    with socket.create_connection(address, TIMEOUT_SECONDS) as transport:
         try:
-            connection.sendall(b"\0")
-            return connection.recv(1) != b""
+            with context.wrap_socket(transport) as connection:
+                connection.sendall(b"\0")
+                return connection.recv(1) != b""
         except (ssl.SSLError, ConnectionError):
             return False
 

@@ -1,5 +1,3 @@
-#include <charconv>
-
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
@@ -12,7 +10,6 @@ namespace caldera::cli {
 namespace {
 
 using management::format_serial_number;
-using management::kSerialNumberLength;
 constexpr Duration kRevocationTimeout = 2min;
 
 struct Arguments {
@@ -67,14 +64,11 @@ Status run_list(const GlobalOptions& options) {
 // `argument` is a serial number, or a file that the authority of `own` has issued.
 Result<uint64_t> resolve_serial_number(const std::string& argument, const rpc::Credentials& own) {
   if (!is_present(argument)) {
-    uint64_t serial_number = 0;
-    const char* const end = argument.data() + argument.size();
-    if (argument.size() != kSerialNumberLength ||
-        std::from_chars(argument.data(), end, serial_number, 16).ptr != end) {
+    const Result<uint64_t> serial_number = management::parse_serial_number(argument);
+    if (!serial_number) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{:?} is neither a file nor a serial number of {} hexadecimal digits: see "
-                        "'caldera credentials list'",
-                        argument, kSerialNumberLength);
+                        "{}, or a file: see 'caldera credentials list'",
+                        serial_number.error().message);
     }
     return serial_number;
   }

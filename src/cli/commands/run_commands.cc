@@ -103,7 +103,7 @@ Status serve_gateway(const GatewayConfig& config) {
 
 Status serve_worker(const WorkerConfig& config) {
   ASSIGN_OR_RETURN(const rpc::TlsLoop tls, create_loop(config.node));
-  rpc::Server counter_server(tls.get_runtime());
+  rpc::Server counter_server(tls.get_runtime(), {.requires_revocations = true});
   RETURN_IF_ERROR(counter_server.listen(config.node.listen_address));
   return tls.loop->run(
       serve_until_signal(*tls.loop, run_worker(tls.get_runtime(), config.options)));

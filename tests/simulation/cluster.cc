@@ -127,7 +127,7 @@ Task<> Cluster::supervise_role(Node& node, Runtime runtime) {
   if (node.role == NodeRole::kStorage && node.has_multiple_bit_flips &&
       has_error(status, ErrorCode::kCorrupt)) {
     report_.increment_counter("node.erased_after_refusal");
-    node.has_multiple_bit_flips = false;
+    node.has_multiple_bit_flips = node.has_substitute_disk;  // The unmounted disk keeps its flips.
     node.monitored_disk->restore_image(node.monitored_disk->make_blank_image());
     status = co_await run_role(node, runtime);
   }

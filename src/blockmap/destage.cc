@@ -5,6 +5,7 @@
 
 #include "blockmap/entry_flattener.h"
 #include "blockmap/run_writer.h"
+#include "chunk/source_list.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera {
@@ -126,6 +127,7 @@ class Destage {
       if (entry.kind == EntryKind::kJournal) {
         entry.version = tail_versions.at({entry.object, entry.object_offset});
         journal_blocks.push_back(tail_.get_location(entry));
+        journal_blocks.back().segment = tail_.get_segment(entry.object);
       } else {
         unreferenced_tail_chunks_.erase(entry.object);
       }
@@ -145,6 +147,7 @@ class Destage {
                             can_pin ? SkippedBlocks::kLost : SkippedBlocks::kNone));
     std::vector<Buffer> copied_blocks;
     std::vector<MapEntry*> copied_entries;
+    std::vector<const Location*> copied_locations;
     HashSet<ObjectId> pinned_segments;
     for (size_t index = 0; MapEntry & entry : entries) {
       if (entry.kind != EntryKind::kJournal) {
@@ -153,6 +156,7 @@ class Destage {
       if (!blocks[index].empty()) {
         copied_blocks.push_back(std::move(blocks[index]));
         copied_entries.push_back(&entry);
+        copied_locations.push_back(&locations[index]);
       } else if (pinned_segments.insert(entry.object).second) {
         proto::PinnedSegment& pin = *addition.add_pinned_segments();
         *pin.mutable_segment() = to_proto(*locations[index].segment);
@@ -163,9 +167,14 @@ class Destage {
     if (copied_blocks.empty()) {
       co_return Status();
     }
-    CO_ASSIGN_OR_RETURN(WrittenChunk written,
-                        co_await context.io.writer.write_chunk(session_, std::move(copied_blocks),
-                                                               proto::SPACE_CLASS_DESTAGE));
+    const auto list_sources = [&](SourceList& sources) {
+      for (const Location* const location : copied_locations) {
+        sources.add_blocks(location->shard, *location->segment, location->entry);
+      }
+    };
+    CO_ASSIGN_OR_RETURN(WrittenChunk written, co_await context.io.writer.write_chunk(
+                                                  session_, std::move(copied_blocks),
+                                                  proto::SPACE_CLASS_DESTAGE, list_sources));
     for (uint32_t object_offset = 0; MapEntry* const entry : copied_entries) {
       entry->kind = EntryKind::kChunk;
       entry->object = written.chunk.id;

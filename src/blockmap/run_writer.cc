@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "chunk/source_list.h"
+
 namespace caldera {
 
 RunWriter::RunWriter(ChunkWriter& writer, Session& session, proto::SpaceClass space_class,
@@ -83,8 +85,10 @@ Task<Status> RunWriter::write_pages(size_t min_page_count) {
   while (unwritten_pages_.size() >= min_page_count) {
     const auto begin = unwritten_pages_.begin();
     const auto end = begin + std::min<size_t>(unwritten_pages_.size(), pages_per_chunk_);
-    CO_ASSIGN_OR_RETURN(WrittenChunk written,
-                        co_await writer_.write_chunk(session_, {begin, end}, space_class_));
+    const auto list_sources = [&](SourceList& sources) { sources.add_content({begin, end}); };
+    CO_ASSIGN_OR_RETURN(
+        WrittenChunk written,
+        co_await writer_.write_chunk(session_, {begin, end}, space_class_, list_sources));
     unwritten_pages_.erase(begin, end);
     output_.run.page_chunks.push_back(written.chunk.id);
     output_.page_chunks.push_back(std::move(written));

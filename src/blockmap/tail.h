@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <algorithm>
 #include <deque>
 #include <memory>
 
@@ -61,14 +60,9 @@ class Tail {
 
   // `entry` is an entry of this tail, or a part of one.
   Location get_location(const MapEntry& entry) const;
+  std::shared_ptr<const Segment> get_segment(ObjectId id) const { return objects_.at(id).segment; }
 
   // The tail holds the versions in (base version, last version].
-  bool has_segment(const auto& predicate) const {
-    return std::ranges::any_of(objects_, [&](const auto& entry) {
-      return entry.second.segment && predicate(*entry.second.segment);
-    });
-  }
-
   Version get_base_version() const { return base_version_; }
   Version get_last_version() const { return base_version_ + items_.size(); }
   const std::deque<Item>& get_items() const { return items_; }

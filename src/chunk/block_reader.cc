@@ -1,5 +1,6 @@
 #include "chunk/block_reader.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "base/checksum.h"
@@ -127,32 +128,34 @@ bool decode_from_any_subset(const StripeData& data, FragmentMask& sources, size_
 
 }  // namespace
 
-Task<Result<std::vector<Buffer>>> BlockReader::read_chunk(ShardId shard, const Chunk& chunk,
-                                                          std::span<const BlockSpan> spans,
-                                                          ReadPriority priority,
-                                                          SkippedBlocks skipped_blocks) {
-  CO_ASSIGN_OR_RETURN(const size_t block_count, validate_spans(chunk, spans));
-  RowRequestList requests = split_spans({.shard = shard,
-                                         .chunk = &chunk,
-                                         .priority = priority,
-                                         .skipped_blocks = skipped_blocks,
+Task<Result<std::vector<Buffer>>> BlockReader::read_spans(ChunkRead read, bool uses_sources) {
+  CO_ASSIGN_OR_RETURN(const size_t block_count, validate_spans(read.chunk, read.spans));
+  RowRequestList requests = split_spans({.shard = read.shard,
+                                         .chunk = &read.chunk,
+                                         .priority = read.priority,
+                                         .skipped_blocks = read.skipped_blocks,
                                          .concurrent_bytes = block_count * kRowSize},
-                                        spans);
+                                        read.spans);
   merge_requests(requests);
   std::vector<Buffer> blocks(block_count);
+  Status status;
   if (requests.size() == 1) {
-    CO_RETURN_IF_ERROR(co_await read_rows(requests[0].stripe, requests[0].fragments, blocks));
-    co_return blocks;
+    status = co_await read_rows(requests[0].stripe, requests[0].fragments, blocks);
+  } else {
+    std::vector<Task<Status>> reads;
+    std::span<Buffer> output = blocks;
+    for (const RowRequest& request : requests) {
+      const size_t row_count =
+          size_t{request.stripe.length} / kRowSize * count_fragments(request.fragments);
+      reads.push_back(read_rows(request.stripe, request.fragments, output.first(row_count)));
+      output = output.subspan(row_count);
+    }
+    status = co_await run_all(std::move(reads));
   }
-  std::vector<Task<Status>> reads;
-  std::span<Buffer> output = blocks;
-  for (const RowRequest& request : requests) {
-    const size_t row_count =
-        size_t{request.stripe.length} / kRowSize * count_fragments(request.fragments);
-    reads.push_back(read_rows(request.stripe, request.fragments, output.first(row_count)));
-    output = output.subspan(row_count);
+  if (uses_sources && std::ranges::any_of(blocks, &Buffer::empty)) {
+    status = co_await recover_blocks(read, std::move(status), blocks);
   }
-  CO_RETURN_IF_ERROR(co_await run_all(std::move(reads)));
+  CO_RETURN_IF_ERROR(status);
   co_return blocks;
 }
 

@@ -1,6 +1,10 @@
 #include "chunk/chunk_repair.h"
 
+#include <algorithm>
 #include <bit>
+
+#include "chunk/chunk_encoder.h"
+#include "chunk/source_list.h"
 
 namespace caldera {
 namespace {
@@ -55,6 +59,62 @@ FragmentMask find_wrong_cells(const StripeRequest& request, const StripeData& da
   return intact == kAllFragmentsMask ? mismatches : 0;
 }
 
+// The `fragments` of a rebuild, which are valid for `targets`.
+struct Reconstruction {
+  FragmentMask targets = 0;
+  FragmentBuffers fragments;
+  Status status;  // Why a requested fragment is not among `targets`.
+  bool has_lost_rows = false;
+};
+
+Task<Reconstruction> reconstruct_fragments(ObjectIo& io, ShardId shard, const Chunk& chunk,
+                                           FragmentMask requested) {
+  Reconstruction result{requested};
+  auto& [targets, fragments, status, has_lost_rows] = result;
+  for (const uint32_t index : list_fragments(targets)) {
+    fragments[index] = Buffer::allocate(get_row_count(chunk.block_count) * kRowSize);
+  }
+  for (const StripeRequest& request : split_chunk(shard, chunk)) {
+    const Semaphore::Permit permit =
+        co_await io.repair_read_window.acquire(request.length * kDataFragmentCount);
+    StripeData data = co_await io.reader.get_stripe_reader().read_sufficient(request, targets);
+    for (const FragmentMask cells : salvage_rows(request, data, targets)) {
+      if ((targets & ~cells) != 0 && !has_error(status, ErrorCode::kDataLost)) {
+        status = data.make_read_error(request, cells, targets);
+        has_lost_rows |= data.is_lasting_error(status.error());
+      }
+      targets &= cells;
+    }
+    if (targets == 0) {
+      break;
+    }
+    for (const uint32_t index : list_fragments(targets)) {
+      copy_bytes(data.buffers[index].get_bytes(),
+                 fragments[index].get_bytes().subspan(request.ranges.front().offset));
+    }
+  }
+  co_return result;
+}
+
+// Codes the chunk again from its blocks and their sources. Returns `partial` if that is impossible.
+Task<Result<Reconstruction>> encode_from_sources(ObjectIo& io, ShardId shard, const Chunk& chunk,
+                                                 FragmentMask requested, Reconstruction partial) {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await find_sources(io.cluster, shard, chunk.id, 0, chunk.block_count));
+  if (response.sources().empty()) {
+    co_return partial;
+  }
+  const BlockSpan span{0, chunk.block_count};
+  CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks,
+                      co_await io.reader.read_chunk(shard, chunk, {&span, 1}, ReadPriority::kRepair,
+                                                    SkippedBlocks::kLostOrUnavailable));
+  if (std::ranges::any_of(blocks, &Buffer::empty)) {
+    partial.has_lost_rows = true;  // A salvage then copies the other blocks.
+    co_return partial;
+  }
+  co_return Reconstruction{requested, co_await encode_chunk(shard, chunk.id, std::move(blocks))};
+}
+
 }  // namespace
 
 Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chunk chunk,
@@ -64,41 +124,26 @@ Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
     co_return make_error(ErrorCode::kInvalidArgument, "fragment mask {:#x} is not in [0x1, {:#x}]",
                          targets, kAllFragmentsMask);
   }
-  Status status;
-  chunk.has_lost_rows = false;
-  FragmentBuffers fragments;
-  for (const uint32_t index : list_fragments(targets)) {
-    fragments[index] = Buffer::allocate(get_row_count(chunk.block_count) * kRowSize);
+  const ShardId shard = session.get_shard();
+  Reconstruction result = co_await reconstruct_fragments(io, shard, chunk, targets);
+  if (result.targets != targets) {
+    CO_ASSIGN_OR_RETURN(result, co_await encode_from_sources(io, shard, chunk, targets, result));
   }
-  for (const StripeRequest& request : split_chunk(session.get_shard(), chunk)) {
-    const Semaphore::Permit permit =
-        co_await io.repair_read_window.acquire(request.length * kDataFragmentCount);
-    StripeData data = co_await io.reader.get_stripe_reader().read_sufficient(request, targets);
-    for (const FragmentMask cells : salvage_rows(request, data, targets)) {
-      if ((targets & ~cells) != 0 && !has_error(status, ErrorCode::kDataLost)) {
-        status = data.make_read_error(request, cells, targets);
-        chunk.has_lost_rows |= data.is_lasting_error(status.error());
-      }
-      targets &= cells;
-    }
-    if (targets == 0) {
-      co_return RebuiltChunk{{std::move(chunk)}, targets, std::move(status)};
-    }
-    for (const uint32_t index : list_fragments(targets)) {
-      copy_bytes(data.buffers[index].get_bytes(),
-                 fragments[index].get_bytes().subspan(request.ranges.front().offset));
-    }
+  auto& [rebuilt, fragments, status, has_lost_rows] = result;
+  chunk.has_lost_rows = has_lost_rows;
+  if (rebuilt == 0) {
+    co_return RebuiltChunk{{std::move(chunk)}, rebuilt, std::move(status)};
   }
-  for (const uint32_t index : list_fragments(~targets)) {
+  for (const uint32_t index : list_fragments(~rebuilt)) {
     fragments[index] = Buffer();
   }
   if (destination != NodeId()) {
-    chunk.placement[std::countr_zero(targets)] = destination;
+    chunk.placement[std::countr_zero(rebuilt)] = destination;
   }
   CO_ASSIGN_OR_RETURN(WrittenChunk written,
                       co_await io.writer.replace_fragments(session, std::move(chunk),
                                                            std::move(fragments), space_class));
-  co_return RebuiltChunk{std::move(written), targets, std::move(status)};
+  co_return RebuiltChunk{std::move(written), rebuilt, std::move(status)};
 }
 
 Task<ParityReport> verify_parity(ObjectIo& io, ShardId shard, Chunk chunk) {

@@ -1,6 +1,8 @@
 #include "chunk/chunk_writer.h"
 
 #include "chunk/chunk_encoder.h"
+#include "chunk/failure_domain_map.h"
+#include "chunk/source_list.h"
 #include "protocol/storage_methods.h"
 
 namespace caldera {
@@ -59,7 +61,7 @@ class ChunkWriter::Upload {
     return nodes_.choose_replacement(output_.chunk.placement, index, space_class_, failed_nodes_);
   }
 
-  Task<Result<WrittenChunk>> store_fragments() {
+  Task<Result<WrittenChunk>> store_fragments(SourceLister list_sources) {
     writer_.redirect_budget_.record_request();
     TaskScope stores;
     for (uint32_t index = 0; index < kFragmentCount; ++index) {
@@ -75,10 +77,23 @@ class ChunkWriter::Upload {
       co_await stores.wait_for_next();
     }
     CO_RETURN_IF_ERROR(status_);
+    if (list_sources && count_unconfirmed_fragments() > kParityFragmentCount) {
+      SourceList sources(session_.get_shard());
+      list_sources(sources);
+      CO_RETURN_IF_ERROR(co_await sources.retain_sources(writer_.cluster_, output_.chunk));
+    }
     co_return std::move(output_);
   }
 
  private:
+  uint32_t count_unconfirmed_fragments() const {
+    return count_fragments(possible_old_copies_ | select_fragments([&](uint32_t index) {
+                             const StorageNode* node =
+                                 writer_.cluster_.find_storage_node(output_.chunk.placement[index]);
+                             return node != nullptr && is_unconfirmed(node->info);
+                           }));
+  }
+
   bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
 
   Task<> store_fragment(uint32_t index) {
@@ -145,6 +160,7 @@ class ChunkWriter::Upload {
     const PutResult result = co_await writer_.cluster_.call_node(
         node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});
     nodes_.record_write(node, result, space_class_);
+    possible_old_copies_ |= result && result->body.may_be_old_copy() ? to_fragment_mask(index) : 0;
     status = result ? Status() : std::unexpected(result.error());
     if (result && ++stored_count_ == kFragmentCount / 2 + 1) {
       lateness_ = std::max(kLatenessFactor * (get_time() - start_time_),
@@ -163,12 +179,14 @@ class ChunkWriter::Upload {
   size_t stored_count_ = 0;
   std::optional<Duration> lateness_;  // Known once most fragments are stored.
   std::vector<NodeId> failed_nodes_;
+  FragmentMask possible_old_copies_ = 0;  // The view may not show their restart yet.
   WaitQueue put_finished_;
   Status status_;
 };
 
 Task<Result<WrittenChunk>> ChunkWriter::write_chunk(Session& session, std::vector<Buffer> blocks,
-                                                    proto::SpaceClass space_class) {
+                                                    proto::SpaceClass space_class,
+                                                    SourceLister list_sources) {
   CO_ASSIGN_OR_RETURN(const uint32_t block_count, validate_blocks(blocks));
   if (cluster_.get_view_count() == 0) {
     CO_RETURN_IF_ERROR(co_await cluster_.refresh_view(get_time() + kViewTimeout));
@@ -182,7 +200,7 @@ Task<Result<WrittenChunk>> ChunkWriter::write_chunk(Session& session, std::vecto
   FragmentBuffers fragments =
       co_await encode_chunk(session.get_shard(), output.chunk.id, std::move(blocks));
   Upload upload(*this, session, std::move(output), std::move(fragments), space_class);
-  co_return co_await upload.store_fragments();
+  co_return co_await upload.store_fragments(std::move(list_sources));
 }
 
 Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chunk chunk,
@@ -199,7 +217,9 @@ Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chun
     }
     upload.redirect_fragment(index, node);
   }
-  co_return co_await upload.store_fragments();
+  co_return co_await upload.store_fragments([&](SourceList& sources) {
+    sources.add_blocks(session.get_shard(), chunk, {.block_count = chunk.block_count});
+  });
 }
 
 }  // namespace caldera

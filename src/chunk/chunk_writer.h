@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "chunk/erasure_code.h"
@@ -15,6 +16,11 @@ struct WrittenChunk {
   std::vector<ObjectReservation> reservations;
 };
 
+class SourceList;
+
+// Describes where each block of a new chunk came from.
+using SourceLister = std::function<void(SourceList&)>;
+
 class ChunkWriter {
  public:
   ChunkWriter(ClusterClient& cluster, NodeSelector& nodes) : cluster_(cluster), nodes_(nodes) {}
@@ -23,11 +29,16 @@ class ChunkWriter {
   // whose node fails or is late goes to another node under a new name. The chunk's
   // `live_block_count` is its `block_count`. Fails with kNoSpace, or with kUnavailable if 11 hosts
   // cannot be reached; the caller may retry.
+  //
+  // Whoever moves acknowledged data must pass `list_sources`. It is called only if more than 3
+  // fragments are on unconfirmed disks, and the shards then retain those sources.
   Task<Result<WrittenChunk>> write_chunk(Session& session, std::vector<Buffer> blocks,
-                                         proto::SpaceClass space_class);
+                                         proto::SpaceClass space_class,
+                                         SourceLister list_sources = {});
 
   // Stores the nonempty `fragments` of an existing chunk under new names, with `space_class`.
-  // Each goes to its present node if that accepts writes, and otherwise to another node.
+  // Each goes to its present node if that accepts writes, and otherwise to another node. The
+  // source of the result is `chunk`.
   Task<Result<WrittenChunk>> replace_fragments(Session& session, Chunk chunk,
                                                FragmentBuffers fragments,
                                                proto::SpaceClass space_class);

@@ -27,30 +27,14 @@ bool is_active(const proto::StorageNodeInfo& info) {
   return info.state() == proto::NODE_STATE_ACTIVE;
 }
 
-bool may_be_old_copy(const proto::StorageNodeInfo& info) {
-  return info.is_provisional() && !info.is_recent_replacement();
-}
-
-// Whether fewer than 8 hosts are in service without the nodes for which `predicate` holds.
-bool are_indispensable(const HashMap<NodeId, StorageNode>& nodes, const auto& predicate) {
-  HashSet<HostDomain> hosts;
-  for (const auto& [id, node] : nodes) {
-    if (is_in_service(node.info) && !std::invoke(predicate, node.info) &&
-        hosts.insert(get_host_domain(id, node.info)).second && hosts.size() == kDataFragmentCount) {
-      return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 bool is_in_service(const proto::StorageNodeInfo& info) {
   return is_active(info) && info.is_up() && info.maintenance_end_time() == 0;
 }
 
-bool needs_replacement_disks(const HashMap<NodeId, StorageNode>& nodes) {
-  return are_indispensable(nodes, &proto::StorageNodeInfo::is_recent_replacement);
+bool is_unconfirmed(const proto::StorageNodeInfo& info) {
+  return info.is_provisional() || info.substitution_time() != 0;
 }
 
 bool is_move_destination(const proto::StorageNodeInfo& info) {
@@ -63,8 +47,6 @@ uint64_t FailureDomainMap::hash_layout(NodeId node, const proto::StorageNodeInfo
 }
 
 void FailureDomainMap::update(const HashMap<NodeId, StorageNode>& nodes) {
-  needs_provisional_nodes_ = are_indispensable(nodes, &proto::StorageNodeInfo::is_provisional);
-  needs_old_copies_ = are_indispensable(nodes, may_be_old_copy);
   const std::pair previous(std::exchange(layout_hash_, 0), std::exchange(destination_hash_, 0));
   for (const auto& [id, node] : nodes) {
     const uint64_t hash = hash_layout(id, node.info);

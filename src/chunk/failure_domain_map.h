@@ -12,8 +12,8 @@ bool is_in_service(const proto::StorageNodeInfo& info);
 // Whether the node is in service, and has space for fragments that are moved.
 bool is_move_destination(const proto::StorageNodeInfo& info);
 
-// Whether fewer than 8 hosts of `nodes` are in service without the recently replaced disks.
-bool needs_replacement_disks(const HashMap<NodeId, StorageNode>& nodes);
+// Whether another disk may still return in place of the node's, without what was written since.
+bool is_unconfirmed(const proto::StorageNodeInfo& info);
 
 // Counts exposed stripes. One that is exposed in both ways counts as exposed by a host.
 struct Exposure {
@@ -37,13 +37,6 @@ class FailureDomainMap {
 
   // Whether the move destinations can hold a stripe that is not exposed.
   bool can_spread_now() const { return can_spread_now_; }
-
-  // Whether a new stripe would need more than 3 provisional nodes.
-  bool needs_provisional_nodes() const { return needs_provisional_nodes_; }
-
-  // The same for nodes that may run on old copies of their disks. Data that is moved now would be
-  // unreadable after the return of the current disks.
-  bool needs_old_copies() const { return needs_old_copies_; }
 
   struct ExposedFragments {
     FragmentMask by_host = 0;
@@ -76,8 +69,6 @@ class FailureDomainMap {
   uint64_t destination_hash_ = 0;  // The part of `layout_hash_` from the move destinations.
   bool can_survive_rack_failure_ = false;
   bool can_spread_now_ = false;
-  bool needs_provisional_nodes_ = false;
-  bool needs_old_copies_ = false;
 };
 
 }  // namespace caldera

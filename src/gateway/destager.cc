@@ -5,7 +5,6 @@
 #include "base/duration_histogram.h"
 #include "base/log.h"
 #include "blockmap/destage.h"
-#include "chunk/failure_domain_map.h"
 #include "gateway/shard_session.h"
 
 namespace caldera {
@@ -34,14 +33,6 @@ const Tail& get_tail(const AttachmentLease& lease) { return lease.view->get_tail
 
 uint64_t get_admitted_entry_count(const AttachmentLease& lease) {
   return get_tail(lease).get_usage().entry_count + lease.pending_entry_count;
-}
-
-// Whether a destage would move journaled blocks from absent disks to their recent replacements.
-bool would_move_to_replacement_disks(const Tail& tail, const HashMap<NodeId, StorageNode>& nodes) {
-  const auto is_down = [&](NodeId id) { return !nodes.contains(id) || !nodes.at(id).info.is_up(); };
-  return needs_replacement_disks(nodes) && tail.has_segment([&](const Segment& segment) {
-    return std::ranges::count_if(segment.placement, is_down) > kParityFragmentCount;
-  });
 }
 
 }  // namespace
@@ -123,16 +114,12 @@ bool Destager::is_due(const AttachmentLease& lease, Instant now) const {
   const TailUsage& usage = tail.get_usage();
   const Duration age = now - tail.get_items().front().append_time;
   const Duration idle_time = now - tail.get_items().back().append_time;
-  const bool is_due =
-      age >= options_.max_entry_age ||
-      (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
-      (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
-       idle_time >= options_.idle_delay);
-  // Time alone does not move data from disks that may return to those that stand in for them.
   return tail.get_base_version() < lease.requested_destage_version ||
          usage.entry_count >= options_.max_tail_entry_count * 3 / 4 ||
-         (is_due &&
-          !would_move_to_replacement_disks(tail, context_.io.cluster.get_storage_nodes()));
+         age >= options_.max_entry_age ||
+         (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
+         (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
+          idle_time >= options_.idle_delay);
 }
 
 // Returns 0 if the tail should stay. Tails that fill a chunk go oldest first, so that the nodes'

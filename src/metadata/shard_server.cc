@@ -10,6 +10,7 @@
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/sources.h"
 #include "protocol/usage_methods.h"
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
@@ -124,6 +125,9 @@ void ShardServer::register_data_methods() {
   route_command(methods::kCompact, commands::kCompact);
   route_command(methods::kFlatten, commands::kFlatten);
   route_command(methods::kRepair, commands::kRepair);
+  route_method(methods::kRetainSources, &Shard::retain_sources);
+  route_method(methods::kFindSources, &Shard::find_sources);
+  route_method(methods::kFindChunksWithoutSources, &Shard::find_chunks_without_sources);
   route_method(methods::kFindGarbage, &Shard::find_garbage);
   route_method(methods::kListReferences, &Shard::list_references);
   route_command(methods::kReportMissing, commands::kMarkMissing);

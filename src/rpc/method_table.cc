@@ -41,6 +41,9 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {214, "ReportMissing", kStorage},
     {215, "ClaimAttachment", kGateway},
     {230, "Flatten", kWorker},
+    {240, "RetainSources", kGateway | kWorker},
+    {241, "FindSources", kGateway | kWorker},
+    {242, "FindChunksWithoutSources"},
 
     {300, "GetClusterView", kAnyRole},
     {301, "RegisterStorageNode", kStorage},

@@ -16,8 +16,10 @@ constexpr Duration kViewRefreshInterval = 10s;
 // proven to be its own.
 class ClusterMembership {
  public:
-  ClusterMembership(Runtime runtime, FragmentStore& store, StorageOptions options)
+  ClusterMembership(Runtime runtime, FragmentStore& store, StorageServer& server,
+                    StorageOptions options)
       : store_(store),
+        server_(server),
         options_(std::move(options)),
         cluster_(runtime, {.metadata_addresses = options_.metadata_addresses,
                            .tracks_storage_nodes = false,
@@ -125,6 +127,9 @@ class ClusterMembership {
       }
       request.set_is_reconciled(maintenance.is_reconciled());
       request.set_may_be_old_copy(maintenance.may_be_old_copy());
+      if (request.is_reconciled()) {
+        server_.set_may_be_old_copy(request.may_be_old_copy());
+      }
       *request.mutable_space() = store_.get_space();
       const auto response = co_await cluster_.get_cluster_group().call(
           methods::kStorageHeartbeat, request, {.deadline = get_time() + kHeartbeatTimeout});
@@ -139,6 +144,7 @@ class ClusterMembership {
   static constexpr Duration kHeartbeatTimeout = 5s;
 
   FragmentStore& store_;
+  StorageServer& server_;
   StorageOptions options_;
   ClusterClient cluster_;
   bool may_lack_fragments_ = !store_.is_new();
@@ -159,7 +165,7 @@ Task<Status> run_storage_node(Runtime runtime, Disk& disk, StorageOptions option
   if (options.advertised_address.host.empty()) {
     options.advertised_address = server.get_address();
   }
-  storage::ClusterMembership membership(runtime, *store, std::move(options));
+  storage::ClusterMembership membership(runtime, *store, server, std::move(options));
 
   std::optional<Error> error;
   TaskScope tasks;

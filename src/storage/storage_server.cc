@@ -95,7 +95,9 @@ StorageServer::ReplyTask<proto::WriteResponse> StorageServer::handle_put(
   CO_RETURN_IF_ERROR(co_await store_.put_chunk(
       id, request.body.fragment_seed(), request.body.space_class(), std::move(request.payload)));
   kPutStage.add(get_time() - start_time);
-  co_return make_write_reply();
+  rpc::Reply<proto::WriteResponse> reply = make_write_reply();
+  reply.body.set_may_be_old_copy(may_be_old_copy_);
+  co_return reply;
 }
 
 StorageServer::ReplyTask<proto::Empty> StorageServer::handle_read(

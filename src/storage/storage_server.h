@@ -13,6 +13,7 @@ class StorageServer {
 
   Status listen(const Address& address) { return server_.listen(address); }
   Address get_address() const { return server_.get_address(); }
+  void set_may_be_old_copy(bool may_be_old_copy) { may_be_old_copy_ = may_be_old_copy; }
 
  private:
   template <typename Response>
@@ -31,6 +32,7 @@ class StorageServer {
   rpc::Reply<proto::WriteResponse> make_write_reply() const;
 
   FragmentStore& store_;
+  bool may_be_old_copy_ = !store_.is_new();
   Semaphore foreground_read_bytes_;
   Semaphore background_read_bytes_;
   Semaphore format_lock_{1};  // Lets the claims of many groups share one checkpoint.

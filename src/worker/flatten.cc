@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "blockmap/map_view.h"
+#include "chunk/source_list.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera {
@@ -132,8 +133,17 @@ class RangeCopy {
 
   Task<Result<WrittenChunk>> write_chunk(std::span<const Location> sources) {
     CO_ASSIGN_OR_RETURN(const BufferChain blocks, co_await read_sources(sources));
+    const auto list_sources = [&](SourceList& list) {
+      for (const Location& source : sources) {
+        if (source.chunk) {
+          list.add_blocks(source.shard, *source.chunk, source.entry);
+        } else {
+          list.add_blocks(source.shard, *source.segment, source.entry);
+        }
+      }
+    };
     co_return co_await view_.get_context().io.writer.write_chunk(
-        session_, {blocks.begin(), blocks.end()}, proto::SPACE_CLASS_USER);
+        session_, {blocks.begin(), blocks.end()}, proto::SPACE_CLASS_USER, list_sources);
   }
 
   Task<Result<BufferChain>> read_sources(std::span<const Location> sources) {

@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "chunk/source_list.h"
+
 namespace caldera {
 
 Relocator::Relocator(ObjectIo& io, Session& session, const Range& range, const LiveCounts& counts,
@@ -172,6 +174,8 @@ Task<Status> Relocator::append_extent(const Extent& extent) {
     }
     copy_bytes(block.get_bytes(), output.unwritten_chunk.get_bytes().subspan(offset));
     ++output.copied_block_count;
+    const uint64_t address = extent.entry.first_block + index;
+    output.unwritten_entries.push_back(extent.entry.get_overlap(address, address + 1));
     if (offset + kBlockSize == output.unwritten_chunk.size()) {
       CO_RETURN_IF_ERROR(co_await write_chunk(output, offset + kBlockSize));
     }
@@ -184,8 +188,19 @@ Task<Status> Relocator::write_chunk(Output& output, size_t size) {
   // A salvage frees no space.
   const proto::SpaceClass space_class =
       options_.is_salvage ? proto::SPACE_CLASS_MOVE : proto::SPACE_CLASS_RECLAIM;
-  CO_ASSIGN_OR_RETURN(WrittenChunk written,
-                      co_await io_.writer.write_chunk(session_, std::move(blocks), space_class));
+  const std::vector<MapEntry> entries = std::exchange(output.unwritten_entries, {});
+  const auto list_sources = [&](SourceList& sources) {
+    for (const MapEntry& entry : entries) {
+      if (entry.kind == EntryKind::kChunk) {
+        sources.add_blocks(range_.shard, *victims_.at(entry.object), entry);
+      } else {
+        sources.add_blocks(range_.shard, *range_.get_segment(entry.object).value(), entry);
+      }
+    }
+  };
+  CO_ASSIGN_OR_RETURN(
+      WrittenChunk written,
+      co_await io_.writer.write_chunk(session_, std::move(blocks), space_class, list_sources));
   written.chunk.relocation_count = &output - outputs_.data();
   output.chunks.push_back(std::move(written));
   co_return Status();

@@ -59,6 +59,7 @@ class Relocator {
     uint64_t copied_block_count = 0;
     uint64_t redirected_block_count = 0;
     Buffer unwritten_chunk;
+    std::vector<MapEntry> unwritten_entries;  // The previous location of each of its blocks.
     std::vector<WrittenChunk> chunks;
   };
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/shard_methods.h"
+#include "protocol/sources.h"
 #include "protocol/storage_methods.h"
 #include "simulation/stripe_references.h"
 
@@ -26,6 +27,7 @@ std::string_view get_method_name(uint16_t id) {
       {kCompact.id, "compact"},
       {kFlatten.id, "flatten"},
       {kRepair.id, "repair"},
+      {kRetainSources.id, "retain_sources"},
       {kReportMissing.id, "report_missing"}};
   const auto name = kNames.find(id);
   return name == kNames.end() ? "" : name->second;

@@ -3,8 +3,16 @@
 #include "base/format_version.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/shard_methods.h"
+#include "protocol/sources.h"
 
 namespace caldera {
+namespace {
+
+Task<Result<proto::FindSourcesResponse>> find_no_sources(proto::FindSourcesRequest /*request*/) {
+  co_return proto::FindSourcesResponse();
+}
+
+}  // namespace
 
 FakeMetadata::FakeMetadata(Process& host_process) : process(host_process) {
   proto::GroupLayout& shard = *view.add_shards();
@@ -20,6 +28,7 @@ std::unique_ptr<rpc::Server> FakeMetadata::create_server(Runtime runtime) {
   server->handle(methods::kOpenSession, std::bind_front(&FakeMetadata::handle_open, this));
   server->handle(methods::kRenewSession, std::bind_front(&FakeMetadata::handle_renew, this));
   server->handle(methods::kCloseSession, std::bind_front(&FakeMetadata::handle_close, this));
+  server->handle(methods::kFindSources, &find_no_sources);
   CALDERA_ASSERT(server->listen(process.get_address()).has_value());
   return server;
 }

@@ -26,9 +26,11 @@ bool is_significant_change(const proto::NodeSpace& published, const proto::NodeS
              current.user_available_bytes() / kAvailableBytesResolution;
 }
 
+int64_t get_unix_time() { return get_wall_time().time_since_epoch() / 1s; }
+
 int64_t get_maintenance_end_time(const proto::StorageNodeRecord& record) {
   const int64_t end_time = record.maintenance_end_time();
-  return end_time != 0 && end_time > get_wall_time().time_since_epoch() / 1s ? end_time : 0;
+  return end_time != 0 && end_time > get_unix_time() ? end_time : 0;
 }
 
 // A replaced disk gets no new fragments, and its own are rebuilt at once.
@@ -48,6 +50,7 @@ void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info)
           .space = info.space(),
           .replacement_time = info.is_recent_replacement() ? options_.provisional_period : 0s,
           .old_copy_time = info.is_provisional() ? options_.provisional_period : 0s,
+          .substitution_time = info.substitution_time(),
           .domains = FailureDomains{get_host_domain(NodeId(info.id()), info), info.rack()}});
 }
 
@@ -102,6 +105,7 @@ void MembershipMonitor::record_registration(const proto::StorageHeartbeatRequest
   node.old_copy_time = options_.provisional_period;
   if (is_provisional) {
     node.replacement_time = options_.provisional_period;
+    node.substitution_time = get_unix_time();
   }
   adopt_heartbeat(request, node);
 }
@@ -137,6 +141,8 @@ void MembershipMonitor::adopt_heartbeat(const proto::StorageHeartbeatRequest& re
   node.is_reconciled = request.is_reconciled();
   if (request.is_reconciled() && !request.may_be_old_copy()) {
     node.old_copy_time = {};
+  } else if (request.is_reconciled() && node.old_copy_time > 0s && node.substitution_time == 0) {
+    node.substitution_time = get_unix_time();
   }
   publish_node(node);
 }
@@ -211,6 +217,7 @@ void MembershipMonitor::advance_time() {
   if (are_domains_outdated_) {
     update_failure_domains();
   }
+  confirm_disks();
   is_damping_enabled_ = has_enough_stable_hosts();
   const std::chrono::duration<double> interval = options_.liveness_interval;
   space_update_credit_ = std::min<double>(
@@ -219,6 +226,27 @@ void MembershipMonitor::advance_time() {
   auto position = nodes_by_change_count_.begin();
   for (size_t count = nodes_by_change_count_.size(); count > 0; --count) {
     publish_node(nodes_.at((position++)->second));
+  }
+}
+
+// Every stripe survives the return of the previous disks of 3 hosts.
+void MembershipMonitor::confirm_disks() {
+  std::vector<MonitoredNode*> substitutes;
+  std::set<HostDomain> hosts;
+  for (auto& [id, node] : nodes_) {
+    if (node.substitution_time != 0) {
+      substitutes.push_back(&node);
+      if (!node.record.is_replaced()) {
+        hosts.insert(get_host_domain(id, node.published));
+      }
+    }
+  }
+  const Duration period = hosts.size() > kParityFragmentCount ? options_.unconfirmed_period
+                                                              : options_.provisional_period;
+  for (MonitoredNode* const node : substitutes) {
+    if (get_unix_time() - node->substitution_time > period / 1s) {
+      node->substitution_time = 0;
+    }
   }
 }
 
@@ -257,6 +285,7 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
       info.address() == registration.address() && info.rack() == rack &&
       info.host_domain() == host_domain && info.is_provisional() == is_provisional &&
       info.is_recent_replacement() == is_recent_replacement &&
+      info.substitution_time() == node.substitution_time &&
       info.is_declared_lost() == node.is_declared_lost &&
       info.maintenance_end_time() == maintenance_end_time &&
       info.is_rebalancing() == node.record.is_rebalancing() &&
@@ -273,6 +302,7 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
   info.set_host_domain(host_domain);
   info.set_is_provisional(is_provisional);
   info.set_is_recent_replacement(is_recent_replacement);
+  info.set_substitution_time(node.substitution_time);
   info.set_is_declared_lost(node.is_declared_lost);
   info.set_address(registration.address());
   info.set_state(state);

@@ -60,6 +60,7 @@ class MembershipMonitor {
     // The node is provisional while either remains: as a replacement, or as a possible old copy.
     Duration replacement_time{};
     Duration old_copy_time{};
+    int64_t substitution_time = 0;        // See proto::StorageNodeInfo.
     std::optional<uint64_t> incarnation;  // If it has registered in this term.
     bool is_reconciled = false;
     uint64_t heartbeat_count = 0;
@@ -76,6 +77,7 @@ class MembershipMonitor {
   };
 
   // Whether writes remain possible while the flapping nodes are reported down.
+  void confirm_disks();
   bool has_enough_stable_hosts() const;
   Duration get_retry_jitter() const;
   void record_heartbeat(Liveness& liveness);

@@ -154,9 +154,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, co
   activity_.set_age_estimate(key.map, policy);
 
   // While other jobs hold the space for relocation, a scan waits for them.
-  // Unless space is short, it also waits while its output would depend on old copies of disks.
-  const bool is_waiting = (policy.max_block_count() == 0 && claimed_block_count_ > 0) ||
-                          (cluster_.get_domains().needs_old_copies() && !is_critical(space));
+  const bool is_waiting = policy.max_block_count() == 0 && claimed_block_count_ > 0;
   if (tracked.claims.empty() && !is_waiting && range.has_lost_data() &&
       get_time() >= tracked.next_salvage_time) {
     policy.set_salvage_round(tracked.salvage_count + 1);

@@ -117,9 +117,8 @@ std::optional<proto::Job> JobScheduler::find_map_job() {
   const bool may_flatten = flattenings_.get_claim_count() < options_.max_flatten_job_count;
   // Without reclamation, a compaction would only consume space.
   const bool may_compact = !state_.history.is_reclamation_suspended();
-  const bool may_destage = !cluster_.get_domains().needs_old_copies();
   proto::Job job;
-  if (const MapState* const detached = may_destage ? destages_.claim_map() : nullptr) {
+  if (const MapState* const detached = destages_.claim_map()) {
     job.mutable_destage()->set_map(detached->id.value);
   } else if (const MapState* const child = may_flatten ? flattenings_.claim_map() : nullptr) {
     *job.mutable_flatten() = make_flatten_job(*child, cluster_);

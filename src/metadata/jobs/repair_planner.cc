@@ -115,7 +115,9 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
   }
   // A fragment that is marked missing or retired may be readable in part, so only the worker can
   // tell that such a chunk is lost.
-  const bool is_repairable = targets != 0 && count_fragments(down) <= kParityFragmentCount;
+  const bool is_repairable =
+      targets != 0 && (count_fragments(down) <= kParityFragmentCount ||
+                       state_.sources.get_records().contains({state_.shard, chunk.id}));
   Diagnosis diagnosis = is_repairable ? limit_to_space(chunk, unavailable, targets) : Diagnosis();
   // A chunk with lost rows goes last, because its repair is likely to fail again.
   diagnosis.available_fragment_count =

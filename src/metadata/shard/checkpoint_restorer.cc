@@ -200,6 +200,8 @@ Status restore_record(ShardState& state, std::string_view bytes) {
           VolumeId(record.pin().clone()),
           {MapId(record.pin().map()), Version(record.pin().version()), record.pin().size_bytes()});
       return {};
+    case records::CheckpointRecord::kSources:
+      return state.sources.restore_record(state.shard, record.sources());
     case records::CheckpointRecord::kResponse:
       state.responses.push_back(std::make_shared<CachedResponse>(record.response().request_id(),
                                                                  record.response().response()));

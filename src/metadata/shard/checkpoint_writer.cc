@@ -160,6 +160,12 @@ CheckpointRecord make_record(VolumeId clone, const PinState& pin) {
   return record;
 }
 
+CheckpointRecord make_record(SourceTable::Key /*key*/, const proto::ChunkSources& sources) {
+  CheckpointRecord record;
+  *record.mutable_sources() = sources;
+  return record;
+}
+
 CheckpointRecord make_response_record(const CachedResponse& cached) {
   CheckpointRecord record;
   record.mutable_response()->set_request_id(cached.request_id);
@@ -177,6 +183,7 @@ class CheckpointWriter final : public raft::Checkpoint {
     add_table(tables_.volumes);
     add_table(tables_.attachments);
     add_table(tables_.pins);
+    add_table(tables_.sources.get_records());
     cursors_.push_back(make_cursor(tables_.responses, [this](const auto& cached) {
       write_record(make_response_record(*cached));
     }));

@@ -80,6 +80,10 @@ Result<proto::Empty> mark_missing(ShardState& state, const proto::ReportMissingR
 Result<proto::BatchResponse> retire_nodes(ShardState& state,
                                           const proto::RetireNodesRequest& request);
 
+// source_table.cc
+Result<proto::Empty> retain_sources(ShardState& state, const proto::ChunkSources& request);
+Result<proto::Empty> release_sources(ShardState& state, const proto::ReleaseSources& request);
+
 // volume_commands.cc
 Result<proto::BatchResponse> create_volumes(ShardState& state,
                                             const proto::CreateVolumesRequest& request);
@@ -164,6 +168,8 @@ inline constexpr Command kChangeHistory{50, change_history};
 inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2};
 inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
 inline constexpr Command kSeverParents{53, sever_parents, kFormatVersion2};
+inline constexpr Command kRetainSources{60, retain_sources, kFormatVersion2};
+inline constexpr Command kReleaseSources{61, release_sources, kFormatVersion2};
 inline constexpr Command kRecordUsage{80, record_usage, kFormatVersion2};
 inline constexpr Command kFlattenMaps{81, flatten_maps, kFormatVersion2};
 inline constexpr Command kProtectVolumes{82, protect_volumes, kFormatVersion2};
@@ -201,11 +207,13 @@ inline constexpr std::tuple kAllCommands{
     kProtectVolumes,
     kRecordUsage,
     kReleaseLease,
+    kReleaseSources,
     kRenameVolumes,
     kRepair,
     kResizeVolumes,
     kResolveSnapshots,
     kRestorePins,
+    kRetainSources,
     kRetireNodes,
     kRollbackVolumes,
     kSetClients,

@@ -32,9 +32,8 @@ std::vector<LeaseId> DestageAdvisor::list_leases_to_destage(SessionId session) c
       continue;
     }
     const auto is_degraded = [&](const TailSegment& entry) { return needs_destage(entry.segment); };
-    if (map.tail.size() >= tail_limit_ ||
-        (!domains_.needs_old_copies() &&
-         (has_lost_data(map) || std::ranges::any_of(map.segments, is_degraded)))) {
+    if (map.tail.size() >= tail_limit_ || has_lost_data(map) ||
+        std::ranges::any_of(map.segments, is_degraded)) {
       leases.push_back({attachment, map.epoch});
     }
   }
@@ -47,7 +46,7 @@ void DestageAdvisor::refresh_unusable_nodes() {
   unusable_nodes_.clear();
   for (const auto& [id, fragment_count] : state_.references.get_fragment_counts()) {
     const StorageNode* const node = cluster_.find_storage_node(id);
-    // A retirement can precede the view that shows the successor as provisional.
+    // A retirement can precede the view that shows it.
     bool is_unusable = node == nullptr ? state_.retired_nodes.contains(id)
                                        : node->info.state() != proto::NODE_STATE_ACTIVE;
     if (node != nullptr && !node->info.is_up()) {
@@ -80,12 +79,6 @@ size_t DestageAdvisor::compute_tail_limit() const {
 }
 
 bool DestageAdvisor::needs_destage(const Segment& segment) const {
-  // Its gateway would move the data from disks that may return to those that stand in for them.
-  const auto is_down = [&](NodeId node) { return down_times_.contains(node); };
-  if (domains_.needs_provisional_nodes() &&
-      std::ranges::count_if(segment.placement, is_down) > kParityFragmentCount) {
-    return false;
-  }
   if (domains_.can_spread_now() &&
       domains_.find_exposed_fragments(segment.placement).get_all() != 0) {
     return true;

@@ -208,6 +208,23 @@ Task<Result<proto::DestageResponse>> Shard::destage_tail(proto::DestageRequest r
   co_return response;
 }
 
+Task<Result<proto::Empty>> Shard::retain_sources(proto::ChunkSources request) {
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  co_return co_await leader->get_sources().retain_sources(std::move(request));
+}
+
+Task<Result<proto::FindSourcesResponse>> Shard::find_sources(proto::FindSourcesRequest request) {
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  co_return leader->get_sources().find_sources(request);
+}
+
+Task<Result<proto::ChunkList>> Shard::find_chunks_without_sources(proto::ChunkList request) {
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  co_return leader->get_sources().find_chunks_without_sources(request);
+}
+
 Task<Result<proto::FindGarbageResponse>> Shard::find_garbage(proto::FindGarbageRequest request) {
   CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
   CO_ASSIGN_OR_RETURN(auto response, queries::find_garbage(get_state(), request));

@@ -35,6 +35,9 @@ class Shard final : public ShardView {
   Task<Result<proto::BatchResponse>> prepare_snapshots(proto::PrepareSnapshotsRequest request);
   Task<Result<proto::BatchResponse>> confirm_snapshots(proto::ConfirmSnapshotsRequest request);
   Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
+  Task<Result<proto::Empty>> retain_sources(proto::ChunkSources request);
+  Task<Result<proto::FindSourcesResponse>> find_sources(proto::FindSourcesRequest request);
+  Task<Result<proto::ChunkList>> find_chunks_without_sources(proto::ChunkList request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
   Task<Result<proto::ListReferencesResponse>> list_references(proto::ListReferencesRequest request);
   Task<Result<proto::BatchResponse>> create_volumes(proto::CreateVolumesRequest request);

@@ -5,6 +5,7 @@
 #include "metadata/shard/hidden_version_reclaimer.h"
 #include "metadata/shard/lease_tracker.h"
 #include "metadata/shard/range_pager.h"
+#include "metadata/shard/source_retainer.h"
 
 namespace caldera {
 
@@ -20,6 +21,7 @@ class ShardLeader final : private ShardObserver {
   HistoryGuard& get_history_guard() { return history_guard_; }
   RangePager& get_range_pager() { return range_pager_; }
   LeaseTracker& get_leases() { return leases_; }
+  SourceRetainer& get_sources() { return sources_; }
   const DestageAdvisor& get_destage_advisor() const { return destage_advisor_; }
   const HiddenVersionReclaimer& get_reclaimer() const { return reclaimer_; }
 
@@ -27,6 +29,9 @@ class ShardLeader final : private ShardObserver {
   std::vector<MapId> take_changed_maps();
 
  private:
+  bool is_retained(const FragmentId& fragment) const override {
+    return sources_.get_table().is_retained(fragment);
+  }
   void record_map_change(MapId map) override;
   void record_unreferenced_fragment(NodeId node, const FragmentId& fragment) override;
   void record_revocation(SessionId session, LeaseId lease) override;
@@ -50,6 +55,7 @@ class ShardLeader final : private ShardObserver {
   DeletionPusher deletions_;
   DestageAdvisor destage_advisor_;
   HiddenVersionReclaimer reclaimer_;
+  SourceRetainer sources_{replica_, cluster_, options_};
   RangePager range_pager_;
   TaskScope tasks_;
 };

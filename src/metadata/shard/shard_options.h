@@ -26,6 +26,11 @@ struct ShardOptions {
   // Above this total, the longest tails are destaged.
   uint64_t tail_entry_budget = 4'000'000;
 
+  // A chunk's disks must stay confirmed this long, in which a node that has restarted either
+  // registers or is found to be down. Then its sources are released.
+  Duration source_release_delay = 15s;
+  size_t max_source_table_bytes = 256 * kMiB;
+
   bool requires_witnesses = true;  // See ClusterOptions.
 
   // Between the searches for maps whose flattening saves space: the first duration, plus the second

@@ -14,6 +14,7 @@
 #include "metadata/shard/attachment_clients.h"
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
+#include "metadata/shard/source_table.h"
 #include "protocol/export_name.h"
 #include "protocol/shard.pb.h"
 #include "protocol/volume.pb.h"
@@ -115,6 +116,7 @@ struct ShardTables {
   VolumeId creation_watermark;
   std::set<VolumeId> volume_tombstones;
   std::set<VolumeId> pin_tombstones;
+  SourceTable sources;  // From format version 2 on.
   std::set<NodeId> retired_nodes;
   std::map<uint64_t, uint64_t> schedule_runs;  // The newest run of each snapshot schedule.
   std::deque<std::shared_ptr<const CachedResponse>> responses;  // Oldest first.
@@ -124,6 +126,9 @@ struct ShardTables {
 class ShardObserver {
  public:
   virtual ~ShardObserver() = default;
+
+  // Replaces ShardTables::sources in format version 1.
+  virtual bool is_retained(const FragmentId& fragment) const = 0;
 
   // The map was created, modified or dropped.
   virtual void record_map_change(MapId map) = 0;

@@ -1,0 +1,67 @@
+#include "protocol/sources.h"
+#include "unit/metadata/shard_test_support.h"
+
+namespace caldera::shard_test {
+namespace {
+
+class SourceTableTest : public ShardMachineTest {
+ protected:
+  SourceTableTest() { activate_newest_format(); }
+
+  // Retains `source` for the chunk `sequence` of the writer.
+  Result<proto::Empty> retain_source(uint64_t sequence, uint32_t block_count = 8) {
+    proto::ChunkSources request;
+    request.set_chunk_shard(kShard.value);
+    *request.mutable_chunk() = to_proto(make_chunk({writer.session, sequence}));
+    proto::Source& message = *request.add_sources();
+    message.set_shard(kShard.value);
+    *message.mutable_chunk() = to_proto(source);
+    append_record(*message.mutable_extents(), SourceExtent{.block_count = block_count});
+    return apply_command(commands::kRetainSources, request);
+  }
+
+  void release_sources(uint64_t sequence) {
+    proto::ReleaseSources request;
+    proto::ReleaseSources::Item& item = *request.add_items();
+    item.set_chunk_shard(kShard.value);
+    *item.mutable_chunk() = to_proto(ObjectId{writer.session, sequence});
+    EXPECT_TRUE(apply_command(commands::kReleaseSources, request));
+  }
+
+  void unreference_source() {
+    close_session(writer.session);
+    EXPECT_TRUE(apply_command(commands::kDetach, make_targets_request(1)));
+    EXPECT_EQ(delete_volume(1), std::nullopt);
+  }
+
+  Writer writer = open_volume(1);
+  Chunk source = write_run(writer, 1);
+};
+
+TEST_F(SourceTableTest, SourceIsGarbageOnlyAfterItsLastChunkReleasesIt) {
+  for (const uint64_t sequence : {10, 10, 11}) {
+    ASSERT_TRUE(retain_source(sequence));
+  }
+  unreference_source();
+  ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
+  for (const uint64_t sequence : {10, 10, 11}) {
+    EXPECT_FALSE(is_garbage(source.id));
+    release_sources(sequence);
+  }
+  EXPECT_TRUE(is_garbage(source.id));
+  EXPECT_EQ(get_state().sources.get_byte_count(), 0);
+}
+
+TEST_F(SourceTableTest, GarbageStaysGarbage) {
+  unreference_source();
+  EXPECT_TRUE(has_error(retain_source(10), ErrorCode::kConflict));
+  EXPECT_TRUE(is_garbage(source.id));
+}
+
+TEST_F(SourceTableTest, ExtentBeyondTheLargestChunkIsRejected) {
+  EXPECT_TRUE(has_error(retain_source(10, UINT32_MAX), ErrorCode::kCorrupt));
+  EXPECT_TRUE(get_state().sources.get_records().empty());
+}
+
+}  // namespace
+}  // namespace caldera::shard_test

@@ -33,6 +33,7 @@ costs 11 lookups in the view for each chunk, and one call to the shard for each 
 Nothing distinguishes a replacement from a disk that is about to be swapped back, so some limit is
 needed. Up to 3 hosts cannot lose a stripe, and keep the 10 minutes. More get 7 days. Placement still
 avoids such disks for only 10 minutes, because 8 other hosts would otherwise fill up first.
+The cluster group logs the time. At first only the view held it, which a restart of all metadata nodes lost.
 
 ## Results
 
@@ -43,8 +44,6 @@ for space 10 times. None failed.
 
 - An old copy that lacks no referenced fragment looks like a restart. The return of the other disk is
   then an ordinary old disk.
-- Only the cluster view holds the time of a substitution. A restart of all metadata nodes ends the
-  period, unless the node still lacks fragments when it next registers.
 - At format version 1, a change of the shard's leader releases the sources.
 - The ledger excuses a block whose copy was in a destroyed row. So the random runs find wrong data, leaks
   and stalls, and only `retained_sources_test.cc` finds a source that was not retained.

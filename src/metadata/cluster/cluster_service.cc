@@ -193,7 +193,22 @@ Task<> ClusterService::run_background_work() {
   tasks.spawn(execute_snapshot_schedules(context_));
   tasks.spawn(delete_expired_volumes(context_));
   tasks.spawn(retire_nodes_in_shards(context_));
+  tasks.spawn(log_substitutions());
   co_await tasks.join();
+}
+
+// The disks then stay unconfirmed when all metadata nodes restart.
+Task<> ClusterService::log_substitutions() {
+  while (true) {
+    std::optional<Command> command;
+    if (const auto monitor = get_monitor();
+        monitor && context_.get_state().format_version >= kFormatVersion2) {
+      command = (*monitor)->find_unlogged_substitution();
+    }
+    if (!command || !co_await propose_command(*std::move(command))) {
+      co_await sleep_for(context_.options.heartbeat_interval);
+    }
+  }
 }
 
 Task<Status> ClusterService::bootstrap_cluster() {

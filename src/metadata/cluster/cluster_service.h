@@ -23,6 +23,7 @@ class ClusterService {
   Task<> follow_leadership();
   Task<> lead_term();
   Task<> run_background_work();
+  Task<> log_substitutions();
   Task<Status> bootstrap_cluster();
 
   // Returns the monitor of this term, up to date with the applied state, or kNotLeader. The pointer

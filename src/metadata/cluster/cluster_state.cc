@@ -107,6 +107,9 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
     case Command::kSetRebalance:
       nodes.set_rebalancing(command.set_rebalance().is_running());
       return {};
+    case Command::kSetSubstitutionTime:
+      nodes.set_substitution_time(command.set_substitution_time());
+      return {};
     case Command::kBeginRetirement:
       nodes.begin_retirement(command.begin_retirement());
       return {};

@@ -83,6 +83,9 @@ void MembershipMonitor::adopt_record(const NodeRegistry& registry,
   are_domains_outdated_ |= is_newly_replaced ||
                            registration.host() != node.record.registration().host() ||
                            registration.rack() != node.record.registration().rack();
+  if (node.record.id() == 0) {
+    node.substitution_time = std::max(node.substitution_time, record.substitution_time());
+  }
   node.record = record;
   node.successor = NodeId();
   node.is_declared_lost = record.is_retiring() && record.state() == proto::NODE_STATE_RETIRED;
@@ -138,10 +141,12 @@ void MembershipMonitor::adopt_heartbeat(const proto::StorageHeartbeatRequest& re
   node.space = request.space();
   node.version = request.version();
   ++node.heartbeat_count;
-  node.is_reconciled = request.is_reconciled();
+  const bool was_reconciled = std::exchange(node.is_reconciled, request.is_reconciled());
   if (request.is_reconciled() && !request.may_be_old_copy()) {
     node.old_copy_time = {};
-  } else if (request.is_reconciled() && node.old_copy_time > 0s && node.substitution_time == 0) {
+  } else if (request.is_reconciled() && !was_reconciled && node.old_copy_time > 0s &&
+             (node.incarnation || node.substitution_time == 0)) {
+    // A registration restarts the period, and a change of the leader does not.
     node.substitution_time = get_unix_time();
   }
   publish_node(node);
@@ -248,6 +253,18 @@ void MembershipMonitor::confirm_disks() {
       node->substitution_time = 0;
     }
   }
+}
+
+std::optional<proto::ClusterCommand> MembershipMonitor::find_unlogged_substitution() const {
+  for (const auto& [id, node] : nodes_) {
+    if (node.substitution_time != node.record.substitution_time()) {
+      proto::ClusterCommand command;
+      command.mutable_set_substitution_time()->set_node(id.value);
+      command.mutable_set_substitution_time()->set_time(node.substitution_time);
+      return command;
+    }
+  }
+  return std::nullopt;
 }
 
 bool MembershipMonitor::try_take_space_update() {

@@ -38,6 +38,9 @@ class MembershipMonitor {
   // Lets one `liveness_interval` pass.
   void advance_time();
 
+  // Returns a command for a node whose substitution time differs from that in the registry.
+  std::optional<proto::ClusterCommand> find_unlogged_substitution() const;
+
   bool is_storage_node_up(NodeId node) const { return nodes_.at(node).liveness.is_up(); }
   bool is_service_up(const ServiceKey& key) const;
 
@@ -77,13 +80,13 @@ class MembershipMonitor {
   };
 
   // Whether writes remain possible while the flapping nodes are reported down.
-  void confirm_disks();
   bool has_enough_stable_hosts() const;
   Duration get_retry_jitter() const;
   void record_heartbeat(Liveness& liveness);
   void adopt_record(const NodeRegistry& registry, const proto::StorageNodeRecord& record,
                     MonitoredNode& node);
   void adopt_heartbeat(const proto::StorageHeartbeatRequest& request, MonitoredNode& node);
+  void confirm_disks();
   void update_failure_domains();
   void publish_node(MonitoredNode& node);
   bool try_take_space_update();

@@ -281,6 +281,13 @@ void NodeRegistry::set_rebalancing(bool is_running) {
   }
 }
 
+void NodeRegistry::set_substitution_time(
+    const proto::ClusterCommand::SetSubstitutionTime& command) {
+  if (const auto position = nodes_.find(NodeId(command.node())); position != nodes_.end()) {
+    position->second.set_substitution_time(command.time());
+  }
+}
+
 void NodeRegistry::begin_retirement(const proto::ClusterCommand::BeginRetirement& command) {
   for (const uint32_t node : command.nodes()) {
     const auto position = nodes_.find(NodeId(node));

@@ -232,7 +232,7 @@ class StoredSourcesTest : public RetainedSourcesTest {
   }
 };
 
-TEST_P(StoredSourcesTest, BlocksThatAWorkerDestagesSurviveARestartOfTheShard) {
+TEST_P(StoredSourcesTest, BlocksThatAWorkerDestagesSurviveARestartOfTheCluster) {
   write_scattered_blocks("a");
   run_on_old_copies();
   const uint64_t destage_count = count_calls("destage");
@@ -240,6 +240,8 @@ TEST_P(StoredSourcesTest, BlocksThatAWorkerDestagesSurviveARestartOfTheShard) {
   simulator.run_for(30s);
   EXPECT_GT(count_calls("destage"), destage_count);
   restart_nodes(NodeRole::kMetadata);
+  restart_nodes(NodeRole::kStorage);
+  simulator.run_for(1min);
   attach_volume("a");
   expect_recovery("a");
 }

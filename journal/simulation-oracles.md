@@ -90,24 +90,15 @@ None of the 11 read wrong data. Two are fixed, and these remain open:
 
 ## Wrong faults
 
-- Blank disks on a majority while the leader keeps running. It fills them and commits on them, so the
-  other metadata nodes now restart too.
 - An "old disk" that was copied from a substitute metadata disk. It is a fork, and the group rightly halts.
 - `declare-lost` while substitutes were mounted. The group then commits on disks that the run discards.
-- Old copies on a majority, and not all, of the metadata nodes. The others catch them up, so the return
-  of the "current" disks is a real rollback.
 - A flipped bit on a disk that is still blank. The node rightly refuses it.
 - `check` at the instant when the disks returned. It names blocks that need an unreachable node.
 
 ## Not covered
 
-- More than three storage nodes on wrong disks while the metadata nodes are too. No node can then tell.
+- Metadata disasters under the full workload: see [metadata-forks.md](metadata-forks.md).
 - At format version 1: old copies of all metadata disks, and unreadable sectors outside of chunks.
-- A forced quorum and a restore. They may lose writes, so `disaster_recovery_test.cc` tests them.
-- Schedules that failed because only a forced quorum ends them, and that the injector now avoids:
-  - A metadata disk is lost while another member is vacant. Beyond the fault model, a seed that can
-    lose such a disk never vacates a member.
-  - A metadata disk is damaged, or has not recovered, while others run on substitutes. It adopts
-    their history, and the group halts on the conflict after the real disks have returned.
+- A restore. It may lose writes, so `disaster_recovery_test.cc` tests it.
 - The soak has no ledger. Its faults leave 8 cells of each row by construction, and it cannot make a
   sector unreadable.

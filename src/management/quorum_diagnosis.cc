@@ -8,6 +8,7 @@
 #include "management/replica_survey.h"
 #include "protocol/group_layout.h"
 #include "raft/configuration.h"
+#include "raft/generation.h"
 #include "raft/methods.h"
 
 namespace caldera::management {
@@ -82,6 +83,14 @@ const ReplicaReport& find_candidate(const ReplicaSurvey& survey, const ReplicaRe
   return candidate == voters.end() || (*candidate)->last_index() == 0 ? newest : **candidate;
 }
 
+// The replicas detect this only after an election, which may never end.
+bool is_forked(const ReplicaReport& replica, const ReplicaReport& candidate) {
+  return raft::get_generation(replica.last_index()) ==
+             raft::get_generation(candidate.last_index()) &&
+         !holds_entry_of(replica, candidate, candidate.commit_index()) &&
+         !holds_entry_of(candidate, replica, replica.commit_index());
+}
+
 // Follows the rules of raft::Election.
 GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& candidate) {
   const raft::proto::Configuration& configuration = candidate.configuration();
@@ -93,6 +102,9 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
   for (const auto& [address, host] : survey.hosts) {
     if (const ReplicaReport* replica = survey.find_replica(address, candidate.group())) {
       condition.conflict = std::max(condition.conflict, replica->conflict());
+      if (condition.conflict.empty() && is_forked(*replica, candidate)) {
+        condition.conflict = fmt::format("{} holds another history", address);
+      }
       commit_index = std::max(commit_index, replica->commit_index());
       if (replica->is_rolled_back()) {
         condition.rolled_back.insert(address);

@@ -23,19 +23,15 @@ std::string format_group(uint32_t id) {
   return id == 0 ? "The cluster group" : fmt::format("Shard {}", id);
 }
 
-// An election prefers the log with the highest term, which a history that has forked from old disks
-// has too. Names the group whose logs differ most.
+// Only the operator can choose between histories that were both confirmed, or between one that was
+// rolled back and a longer log. Names the group whose logs differ most.
 Status check_single_history(const ReplicaSurvey& survey) {
   std::map<uint64_t, std::string> descriptions;  // By the difference of the log lengths.
   for (const auto& [id, newest] : survey.find_newest_replicas()) {
-    bool is_rolled_back = false;
-    bool has_conflict = false;
     uint64_t other_index = 0;  // The highest last index of a log that ends in another term.
     std::vector<std::string> log_ends;
     for (const std::string& address : std::views::keys(survey.hosts)) {
       if (const ReplicaReport* replica = survey.find_replica(address, id)) {
-        is_rolled_back |= replica->is_rolled_back();
-        has_conflict |= !replica->conflict().empty();
         if (replica->last_term() != newest->last_term()) {
           other_index = std::max(other_index, replica->last_index());
         }
@@ -43,8 +39,8 @@ Status check_single_history(const ReplicaSurvey& survey) {
                                        replica->last_term()));
       }
     }
-    if ((has_conflict && other_index != 0) ||
-        (is_rolled_back && other_index > newest->last_index())) {
+    if (!survey.holds_confirmed_entries(*newest) ||
+        (newest->is_rolled_back() && other_index > newest->last_index())) {
       const auto [low, high] = std::minmax({other_index, newest->last_index()});
       descriptions[high - low] = fmt::format("{} has several histories, whose logs end at: {}.",
                                              format_group(id), fmt::join(log_ends, ", "));

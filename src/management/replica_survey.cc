@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "raft/generation.h"
+#include "raft/log.h"
 #include "raft/methods.h"
 #include "runtime/task_scope.h"
 
@@ -72,6 +74,22 @@ class Surveyor {
 
 }  // namespace
 
+bool holds_entry(const ReplicaReport& replica, uint64_t index, uint64_t term) {
+  raft::proto::LogPrefix prefix;
+  prefix.set_index(replica.last_index());
+  prefix.set_term(replica.last_term());
+  *prefix.mutable_term_starts() = replica.term_starts();
+  return !raft::Log(prefix).lacks_entry(index, term);
+}
+
+bool holds_entry_of(const ReplicaReport& replica, const ReplicaReport& source, uint64_t index) {
+  const auto& starts = source.term_starts();
+  const auto next =
+      std::ranges::upper_bound(starts, index, {}, &raft::proto::LogPrefix::TermStart::index);
+  return index == 0 || next == starts.begin() ||
+         holds_entry(replica, index, std::prev(next)->term());
+}
+
 const raft::proto::HostReport* ReplicaSurvey::find_host(const std::string& address) const {
   const auto host = hosts.find(address);
   return host != hosts.end() && host->second ? &*host->second : nullptr;
@@ -87,7 +105,19 @@ const ReplicaReport* ReplicaSurvey::find_replica(const std::string& address, uin
   return replica == replicas.end() ? nullptr : &*replica;
 }
 
+bool ReplicaSurvey::holds_confirmed_entries(const ReplicaReport& replica) const {
+  return std::ranges::all_of(hosts, [&](const auto& host) {
+    const ReplicaReport* other = find_replica(host.first, replica.group());
+    return other == nullptr ||
+           raft::get_generation(other->last_index()) < raft::get_generation(replica.last_index()) ||
+           holds_entry_of(replica, *other, other->confirmed_index());
+  });
+}
+
 std::map<uint32_t, const ReplicaReport*> ReplicaSurvey::find_newest_replicas() const {
+  const auto get_rank = [this](const ReplicaReport* replica) {
+    return std::pair(holds_confirmed_entries(*replica), get_log_position(replica));
+  };
   std::map<uint32_t, const ReplicaReport*> replicas;
   for (const auto& [address, host] : hosts) {
     if (!host) {
@@ -96,7 +126,7 @@ std::map<uint32_t, const ReplicaReport*> ReplicaSurvey::find_newest_replicas() c
     for (const ReplicaReport& replica : host->replicas()) {
       if (replica.last_index() != 0) {
         const ReplicaReport*& newest = replicas.emplace(replica.group(), &replica).first->second;
-        newest = std::ranges::max(newest, &replica, {}, get_log_position);
+        newest = std::ranges::max(newest, &replica, {}, get_rank);
       }
     }
   }

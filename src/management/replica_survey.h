@@ -14,6 +14,13 @@ inline std::pair<uint64_t, uint64_t> get_log_position(const raft::proto::Replica
   return {replica->last_term(), replica->last_index()};
 }
 
+// True also if the entry is too old for `replica` to tell.
+bool holds_entry(const raft::proto::ReplicaReport& replica, uint64_t index, uint64_t term);
+
+// The same for the entry of `source` at `index`. True also if `source` no longer knows its term.
+bool holds_entry_of(const raft::proto::ReplicaReport& replica,
+                    const raft::proto::ReplicaReport& source, uint64_t index);
+
 struct ReplicaSurvey {
   // By address. An error says why the node did not answer.
   std::map<std::string, Result<raft::proto::HostReport>> hosts;
@@ -24,7 +31,11 @@ struct ReplicaSurvey {
   // Returns nullptr unless the node at `address` has answered, and has opened `group`.
   const raft::proto::ReplicaReport* find_replica(const std::string& address, uint32_t group) const;
 
-  // Returns the replica with the newest log of each group that has a non-empty one.
+  // Whether `replica` holds the confirmed entries of all others, except earlier generations.
+  bool holds_confirmed_entries(const raft::proto::ReplicaReport& replica) const;
+
+  // Returns the replica with the newest log of each group that has a non-empty one. It prefers
+  // those that hold the confirmed entries, because a forked history can have the highest term.
   std::map<uint32_t, const raft::proto::ReplicaReport*> find_newest_replicas() const;
 };
 

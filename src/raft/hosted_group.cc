@@ -234,6 +234,7 @@ GroupCapture HostedGroup::capture_group() {
   }
   const ReplicaState& state = replica_.get_state();
   return {.hard_state = state.hard_state,
+          .commit_index = state.commit_index,
           .prefix = state.log.get_prefix(applied_index_),
           .entries = state.log.get_entries(applied_index_ + 1),
           .state = state_machine_.capture_checkpoint()};

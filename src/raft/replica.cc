@@ -13,6 +13,9 @@ constexpr uint64_t kCatchUpRetentionFactor = 8;
 // While the disk is stalled, further replies are dropped.
 constexpr size_t kMaxMessagesPerWrite = 4096;
 
+// After this long without a write, a higher commit index gets a record of its own.
+constexpr Duration kIdleCommitIndexDelay = 100ms;
+
 uint64_t draw_identifier(Random& random) {
   uint64_t identifier = 0;
   while (identifier == 0) {
@@ -40,6 +43,7 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
       election_deadline_(now + random.draw_duration(0s, options.heartbeat_interval)),
       written_index_(state_.log.get_last_index()) {
   state_.commit_index = std::max(state_.log.get_prefix_index(), durable_state.commit_index);
+  written_commit_index_ = state_.commit_index;
   CALDERA_ASSERT(state_.commit_index <= state_.log.get_last_index());
   if (state_.hard_state.replica_id() == 0) {
     state_.hard_state.set_replica_id(draw_identifier(random));
@@ -269,11 +273,17 @@ void Replica::complete_write(Instant now) {
   }
 }
 
-std::optional<Write> Replica::take_write() {
+// Only the stored commit index keeps a forked history from replacing entries after a restart. An
+// idle group has no further entry whose record would store it.
+std::optional<Write> Replica::take_write(Instant now) {
   const uint64_t last_index = state_.log.get_last_index();
+  needs_write_ |=
+      written_commit_index_ < state_.commit_index && now - write_time_ >= kIdleCommitIndexDelay;
   if (!std::exchange(needs_write_, false) && written_index_ == last_index) {
     return std::nullopt;
   }
+  written_commit_index_ = state_.commit_index;
+  write_time_ = now;
   const uint64_t first_index = std::exchange(written_index_, last_index) + 1;
   pending_writes_.push_back({.term = state_.hard_state.term(),
                              .last_index = last_index,
@@ -302,7 +312,7 @@ Output Replica::take_output(Instant now) {
   } else if (now >= election_deadline_) {
     state_.conflict.empty() ? start_round(Phase::kPreVote, now) : broadcast_conflict(now);
   }
-  Output output{.write = take_write()};
+  Output output{.write = take_write(now)};
   if (pending_writes_.empty()) {
     move_messages(deferred_messages_, ready_messages_);
   } else if (pending_writes_.back().messages.size() < kMaxMessagesPerWrite) {

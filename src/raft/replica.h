@@ -111,7 +111,7 @@ class Replica {
   uint64_t store_entries(uint64_t previous_index, const std::vector<Entry>& entries);
   uint64_t get_match_hint(uint64_t previous_index) const;
   void finish_recovery();
-  std::optional<Write> take_write();
+  std::optional<Write> take_write(Instant now);
   bool is_disk_stalled() const;
 
   std::string find_conflict(const Envelope& envelope) const;
@@ -144,6 +144,8 @@ class Replica {
   std::optional<Leadership> leadership_;
 
   uint64_t written_index_;  // The entries up to this one have been part of a Write.
+  uint64_t written_commit_index_ = 0;
+  Instant write_time_;
   bool needs_write_ = false;
   std::deque<PendingWrite> pending_writes_;
   uint64_t pending_write_bytes_ = 0;

@@ -61,6 +61,10 @@ class StateMachine {
   virtual FormatVersion get_command_version(std::string_view /*command*/) const {
     return kFormatVersion1;
   }
+
+  // The index of the last applied command that stored data may depend on, or 0. A history that has
+  // forked from old or blank disks has no such command of its own, so a forced quorum can drop it.
+  virtual uint64_t get_confirmed_index() const { return 0; }
 };
 
 inline std::vector<std::string> read_all_pieces(Checkpoint& checkpoint) {

@@ -31,6 +31,7 @@ class EntrySource final : public Checkpoint {
 GroupCapture capture_stored_group(const DurableState& state) {
   const uint64_t prefix_index = state.log.get_prefix_index();
   return {.hard_state = state.hard_state,
+          .commit_index = state.commit_index,
           .prefix = state.log.get_prefix(prefix_index),
           .entries = state.log.get_entries(prefix_index + 1)};
 }
@@ -160,6 +161,7 @@ Task<Status> Store::write_checkpoint(bool rewrites_all_blobs) {
     description.set_id(id);
     *description.mutable_hard_state() = capture.hard_state;
     *description.mutable_prefix() = capture.prefix;
+    description.set_commit_index(capture.commit_index);
     GroupRecord& group = groups_.at(id);
     if (capture.prefix.index() != group.state_index || (rewrites_all_blobs && capture.state)) {
       CO_ASSIGN_OR_RETURN(group.state_blob, co_await write_blob(log_->get_space(), *capture.state));

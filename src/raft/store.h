@@ -23,6 +23,7 @@ struct StoredGroup {
 // One group's part of a checkpoint.
 struct GroupCapture {
   proto::HardState hard_state;
+  uint64_t commit_index = 0;
   proto::LogPrefix prefix;
   std::vector<Entry> entries;         // After `prefix`.
   std::unique_ptr<Checkpoint> state;  // At `prefix`. Null for a group that is not open.

@@ -113,6 +113,7 @@ Task<Status> Store::load_checkpoint() {
       group = {.is_checkpoint_lost = true};
     } else {
       CO_RETURN_IF_ERROR(status);
+      group.stored.state.commit_index = description.commit_index();
     }
     group.stored.state.hard_state = description.hard_state();
     blobs += kBlobsPerGroup;

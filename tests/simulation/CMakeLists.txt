@@ -16,6 +16,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       operation.drain process.journal_hedges rpc.commit.session_closed rpc.compact.conflict
       rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok operation.cancel_drain
       audit.1_storage_hosts audit.3_storage_hosts audit.metadata_hosts audit.rack client.lost_block
+      fault.temporary_old_metadata_majority operation.force_quorum
       client.read_without_cells client.surviving_block fault.finalize_upgrade node.disk_returned
       fault.temporary_blank_metadata_disks fault.temporary_old_metadata_disks
       rpc.retain_sources.ok process.retained_source_reads)

@@ -6,6 +6,7 @@
 
 #include "management/context.h"
 #include "management/nodes.h"
+#include "management/replica_survey.h"
 #include "metadata/metadata_server.h"
 #include "simulation/cell_ledger.h"
 #include "simulation/gateway_threads.h"
@@ -68,6 +69,11 @@ struct Node {
 
 using NodeList = std::vector<Node*>;
 
+struct ForcedQuorum {
+  management::ReplicaSurvey survey;  // Of all metadata nodes, before the command.
+  bool is_finished = false;
+};
+
 // The production code of every role, with one simulated host for each node and one for all clients.
 // Nodes are named ROLE-INDEX.
 class Cluster {
@@ -97,6 +103,7 @@ class Cluster {
   Report& get_report() { return report_; }
   const ProtocolMonitor& get_monitor() const { return monitor_; }
   CellLedger& get_ledger() { return ledger_; }
+  std::deque<ForcedQuorum>& get_forced_quorums() { return forced_quorums_; }
   Process& get_client() { return client_; }
   const ClusterConfiguration& get_configuration() const { return configuration_; }
   std::deque<Node>& get_nodes() { return nodes_; }
@@ -119,6 +126,7 @@ class Cluster {
   std::deque<MonitoredNetwork> networks_;
   std::deque<Node> nodes_;
   std::vector<Address> metadata_addresses_;
+  std::deque<ForcedQuorum> forced_quorums_;
 };
 
 }  // namespace caldera::simulation

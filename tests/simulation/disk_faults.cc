@@ -144,6 +144,23 @@ bool FaultInjector::erase_disk() {
   return replace_disk(node, node.monitored_disk->make_blank_image(), draw_duration());
 }
 
+// The erased disks can be half of the remaining voters.
+bool FaultInjector::erase_metadata_disks_during_vacancy() {
+  const auto draw_minority = [this] {
+    return draw_nodes(NodeRole::kMetadata,
+                      draw_between(random_, 1, budget_.get_metadata_failure_limit()));
+  };
+  const Duration delay = cluster_.get_configuration().metadata.raft.replica.vacancy_timeout + 1s;
+  if (delay > options_.max_duration || !isolate_nodes(draw_minority(), delay + draw_duration())) {
+    return false;
+  }
+  for (Node* node : draw_minority()) {
+    schedule_fault(
+        delay, [this, node] { replace_disk(*node, node->monitored_disk->make_blank_image(), 0s); });
+  }
+  return true;
+}
+
 void FaultInjector::schedule_disk_rollback(Node& node, Duration delay, Duration downtime) {
   if (node.has_substitute_disk) {
     return;
@@ -178,7 +195,8 @@ bool FaultInjector::replace_disk(Node& node, const MonitoredDisk::Image& image, 
 // A metadata disk that is lost among substitutes adopts their history, which only a forced quorum
 // removes.
 bool FaultInjector::may_damage(Node& node, const CellLedger::CellList& cells) const {
-  if (node.role == NodeRole::kMetadata && cluster_.has_metadata_substitute()) {
+  if (node.role == NodeRole::kMetadata && cluster_.has_metadata_substitute() &&
+      !options_.permits_metadata_disasters) {
     return false;
   }
   return !node.has_substitute_disk && budget_.may_damage(node, cells);

@@ -48,12 +48,16 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"temporary_old_disks", &FaultInjector::mount_old_disks},
       {"temporary_blank_metadata_disks", &FaultInjector::mount_blank_metadata_disks},
       {"temporary_old_metadata_disks", &FaultInjector::mount_old_metadata_disks},
+      {"temporary_old_metadata_majority", &FaultInjector::mount_old_metadata_majority, true},
+      {"empty_metadata_disks_in_vacancy", &FaultInjector::erase_metadata_disks_during_vacancy,
+       true},
   };
   return kTypes;
 }
 
 std::vector<std::string_view> FaultInjector::list_fault_names() {
-  const auto names = get_fault_types() | std::views::transform(&FaultType::name);
+  auto names = get_fault_types() | std::views::filter(std::not_fn(&FaultType::is_disaster)) |
+               std::views::transform(&FaultType::name);
   return {names.begin(), names.end()};
 }
 

@@ -15,12 +15,15 @@ struct FaultOptions {
   Duration max_interval = 2s;                    // Between the starts of two faults.
   Duration max_duration = 6s;
   FaultLimit limit = FaultLimit::kFaultModel;
+  // Permits the schedules that only a forced quorum may end, which revokes attachments.
+  bool permits_metadata_disasters = false;
 };
 
 // Injects random faults within a FaultBudget. It knows nothing of the workload. The cluster must
 // have full redundancy at construction.
 class FaultInjector {
  public:
+  // Omits the faults that require `permits_metadata_disasters`.
   static std::vector<std::string_view> list_fault_names();
 
   FaultInjector(Cluster& cluster, FaultOptions options);
@@ -48,6 +51,7 @@ class FaultInjector {
   struct FaultType {
     std::string_view name;
     bool (FaultInjector::*inject)();  // Returns false if the fault is not possible now.
+    bool is_disaster = false;
   };
 
   static std::span<const FaultType> get_fault_types();
@@ -91,12 +95,14 @@ class FaultInjector {
   bool restore_old_metadata_disk_in_partition();
   bool restore_old_storage_disks_in_partition();
   bool erase_disk();
+  bool erase_metadata_disks_during_vacancy();
   bool damage_sectors();
   bool damage_stripe();
   bool mount_blank_disks();
   bool mount_old_disks();
   bool mount_blank_metadata_disks();
   bool mount_old_metadata_disks();
+  bool mount_old_metadata_majority();
 
   // Changes by an operator, which run during the other faults.
   bool move_metadata_replicas();
@@ -124,7 +130,9 @@ class FaultInjector {
   bool replace_disk(Node& node, const MonitoredDisk::Image& image, Duration downtime);
   void schedule_disk_rollback(Node& node, Duration delay, Duration downtime);
   bool damage_sector(Node& node, uint64_t offset);
+  bool mount_old_metadata_copies(const NodeList& nodes);
   bool mount_metadata_substitutes(const ImageList& images);
+  void return_metadata_disk(Node& node, const MonitoredDisk::Image& image);
   bool mount_substitute(Node& node, const MonitoredDisk::Image& image);
   void schedule_disk_return(Node& node);
   void return_disk(Node& node);

@@ -3,9 +3,21 @@
 #include <sstream>
 
 #include "management/quorum_diagnosis.h"
+#include "management/recovery.h"
+#include "management/status.h"
 
 namespace caldera::simulation {
 namespace {
+
+constexpr Duration kPollInterval = 5s;
+constexpr Duration kRecoveryTimeout = 30s;
+constexpr std::string_view kDeclareLostCommand = "'caldera metadata declare-lost";
+
+management::Context make_context(Cluster& cluster, Duration timeout) {
+  management::Context context = cluster.make_context();
+  context.deadline = get_time() + timeout;
+  return context;
+}
 
 // Only substitute disks fork a history. A restart must not hide any other conflict.
 void restart_metadata_nodes(Cluster& cluster, std::string_view problem) {
@@ -31,42 +43,85 @@ bool had_disk_fault(Cluster& cluster, std::string_view address) {
   });
 }
 
+Task<> declare_lost(Cluster& cluster, std::string problem) {
+  std::istringstream words(
+      problem.substr(problem.find(kDeclareLostCommand) + kDeclareLostCommand.size()));
+  std::vector<std::string> addresses;
+  for (std::string word; words >> word && !word.starts_with("--");) {
+    if (!had_disk_fault(cluster, word)) {
+      cluster.get_report().record_violation("declare-lost names {}, which had no disk fault: {}",
+                                            word, problem);
+    }
+    addresses.push_back(word);
+  }
+  cluster.get_report().record_event("declaring replicas lost: {}", problem);
+  if (co_await declare_replicas_lost(make_context(cluster, 2 * kPollInterval), addresses)) {
+    cluster.get_report().increment_counter("operation.declare_lost");
+  }
+}
+
+Task<Status> force_quorum(Cluster& cluster) {
+  const management::Context context = make_context(cluster, kRecoveryTimeout);
+  std::vector<std::string> addresses;
+  for (const Node* node : cluster.get_nodes(NodeRole::kMetadata)) {
+    addresses.push_back(format_address(node->process.get_address()));
+  }
+  management::ReplicaSurvey survey = co_await survey_replicas_at(context, std::move(addresses));
+  CO_ASSIGN_OR_RETURN(auto plan, co_await plan_forced_quorum(context, nullptr));
+  cluster.get_report().record_event("forcing a quorum: {}", fmt::join(plan.consequences, " "));
+  cluster.get_report().increment_counter("operation.force_quorum");
+  ForcedQuorum& record = cluster.get_forced_quorums().emplace_back(std::move(survey));
+  const Status status = co_await execute_recovery(context, std::move(plan));
+  record.is_finished = true;
+  co_return status;
+}
+
 }  // namespace
 
 Task<> run_printed_recovery_steps(Cluster& cluster) {
-  constexpr Duration kPollInterval = 5s;
-  constexpr std::string_view kCommand = "'caldera metadata declare-lost";
   while (true) {
     co_await sleep_for(kPollInterval);
     if (cluster.has_metadata_substitute()) {
       continue;
     }
-    management::Context context = cluster.make_context();
-    for (const std::string& problem : co_await diagnose_metadata_groups(context)) {
+    for (const std::string& problem : co_await diagnose_metadata_groups(cluster.make_context())) {
       if (cluster.has_metadata_substitute()) {
         break;
       }
-      if (problem.contains("current disks") && !problem.contains(kCommand)) {
+      if (problem.contains("current disks") && !problem.contains(kDeclareLostCommand)) {
         restart_metadata_nodes(cluster, problem);
         break;
       }
-      if (!problem.contains(kCommand) || problem.contains("do not answer")) {
-        continue;
+      if (problem.contains(kDeclareLostCommand) && !problem.contains("do not answer")) {
+        co_await declare_lost(cluster, problem);
       }
-      std::istringstream words(problem.substr(problem.find(kCommand) + kCommand.size()));
-      std::vector<std::string> addresses;
-      for (std::string word; words >> word && !word.starts_with("--");) {
-        if (!had_disk_fault(cluster, word)) {
-          cluster.get_report().record_violation(
-              "declare-lost names {}, which had no disk fault: {}", word, problem);
-        }
-        addresses.push_back(word);
+    }
+  }
+}
+
+Task<Status> run_printed_disaster_recovery(Cluster& cluster) {
+  // Gives run_printed_recovery_steps() time for a restart, and then for a declaration.
+  constexpr int kMinRequestCount = 4;
+  for (int request_count = 0;;) {
+    co_await sleep_for(kPollInterval);
+    const management::ClusterStatus status = co_await get_status(cluster.make_context());
+    const std::string problems = fmt::format("{}", fmt::join(status.problems, " "));
+    cluster.get_report().record_event("status: {}", problems);
+    request_count = problems.contains("'caldera metadata force-quorum'") ? request_count + 1 : 0;
+    Status result;
+    if (request_count >= kMinRequestCount) {
+      for (Node* node : cluster.get_nodes(NodeRole::kMetadata)) {
+        node->was_disk_damaged |= std::exchange(node->was_metadata_disk_substituted, false);
       }
-      cluster.get_report().record_event("declaring replicas lost: {}", problem);
-      context.deadline = get_time() + 2 * kPollInterval;
-      if (co_await declare_replicas_lost(context, std::move(addresses))) {
-        cluster.get_report().increment_counter("operation.declare_lost");
-      }
+      result = co_await force_quorum(cluster);
+    } else if (request_count == 0 && problems.contains("'caldera metadata resume-reclamation'")) {
+      result = co_await resume_reclamation(make_context(cluster, kRecoveryTimeout));
+    } else if (request_count == 0 && status.tolerated_metadata_failure_count > 0 &&
+               !problems.contains("confirm that the metadata is current")) {
+      co_return Status();
+    }
+    if (!result) {
+      cluster.get_report().record_event("recovery command failed: {}", result.error());
     }
   }
 }

@@ -9,4 +9,8 @@ namespace caldera::simulation {
 // status asks for that. Does neither before their own disks have returned. Never returns.
 Task<> run_printed_recovery_steps(Cluster& cluster);
 
+// Runs `metadata force-quorum` if status still prints it after those steps, and then the printed
+// `metadata resume-reclamation`. Returns once all groups work. Requires that no fault is active.
+Task<Status> run_printed_disaster_recovery(Cluster& cluster);
+
 }  // namespace caldera::simulation

@@ -28,33 +28,42 @@ bool FaultInjector::mount_old_disks() {
 }
 
 // The other nodes are a minority of each group.
-bool FaultInjector::mount_blank_metadata_disks() {
+NodeList FaultInjector::draw_metadata_majority() {
   const size_t count = cluster_.get_nodes(NodeRole::kMetadata).size() -
                        draw_between(random_, 0, budget_.get_metadata_failure_limit());
+  return draw_nodes(NodeRole::kMetadata, count);
+}
+
+bool FaultInjector::mount_blank_metadata_disks() {
   ImageList images;
-  for (Node* node : draw_nodes(NodeRole::kMetadata, count)) {
+  for (Node* node : draw_metadata_majority()) {
     images.emplace_back(node, node->monitored_disk->make_blank_image());
   }
   if (!mount_metadata_substitutes(images)) {
     return false;
   }
-  // A leader among them would fill the substitutes, and then commit on them.
+  // A leader that keeps running may fill the substitutes, and then commit on them.
   for (Node* node : cluster_.get_nodes(NodeRole::kMetadata)) {
-    if (!node->has_substitute_disk && node->process.is_running()) {
+    if (!options_.permits_metadata_disasters && !node->has_substitute_disk &&
+        node->process.is_running()) {
       node->process.restart();
     }
   }
   return true;
 }
 
+bool FaultInjector::mount_old_metadata_disks() {
+  return mount_old_metadata_copies(cluster_.get_nodes(NodeRole::kMetadata));
+}
+
 // Only the storage nodes can tell that the copies are old, from format version 2 on. So the copies
 // must lack a write, and the storage nodes get a second without faults to learn of its commit.
-bool FaultInjector::mount_old_metadata_disks() {
+bool FaultInjector::mount_old_metadata_copies(const NodeList& nodes) {
   if (!has_newest_format()) {
     return false;
   }
   ImageList images;
-  for (Node* node : cluster_.get_nodes(NodeRole::kMetadata)) {
+  for (Node* node : nodes) {
     images.emplace_back(node, node->monitored_disk->save_image());
   }
   if (!wait_until_faults_end()) {
@@ -71,12 +80,19 @@ bool FaultInjector::mount_old_metadata_disks() {
   return is_injected;
 }
 
-// All disks leave and return at one instant, so that no group commits in between. Only the storage
-// nodes show that the substitutes are wrong, so at most three of them run on substitutes too.
+// The other nodes catch the copies up, and the groups commit on them. The disks that return are
+// then the old ones.
+bool FaultInjector::mount_old_metadata_majority() {
+  return mount_old_metadata_copies(draw_metadata_majority());
+}
+
+// All disks leave and return at one instant, so that no group commits in between.
 bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
   const auto keys = std::views::keys(images);
   const NodeList nodes(keys.begin(), keys.end());
-  if (unmounted_disks_.size() > kParityFragmentCount || budget_.has_damaged_metadata() ||
+  const bool is_disaster =
+      unmounted_disks_.size() > kParityFragmentCount || budget_.has_damaged_metadata();
+  if ((is_disaster && !options_.permits_metadata_disasters) ||
       std::ranges::any_of(nodes, [&](const Node* node) {
         return controlled_processes_.contains(node->get_name());
       })) {
@@ -87,18 +103,30 @@ bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
   for (const auto& [node, substitute] : images) {
     node->has_substitute_disk = true;
     node->was_metadata_disk_substituted = true;
-    const auto end = [node, image = node->swap_disk(substitute)] {
-      node->has_substitute_disk = false;
-      node->swap_disk(image);
+    const auto end = [this, node, image = node->swap_disk(substitute)] {
+      return_metadata_disk(*node, image);
     };
     control_process(*node, duration, [] {}, end);
   }
   return true;
 }
 
+// A node whose own disk has been lost restarts on the substitute, with the history of that.
+void FaultInjector::return_metadata_disk(Node& node, const MonitoredDisk::Image& image) {
+  node.has_substitute_disk = false;
+  if (options_.permits_metadata_disasters && random_.draw_bool(0.2) && may_damage(node, {})) {
+    record_damage(node);
+    node.process.restart();
+    monitor_recovery(node);
+  } else {
+    node.swap_disk(image);
+  }
+}
+
 bool FaultInjector::mount_substitute(Node& node, const MonitoredDisk::Image& image) {
-  if (!may_damage(node, {}) ||
-      (unmounted_disks_.size() >= kParityFragmentCount && cluster_.has_metadata_substitute())) {
+  const bool is_disaster =
+      unmounted_disks_.size() >= kParityFragmentCount && cluster_.has_metadata_substitute();
+  if (!may_damage(node, {}) || (is_disaster && !options_.permits_metadata_disasters)) {
     return false;
   }
   cluster_.get_report().record_event("disk unmounted: node={}", node.get_name());

@@ -7,6 +7,7 @@
 #include "simulation/metadata_operator.h"
 #include "simulation/random_choice.h"
 #include "simulation/scenario.h"
+#include "simulation/sequence_writer.h"
 #include "simulation/tolerance_audit.h"
 #include "simulation/workload.h"
 
@@ -35,6 +36,9 @@ class Run {
          is_passing && round < scenario_.round_count && !ledger_.has_lost_rows(); ++round) {
       is_passing = (round == 0 || wait_for_scrub()) && run_round();
     }
+    if (is_passing && scenario_.disaster_faults && !ledger_.has_lost_rows()) {
+      is_passing = wait_for_scrub() && run_disaster_round();
+    }
     if (is_passing && run_step("volume deletion", workload_.delete_volumes()) &&
         run_step("reclamation", wait_until(&Run::check_reclamation))) {
       report.record_event("run ended: sent_bytes={}",
@@ -55,12 +59,37 @@ class Run {
     if (failures && !verify_content_without(*failures)) {
       return false;
     }
+    return_disks(injector);
+    return run_step("completion of operations", complete_operations()) && verify_recovery();
+  }
+
+  // The volumes of the workload stay detached and unchanged, so no forced quorum may alter them.
+  bool run_disaster_round() {
+    auto& writer = cluster_.get_client().create<SequenceWriter>(cluster_, scenario_.workload);
+    if (!run_step("detachment", workload_.detach_volumes()) ||
+        !run_step("creation of the sequence volume", writer.create_volume())) {
+      return false;
+    }
+    cluster_.get_client().execute([&] { writer.start(); });
+    run_for(kPollInterval);  // Every replica then has the volume.
+    FaultInjector injector(cluster_, *scenario_.disaster_faults);
+    injector.run_for(scenario_.round_duration);
+    injector.end_faults();
+    return_disks(injector);
+    if (!run_step("disaster recovery", run_printed_disaster_recovery(cluster_))) {
+      return false;
+    }
+    restart_gateways();
+    return run_step("read of the sequence volume", writer.stop()) &&
+           run_step("deletion of the sequence volume", writer.delete_volume()) && verify_recovery();
+  }
+
+  void return_disks(FaultInjector& injector) {
     injector.return_disks();
     injector.apply_pending_rollbacks();
     if (ledger_.has_lost_rows()) {
       cluster_.accept_data_loss();
     }
-    return run_step("completion of operations", complete_operations()) && verify_recovery();
   }
 
   // A drain cannot finish while a chunk has a lost row.

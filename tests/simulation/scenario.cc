@@ -123,6 +123,23 @@ FaultOptions draw_fault_options(SeededRandom& random) {
   return options;
 }
 
+FaultOptions draw_disaster_options(SeededRandom& random) {
+  FaultOptions options{.max_interval = draw_one_of<Duration>(random, {1s, 4s}),
+                       .limit = FaultLimit::kThreeCellsPerRow,
+                       .permits_metadata_disasters = true};
+  for (const std::string_view name :
+       {"temporary_blank_metadata_disks", "temporary_old_metadata_disks",
+        "temporary_old_metadata_majority", "empty_metadata_disks_in_vacancy"}) {
+    options.weights[name] = draw_one_of(random, {0, 2, 4});
+  }
+  for (const std::string_view name :
+       {"temporary_blank_disks", "temporary_old_disks", "empty_disk", "old_disk", "bit_rot",
+        "partition", "pause", "crash", "metadata_power_loss", "metadata_move"}) {
+    options.weights[name] = draw_one_of(random, {0, 0, 1});
+  }
+  return options;
+}
+
 void draw_uneven_layout(SeededRandom& random, ClusterConfiguration& cluster) {
   for (int count = draw_one_of(random, {0, 0, 1, 4}); count > 0; --count) {
     cluster.storage_disk_sizes[random.draw_below(cluster.storage_node_count)] =
@@ -169,12 +186,15 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.faults.weights["finalize_upgrade"] = draw_one_of(random, {0, 2, 8});
   }
   // A disk that is lost while other members are vacant can leave only a forced quorum, and that
-  // revokes the workload's attachments.
+  // revokes the workload's attachments. Only `disaster_faults` include that schedule.
   const auto& weights = scenario.faults.weights;
   const bool loses_disks = scenario.audits_status_under_faults || weights.contains("empty_disk") ||
                            weights.contains("bit_rot") || weights.contains("damaged_sectors");
   if (scenario.faults.limit != FaultLimit::kFaultModel && loses_disks) {
     scenario.cluster.metadata.raft.replica.vacancy_timeout = 1h;
+  }
+  if (random.draw_bool(0.25)) {
+    scenario.disaster_faults = draw_disaster_options(random);
   }
   return scenario;
 }

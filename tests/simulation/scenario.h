@@ -14,6 +14,7 @@ struct Scenario {
   ClusterConfiguration cluster;
   WorkloadOptions workload;
   FaultOptions faults;
+  std::optional<FaultOptions> disaster_faults;  // Of a last round, with a SequenceWriter.
 
   // Each round runs the workload under faults, lets the cluster heal, and verifies it.
   uint32_t round_count = 1;

@@ -40,12 +40,12 @@ class VolumeOperator {
   // Like verify_content(), after the faults have destroyed rows.
   Task<Status> verify_surviving_content(const management::CheckReport& check);
 
+  Task<Status> detach_volume();
   Task<Status> delete_volume();
 
  private:
   Task<Status> ensure_attachment();
   Task<Status> attach_volume(bool is_forced);
-  Task<Status> detach_volume();
   void retire_load();
   Task<Status> create_snapshot();
   Task<Result<nbd::Uri>> attach_snapshot(std::string snapshot);

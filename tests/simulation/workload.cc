@@ -87,6 +87,8 @@ Task<Status> Workload::verify_surviving_content() {
       [&](VolumeOperator& volume) { return volume.verify_surviving_content(check); });
 }
 
+Task<Status> Workload::detach_volumes() { return visit_volumes(&VolumeOperator::detach_volume); }
+
 Task<Status> Workload::delete_volumes() { return visit_volumes(&VolumeOperator::delete_volume); }
 
 void Workload::spawn_checked(std::string subject, Task<Status> task) {

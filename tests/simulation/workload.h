@@ -32,6 +32,7 @@ class Workload {
   Task<Status> verify_content();
   Task<Status> verify_surviving_content();
 
+  Task<Status> detach_volumes();
   Task<Status> delete_volumes();
 
  private:

@@ -37,7 +37,8 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
   forget_stopped_nodes();
   // An empty disk may have its identity from old or blank metadata disks that ran for a while.
   if (request.space().used_bytes() == 0 && guard_.check_current() &&
-      state.nodes.find_disk(request.disk_uuid()) == nullptr) {
+      (request.stored_cluster_uuid() != state.cluster_uuid ||
+       state.nodes.find_disk(request.disk_uuid()) == nullptr)) {
     request.clear_stored_node();
   }
   if (request.stored_node() != 0 && request.stored_cluster_uuid() != state.cluster_uuid) {

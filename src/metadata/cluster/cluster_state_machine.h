@@ -28,6 +28,10 @@ class ClusterStateMachine final : public raft::StateMachine {
   std::unique_ptr<raft::CheckpointRestorer> begin_restore() override;
   FormatVersion get_format_version() const override { return state_->format_version; }
   FormatVersion get_command_version(std::string_view command) const override;
+  uint64_t get_confirmed_index() const override {
+    const bool has_had_volume = state_->directory.get_creation_watermark() > VolumeId(1);
+    return has_had_volume ? state_->history.get_confirmed_index() : 0;
+  }
 
  private:
   class Restorer;

@@ -22,6 +22,12 @@ uint64_t History::get_timeline_start() const {
   return record_.gap_bounds().empty() ? 0 : *record_.gap_bounds().rbegin();
 }
 
+uint64_t History::get_confirmed_index() const {
+  return needs_confirmation()
+             ? record_.confirmed_index()
+             : std::max(get_position() - record_.offset(), record_.position_bound());
+}
+
 bool History::includes_position(uint64_t position) const {
   const auto& bounds = record_.gap_bounds();
   const auto bound = std::ranges::lower_bound(bounds, position);
@@ -30,6 +36,11 @@ bool History::includes_position(uint64_t position) const {
 }
 
 void History::apply_change(const proto::ChangeHistoryRequest& change) {
+  if (change.needs_confirmation() && !needs_confirmation()) {
+    // The start of a timeline is already a command of the unconfirmed history.
+    record_.set_confirmed_index(change.gap_length() != 0 ? previous_position_ - record_.offset()
+                                                         : get_confirmed_index());
+  }
   if (change.gap_length() != 0) {
     record_.set_offset(record_.offset() + change.gap_length());
     record_.set_position(get_position() + change.gap_length());

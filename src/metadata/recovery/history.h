@@ -32,6 +32,8 @@ class History {
 
   // Whether all replicas may have started on old disks, and no storage node has ruled that out.
   bool needs_confirmation() const { return record_.needs_confirmation(); }
+  // The log index of the last command after which that was false.
+  uint64_t get_confirmed_index() const;
 
   proto::RecoveryPhase get_phase() const { return record_.phase(); }
   bool is_reconciling() const { return get_phase() == proto::RECOVERY_PHASE_RECONCILING; }

@@ -118,6 +118,12 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(SessionId id, Instant arr
 // Fencing relies on the command alone.
 Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     proto::OpenAttachmentRequest request) {
+  // The URI is from another cluster. A refusal would fail a guest while the disks are not mounted.
+  if (get_state().last_identifier == 0 && replica_.get_group().is_leader()) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "shard {} has never had a volume: see 'caldera status'",
+                         get_state().shard);
+  }
   const auto attachment = commands::authenticate_attachment(get_state(), request);
   if (attachment && (*attachment)->gateway == request.group()) {
     CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());

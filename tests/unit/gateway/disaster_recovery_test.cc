@@ -355,7 +355,48 @@ TEST_F(DisasterRecoveryTest, EveryDamagedOrMissingByteOfABackupIsDetected) {
   }
 }
 
-TEST_F(DisasterRecoveryTest, ForcedQuorumLetsTheOperatorChooseBetweenConflictingHistories) {
+// The restarts give that cluster the highest term. One of its disks remains.
+TEST_F(DisasterRecoveryTest, ForcedQuorumDropsAClusterThatFormedOnBlankDisks) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  run_for(1s);
+  Images current_images = save_images();
+  current_images.resize(3);
+  restart_nodes(NodeRole::kMetadata, make_blank_images());
+  for (int election_count = 0; election_count < 8; ++election_count) {
+    run_for(3s);
+    restart_nodes(NodeRole::kMetadata);
+  }
+  current_images.resize(6, make_blank_images(1).front());
+  restart_nodes(NodeRole::kMetadata, current_images);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "caldera metadata force-quorum");
+  force_quorum();
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
+  resume_and_expect_consistency();
+}
+
+TEST_F(DisasterRecoveryTest, ForkDoesNotReplaceTheLastEntryOfAnIdleGroup) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  run_for(3s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(400ms);
+  Images current_images = save_images();
+  current_images.pop_back();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(10s);
+  restart_nodes(NodeRole::kMetadata, current_images);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "committed entries conflict");
+  force_quorum();
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
+  resume_and_expect_consistency();
+}
+
+TEST_F(DisasterRecoveryTest, ForcedQuorumKeepsTheConfirmedOneOfTwoHistories) {
   start_cluster();
   prepare_forked_history();
   run_for(10s);
@@ -368,14 +409,11 @@ TEST_F(DisasterRecoveryTest, ForcedQuorumLetsTheOperatorChooseBetweenConflicting
   restart_nodes(NodeRole::kMetadata);
   run_for(10s);
   expect_problem(Health::kUnavailable, "committed entries conflict");
-  ASSERT_TRUE(
-      has_error(run(plan_forced_quorum(cluster->make_context(), nullptr)), ErrorCode::kConflict));
-
-  for (const size_t index : {3, 4, 5, 6}) {
-    get_process(NodeRole::kMetadata, index).crash();
+  for (const RecoveredGroup& group : force_quorum().groups) {
+    if (group.id == ShardId(1)) {
+      EXPECT_THAT(group.address, testing::ContainsRegex("metadata-[012]"));
+    }
   }
-  force_quorum();
-  restart_nodes(NodeRole::kMetadata);
   EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
   resume_and_expect_consistency();
 }

@@ -126,6 +126,9 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
     GroupClient& group =
         layout.id() == 0 ? cluster_group_
                          : shards_.try_emplace(ShardId(layout.id()), rpc_, replicas).first->second;
+    for (const Address& replica : replicas) {
+      runtime_.network.prefetch_address(replica);
+    }
     group.set_replicas(std::move(replicas));
   }
   return {};
@@ -155,6 +158,7 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   }
   for (const proto::StorageNodeInfo& info : view.storage_nodes()) {
     ASSIGN_OR_RETURN(Address address, parse_address(info.address()));
+    runtime_.network.prefetch_address(address);
     storage_nodes_.insert_or_assign(NodeId(info.id()), StorageNode{std::move(address), info});
   }
   return {};

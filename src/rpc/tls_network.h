@@ -29,6 +29,7 @@ class TlsNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
   Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
+  void prefetch_address(const Address& address) override { transport_.prefetch_address(address); }
 
  private:
   TlsNetwork(Network& transport, std::shared_ptr<SSL_CTX> context, std::shared_ptr<TlsPeers> peers)

@@ -102,6 +102,9 @@ class Network {
   // Fails with kUnavailable. It has no timeout: an unreachable host may never answer.
   virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address) = 0;
 
+  // Resolves a host name in the background, so that connect() can reach it during a DNS outage.
+  virtual void prefetch_address(const Address& /*address*/) {}
+
   // Ends the connections of the peers in `revocations`, and refuses them from now on.
   void add_revocations(const Revocations& revocations);
   const Revocations& get_revocations() const { return revocations_; }

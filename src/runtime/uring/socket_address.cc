@@ -7,12 +7,9 @@
 #include <cstring>
 
 #include "base/scope_exit.h"
-#include "runtime/uring/blocking_call.h"
 
 namespace caldera::uring {
 namespace {
-
-constexpr Duration kLookupCacheDuration = 5s;
 
 Result<SocketAddressList> convert_unix_path(const std::string& path) {
   SocketAddress address{.length = sizeof(sockaddr_un)};
@@ -49,6 +46,11 @@ Result<SocketAddressList> look_up_address(const Address& address, int flags) {
 
 }  // namespace
 
+void SocketAddress::set_port(uint16_t port) {
+  (get_family() == AF_INET ? reinterpret_cast<sockaddr_in&>(storage).sin_port
+                           : reinterpret_cast<sockaddr_in6&>(storage).sin6_port) = htons(port);
+}
+
 Result<SocketAddressList> convert_numeric_address(const Address& address) {
   return look_up_address(address, AI_NUMERICHOST);
 }
@@ -63,25 +65,6 @@ Address convert_to_address(const SocketAddress& address) {
   ::getnameinfo(address.get_pointer(), address.length, host.data(), host.size(), port.data(),
                 port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
   return {.host = host.data(), .port = static_cast<uint16_t>(std::stoi(port.data()))};
-}
-
-Task<Result<SocketAddressList>> Resolver::resolve_address(const Address& address) {
-  if (auto numeric = convert_numeric_address(address); numeric || address.is_unix_socket()) {
-    co_return numeric;
-  }
-  const auto [position, is_new] = lookups_.try_emplace(address);
-  const Future<Result<SocketAddressList>> future = position->second;
-  if (is_new) {
-    scope_.spawn(run_lookup(address, future));
-  }
-  co_return co_await future.wait();
-}
-
-Task<> Resolver::run_lookup(Address address, Future<Result<SocketAddressList>> future) {
-  future.set_value(co_await run_blocking_call<SocketAddressList>(
-      ring_, [address] { return resolve_address_blocking(address); }));
-  co_await sleep_for(kLookupCacheDuration);
-  lookups_.erase(address);
 }
 
 }  // namespace caldera::uring

@@ -2,13 +2,9 @@
 
 #include <sys/socket.h>
 
-#include <map>
 #include <vector>
 
-#include "runtime/future.h"
 #include "runtime/network.h"
-#include "runtime/task_scope.h"
-#include "runtime/uring/ring.h"
 
 namespace caldera::uring {
 
@@ -20,6 +16,9 @@ struct SocketAddress {
   sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
   const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
   int get_family() const { return storage.ss_family; }
+
+  // Requires an IP address.
+  void set_port(uint16_t port);
 };
 
 using SocketAddressList = std::vector<SocketAddress>;
@@ -32,21 +31,5 @@ Result<SocketAddressList> resolve_address_blocking(const Address& address);
 
 // Returns the numeric form of an IP socket address.
 Address convert_to_address(const SocketAddress& address);
-
-// Resolves host names without blocking the loop. Concurrent requests for one address share a
-// lookup, which outlives their cancellation, and whose result is reused for a short time.
-class Resolver {
- public:
-  explicit Resolver(Ring& ring) : ring_(ring) {}
-
-  Task<Result<SocketAddressList>> resolve_address(const Address& address);
-
- private:
-  Task<> run_lookup(Address address, Future<Result<SocketAddressList>> future);
-
-  Ring& ring_;
-  std::map<Address, Future<Result<SocketAddressList>>> lookups_;
-  TaskScope scope_;
-};
 
 }  // namespace caldera::uring

@@ -35,7 +35,25 @@ Result<FileDescriptor> create_socket(int family, int flags) {
     set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
     set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
   }
+  if (family == AF_INET6) {
+    set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  }
   return socket;
+}
+
+// Debian's /etc/hosts maps the machine's own name to 127.0.1.1. Other machines resolve that name to
+// an address that is not known here, so its listener accepts connections on all addresses.
+Result<SocketAddress> resolve_listen_address(const Address& address) {
+  constexpr std::string_view kOwnNameIp = "127.0.1.1";
+  ASSIGN_OR_RETURN(SocketAddressList candidates, resolve_address_blocking(address));
+  const auto is_own_name_ip = [&](const SocketAddress& candidate) {
+    return convert_to_address(candidate).host == kOwnNameIp;
+  };
+  if (!convert_numeric_address(address) && std::ranges::any_of(candidates, is_own_name_ip)) {
+    const char* const wildcard = create_socket(AF_INET6, 0) ? "::" : "0.0.0.0";
+    ASSIGN_OR_RETURN(candidates, convert_numeric_address({wildcard, address.port}));
+  }
+  return candidates.front();
 }
 
 // Removes the socket file at `path` if the process that bound it has gone.
@@ -109,8 +127,7 @@ Task<> run_connection_attempt(Task<Result<FileDescriptor>> attempt,
 }  // namespace
 
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address) {
-  ASSIGN_OR_RETURN(const SocketAddressList candidates, resolve_address_blocking(address));
-  SocketAddress local = candidates.front();
+  ASSIGN_OR_RETURN(SocketAddress local, resolve_listen_address(address));
   ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(local.get_family(), SOCK_NONBLOCK));
   if (address.is_unix_socket()) {
     remove_stale_socket(address.host, local);

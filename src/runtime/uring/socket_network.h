@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "runtime/network.h"
+#include "runtime/uring/resolver.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/socket_address.h"
 
@@ -19,6 +20,7 @@ class SocketNetwork final : public Network {
   // Blocks the thread to resolve a host name. Replaces a Unix socket that has no listener.
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
   Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
+  void prefetch_address(const Address& address) override { resolver_.prefetch_address(address); }
 
   // Returns the first connection that succeeds. The attempts start in order, each after a failure
   // or a short delay, so that a target that drops packets does not consume the caller's timeout.

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 
 #include "base/units.h"
@@ -32,6 +33,43 @@ void* allocate_pages(size_t size) {
 }
 
 }  // namespace
+
+struct Buffer::Pool {
+#if __has_feature(address_sanitizer)  // Reuse would hide a use after free.
+  static constexpr size_t kCapacity = 0;
+#else
+  static constexpr size_t kCapacity = 48;
+#endif
+
+  static Pool& get_current() {
+    thread_local Pool pool;
+    return pool;
+  }
+
+  ~Pool() {
+    for (capacity = 0; size > 0;) {
+      free_allocation(allocations[--size]);
+    }
+  }
+
+  size_t size = 0;
+  size_t capacity = kCapacity;
+  std::array<Allocation*, kCapacity> allocations{};
+};
+
+Buffer Buffer::allocate_pooled() {
+  Pool& pool = Pool::get_current();
+  if (pool.size == 0) {
+    Buffer buffer = allocate(kPooledSize);
+    buffer.owner_->is_pooled = true;
+    return buffer;
+  }
+  Buffer buffer;
+  buffer.owner_ = pool.allocations[--pool.size];
+  buffer.owner_->reference_count = 1;
+  buffer.bytes_ = {static_cast<std::byte*>(buffer.owner_->memory), kPooledSize};
+  return buffer;
+}
 
 Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
@@ -79,20 +117,18 @@ Buffer Buffer::map_huge_pages(size_t size) {
 }
 
 void Buffer::free_allocation(Allocation* allocation) {
+  if (allocation->is_pooled) {
+    if (Pool& pool = Pool::get_current(); pool.size < pool.capacity) {
+      pool.allocations[pool.size++] = allocation;
+      return;
+    }
+  }
   if (allocation->mapped_size != 0) {
     ::munmap(allocation->memory, allocation->mapped_size);
   } else if (allocation->memory != nullptr) {  // jemalloc handles a null pointer on its slow path.
     std::free(allocation->memory);
   }
   operator delete(allocation);
-}
-
-size_t get_total_size(const BufferChain& chain) {
-  size_t size = 0;
-  for (const Buffer& buffer : chain) {
-    size += buffer.size();
-  }
-  return size;
 }
 
 BufferChain slice_chain(const BufferChain& chain, uint64_t offset, uint64_t length) {

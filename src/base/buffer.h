@@ -17,6 +17,8 @@ inline constexpr size_t kHugePageSize = 512 * kIoAlignment;
 // allocation alive. All Buffers of one allocation must stay on one thread.
 class Buffer {
  public:
+  static constexpr size_t kPooledSize = 32 * kIoAlignment;
+
   Buffer() = default;
   Buffer(const Buffer& other) : owner_(other.owner_), bytes_(other.bytes_) {
     if (owner_ != nullptr) {
@@ -41,6 +43,10 @@ class Buffer {
   static Buffer allocate_zeroed(size_t size);
   static Buffer copy_from(ByteSpan bytes);
 
+  // Returns kPooledSize uninitialized bytes. They are the ones that this thread released last, if
+  // any, and so probably in its CPU cache.
+  static Buffer allocate_pooled();
+
   // Returns a new memory mapping that requests transparent huge pages. `size` is a multiple of
   // kHugePageSize.
   static Buffer map_huge_pages(size_t size);
@@ -61,11 +67,14 @@ class Buffer {
   }
 
  private:
-  struct Allocation {
+  struct alignas(16) Allocation {
     size_t reference_count;
     void* memory;
     size_t mapped_size = 0;  // If not 0, `memory` is a result of mmap().
+    bool is_pooled = false;
   };
+
+  struct Pool;
 
   static void free_allocation(Allocation* allocation);
 
@@ -76,7 +85,19 @@ class Buffer {
 // A byte sequence for gathered output.
 using BufferChain = boost::container::small_vector<Buffer, 2>;
 
-size_t get_total_size(const BufferChain& chain);
+inline std::span<const Buffer> to_span(const BufferChain& chain) {
+  return {chain.data(), chain.size()};
+}
+
+inline size_t get_total_size(std::span<const Buffer> buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) {
+    size += buffer.size();
+  }
+  return size;
+}
+
+inline size_t get_total_size(const BufferChain& chain) { return get_total_size(to_span(chain)); }
 
 // Returns `length` bytes at `offset` of `chain`, without a copy.
 BufferChain slice_chain(const BufferChain& chain, uint64_t offset, uint64_t length);

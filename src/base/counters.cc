@@ -48,7 +48,7 @@ class ThreadSlots {
     registry.unused_slots.splice(registry.unused_slots.end(), registry.active_slots, slots_);
   }
 
-  std::atomic<uint64_t>& get_value(size_t index) const { return slots_->values[index]; }
+  std::atomic<uint64_t>* get_values() const { return slots_->values.data(); }
 
  private:
   std::list<Slots>::iterator slots_;
@@ -66,10 +66,9 @@ size_t register_name(std::string_view name) {
 
 Counter::Counter(std::string_view name) : index_(register_name(name)) {}
 
-void Counter::add(uint64_t amount) const {
+std::atomic<uint64_t>* Counter::acquire_thread_slots() {
   thread_local const ThreadSlots slots;
-  std::atomic<uint64_t>& value = slots.get_value(index_);
-  value.store(value.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  return slots.get_values();
 }
 
 CounterValues read_counters() {

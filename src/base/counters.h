@@ -1,6 +1,7 @@
 // Process-wide statistics. They are write-only for roles, so they do not affect a simulation.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -16,9 +17,19 @@ class Counter {
   explicit Counter(std::string_view name);
 
   // Increments a slot of the calling thread, without a lock or an atomic read-modify-write.
-  void add(uint64_t amount = 1) const;
+  void add(uint64_t amount = 1) const {
+    if (thread_slots_ == nullptr) [[unlikely]] {
+      thread_slots_ = acquire_thread_slots();
+    }
+    std::atomic<uint64_t>& value = thread_slots_[index_];
+    value.store(value.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  }
 
  private:
+  static std::atomic<uint64_t>* acquire_thread_slots();
+
+  static inline thread_local constinit std::atomic<uint64_t>* thread_slots_ = nullptr;
+
   size_t index_;
 };
 

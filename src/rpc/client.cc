@@ -3,16 +3,39 @@
 #include <array>
 
 #include "base/hash_map.h"
-#include "base/log.h"
 #include "base/protobuf.h"
 #include "rpc/client_connection.h"
-#include "rpc/method_table.h"
+#include "runtime/disk_buffer_pool.h"
 
 namespace caldera::rpc {
 namespace {
 
-// A call to a refused address suspends this long, so that a retry loop cannot block the thread.
-constexpr Duration kRefusalDelay = 100us;
+// Parses the response, and resumes the coroutine that awaits it.
+class ProtobufCall final : public Call {
+ public:
+  explicit ProtobufCall(google::protobuf::MessageLite& response) : response_(response) {}
+
+  WaitQueue::Awaiter wait_for_reply() { return finished_.wait(); }
+  Result<Buffer> take_payload() { return std::move(payload_); }
+
+ private:
+  Buffer allocate_payload(size_t size) override { return allocate_disk_buffer(size); }
+
+  void handle_reply(const Result<IncomingMessage>& reply) override {
+    payload_ = parse_reply(reply);
+    finished_.notify_all();
+  }
+
+  Result<Buffer> parse_reply(const Result<IncomingMessage>& reply) {
+    RETURN_IF_ERROR(reply);
+    RETURN_IF_ERROR(parse_message(reply->body, response_));
+    return reply->payload_buffer;
+  }
+
+  google::protobuf::MessageLite& response_;
+  Result<Buffer> payload_;
+  WaitQueue finished_;
+};
 
 }  // namespace
 
@@ -20,44 +43,38 @@ class Client::Pool {
  public:
   explicit Pool(Network& network) : network_(network) {}
 
-  uint64_t allocate_request_id() { return ++last_request_id_; }
-
   // Returns a usable connection, or one that has failed because `address` refused it just now.
-  ClientConnection& get_connection(const Address& address, Lane lane) {
+  std::shared_ptr<ClientConnection> get_connection(const Address& address, Lane lane) {
     ConnectionMap& connections = connections_[std::to_underlying(lane)];
     const auto position = connections.find(address);
-    if (position != connections.end() &&
-        (!position->second->get_failure() || position->second->is_refused())) {
-      return *position->second;
+    if (position != connections.end() && !position->second->needs_replacement()) {
+      return position->second;
     }
-    auto owner = std::make_unique<ClientConnection>(address, lane);
-    ClientConnection& connection = *owner;
-    connections[address] = &connection;
-    scope_.spawn(run_connection(connections, address, std::move(owner)));
+    auto connection = std::make_shared<ClientConnection>(address, lane);
+    connections[address] = connection;
+    scope_.spawn(run_connection(connections, address, connection));
     return connection;
   }
 
   const ClientConnection* find_connection(const Address& address, Lane lane) const {
     const ConnectionMap& connections = connections_[std::to_underlying(lane)];
     const auto position = connections.find(address);
-    return position == connections.end() ? nullptr : position->second;
+    return position == connections.end() ? nullptr : position->second.get();
   }
 
  private:
-  using ConnectionMap = HashMap<Address, ClientConnection*>;
+  using ConnectionMap = HashMap<Address, std::shared_ptr<ClientConnection>>;
 
-  // Always suspends, so `connection` outlives the call of get_connection() that created it.
   Task<> run_connection(ConnectionMap& connections, Address address,
-                        std::unique_ptr<ClientConnection> connection) {
+                        std::shared_ptr<ClientConnection> connection) {
     co_await connection->run(network_);
     const auto position = connections.find(address);
-    if (position != connections.end() && position->second == connection.get()) {
+    if (position != connections.end() && position->second == connection) {
       connections.erase(position);
     }
   }
 
   Network& network_;
-  uint64_t last_request_id_ = kNotificationId;
   std::array<ConnectionMap, 3> connections_;  // Indexed by Lane.
   TaskScope scope_;
 };
@@ -79,45 +96,45 @@ Task<Result<Buffer>> Client::call_untyped(const Address& address, uint16_t metho
                                           const google::protobuf::MessageLite& request,
                                           BufferChain payload, CallOptions options,
                                           google::protobuf::MessageLite& response) {
-  const uint64_t request_id = pool_->allocate_request_id();
-  CO_ASSIGN_OR_RETURN(OutgoingFrame frame,
-                      encode_frame({.method_id = method_id, .request_id = request_id}, request,
-                                   std::move(payload)));
-  ClientConnection& connection = pool_->get_connection(address, options.lane);
-  if (std::optional<Error> failure = connection.get_failure()) {
-    co_await sleep_for(kRefusalDelay);
-    co_return std::unexpected(*std::move(failure));
-  }
-  connection.require_server_role(get_server_roles(method_id));
-  ClientConnection::Call call(connection, request_id, std::move(frame));
-  const Instant now = get_time();
-  co_await call.wait_until(now + std::min(options.timeout, Instant::max() - now));
-  if (!call.get_result()) {
-    co_return make_error(
-        ErrorCode::kTimeout, "RPC to {} timed out: method_id={} timeout_ms={}",
-        connection.get_address(), method_id,
-        std::chrono::duration_cast<std::chrono::milliseconds>(options.timeout).count());
-  }
-  CO_ASSIGN_OR_RETURN(IncomingFrame reply, *std::move(call.get_result()));
-  CO_RETURN_IF_ERROR(parse_message(reply.body.get_bytes(), response));
-  co_return std::move(reply.payload);
+  ProtobufCall call(response);
+  Scheduler::get_current().read_clock();  // The caller may have blocked since the last reading.
+  pool_->get_connection(address, options.lane)
+      ->start_call(call, {method_id},
+                   {.body = serialize_body(request).get_bytes(), .payload = to_span(payload)},
+                   options.timeout);
+  payload.clear();
+  co_await call.wait_for_reply();
+  co_return call.take_payload();
 }
 
 void Client::notify_untyped(const Address& address, uint16_t method_id,
                             const google::protobuf::MessageLite& request, BufferChain payload,
                             Lane lane) {
-  ClientConnection& connection = pool_->get_connection(address, lane);
-  if (connection.get_failure()) {
-    return;
+  pool_->get_connection(address, lane)
+      ->send_notification(
+          {method_id}, {.body = serialize_body(request).get_bytes(), .payload = to_span(payload)});
+}
+
+void Channel::start_call(Call& call, RawMethod method, const OutgoingMessage& request,
+                         Duration timeout) {
+  get_connection().start_call(call, method, request, timeout);
+}
+
+void Channel::notify(RawMethod method, const OutgoingMessage& request) {
+  get_connection().send_notification(method, request);
+}
+
+void Channel::flush() {
+  if (connection_) {
+    connection_->flush();
   }
-  Result<OutgoingFrame> frame = encode_frame(
-      {.method_id = method_id, .request_id = kNotificationId}, request, std::move(payload));
-  if (!frame) {
-    log_error("rpc_notification_dropped", {{"method_id", method_id}, {"error", frame.error()}});
-    return;
+}
+
+ClientConnection& Channel::get_connection() {
+  if (!connection_ || connection_->needs_replacement()) {
+    connection_ = client_->pool_->get_connection(address_, lane_);
   }
-  connection.require_server_role(get_server_roles(method_id));
-  connection.send_notification(*std::move(frame));
+  return *connection_;
 }
 
 }  // namespace caldera::rpc

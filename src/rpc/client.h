@@ -5,19 +5,17 @@
 #include <memory>
 #include <optional>
 
+#include "rpc/call.h"
 #include "rpc/method.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
 namespace caldera::rpc {
 
-// Each lane to a server has its own connection, so bulk transfers do not delay foreground requests.
-// kControl is for heartbeats, views and commands, which thousands of clients send to one server.
-// Its connections stay open while that server is overloaded, so no TLS handshake is repeated.
-enum class Lane { kForeground, kBulk, kControl };
+inline constexpr Duration kDefaultCallTimeout = 5s;
 
 struct CallOptions {
-  Duration timeout = 5s;
+  Duration timeout = kDefaultCallTimeout;
   Lane lane = Lane::kForeground;
 };
 
@@ -56,6 +54,7 @@ class Client {
   std::optional<Identity> get_server_identity(const Address& address, Lane lane) const;
 
  private:
+  friend class Channel;
   class Pool;
 
   Task<Result<Buffer>> call_untyped(const Address& address, uint16_t method_id,
@@ -66,6 +65,35 @@ class Client {
                       const google::protobuf::MessageLite& request, BufferChain payload, Lane lane);
 
   std::unique_ptr<Pool> pool_;
+};
+
+// One lane of a Client to one server. While its connection is open and not congested, a request
+// costs no allocation, lookup, timer operation or clock read. It shares that connection, and the
+// order of requests, with Client::call(). It is copyable, and reconnects on demand.
+class Channel {
+ public:
+  Channel(Client& client, Address address, Lane lane = Lane::kForeground)
+      : client_(&client), address_(std::move(address)), lane_(lane) {}
+
+  const Address& get_address() const { return address_; }
+
+  // `call` must not be pending. It may outlive this Channel.
+  void start_call(Call& call, RawMethod method, const OutgoingMessage& request,
+                  Duration timeout = kDefaultCallTimeout);
+
+  // Sends a request that has no response. It is dropped if the connection fails or is congested.
+  void notify(RawMethod method, const OutgoingMessage& request);
+
+  // Sends the queued requests now.
+  void flush();
+
+ private:
+  ClientConnection& get_connection();
+
+  std::shared_ptr<ClientConnection> connection_;
+  Client* client_;
+  Address address_;
+  Lane lane_;
 };
 
 }  // namespace caldera::rpc

@@ -1,8 +1,11 @@
 #include "rpc/client_connection.h"
 
 #include "base/counters.h"
+#include "base/log.h"
+#include "base/scope_exit.h"
 #include "base/units.h"
 #include "rpc/error_details.h"
+#include "rpc/method_table.h"
 
 namespace caldera::rpc {
 namespace {
@@ -31,6 +34,16 @@ constexpr Duration kRejectionBackoff = 1s;
 // Twice this is below the server's idle timeout, so a request never races with the server's close.
 constexpr Duration kIdleCheckInterval = 30s;
 
+// A call to a refused address fails after this time, so that a retry loop cannot block the thread.
+constexpr Duration kRefusalDelay = 100us;
+
+// Bounds the share of CPU time that the search for expired calls takes.
+constexpr Duration kMinExpiryIntervalPerSlot = 1us;
+
+// A request_id is the call's sequence number, followed by this many bits of its slot index.
+constexpr int kSlotIndexBits = 20;
+constexpr uint64_t kMaxSlotCount = uint64_t{1} << kSlotIndexBits;
+
 constexpr size_t kMaxStreamQueueBytes = 4 * kMiB;
 constexpr size_t kMaxQueuedNotificationBytes = 16 * kMiB;
 
@@ -50,38 +63,31 @@ std::string_view get_failure_detail(const Error& stream_error) {
 
 }  // namespace
 
-ClientConnection::Call::Call(ClientConnection& connection, uint64_t request_id,
-                             OutgoingFrame request)
-    : connection_(connection), request_id_(request_id) {
-  connection.calls_.emplace(request_id, this);
-  if (!connection.try_write(request)) {
-    request_.frame = std::move(request);
-    connection.enqueue_request(request_);
-  }
-}
+Call::Call() = default;
 
-ClientConnection::Call::~Call() {
-  if (!result_) {
-    connection_.calls_.erase(request_id_);
-  }
-}
+Call::~Call() { cancel(); }
 
-void ClientConnection::Call::set_result(Result<IncomingFrame> result) {
-  result_ = std::move(result);
-  request_.unlink();
-  finished_.notify_all();
+void Call::cancel() {
+  if (connection_ != nullptr) {
+    connection_->remove_call(*this);
+  }
+  failure_ = nullptr;
 }
 
 ClientConnection::ClientConnection(Address address, Lane lane)
-    : address_(std::move(address)),
-      lane_(lane),
-      response_timer_([this] { handle_response_timeout(); }),
-      idle_timer_([this] { check_idle(); }) {}
-
-ClientConnection::~ClientConnection() { close_connection("the client was destroyed"); }
+    : lane_(lane), address_(std::move(address)) {
+  // The timers have the reader's priority, so that input that arrived during a pause is read first.
+  response_timer_.set_background(lane == Lane::kBulk);
+  call_timer_.set_background(lane == Lane::kBulk);
+}
 
 Task<> ClientConnection::run(Network& network) {
-  response_timer_.schedule_at(get_time() + kConnectTimeout);
+  const ScopeExit release_resources([this] {  // A Channel may keep this object.
+    close_connection("the client was destroyed");
+    stream_.reset();
+    needs_replacement_ = true;
+  });
+  response_timer_.set_deadline(get_time() + kConnectTimeout);
   idle_timer_.schedule_at(get_time() + kIdleCheckInterval);
   TaskScope scope;
   scope.spawn(connect_and_read(network));
@@ -96,19 +102,88 @@ Task<> ClientConnection::run(Network& network) {
   }
 }
 
-void ClientConnection::send_notification(OutgoingFrame request) {
-  if (try_write(request)) {
+void ClientConnection::start_call(Call& call, RawMethod method, const OutgoingMessage& request,
+                                  Duration timeout) {
+  CALDERA_ASSERT(!call.is_pending());
+  if (failure_) {
+    fail_call(call, *failure_, get_time() + kRefusalDelay);
     return;
   }
-  if (queued_notification_bytes_ >= kMaxQueuedNotificationBytes) {
+  if (Status status = check_message_size(request); !status) {
+    fail_call(call, std::move(status).error());
+    return;
+  }
+  if (free_slot_indexes_.empty()) {
+    if (slots_.size() == kMaxSlotCount) {
+      fail_call(call, make_error(ErrorCode::kOverloaded, "connection to {} has {} pending calls",
+                                 address_, slots_.size())
+                          .error());
+      return;
+    }
+    free_slot_indexes_.push_back(slots_.size());
+    slots_.emplace_back();
+  }
+  const uint32_t slot_index = free_slot_indexes_.back();
+  free_slot_indexes_.pop_back();
+  slots_[slot_index] = &call;
+
+  const Instant now = get_cached_time();
+  call.connection_ = this;
+  call.request_id_ = ++call_count_ << kSlotIndexBits | slot_index;
+  call.start_time_ = now;
+  call.timeout_ = std::min(timeout, Instant::max() - now);
+  call.method_id_ = method.id;
+  call_timer_.set_deadline(std::min(call_timer_.get_deadline(), now + call.timeout_));
+
+  const FrameHeader header = prepare_request(method, call.request_id_);
+  if (can_write()) {
+    write_frame(*stream_, header, request);
+  } else {
+    call.queued_request_ = std::make_unique<QueuedRequest>(header, request);
+    enqueue_request(*call.queued_request_);
+  }
+}
+
+void ClientConnection::remove_call(Call& call) {
+  const uint32_t slot_index = call.request_id_ % kMaxSlotCount;
+  slots_[slot_index] = nullptr;
+  free_slot_indexes_.push_back(slot_index);
+  call.connection_ = nullptr;
+  call.queued_request_ = nullptr;
+}
+
+Call* ClientConnection::find_call(uint64_t request_id) const {
+  const size_t slot_index = request_id % kMaxSlotCount;
+  Call* const call = slot_index < slots_.size() ? slots_[slot_index] : nullptr;
+  return call != nullptr && call->request_id_ == request_id ? call : nullptr;
+}
+
+void ClientConnection::fail_call(Call& call, Error error, Instant time) {
+  call.failure_ = std::make_unique<Callback>([&call, error = std::move(error)] {
+    const std::unique_ptr<Callback> running_callback = std::move(call.failure_);
+    call.handle_reply(std::unexpected(error));
+  });
+  scheduler_.schedule_at(*call.failure_, time);
+}
+
+void ClientConnection::send_notification(RawMethod method, const OutgoingMessage& request) {
+  if (failure_) {
+    return;
+  }
+  if (const Status status = check_message_size(request); !status) {
+    log_error("rpc_notification_dropped", {{"method_id", method.id}, {"error", status.error()}});
+    return;
+  }
+  const FrameHeader header = prepare_request(method, kNotificationId);
+  if (can_write()) {
+    write_frame(*stream_, header, request);
+  } else if (queued_notification_bytes_ >= kMaxQueuedNotificationBytes) {
     kNotificationsDropped.add();
-    return;
+  } else {
+    QueuedRequest& queued = queued_notifications_.emplace_back(header, request);
+    queued_notification_bytes_ += queued.get_size();
+    enqueue_request(queued);
   }
-  queued_notification_bytes_ += request.get_size();
-  QueuedRequest& queued = queued_notifications_.emplace_back();
-  queued.frame = std::move(request);
-  queued.is_notification = true;
-  enqueue_request(queued);
 }
 
 Task<> ClientConnection::connect_and_read(Network& network) {
@@ -123,7 +198,10 @@ Task<> ClientConnection::connect_and_read(Network& network) {
   stream_->require_peer_role(server_roles_);
   // A heartbeat that is retransmitted after a partition would make an exited node count as up.
   stream_->enable_abortive_close();
-  response_timer_.cancel();
+  if (lane_ == Lane::kBulk) {
+    stream_->enable_background_priority();
+  }
+  response_timer_.clear_deadline();
   TaskScope writer;
   writer.spawn(write_queued_requests());
   const Status status = co_await read_replies();
@@ -134,20 +212,52 @@ Task<> ClientConnection::connect_and_read(Network& network) {
 Task<Status> ClientConnection::read_replies() {
   FrameReader reader(*stream_);
   while (true) {
-    CO_ASSIGN_OR_RETURN(std::optional<IncomingFrame> frame, reader.read_frame());
-    if (reader.take_progress()) {
-      response_timer_.cancel();
+    Result<bool> has_header;
+    while ((has_header = reader.read_header()) && !*has_header) {
+      co_await wait_for_input(reader);
     }
-    if (frame) {
-      has_received_frame_ = true;
-      CO_RETURN_IF_ERROR(complete_call(*std::move(frame)));
-    } else {
-      if (reader.is_inside_frame()) {
-        expect_response();
+    CO_RETURN_IF_ERROR(std::move(has_header));
+    const FrameHeader& header = reader.get_header();
+    if (header.kind != FrameKind::kResponse && header.kind != FrameKind::kError &&
+        header.kind != FrameKind::kHeartbeat) {
+      co_return make_error(ErrorCode::kCorrupt, "RPC frame has kind {}, expected a reply",
+                           std::to_underlying(header.kind));
+    }
+    if (Call* const call = header.payload_size > 0 ? find_call(header.request_id) : nullptr) {
+      reader.set_payload_buffer(call->allocate_payload(header.payload_size));
+    }
+
+    Result<bool> has_content;
+    while ((has_content = reader.read_content()) && !*has_content) {
+      co_await wait_for_input(reader);
+    }
+    CO_RETURN_IF_ERROR(std::move(has_content));
+    has_received_frame_ = true;
+    acknowledge_input(reader);  // Before the handler, which may send the next request.
+    if (Call* const call = find_call(header.request_id)) {  // A heartbeat has none.
+      remove_call(*call);
+      if (header.kind == FrameKind::kResponse) {
+        call->handle_reply(reader.get_message());
+      } else {
+        call->handle_reply(std::unexpected(parse_error_body(reader.get_message().body)));
       }
-      co_await stream_->wait_readable();
     }
+    reader.finish_frame();
   }
+}
+
+void ClientConnection::acknowledge_input(FrameReader& reader) {
+  if (reader.take_progress()) {
+    response_timer_.clear_deadline();
+  }
+}
+
+Stream::ReadableAwaiter ClientConnection::wait_for_input(FrameReader& reader) {
+  acknowledge_input(reader);
+  if (reader.is_inside_frame()) {
+    expect_response();
+  }
+  return stream_->wait_readable();
 }
 
 Task<> ClientConnection::write_queued_requests() {
@@ -159,48 +269,32 @@ Task<> ClientConnection::write_queued_requests() {
       co_await yield_to_loop();  // If the stream has failed, the reader closes the connection.
     } else {
       QueuedRequest& request = queue_.front();
-      request.unlink();
-      OutgoingFrame frame = std::move(request.frame);
-      if (request.is_notification) {
-        queued_notification_bytes_ -= frame.get_size();
-        queued_notifications_.pop_front();
-      }
       expect_response();
-      write_frame(*stream_, std::move(frame));
+      write_frame(*stream_, request.header,
+                  {.body = request.body.get_bytes(), .payload = to_span(request.payload)});
+      if (request.header.request_id == kNotificationId) {
+        queued_notification_bytes_ -= request.get_size();
+        queued_notifications_.pop_front();
+      } else {
+        find_call(request.header.request_id)->queued_request_ = nullptr;
+      }
     }
   }
 }
 
-Status ClientConnection::complete_call(IncomingFrame frame) {
-  const FrameKind kind = frame.header.kind;
-  if (kind == FrameKind::kHeartbeat) {
-    return {};
+FrameHeader ClientConnection::prepare_request(RawMethod method, uint64_t request_id) {
+  expect_response();
+  if (std::exchange(last_method_id_, method.id) != method.id) {
+    server_roles_ &= get_server_roles(method.id);
+    if (stream_) {
+      stream_->require_peer_role(server_roles_);
+    }
   }
-  if (kind != FrameKind::kResponse && kind != FrameKind::kError) {
-    return make_error(ErrorCode::kCorrupt, "RPC frame has kind {}, expected a reply",
-                      std::to_underlying(kind));
-  }
-  const auto position = calls_.find(frame.header.request_id);
-  if (position == calls_.end()) {
-    return {};  // The call has timed out or was cancelled.
-  }
-  Call& call = *position->second;
-  calls_.erase(position);
-  if (kind == FrameKind::kError) {
-    call.set_result(std::unexpected(parse_error_body(frame.body)));
-  } else {
-    call.set_result(std::move(frame));
-  }
-  return {};
+  return {.method_id = method.id, .request_id = request_id, .lane = lane_};
 }
 
-bool ClientConnection::try_write(OutgoingFrame& request) {
-  expect_response();
-  if (!stream_ || !queue_.empty() || stream_->get_queued_bytes() > kMaxStreamQueueBytes) {
-    return false;
-  }
-  write_frame(*stream_, std::move(request));
-  return true;
+bool ClientConnection::can_write() const {
+  return stream_ && queue_.empty() && stream_->get_queued_bytes() <= kMaxStreamQueueBytes;
 }
 
 void ClientConnection::enqueue_request(QueuedRequest& request) {
@@ -210,11 +304,11 @@ void ClientConnection::enqueue_request(QueuedRequest& request) {
 
 void ClientConnection::expect_response() {
   was_used_since_idle_check_ = true;
-  if (!response_timer_.is_pending()) {
-    silence_start_time_ = get_time();
+  if (!response_timer_.is_set()) {
+    silence_start_time_ = get_cached_time();
     unacknowledged_check_count_ = 0;
-    response_timer_.schedule_at(silence_start_time_ +
-                                (has_received_frame_ ? kResponseTimeout : kHandshakeTimeout));
+    response_timer_.set_deadline(silence_start_time_ +
+                                 (has_received_frame_ ? kResponseTimeout : kHandshakeTimeout));
   }
 }
 
@@ -224,15 +318,37 @@ void ClientConnection::handle_response_timeout() {
     unacknowledged_check_count_ =
         stream_->is_output_acknowledged() ? 0 : unacknowledged_check_count_ + 1;
     if (unacknowledged_check_count_ < kMaxUnacknowledgedCheckCount) {
-      response_timer_.schedule_at(get_time() + kAcknowledgementCheckInterval);
+      response_timer_.set_deadline(get_time() + kAcknowledgementCheckInterval);
       return;
     }
   }
   close_connection(stream_ ? "no response" : "connect timeout");
 }
 
+void ClientConnection::expire_calls() {
+  const Instant now = get_cached_time();
+  Instant next_deadline = Instant::max();
+  for (Call* const call : slots_) {
+    if (call == nullptr) {
+      continue;
+    }
+    if (const Instant deadline = call->start_time_ + call->timeout_; deadline > now) {
+      next_deadline = std::min(next_deadline, deadline);
+      continue;
+    }
+    remove_call(*call);
+    fail_call(*call,
+              make_error(ErrorCode::kTimeout, "RPC to {} timed out: method_id={} timeout_ms={}",
+                         address_, call->method_id_, call->timeout_ / 1ms)
+                  .error());
+  }
+  call_timer_.set_deadline(
+      std::max(next_deadline, now + kMinExpiryIntervalPerSlot * std::ssize(slots_)));
+}
+
 void ClientConnection::check_idle() {
-  if (std::exchange(was_used_since_idle_check_, false) || !calls_.empty()) {
+  if (std::exchange(was_used_since_idle_check_, false) ||
+      free_slot_indexes_.size() < slots_.size()) {
     idle_timer_.schedule_at(get_time() + kIdleCheckInterval);
   } else {
     close_connection("idle timeout");
@@ -246,10 +362,13 @@ void ClientConnection::close_connection(std::string_view reason, std::string_vie
   failure_ =
       make_error(ErrorCode::kUnavailable, "connection to {} failed: {}", address_, reason).error();
   failure_->detail = detail;
-  for (const auto& [request_id, call] : calls_) {
-    call->set_result(std::unexpected(*failure_));
+  needs_replacement_ = !is_refused_;
+  for (Call* const call : slots_) {
+    if (call != nullptr) {
+      remove_call(*call);
+      fail_call(*call, *failure_);
+    }
   }
-  calls_.clear();
   closed_.notify_all();
 }
 

@@ -1,7 +1,6 @@
 #include "rpc/frame.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/checksum.h"
 #include "base/counters.h"
@@ -45,127 +44,156 @@ Status check_header(const FrameHeader& header) {
   return check_sizes(header.body_size, header.payload_size);
 }
 
-// Stores `header` and its checksums in front of the body in `header_and_body`.
-void store_header(FrameHeader header, MutableByteSpan header_and_body) {
-  const ByteSpan body = header_and_body.subspan(kHeaderSize);
-  header.body_size = body.size();
-  header.body_checksum = compute_checksum(body);
-  header.header_checksum = compute_header_checksum(header);
-  copy_bytes(get_record_bytes(header), header_and_body);
-}
-
 }  // namespace
 
-Result<OutgoingFrame> encode_frame(FrameHeader header, const google::protobuf::MessageLite& body,
-                                   BufferChain payload) {
-  const size_t body_size = body.ByteSizeLong();
-  const size_t payload_size = get_total_size(payload);
-  RETURN_IF_ERROR(check_sizes(body_size, payload_size));
-  Buffer bytes = Buffer::allocate(kHeaderSize + body_size);
-  body.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data() + kHeaderSize));
-  header.payload_size = payload_size;
-  store_header(header, bytes.get_bytes());
-  return OutgoingFrame{std::move(bytes), std::move(payload)};
+Status check_message_size(const OutgoingMessage& message) {
+  return check_sizes(message.body.size(), get_total_size(message.payload));
 }
 
-OutgoingFrame encode_error_frame(uint64_t request_id, const Error& error) {
+void write_frame(Stream& stream, const FrameHeader& header, const OutgoingMessage& message) {
+  FrameHeader complete = header;
+  complete.body_size = message.body.size();
+  complete.payload_size = get_total_size(message.payload);
+  complete.body_checksum = compute_checksum(message.body);
+  complete.header_checksum = compute_header_checksum(complete);
+  const MutableByteSpan bytes =
+      stream.append_output(kHeaderSize + message.body.size(), message.send_deadline);
+  copy_bytes(get_record_bytes(complete), bytes);
+  copy_bytes(message.body, bytes.subspan(kHeaderSize));
+  for (const Buffer& buffer : message.payload) {
+    stream.write(buffer, message.send_deadline);
+  }
+  kMessagesSent.add();
+  if (message.flushes) {
+    stream.flush();
+  }
+}
+
+Buffer serialize_body(const google::protobuf::MessageLite& body) {
+  Buffer bytes = Buffer::allocate(body.ByteSizeLong());
+  body.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
+  return bytes;
+}
+
+Buffer serialize_error_body(const Error& error) {
   proto::ErrorBody body;
   body.set_code(std::to_underlying(error.code));
   body.set_message(error.message.substr(0, kMaxErrorTextSize));
   body.set_detail(error.detail.substr(0, kMaxErrorTextSize));
-  return *encode_frame({.kind = FrameKind::kError, .request_id = request_id}, body);
+  return serialize_body(body);
 }
 
-OutgoingFrame encode_heartbeat_frame() {
-  Buffer bytes = Buffer::allocate(kHeaderSize);
-  store_header({.kind = FrameKind::kHeartbeat}, bytes.get_bytes());
-  return {std::move(bytes)};
-}
-
-void write_frame(Stream& stream, OutgoingFrame frame) {
-  kMessagesSent.add();
-  stream.write(std::move(frame.header_and_body));
-  for (Buffer& buffer : frame.payload) {
-    if (!buffer.empty()) {
-      stream.write(std::move(buffer));
-    }
-  }
-}
-
-Error parse_error_body(const Buffer& bytes) {
+Error parse_error_body(ByteSpan bytes) {
   proto::ErrorBody body;
-  if (const Status status = parse_message(bytes.get_bytes(), body); !status) {
+  if (const Status status = parse_message(bytes, body); !status) {
     return status.error();
   }
   return {decode_error_code(body.code()), body.message(), body.detail()};
 }
 
 Result<bool> FrameReader::read_header() {
-  if (frame_offset_ >= kHeaderSize) {
+  if (received_size_ >= kHeaderSize) {
     return true;
   }
-  ASSIGN_OR_RETURN(const bool is_complete,
-                   read_section(std::as_writable_bytes(std::span(&frame_.header, 1)), 0));
-  if (is_complete) {
-    RETURN_IF_ERROR(check_header(frame_.header));
+  ASSIGN_OR_RETURN(const ByteSpan bytes, peek_section(0, kHeaderSize));
+  if (bytes.size() < kHeaderSize) {
+    return false;
   }
-  return is_complete;
+  header_ = load_record<FrameHeader>(bytes);
+  stream_.consume_input(kHeaderSize);
+  RETURN_IF_ERROR(check_header(header_));
+  return true;
 }
 
-Result<std::optional<IncomingFrame>> FrameReader::read_frame() {
-  ASSIGN_OR_RETURN(bool is_complete, read_header());
+Result<bool> FrameReader::read_content() {
+  ASSIGN_OR_RETURN(const bool is_complete, is_content_in_place() ? peek_content() : copy_content());
   if (!is_complete) {
-    return std::nullopt;
+    return false;
   }
-  const FrameHeader& header = frame_.header;
-  if (frame_.body.empty() && frame_.payload.empty()) {
-    frame_.body = Buffer::allocate(header.body_size);
-    frame_.payload = allocate_disk_buffer(header.payload_size);
-  }
-  ASSIGN_OR_RETURN(is_complete, read_section(frame_.body.get_bytes(), kHeaderSize));
-  if (is_complete) {
-    ASSIGN_OR_RETURN(is_complete,
-                     read_section(frame_.payload.get_bytes(), kHeaderSize + header.body_size));
-  }
-  if (!is_complete) {
-    return std::nullopt;
-  }
-  const uint32_t body_checksum = compute_checksum(frame_.body.get_bytes());
-  if (header.body_checksum != body_checksum) {
+  const uint32_t body_checksum = compute_checksum(message_.body);
+  if (header_.body_checksum != body_checksum) {
     return make_error(ErrorCode::kCorrupt, "RPC frame has body_checksum {:#x}, expected {:#x}",
-                      header.body_checksum, body_checksum);
+                      header_.body_checksum, body_checksum);
   }
   kMessagesReceived.add();
-  frame_offset_ = 0;
-  return std::move(frame_);
+  return true;
+}
+
+void FrameReader::finish_frame() {
+  if (is_content_in_place()) {
+    stream_.consume_input(header_.get_content_size());
+  }
+  message_ = {};
+  body_buffer_ = {};
+  received_size_ = 0;
 }
 
 Result<bool> FrameReader::skip_frame() {
-  const size_t frame_size = kHeaderSize + frame_.header.get_content_size();
-  std::array<std::byte, 16 * kKiB> discarded;
-  while (frame_offset_ < frame_size) {
-    const size_t length = std::min(discarded.size(), frame_size - frame_offset_);
-    ASSIGN_OR_RETURN(const bool is_complete,
-                     read_section(std::span(discarded).first(length), frame_offset_));
-    if (!is_complete) {
+  const size_t frame_size = kHeaderSize + header_.get_content_size();
+  while (received_size_ < frame_size) {
+    ASSIGN_OR_RETURN(const ByteSpan input, stream_.peek_input());
+    if (input.empty()) {
       return false;
     }
+    const size_t byte_count = std::min(input.size(), frame_size - received_size_);
+    stream_.consume_input(byte_count);
+    record_progress(received_size_ + byte_count);
   }
-  frame_offset_ = 0;
+  received_size_ = 0;
   return true;
 }
 
-Result<bool> FrameReader::read_section(MutableByteSpan section, size_t section_offset) {
-  while (frame_offset_ < section_offset + section.size()) {
+void FrameReader::record_progress(size_t received_size) {
+  has_progress_ |= received_size > std::exchange(received_size_, received_size);
+}
+
+Result<ByteSpan> FrameReader::peek_section(size_t offset, size_t size) {
+  ASSIGN_OR_RETURN(const ByteSpan input, stream_.peek_input(size));
+  const ByteSpan section = input.first(std::min(input.size(), size));
+  record_progress(offset + section.size());
+  return section;
+}
+
+Result<bool> FrameReader::read_section(MutableByteSpan section, size_t offset) {
+  while (received_size_ < offset + section.size()) {
     ASSIGN_OR_RETURN(const size_t byte_count,
-                     stream_.read_available(section.subspan(frame_offset_ - section_offset)));
+                     stream_.read_available(section.subspan(received_size_ - offset)));
     if (byte_count == 0) {
       return false;
     }
-    frame_offset_ += byte_count;
-    has_progress_ = true;
+    record_progress(received_size_ + byte_count);
   }
   return true;
+}
+
+bool FrameReader::is_content_in_place() const {
+  return message_.payload_buffer.empty() && header_.get_content_size() <= Stream::kMaxPeekSize;
+}
+
+Result<bool> FrameReader::peek_content() {
+  ASSIGN_OR_RETURN(const ByteSpan content, peek_section(kHeaderSize, header_.get_content_size()));
+  if (content.size() < header_.get_content_size()) {
+    return false;
+  }
+  message_.body = content.first(header_.body_size);
+  message_.payload = content.subspan(header_.body_size);
+  return true;
+}
+
+Result<bool> FrameReader::copy_content() {
+  if (body_buffer_.size() != header_.body_size) {
+    body_buffer_ = Buffer::allocate(header_.body_size);
+  }
+  if (message_.payload_buffer.size() != header_.payload_size) {
+    message_.payload_buffer = allocate_disk_buffer(header_.payload_size);
+  }
+  message_.body = body_buffer_.get_bytes();
+  message_.payload = message_.payload_buffer.get_bytes();
+  ASSIGN_OR_RETURN(const bool has_body, read_section(body_buffer_.get_bytes(), kHeaderSize));
+  if (!has_body) {
+    return false;
+  }
+  return read_section(message_.payload_buffer.get_bytes(), kHeaderSize + header_.body_size);
 }
 
 }  // namespace caldera::rpc

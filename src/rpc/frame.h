@@ -7,8 +7,7 @@
 #include <optional>
 
 #include "base/buffer.h"
-#include "runtime/clock.h"
-#include "runtime/network.h"
+#include "rpc/message.h"
 
 namespace caldera::rpc {
 
@@ -31,38 +30,25 @@ struct FrameHeader {
   uint32_t body_size = 0;
   uint32_t payload_size = 0;
   uint32_t body_checksum = 0;
-  uint32_t reserved = 0;
+  Lane lane = Lane::kForeground;  // Of a request.
 
   size_t get_content_size() const { return size_t{body_size} + payload_size; }
 };
 static_assert(sizeof(FrameHeader) == 32);
 
-struct IncomingFrame {
-  FrameHeader header;
-  Buffer body;
-  Buffer payload;
-};
+// Fails with kInvalidArgument if the body or the payload of `message` exceeds its size limit.
+Status check_message_size(const OutgoingMessage& message);
 
-struct OutgoingFrame {
-  Buffer header_and_body;
-  BufferChain payload;
+// Completes the sizes and checksums of `header`. Requires that check_message_size() succeeds.
+void write_frame(Stream& stream, const FrameHeader& header, const OutgoingMessage& message);
 
-  size_t get_size() const { return header_and_body.size() + get_total_size(payload); }
-};
-
-// Completes the sizes and checksums of `header`. Fails with kInvalidArgument if `body` or `payload`
-// exceeds its size limit.
-Result<OutgoingFrame> encode_frame(FrameHeader header, const google::protobuf::MessageLite& body,
-                                   BufferChain payload = {});
-OutgoingFrame encode_error_frame(uint64_t request_id, const Error& error);
-OutgoingFrame encode_heartbeat_frame();
-
-void write_frame(Stream& stream, OutgoingFrame frame);
+Buffer serialize_body(const google::protobuf::MessageLite& body);
+Buffer serialize_error_body(const Error& error);
 
 // Returns kCorrupt if `bytes` is malformed.
-Error parse_error_body(const Buffer& bytes);
+Error parse_error_body(ByteSpan bytes);
 
-// Reads frames without waiting. A result of false or nullopt means that the stream has no more
+// Reads frames without waiting. A result of false means that the stream has no more
 // bytes for now: repeat the call once it is readable. After an error the stream is unusable.
 class FrameReader {
  public:
@@ -72,26 +58,49 @@ class FrameReader {
   Result<bool> read_header();
 
   // Requires that read_header() has returned true.
-  const FrameHeader& get_header() const { return frame_.header; }
+  const FrameHeader& get_header() const { return header_; }
 
-  // Returns the current frame, and advances to the next one.
-  Result<std::optional<IncomingFrame>> read_frame();
+  // Makes the current frame's payload arrive in `buffer`, unless that is empty. Requires a complete
+  // header, and no call of read_content() for it.
+  void set_payload_buffer(Buffer buffer) {
+    CALDERA_ASSERT(buffer.empty() || buffer.size() == header_.payload_size);
+    message_.payload_buffer = std::move(buffer);
+  }
+
+  // Returns whether the body and the payload are complete and valid. Requires a complete header.
+  Result<bool> read_content();
+
+  // These require that read_content() has returned true. The second advances to the next frame.
+  const IncomingMessage& get_message() const { return message_; }
+  void finish_frame();
 
   // Returns whether the current frame was discarded completely. Requires a complete header.
   Result<bool> skip_frame();
 
-  bool is_inside_frame() const { return frame_offset_ > 0; }
+  bool is_inside_frame() const { return received_size_ > 0; }
 
   // Returns whether any byte has been read since the previous call.
   bool take_progress() { return std::exchange(has_progress_, false); }
 
  private:
-  // Fills `section`, which starts at `section_offset` of the frame. Returns whether it is full.
-  Result<bool> read_section(MutableByteSpan section, size_t section_offset);
+  void record_progress(size_t received_size);
+
+  // Returns the `size` unconsumed bytes at `offset` of the frame, or fewer if they have not
+  // arrived.
+  Result<ByteSpan> peek_section(size_t offset, size_t size);
+
+  // Fills `section`, which starts at `offset` of the frame. Returns whether it is full.
+  Result<bool> read_section(MutableByteSpan section, size_t offset);
+
+  bool is_content_in_place() const;
+  Result<bool> peek_content();
+  Result<bool> copy_content();
 
   Stream& stream_;
-  IncomingFrame frame_;
-  size_t frame_offset_ = 0;
+  FrameHeader header_;
+  IncomingMessage message_;
+  Buffer body_buffer_;        // Empty if the content stays in the stream's input buffer.
+  size_t received_size_ = 0;  // Of the current frame.
   bool has_progress_ = false;
 };
 

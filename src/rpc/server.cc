@@ -7,6 +7,7 @@
 #include "rpc/method_table.h"
 #include "rpc/revocation_list.h"
 #include "rpc/server_connection.h"
+#include "runtime/disk_buffer_pool.h"
 
 namespace caldera::rpc {
 namespace {
@@ -42,31 +43,31 @@ Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream) {
 
 }  // namespace
 
-bool IncomingCall::parse_request(google::protobuf::MessageLite& body, Buffer& payload) {
-  const Status status = parse_message(std::exchange(body_, {}).get_bytes(), body);
+Buffer Server::allocate_aligned_payload(size_t /*body_size*/, size_t payload_size) {
+  return allocate_disk_buffer(payload_size);
+}
+
+bool Server::parse_request(ByteSpan bytes, google::protobuf::MessageLite& body,
+                           Responder& responder) {
+  const Status status = parse_message(bytes, body);
   if (!status) {
-    send_error({ErrorCode::kInvalidArgument, status.error().message});
+    responder.send_error({ErrorCode::kInvalidArgument, status.error().message});
   }
-  payload = std::move(payload_);
   return status.has_value();
 }
 
-void IncomingCall::send_response(const google::protobuf::MessageLite& body, BufferChain payload) {
-  Result<OutgoingFrame> frame = encode_frame(
-      {.kind = FrameKind::kResponse, .request_id = request_id_}, body, std::move(payload));
-  if (frame) {
-    connection_.send_reply(request_id_, *std::move(frame));
-  } else {
-    send_error(frame.error());
-  }
+void Server::send_response(Responder& responder, const google::protobuf::MessageLite& body,
+                           const BufferChain& payload) {
+  responder.send_response({.body = serialize_body(body).get_bytes(), .payload = to_span(payload)});
 }
 
-void IncomingCall::send_error(const Error& error) { connection_.send_error(request_id_, error); }
+void Server::spawn_handler(Task<> handler) { state_->handlers.spawn(std::move(handler)); }
 
 Server::Server(Runtime runtime, ServerOptions options)
-    : state_(new ServerState{.network = runtime.network,
-                             .options = options,
-                             .request_bytes = Semaphore(options.max_request_bytes)}) {
+    : state_(new ServerState{
+          .network = runtime.network,
+          .options = options,
+          .request_bytes = std::make_shared<Semaphore>(options.max_request_bytes)}) {
   handle(kGetCounters, get_counters);
   handle(kGetRevocations, [this](const proto::GetRevocationsRequest& /*request*/) {
     return get_revocations(state_->network);
@@ -88,12 +89,12 @@ Address Server::get_address() const {
   return state_->listener->get_address();
 }
 
-void Server::handle_untyped(uint16_t method_id, UntypedHandler handler) {
-  const bool is_new =
-      state_->methods
-          .emplace(method_id, ServedMethod{get_caller_roles(method_id), std::move(handler)})
-          .second;
-  CALDERA_ASSERT(is_new);
+void Server::handle(RawMethod method, RawHandler handler, PayloadAllocator allocate_payload) {
+  std::vector<std::unique_ptr<ServedMethod>>& methods = state_->methods;
+  methods.resize(std::max<size_t>(methods.size(), method.id + 1));
+  CALDERA_ASSERT(methods[method.id] == nullptr);
+  methods[method.id] = std::make_unique<ServedMethod>(
+      get_caller_roles(method.id), std::move(handler), std::move(allocate_payload));
 }
 
 Task<> Server::accept_connections() {

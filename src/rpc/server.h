@@ -8,6 +8,7 @@
 #include <type_traits>
 
 #include "rpc/method.h"
+#include "rpc/responder.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
@@ -38,38 +39,13 @@ struct ServerOptions {
   Duration idle_timeout = 120s;
 };
 
-class ServerConnection;
 struct ServerState;
 
-// A received request, before its body is parsed.
-class IncomingCall {
- public:
-  IncomingCall(ServerConnection& connection, Role caller_role, uint64_t request_id, Buffer body,
-               Buffer payload)
-      : connection_(connection),
-        caller_role_(caller_role),
-        request_id_(request_id),
-        body_(std::move(body)),
-        payload_(std::move(payload)) {}
+using RawHandler = std::move_only_function<void(const IncomingMessage& request, Responder)>;
 
-  // Moves the request to `body` and `payload`. Sends an error and returns false if it is malformed.
-  bool parse_request(google::protobuf::MessageLite& body, Buffer& payload);
-
-  Role get_caller_role() const { return caller_role_; }
-
-  // These have no effect for a notification, or after the connection has closed.
-  void send_response(const google::protobuf::MessageLite& body, BufferChain payload);
-  void send_error(const Error& error);
-
- private:
-  ServerConnection& connection_;
-  Role caller_role_;
-  uint64_t request_id_;
-  Buffer body_;
-  Buffer payload_;
-};
-
-using UntypedHandler = std::move_only_function<Task<>(IncomingCall&)>;
+// Returns `payload_size` bytes into which the payload of a request is decrypted, or an empty Buffer
+// for the default of IncomingMessage::payload_buffer. `payload_size` is not 0.
+using PayloadAllocator = std::move_only_function<Buffer(size_t body_size, size_t payload_size)>;
 
 // Serves methods on one address, including those of builtin_methods.h, to the roles that
 // method_table.h allows.
@@ -94,39 +70,57 @@ class Server {
   //   void(Received<Request>), if Response is void
   template <typename Request, typename Response, typename Handler>
   void handle(Method<Request, Response> method, Handler handler) {
-    handle_untyped(method.id, [handler = std::move(handler)](IncomingCall& call) mutable {
-      return invoke_handler<Request, Response>(handler, call);
-    });
+    handle(
+        RawMethod{method.id},
+        [this, handler = std::move(handler)](const IncomingMessage& message,
+                                             Responder responder) mutable {
+          Received<Request> request{.payload = message.payload_buffer,
+                                    .caller_role = responder.get_caller_role()};
+          if (!this->parse_request(message.body, request.body, responder)) {
+            return;
+          }
+          if constexpr (std::is_void_v<Response>) {
+            handler(std::move(request));
+          } else {
+            spawn_handler(run_handler<Response>(handler, std::move(request), std::move(responder)));
+          }
+        },
+        allocate_aligned_payload);
   }
 
+  // Registers the only handler of `method`. It validates the layout of the request, and must not
+  // destroy the Server.
+  void handle(RawMethod method, RawHandler handler, PayloadAllocator allocate_payload = nullptr);
+
  private:
-  template <typename Request, typename Response, typename Handler>
-  static Task<> invoke_handler(Handler& handler, IncomingCall& call) {
-    Received<Request> request;
-    request.caller_role = call.get_caller_role();
-    if (!call.parse_request(request.body, request.payload)) {
-      co_return;
-    }
-    if constexpr (std::is_void_v<Response>) {
-      handler(std::move(request));
-    } else if constexpr (std::invocable<Handler&, Received<Request>>) {
-      Result<Reply<Response>> reply = co_await handler(std::move(request));
+  template <typename Response, typename Request, typename Handler>
+  static Task<> run_handler(Handler& handler, Received<Request> request, Responder responder) {
+    if constexpr (std::invocable<Handler&, Received<Request>>) {
+      const Result<Reply<Response>> reply = co_await handler(std::move(request));
       if (reply) {
-        call.send_response(reply->body, std::move(reply->payload));
+        send_response(responder, reply->body, reply->payload);
       } else {
-        call.send_error(reply.error());
+        responder.send_error(reply.error());
       }
     } else {
       const Result<Response> response = co_await handler(std::move(request.body));
       if (response) {
-        call.send_response(*response, {});
+        send_response(responder, *response, {});
       } else {
-        call.send_error(response.error());
+        responder.send_error(response.error());
       }
     }
   }
 
-  void handle_untyped(uint16_t method_id, UntypedHandler handler);
+  static Buffer allocate_aligned_payload(size_t body_size, size_t payload_size);
+
+  // Sends an error and returns false if `bytes` is malformed.
+  static bool parse_request(ByteSpan bytes, google::protobuf::MessageLite& body,
+                            Responder& responder);
+  static void send_response(Responder& responder, const google::protobuf::MessageLite& body,
+                            const BufferChain& payload);
+
+  void spawn_handler(Task<> handler);
   Task<> accept_connections();
 
   std::unique_ptr<ServerState> state_;

@@ -14,13 +14,32 @@ const Counter kRequestsDenied("rpc_requests_denied");
 
 }  // namespace
 
+void Responder::send_response(const OutgoingMessage& response) {
+  CALDERA_ASSERT(is_pending());
+  if (context_->connection != nullptr) {
+    context_->connection->send_response(request_id_, response);
+  }
+  *this = {};
+}
+
+void Responder::send_error(const Error& error) {
+  CALDERA_ASSERT(is_pending());
+  if (context_->connection != nullptr) {
+    context_->connection->send_error(request_id_, error);
+  }
+  *this = {};
+}
+
 ServerConnection::ServerConnection(ServerState& server, std::unique_ptr<Stream> stream)
     : server_(server),
       stream_(std::move(stream)),
       reader_(*stream_),
       handshake_deadline_(get_time() + server.options.handshake_timeout),
-      heartbeat_timer_([this] { send_frame(encode_heartbeat_frame()); }),
-      timeout_timer_([this] { handle_timeout(); }) {}
+      heartbeat_timer_([this] { send_frame({.kind = FrameKind::kHeartbeat}, {}); }),
+      timeout_timer_([this] { handle_timeout(); }) {
+  responder_context_->connection = this;
+  responder_context_->request_bytes = server.request_bytes;
+}
 
 Task<> ServerConnection::serve() {
   TaskScope reader_scope;
@@ -28,21 +47,21 @@ Task<> ServerConnection::serve() {
   while (!is_closed_) {
     co_await closed_.wait();
   }
-  reader_scope.cancel_all();
-  heartbeat_timer_.cancel();
-  timeout_timer_.cancel();
-  stream_.reset();
-  co_await handlers_.join();
 }
 
-void ServerConnection::send_reply(uint64_t request_id, OutgoingFrame frame) {
-  if (request_id != kNotificationId) {
-    send_frame(std::move(frame));
+void ServerConnection::send_response(uint64_t request_id, const OutgoingMessage& response) {
+  if (const Status status = check_message_size(response); !status) {
+    send_error(request_id, status.error());
+  } else if (request_id != kNotificationId) {
+    send_frame({.kind = FrameKind::kResponse, .request_id = request_id}, response);
   }
 }
 
 void ServerConnection::send_error(uint64_t request_id, const Error& error) {
-  send_reply(request_id, encode_error_frame(request_id, error));
+  if (request_id != kNotificationId) {
+    send_frame({.kind = FrameKind::kError, .request_id = request_id},
+               {.body = serialize_error_body(error).get_bytes()});
+  }
 }
 
 Task<> ServerConnection::read_until_failure() { close_stream((co_await read_requests()).error()); }
@@ -58,7 +77,7 @@ Task<Status> ServerConnection::read_requests() {
     }
     CO_RETURN_IF_ERROR(std::move(has_header));
     if (!std::exchange(has_received_header_, true)) {
-      peer_role_ = stream_->get_peer_identity().role;
+      handle_first_header();
     }
     const FrameHeader& header = reader_.get_header();
     if (header.kind != FrameKind::kRequest) {
@@ -66,44 +85,66 @@ Task<Status> ServerConnection::read_requests() {
                            std::to_underlying(header.kind));
     }
 
+    Result<ServedMethod*> method = find_method(header.method_id);
+    if (!method) {
+      CO_RETURN_IF_ERROR(co_await reject_request(std::move(method).error()));
+      continue;
+    }
     const size_t size = header.get_content_size();
     Semaphore::Permit permit;
     if (size > kMaxExemptRequestSize) {
-      permit = server_.request_bytes.try_acquire(size);
+      permit = server_.request_bytes->try_acquire(size);
       if (!permit) {
         permit = co_await wait_for_admission(size);
       }
     }
     if ((size > kMaxExemptRequestSize && !permit) ||
-        handlers_.size() >= server_.options.max_requests_per_connection) {
-      CO_RETURN_IF_ERROR(co_await reject_request());
+        get_running_request_count() >= server_.options.max_requests_per_connection) {
+      kRequestsRejected.add();
+      CO_RETURN_IF_ERROR(co_await reject_request(make_overload_error()));
       continue;
     }
 
-    Result<std::optional<IncomingFrame>> frame;
-    while ((frame = reader_.read_frame()) && !*frame) {
+    if (header.payload_size > 0 && (*method)->allocate_payload) {
+      reader_.set_payload_buffer(
+          (*method)->allocate_payload(header.body_size, header.payload_size));
+    }
+    Result<bool> has_content;
+    while ((has_content = reader_.read_content()) && !*has_content) {
       co_await wait_for_input();
     }
-    CO_ASSIGN_OR_RETURN(std::optional<IncomingFrame> request, std::move(frame));
-    dispatch_request(*std::move(request), std::move(permit));
+    CO_RETURN_IF_ERROR(std::move(has_content));
+    acknowledge_input();
+    (*method)->handler(reader_.get_message(),
+                       Responder(*responder_context_, header.request_id, std::move(permit)));
+    reader_.finish_frame();
   }
 }
 
-Task<> ServerConnection::wait_for_input() {
+void ServerConnection::handle_first_header() {
+  responder_context_->caller_role = stream_->get_peer_identity().role;
+  if (reader_.get_header().lane == Lane::kBulk) {
+    stream_->enable_background_priority();
+    timeout_timer_.set_background(true);  // Input that arrived during a pause is read first.
+  }
+}
+
+Stream::ReadableAwaiter ServerConnection::wait_for_input() {
   acknowledge_input();
   const ServerOptions& options = server_.options;
   const Duration timeout = reader_.is_inside_frame() ? options.stall_timeout : options.idle_timeout;
-  set_deadline(has_received_header_ ? get_time() + timeout : handshake_deadline_);
+  timeout_timer_.set_deadline(has_received_header_ ? get_cached_time() + timeout
+                                                   : handshake_deadline_);
   return stream_->wait_readable();
 }
 
 Task<> ServerConnection::wait_for_output_space() {
   is_paused_ = true;
-  timeout_timer_.cancel();
+  timeout_timer_.clear_deadline();
   const size_t limit = server_.options.max_queued_response_bytes;
   // The wait proceeds in steps, so that only a client that stops reading times out.
   for (size_t queued_bytes = stream_->get_queued_bytes(); queued_bytes > limit;) {
-    set_deadline(get_time() + server_.options.stall_timeout);
+    timeout_timer_.set_deadline(get_time() + server_.options.stall_timeout);
     const size_t target = queued_bytes - std::min(queued_bytes - limit, 1 * kMiB);
     co_await stream_->wait_writable(target);
     const size_t previous_bytes = std::exchange(queued_bytes, stream_->get_queued_bytes());
@@ -116,59 +157,49 @@ Task<> ServerConnection::wait_for_output_space() {
 
 Task<Semaphore::Permit> ServerConnection::wait_for_admission(size_t byte_count) {
   is_paused_ = true;
-  timeout_timer_.cancel();
+  timeout_timer_.clear_deadline();
   schedule_heartbeat();
   std::optional<Semaphore::Permit> permit = co_await run_until_deadline(
-      server_.request_bytes.acquire(byte_count), get_time() + server_.options.admission_timeout);
+      server_.request_bytes->acquire(byte_count), get_time() + server_.options.admission_timeout);
   is_paused_ = false;
   co_return permit ? *std::move(permit) : Semaphore::Permit();
 }
 
-Task<Status> ServerConnection::reject_request() {
-  const FrameHeader header = reader_.get_header();
+Error ServerConnection::make_overload_error() const {
+  const FrameHeader& header = reader_.get_header();
+  return make_error(ErrorCode::kOverloaded,
+                    "RPC server is overloaded: method_id={} request_size={} "
+                    "running_request_count={}",
+                    header.method_id, header.get_content_size(), get_running_request_count())
+      .error();
+}
+
+Task<Status> ServerConnection::reject_request(Error error) {
   Result<bool> is_skipped;
   while ((is_skipped = reader_.skip_frame()) && !*is_skipped) {
     co_await wait_for_input();
   }
   CO_RETURN_IF_ERROR(std::move(is_skipped));
-  kRequestsRejected.add();
-  send_error(header.request_id,
-             make_error(ErrorCode::kOverloaded,
-                        "RPC server is overloaded: method_id={} request_size={} "
-                        "running_request_count={}",
-                        header.method_id, header.get_content_size(), handlers_.size())
-                 .error());
+  send_error(reader_.get_header().request_id, error);
   co_return Status();
 }
 
-void ServerConnection::dispatch_request(IncomingFrame frame, Semaphore::Permit permit) {
-  const FrameHeader& header = frame.header;
-  acknowledge_input();
-  const auto method = server_.methods.find(header.method_id);
-  if (method == server_.methods.end()) {
-    send_error(header.request_id, make_error(ErrorCode::kUnsupported,
-                                             "RPC server has no method_id {}", header.method_id)
-                                      .error());
-    return;
+Result<ServedMethod*> ServerConnection::find_method(uint16_t method_id) {
+  if (method_id >= server_.methods.size() || server_.methods[method_id] == nullptr) {
+    return make_error(ErrorCode::kUnsupported, "RPC server has no method_id {}", method_id);
   }
-  if ((method->second.caller_roles & to_role_set(peer_role_)) == 0) {
-    kRequestsDenied.add();
-    if (!std::exchange(has_logged_denial_, true)) {
-      log_warning("rpc_request_denied", {{"peer", stream_->get_peer_name()},
-                                         {"role", format_role(peer_role_)},
-                                         {"method_id", header.method_id}});
-    }
-    send_error(header.request_id, make_denial_error(header.method_id, peer_role_));
-    return;
+  ServedMethod* const method = server_.methods[method_id].get();
+  const Role role = responder_context_->caller_role;
+  if ((method->caller_roles & to_role_set(role)) != 0) {
+    return method;
   }
-  handlers_.spawn(run_handler(method->second.handler, std::move(frame), std::move(permit)));
-}
-
-Task<> ServerConnection::run_handler(UntypedHandler& handler, IncomingFrame frame,
-                                     [[maybe_unused]] Semaphore::Permit permit) {
-  IncomingCall call(*this, peer_role_, frame.header.request_id, std::move(frame.body),
-                    std::move(frame.payload));
-  co_await handler(call);
+  kRequestsDenied.add();
+  if (!std::exchange(has_logged_denial_, true)) {
+    log_warning("rpc_request_denied", {{"peer", stream_->get_peer_name()},
+                                       {"role", format_role(role)},
+                                       {"method_id", method_id}});
+  }
+  return std::unexpected(make_denial_error(method_id, role));
 }
 
 void ServerConnection::acknowledge_input() {
@@ -177,33 +208,31 @@ void ServerConnection::acknowledge_input() {
   }
 }
 
+// The deadline is rounded down, so that the timers of all connections share their wakeups.
 void ServerConnection::schedule_heartbeat() {
-  if (!heartbeat_timer_.is_pending()) {
-    heartbeat_timer_.schedule_at(get_time() + kHeartbeatDelay);
+  if (!heartbeat_timer_.is_set()) {
+    const Instant deadline = get_cached_time() + kHeartbeatDelay;
+    heartbeat_timer_.set_deadline(deadline - deadline.time_since_epoch() % (kHeartbeatDelay / 4));
   }
 }
 
-void ServerConnection::send_frame(OutgoingFrame frame) {
+void ServerConnection::send_frame(const FrameHeader& header, const OutgoingMessage& message) {
   if (is_closed_) {
     return;
   }
-  write_frame(*stream_, std::move(frame));
+  write_frame(*stream_, header, message);
   has_sent_since_timeout_ = true;
-  heartbeat_timer_.cancel();
+  heartbeat_timer_.clear_deadline();
   if (is_paused_) {
     schedule_heartbeat();
   }
 }
 
-void ServerConnection::set_deadline(Instant deadline) {
-  timeout_timer_.cancel();  // It is already in the run queue if it expired while the loop stalled.
-  timeout_timer_.schedule_at(deadline);
-}
-
 void ServerConnection::handle_timeout() {
   const bool is_between_frames = has_received_header_ && !is_paused_ && !reader_.is_inside_frame();
-  if (is_between_frames && (std::exchange(has_sent_since_timeout_, false) || !handlers_.empty())) {
-    set_deadline(get_time() + server_.options.idle_timeout);
+  if (is_between_frames &&
+      (std::exchange(has_sent_since_timeout_, false) || get_running_request_count() > 0)) {
+    timeout_timer_.set_deadline(get_time() + server_.options.idle_timeout);
     return;
   }
   close_stream({ErrorCode::kTimeout, is_between_frames ? "idle timeout" : "transfer timeout"});

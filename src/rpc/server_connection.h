@@ -1,11 +1,12 @@
 // The internals of Server.
 #pragma once
 
-#include <map>
 #include <memory>
+#include <vector>
 
 #include "rpc/frame.h"
 #include "rpc/server.h"
+#include "runtime/lazy_timer.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
@@ -13,67 +14,74 @@ namespace caldera::rpc {
 
 struct ServedMethod {
   RoleSet caller_roles;
-  UntypedHandler handler;
+  RawHandler handler;
+  PayloadAllocator allocate_payload;
 };
 
 // What the connections of one Server share.
 struct ServerState {
   Network& network;
   ServerOptions options;
-  Semaphore request_bytes;
-  std::map<uint16_t, ServedMethod> methods;
+  std::shared_ptr<Semaphore> request_bytes;
+  std::vector<std::unique_ptr<ServedMethod>> methods;  // Indexed by identifier.
   std::unique_ptr<Listener> listener;
+  TaskScope handlers;
   TaskScope connections;
   TaskScope acceptor;
 };
 
-// Reads the requests of one accepted Stream, and owns their handlers.
+// Reads the requests of one accepted Stream, and calls their handlers.
 class ServerConnection {
  public:
   ServerConnection(ServerState& server, std::unique_ptr<Stream> stream);
+  ~ServerConnection() { responder_context_->connection = nullptr; }
 
-  // Finishes once the Stream has closed and all handlers have returned.
+  // Finishes once the Stream has closed.
   Task<> serve();
 
   // These have no effect for kNotificationId, or after the Stream has closed.
-  void send_reply(uint64_t request_id, OutgoingFrame frame);
+  void send_response(uint64_t request_id, const OutgoingMessage& response);
   void send_error(uint64_t request_id, const Error& error);
 
  private:
   Task<> read_until_failure();
   Task<Status> read_requests();
-  Task<> wait_for_input();
+  Stream::ReadableAwaiter wait_for_input();
   Task<> wait_for_output_space();
 
   // Returns an empty Permit after the admission timeout.
   Task<Semaphore::Permit> wait_for_admission(size_t byte_count);
-  Task<Status> reject_request();
+  Error make_overload_error() const;
 
-  void dispatch_request(IncomingFrame frame, Semaphore::Permit permit);
-  Task<> run_handler(UntypedHandler& handler, IncomingFrame frame, Semaphore::Permit permit);
+  // Discards the current request, and replies with `error`.
+  Task<Status> reject_request(Error error);
+
+  void handle_first_header();
+
+  // Fails if the server has no such method, or the peer may not call it.
+  Result<ServedMethod*> find_method(uint16_t method_id);
 
   // Schedules a heartbeat if bytes have arrived since the previous call.
   void acknowledge_input();
   void schedule_heartbeat();
-  void send_frame(OutgoingFrame frame);
-  void set_deadline(Instant deadline);
+  void send_frame(const FrameHeader& header, const OutgoingMessage& message);
+  size_t get_running_request_count() const { return responder_context_->use_count() - 1; }
   void handle_timeout();
   void close_stream(const Error& reason);
 
   ServerState& server_;
   std::unique_ptr<Stream> stream_;
   FrameReader reader_;
+  boost::intrusive_ptr<ResponderContext> responder_context_{new ResponderContext};
   Instant handshake_deadline_;
   bool has_received_header_ = false;
-  Role peer_role_ = Role::kNone;  // Set with `has_received_header_`.
   bool has_sent_since_timeout_ = false;
   bool has_logged_denial_ = false;
   bool is_paused_ = false;
   bool is_closed_ = false;
   WaitQueue closed_;
-  Callback heartbeat_timer_;
-  Callback timeout_timer_;
-  TaskScope handlers_;
+  LazyTimer heartbeat_timer_;
+  LazyTimer timeout_timer_;
 };
 
 }  // namespace caldera::rpc

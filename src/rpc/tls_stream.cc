@@ -3,7 +3,6 @@
 #include <openssl/err.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/units.h"
 
@@ -11,8 +10,6 @@ namespace caldera::rpc {
 namespace {
 
 constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr size_t kRecordOverhead = 22;  // The header, the content type and the tag.
-constexpr size_t kMaxCiphertextBufferSize = 256 * kKiB;
 
 // Encryption runs only this far ahead of the transport, so that ciphertext stays in the CPU cache.
 constexpr size_t kMaxTransportQueueBytes = 512 * kKiB;
@@ -39,10 +36,7 @@ Error take_read_error() {
 
 TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport,
                      std::shared_ptr<TlsPeers> peers)
-    : transport_(std::move(transport)),
-      ssl_(SSL_new(&context)),
-      peers_(std::move(peers)),
-      flush_([this] { encrypt_output(); }) {
+    : transport_(std::move(transport)), ssl_(SSL_new(&context)), peers_(std::move(peers)) {
   BIO* bio = BIO_new(get_bio_method());
   CALDERA_ASSERT(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -64,8 +58,7 @@ TlsStream::TlsStream(SslPointer ssl, uint64_t record_count, std::unique_ptr<Stre
     : transport_(std::move(transport)),
       ssl_(std::move(ssl)),
       is_established_(true),
-      record_count_(record_count),
-      flush_([this] { encrypt_output(); }) {
+      record_count_(record_count) {
   BIO_set_data(SSL_get_rbio(ssl_.get()), this);
 }
 
@@ -79,7 +72,8 @@ const BIO_METHOD* TlsStream::get_bio_method() {
       return *read_count > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(result, [](BIO* bio, const char* data, size_t length, size_t* written) {
-      static_cast<TlsStream*>(BIO_get_data(bio))->append_ciphertext(to_bytes({data, length}));
+      Stream& transport = *static_cast<TlsStream*>(BIO_get_data(bio))->transport_;
+      copy_bytes(to_bytes({data, length}), transport.append_output(length));
       *written = length;
       return 1;
     });
@@ -90,12 +84,18 @@ const BIO_METHOD* TlsStream::get_bio_method() {
   return method;
 }
 
-Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
+Result<size_t> TlsStream::receive_bytes(MutableByteSpan destination) {
   if (!is_established_ && !failure_) {
     advance_handshake();
   }
   size_t byte_count = 0;
-  if (is_established_ && !failure_ && !destination.empty()) {
+  if (is_established_ && !failure_) {
+    // Without read-ahead, OpenSSL holds no complete record that it has not decrypted.
+    if (SSL_pending(ssl_.get()) == 0) {
+      if (const Result<ByteSpan> input = transport_->peek_input(); input && input->empty()) {
+        return 0;
+      }
+    }
     needs_input_ = false;
     if (SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &byte_count) == 1) {
       return byte_count;
@@ -105,7 +105,7 @@ Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
         return make_error(ErrorCode::kUnavailable, "the peer closed the TLS session");
       }
       set_failure(take_read_error());
-      send_ciphertext();  // The alert that gives the peer the reason.
+      transport_->flush();  // The alert that gives the peer the reason.
     }
   }
   if (failure_) {
@@ -114,26 +114,16 @@ Result<size_t> TlsStream::read_available(MutableByteSpan destination) {
   return 0;
 }
 
-Task<> TlsStream::wait_readable() { return transport_->wait_readable(); }
-
-void TlsStream::write(Buffer buffer) {
-  if (!failure_ && !buffer.empty()) {
-    plaintext_bytes_ += buffer.size();
-    plaintext_.push_back(std::move(buffer));
-    flush_.schedule_last();
-  }
-}
-
 size_t TlsStream::get_queued_bytes() const {
-  return plaintext_bytes_ + transport_->get_queued_bytes();
+  return Stream::get_queued_bytes() + transport_->get_queued_bytes();
 }
 
 Task<> TlsStream::wait_writable(size_t queued_bytes_limit) {
-  while (!failure_ && plaintext_bytes_ > queued_bytes_limit) {
+  while (!failure_ && get_output().get_size() > queued_bytes_limit) {
     co_await output_progress_.wait();
   }
   if (!failure_) {
-    co_await transport_->wait_writable(queued_bytes_limit - plaintext_bytes_);
+    co_await transport_->wait_writable(queued_bytes_limit - get_output().get_size());
   }
 }
 
@@ -142,11 +132,10 @@ Task<> TlsStream::end_output() {
   if (is_established_ && !failure_ && SSL_shutdown(ssl_.get()) < 0) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS shutdown failed").error());
   }
-  send_ciphertext();
   co_await transport_->end_output();
 }
 
-Task<Result<DetachedStream>> TlsStream::detach() {
+Task<Result<DetachedStream>> TlsStream::detach_connection() {
   CALDERA_ASSERT(peers_ == nullptr);
   if (!is_established_) {
     co_return make_error(ErrorCode::kUnavailable, "the TLS handshake with {} is incomplete",
@@ -171,26 +160,6 @@ size_t TlsStream::read_ciphertext(MutableByteSpan destination) {
   }
   needs_input_ = byte_count && *byte_count == 0;
   return byte_count.value_or(0);
-}
-
-void TlsStream::append_ciphertext(ByteSpan ciphertext) {
-  if (ciphertext.size() > ciphertext_.size() - ciphertext_length_) {
-    send_ciphertext();
-    const size_t remaining_size =
-        plaintext_bytes_ + divide_round_up(plaintext_bytes_, kRecordSize) * kRecordOverhead;
-    ciphertext_ =
-        Buffer::allocate(std::clamp(ciphertext.size() + remaining_size, ciphertext.size(),
-                                    std::max(ciphertext.size(), kMaxCiphertextBufferSize)));
-  }
-  copy_bytes(ciphertext, ciphertext_.get_bytes().subspan(ciphertext_length_));
-  ciphertext_length_ += ciphertext.size();
-}
-
-void TlsStream::send_ciphertext() {
-  if (ciphertext_length_ > 0) {
-    transport_->write(
-        std::exchange(ciphertext_, {}).get_slice(0, std::exchange(ciphertext_length_, 0)));
-  }
 }
 
 void TlsStream::require_peer_role(RoleSet roles) {
@@ -241,9 +210,9 @@ Status TlsStream::check_peer(Identity identity) const {
 void TlsStream::advance_handshake() {
   needs_input_ = false;
   is_established_ = SSL_do_handshake(ssl_.get()) == 1;
-  send_ciphertext();
+  transport_->flush();
   if (is_established_) {
-    flush_.schedule_last();
+    request_flush();
   } else if (ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
     set_failure(take_openssl_error(ErrorCode::kUnsupported, "the peer runs an incompatible release")
                     .error());
@@ -256,61 +225,46 @@ void TlsStream::advance_handshake() {
   }
 }
 
-void TlsStream::encrypt_output() {
+void TlsStream::send_output() {
   if (!is_established_ || !output_resumer_.empty()) {
     return;
   }
-  while (plaintext_bytes_ > 0 && !failure_ &&
-         transport_->get_queued_bytes() < kMaxTransportQueueBytes) {
+  const auto has_plaintext = [this] { return get_output().get_size() > 0 && !failure_; };
+  while (has_plaintext() && transport_->get_queued_bytes() < kMaxTransportQueueBytes) {
     encrypt_record();
   }
-  send_ciphertext();
+  transport_->flush();
   output_progress_.notify_all();
-  if (plaintext_bytes_ > 0 && !failure_) {
+  if (has_plaintext()) {
     output_resumer_.spawn(resume_output_when_writable());
   }
 }
 
 // Each record is as long as possible. One that spans several Buffers is gathered first.
 void TlsStream::encrypt_record() {
-  const size_t record_size = std::min(plaintext_bytes_, kRecordSize);
-  std::array<std::byte, kRecordSize> gathered;
-  Buffer slice = take_plaintext(record_size);
-  ByteSpan record = slice.get_bytes();
+  OutputQueue& plaintext = get_output();
+  const size_t record_size = std::min(plaintext.get_size(), kRecordSize);
+  Buffer record = plaintext.get_buffers().front();
   if (record.size() < record_size) {
-    copy_bytes(record, gathered);
-    for (size_t length = record.size(); length < record_size; length += slice.size()) {
-      slice = take_plaintext(record_size - length);
-      copy_bytes(slice.get_bytes(), std::span(gathered).subspan(length));
-    }
-    record = std::span(gathered).first(record_size);
+    record = Buffer::allocate_pooled();
+    plaintext.move_prefix(record.get_bytes().first(record_size));
+  } else {
+    plaintext.remove_prefix(record_size);
   }
   size_t written = 0;
-  if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) != 1 ||
+  if (SSL_write_ex(ssl_.get(), record.data(), record_size, &written) != 1 ||
       (++record_count_ % kRecordsPerKey == 0 && !update_key(ssl_.get()))) {
     abort_stream(take_openssl_error(ErrorCode::kUnavailable, "TLS write failed").error());
   }
 }
 
-Buffer TlsStream::take_plaintext(size_t max_length) {
-  Buffer slice = std::move(plaintext_.front());
-  if (slice.size() > max_length) {
-    plaintext_.front() = slice.get_slice(max_length, slice.size() - max_length);
-    slice = slice.get_slice(0, max_length);
-  } else {
-    plaintext_.pop_front();
-  }
-  plaintext_bytes_ -= slice.size();
-  return slice;
-}
-
 Task<> TlsStream::resume_output_when_writable() {
-  const size_t limit = kMaxTransportQueueBytes / 2;
-  co_await transport_->wait_writable(limit);
+  co_await yield_to_loop();
+  co_await transport_->wait_writable(kMaxTransportQueueBytes / 2);
   if (transport_->get_queued_bytes() >= kMaxTransportQueueBytes) {
     set_failure({ErrorCode::kUnavailable, "the connection failed while sending"});
   } else {
-    flush_.schedule_last();
+    request_flush();
   }
 }
 
@@ -324,7 +278,7 @@ void TlsStream::set_failure(Error error) {
 // The peer then closes the connection. That, or any other input, resumes wait_readable().
 void TlsStream::abort_stream(Error error) {
   set_failure(std::move(error));
-  send_ciphertext();
+  transport_->flush();
   output_resumer_.spawn(transport_->end_output());
 }
 

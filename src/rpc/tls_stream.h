@@ -2,7 +2,6 @@
 
 #include <openssl/ssl.h>
 
-#include <deque>
 #include <memory>
 #include <optional>
 
@@ -23,15 +22,12 @@ class TlsStream final : public Stream, public ListHook {
   TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport,
             std::shared_ptr<TlsPeers> peers = nullptr);
 
-  Result<size_t> read_available(MutableByteSpan destination) override;
-  Task<> wait_readable() override;
-  void write(Buffer buffer) override;
+  void notify_when_readable(Runnable& reader) override { transport_->notify_when_readable(reader); }
   size_t get_queued_bytes() const override;
   bool is_output_acknowledged() const override { return transport_->is_output_acknowledged(); }
   void enable_abortive_close() override { transport_->enable_abortive_close(); }
   Task<> wait_writable(size_t queued_bytes_limit) override;
   Task<> end_output() override;
-  Task<Result<DetachedStream>> detach() override;
   std::string get_peer_name() const override { return transport_->get_peer_name(); }
   Identity get_peer_identity() const override { return peer_identity_.value(); }
   void require_peer_role(RoleSet roles) override;
@@ -45,19 +41,19 @@ class TlsStream final : public Stream, public ListHook {
   // Continues the established connection `ssl`, which has sent `record_count` records.
   TlsStream(SslPointer ssl, uint64_t record_count, std::unique_ptr<Stream> transport);
 
+  Result<size_t> receive_bytes(MutableByteSpan destination) override;
+  void send_output() override;
+  Task<Result<DetachedStream>> detach_connection() override;
+
   // The BIO through which OpenSSL reaches `transport_`.
   static const BIO_METHOD* get_bio_method();
   size_t read_ciphertext(MutableByteSpan destination);
-  void append_ciphertext(ByteSpan ciphertext);
-  void send_ciphertext();
 
   static int verify_certificate(int is_valid, X509_STORE_CTX* store);
   Status check_peer(Identity identity) const;
 
   void advance_handshake();
-  void encrypt_output();
   void encrypt_record();
-  Buffer take_plaintext(size_t max_length);
   Task<> resume_output_when_writable();
   void set_failure(Error error);
   void abort_stream(Error error);
@@ -74,14 +70,9 @@ class TlsStream final : public Stream, public ListHook {
   // SSL_get_error(), this does not depend on the thread's error queue being empty.
   bool needs_input_ = false;
 
-  std::deque<Buffer> plaintext_;
-  size_t plaintext_bytes_ = 0;
-  Buffer ciphertext_;  // Holds `ciphertext_length_` bytes of records that are not yet queued.
-  size_t ciphertext_length_ = 0;
   uint64_t record_count_ = 0;
 
   WaitQueue output_progress_;
-  Callback flush_;
   TaskScope output_resumer_;
 };
 

@@ -1,23 +1,9 @@
 #include "runtime/network.h"
 
-#include <array>
 #include <boost/container_hash/hash.hpp>
 #include <charconv>
 
-#include "runtime/task_scope.h"
-
 namespace caldera {
-namespace {
-
-Task<Status> end_output_and_discard_input(Stream& stream) {
-  co_await stream.end_output();
-  for (std::array<std::byte, 4096> discarded;;) {
-    CO_RETURN_IF_ERROR(co_await stream.read_exactly(discarded));
-    co_await yield_to_loop();
-  }
-}
-
-}  // namespace
 
 Result<Address> parse_address(std::string_view text) {
   if (text.starts_with('/')) {
@@ -62,21 +48,6 @@ void Network::add_revocations(const Revocations& revocations) {
     revocations_.merge(revocations);
     disconnect_revoked_peers();
   }
-}
-
-Task<Status> Stream::read_exactly(MutableByteSpan destination) {
-  while (!destination.empty()) {
-    CO_ASSIGN_OR_RETURN(const size_t byte_count, read_available(destination));
-    if (byte_count == 0) {
-      co_await wait_readable();
-    }
-    destination = destination.subspan(byte_count);
-  }
-  co_return Status();
-}
-
-Task<> Stream::close_gracefully(Duration timeout) {
-  co_await run_until_deadline(end_output_and_discard_input(*this), get_time() + timeout);
 }
 
 }  // namespace caldera

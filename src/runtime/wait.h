@@ -15,19 +15,14 @@ class Waiter : public Runnable {
   void await_resume() const noexcept {}
   void run() final { handle_.resume(); }
 
-  // Queues the suspended coroutine on the Scheduler that it was running on.
-  void wake() { scheduler_->schedule(*this); }
-
  protected:
   Scheduler& record_suspension(std::coroutine_handle<> handle) {
     handle_ = handle;
-    scheduler_ = &Scheduler::get_current();
-    return *scheduler_;
+    return Scheduler::get_current();
   }
 
  private:
   std::coroutine_handle<> handle_;
-  Scheduler* scheduler_ = nullptr;
 };
 
 class [[nodiscard]] SleepAwaiter final : public Waiter {
@@ -70,7 +65,7 @@ class WaitQueue {
     Awaiter(WaitQueue& queue, Instant deadline) : queue_(queue), wake_time_(deadline) {}
     void await_suspend(std::coroutine_handle<> handle) {
       Scheduler& scheduler = record_suspension(handle);
-      queue_.waiters_.push_back(*this);
+      queue_.add_waiter(*this);
       if (wake_time_ != Instant::max()) {
         scheduler.schedule_at(*this, wake_time_);
       }
@@ -87,14 +82,21 @@ class WaitQueue {
   Awaiter wait_until(Instant deadline) { return {*this, deadline}; }
   Awaiter wait_for(Duration timeout) { return {*this, get_time() + timeout}; }
 
+  // Makes the next notification schedule `waiter` on the current Scheduler.
+  void add_waiter(Runnable& waiter) {
+    waiter.ListHook::unlink();
+    waiter.scheduler_ = &Scheduler::get_current();
+    waiters_.push_back(waiter);
+  }
+
   void notify_all() {
     while (!waiters_.empty()) {
-      waiters_.front().wake();
+      waiters_.front().scheduler_->schedule(waiters_.front());
     }
   }
 
  private:
-  IntrusiveList<Waiter> waiters_;
+  IntrusiveList<Runnable> waiters_;
 };
 
 }  // namespace caldera

@@ -31,11 +31,13 @@ Status read_frames(Stream& stream) {
     if (has_header && reader.get_header().method_id % 2 == 1) {
       RETURN_IF_ERROR(reader.skip_frame());
     } else if (has_header) {
-      ASSIGN_OR_RETURN(const std::optional<IncomingFrame> frame, reader.read_frame());
-      if (frame) {
-        CALDERA_ASSERT(frame->body.size() == frame->header.body_size &&
-                       frame->payload.size() == frame->header.payload_size);
-        parse_error_body(frame->body);
+      ASSIGN_OR_RETURN(const bool has_content, reader.read_content());
+      if (has_content) {
+        const IncomingMessage& message = reader.get_message();
+        CALDERA_ASSERT(message.body.size() == reader.get_header().body_size &&
+                       message.payload.size() == reader.get_header().payload_size);
+        parse_error_body(message.body);
+        reader.finish_frame();
       }
     }
   }

@@ -42,29 +42,49 @@ class MonitoredStream final : public Stream {
   MonitoredStream(std::unique_ptr<Stream> stream, std::string host,
                   std::span<const RequestObserver> observers)
       : stream_(std::move(stream)), host_(std::move(host)), request_observers_(observers) {}
+  ~MonitoredStream() override { flush(); }
 
-  Result<size_t> read_available(MutableByteSpan destination) override {
+  void notify_when_readable(Runnable& reader) override { stream_->notify_when_readable(reader); }
+  bool is_output_acknowledged() const override { return stream_->is_output_acknowledged(); }
+  std::string get_peer_name() const override { return stream_->get_peer_name(); }
+
+  size_t get_queued_bytes() const override {
+    return Stream::get_queued_bytes() + stream_->get_queued_bytes();
+  }
+
+  Task<> wait_writable(size_t queued_bytes_limit) override {
+    flush();
+    return stream_->wait_writable(queued_bytes_limit);
+  }
+
+  Task<> end_output() override {
+    flush();
+    return stream_->end_output();
+  }
+
+ private:
+  Result<size_t> receive_bytes(MutableByteSpan destination) override {
     ASSIGN_OR_RETURN(const size_t size, stream_->read_available(destination));
-    input_.parse_bytes(destination.first(size),
-                       std::bind_front(&MonitoredStream::observe_response, this));
+    responses_.parse_bytes(destination.first(size),
+                           std::bind_front(&MonitoredStream::observe_response, this));
     return size;
   }
 
-  void write(Buffer buffer) override {
-    output_.parse_bytes(buffer.get_bytes(),
-                        std::bind_front(&MonitoredStream::observe_request, this));
-    stream_->write(std::move(buffer));
+  void send_output() override {
+    for (const Buffer& buffer : get_output().get_buffers()) {
+      requests_.parse_bytes(buffer.get_bytes(),
+                            std::bind_front(&MonitoredStream::observe_request, this));
+      stream_->write(buffer);
+    }
+    get_output().remove_prefix(get_output().get_size());
+    stream_->flush();
   }
 
-  Task<> wait_readable() override { return stream_->wait_readable(); }
-  bool is_output_acknowledged() const override { return stream_->is_output_acknowledged(); }
-  size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
-  Task<> wait_writable(size_t limit) override { return stream_->wait_writable(limit); }
-  Task<> end_output() override { return stream_->end_output(); }
-  Task<Result<DetachedStream>> detach() override { return stream_->detach(); }
-  std::string get_peer_name() const override { return stream_->get_peer_name(); }
+  Task<Result<DetachedStream>> detach_connection() override {
+    flush();
+    return stream_->detach();
+  }
 
- private:
   void observe_request(const rpc::FrameHeader& header, std::string_view body,
                        std::string_view payload) {
     for (const RequestObserver& observe : request_observers_) {
@@ -80,10 +100,9 @@ class MonitoredStream final : public Stream {
     if (position == observers_.end()) {
       return;
     }
-    const auto result =
-        header.kind == rpc::FrameKind::kResponse
-            ? Result<std::string_view>(body)
-            : std::unexpected(rpc::parse_error_body(Buffer::copy_from(to_bytes(body))));
+    const auto result = header.kind == rpc::FrameKind::kResponse
+                            ? Result<std::string_view>(body)
+                            : std::unexpected(rpc::parse_error_body(to_bytes(body)));
     for (ResponseObserver& observe : position->second) {
       observe(result);
     }
@@ -93,8 +112,8 @@ class MonitoredStream final : public Stream {
   std::unique_ptr<Stream> stream_;
   std::string host_;
   std::span<const RequestObserver> request_observers_;
-  FrameParser input_;
-  FrameParser output_;
+  FrameParser requests_;
+  FrameParser responses_;
   HashMap<uint64_t, std::vector<ResponseObserver>> observers_;  // By request identifier.
 };
 

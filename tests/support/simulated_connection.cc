@@ -10,22 +10,19 @@ class SimulatedConnection::EndpointStream final : public Stream {
       : connection_(std::move(connection)), side_(side), endpoint_(connection_->endpoints_[side]) {}
   ~EndpointStream() override {
     if (connection_) {
+      flush();
       connection_->close(side_);
     }
   }
 
-  Result<size_t> read_available(MutableByteSpan destination) override {
-    return connection_->read(side_, destination);
-  }
-
-  Task<> wait_readable() override {
+  void notify_when_readable(Runnable& reader) override {
     const Endpoint& peer = connection_->endpoints_[1 - side_];
-    while (peer.read_offset == peer.delivered_offset && !endpoint_.has_input_ended) {
-      co_await endpoint_.readable.wait();
+    if (peer.read_offset == peer.delivered_offset && !endpoint_.has_input_ended) {
+      endpoint_.readable.add_waiter(reader);
+    } else {
+      Scheduler::get_current().schedule(reader);
     }
   }
-
-  void write(Buffer buffer) override { connection_->write(side_, std::move(buffer)); }
 
   bool is_output_acknowledged() const override {
     SimulatedLinks& links = connection_->links_;
@@ -36,10 +33,11 @@ class SimulatedConnection::EndpointStream final : public Stream {
   }
 
   size_t get_queued_bytes() const override {
-    return endpoint_.written_offset - endpoint_.sent_offset;
+    return Stream::get_queued_bytes() + endpoint_.written_offset - endpoint_.sent_offset;
   }
 
   Task<> wait_writable(size_t queued_bytes_limit) override {
+    flush();
     while (get_queued_bytes() > queued_bytes_limit && !endpoint_.has_input_ended) {
       co_await endpoint_.writable.wait();
     }
@@ -51,7 +49,21 @@ class SimulatedConnection::EndpointStream final : public Stream {
     connection_->send_packet(side_, endpoint_.sent_offset, /*is_final=*/true);
   }
 
-  Task<Result<DetachedStream>> detach() override {
+  std::string get_peer_name() const override { return connection_->get_host(1 - side_); }
+
+ private:
+  Result<size_t> receive_bytes(MutableByteSpan destination) override {
+    return connection_->read(side_, destination);
+  }
+
+  // Copies the output, as a socket does.
+  void send_output() override {
+    Buffer bytes = Buffer::allocate(get_output().get_size());
+    get_output().move_prefix(bytes.get_bytes());
+    connection_->write(side_, std::move(bytes));
+  }
+
+  Task<Result<DetachedStream>> detach_connection() override {
     co_await wait_writable(0);
     if (get_queued_bytes() > 0) {
       co_return make_error(ErrorCode::kUnavailable, "connection to {} ended", get_peer_name());
@@ -62,9 +74,6 @@ class SimulatedConnection::EndpointStream final : public Stream {
     };
   }
 
-  std::string get_peer_name() const override { return connection_->get_host(1 - side_); }
-
- private:
   std::shared_ptr<SimulatedConnection> connection_;  // Null after detach().
   size_t side_;
   Endpoint& endpoint_;

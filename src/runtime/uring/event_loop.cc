@@ -174,17 +174,19 @@ void EventLoop::run_until_finished(Task<> task) {
   scope.spawn(std::move(task));
   scheduler.run_ready();
   while (!scope.empty()) {
-    state_->ring->finish_iteration();
+    const WakeupCoalescing coalescing = scheduler.take_wakeup_coalescing();
     std::optional<Duration> timeout;
     if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
       const Instant now = state_->clock.get_time();
       timeout = std::max(*deadline, now) - now;
     }
-    state_->ring->poll(timeout);
+    if (coalescing.event_count > 1) {
+      timeout = std::min(timeout.value_or(Duration::max()), coalescing.max_delay);
+    }
+    state_->ring->poll(timeout, std::max(coalescing.event_count, 1U));
     scheduler.run_ready();
   }
-  // Sends the last output, and closes the sockets that `task` has released.
-  state_->ring->finish_iteration();
+  // Closes the sockets that `task` has released.
   state_->ring->poll(Duration::zero());
 }
 

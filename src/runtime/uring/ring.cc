@@ -100,34 +100,24 @@ Task<int> Ring::wait_readable(int descriptor, std::shared_ptr<void> owner) {
   return execute_entry(entry, std::move(owner));
 }
 
-void Ring::run_before_wait(Runnable& runnable) {
-  if (!runnable.is_pending()) {
-    before_wait_.push_back(runnable);
-  }
-}
-
-void Ring::finish_iteration() {
-  // Disk requests start first, so that they overlap with the sends.
-  if (!before_wait_.empty() && io_uring_sq_ready(&ring_) > 0) {
+void Ring::submit_entries() {
+  if (io_uring_sq_ready(&ring_) > 0) {
     check_enter_result(io_uring_submit(&ring_));
   }
-  while (!before_wait_.empty()) {
-    Runnable& runnable = before_wait_.front();
-    runnable.cancel();
-    runnable.run();
-  }
 }
 
-void Ring::poll(std::optional<Duration> timeout) {
+void Ring::poll(std::optional<Duration> timeout, unsigned completion_count) {
+  completion_count = std::min(completion_count, kCompletionQueueSize);
   kLoopIterations.add();
   if (!completions_.empty() || (timeout && *timeout <= Duration::zero())) {
     check_enter_result(io_uring_submit_and_get_events(&ring_));
   } else if (timeout) {
     __kernel_timespec limit{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
     io_uring_cqe* first = nullptr;
-    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first, 1, &limit, nullptr));
+    check_enter_result(
+        io_uring_submit_and_wait_timeout(&ring_, &first, completion_count, &limit, nullptr));
   } else {
-    check_enter_result(io_uring_submit_and_wait(&ring_, 1));
+    check_enter_result(io_uring_submit_and_wait(&ring_, completion_count));
   }
   collect_completions();
   dispatch_completions();

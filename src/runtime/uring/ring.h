@@ -53,12 +53,12 @@ class Ring {
   // Resumes when `descriptor` is readable or has failed. `owner` keeps it open.
   Task<int> wait_readable(int descriptor, std::shared_ptr<void> owner);
 
-  // Runs `runnable` in finish_iteration(), after all other work of this iteration.
-  void run_before_wait(Runnable& runnable);
-  void finish_iteration();
+  // Submits the new entries, if there are any.
+  void submit_entries();
 
-  // Submits the new entries, waits up to `timeout` for a completion, and runs the handlers.
-  void poll(std::optional<Duration> timeout);
+  // Submits the new entries, waits up to `timeout` for `completion_count` completions, and runs the
+  // handlers.
+  void poll(std::optional<Duration> timeout, unsigned completion_count = 1);
 
  private:
   struct Completion {
@@ -75,7 +75,6 @@ class Ring {
 
   io_uring ring_;
   size_t in_flight_count_ = 0;
-  IntrusiveList<Runnable> before_wait_;
   std::vector<Completion> completions_;
 };
 

@@ -44,7 +44,7 @@ struct EchoSimulation {
   void start_echo(size_t size) {
     sent = simulator.get_random().draw_buffer(size);
     received = Buffer::allocate(size);
-    stream->write(sent);
+    client.execute([this] { stream->write(sent); });
     client.spawn(store_result(stream->read_exactly(received.get_bytes()), result));
   }
 

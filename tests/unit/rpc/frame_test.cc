@@ -11,14 +11,19 @@ namespace caldera::rpc {
 namespace {
 
 std::string encode_example() {
-  const Result<OutgoingFrame> frame = encode_frame({.method_id = 100, .request_id = 7},
-                                                   make_message(5), {Buffer::allocate_zeroed(3)});
-  return std::string(to_string_view(frame->header_and_body.get_bytes())) + "abc";
+  return encode_frame({.method_id = 100, .request_id = 7}, make_message(5),
+                      Buffer::copy_from(to_bytes("abc")));
 }
 
-Result<std::optional<IncomingFrame>> decode_frame(std::string_view bytes) {
+Result<bool> read_frame(FrameReader& reader) {
+  ASSIGN_OR_RETURN(const bool has_header, reader.read_header());
+  return has_header ? reader.read_content() : false;
+}
+
+Result<bool> decode_frame(std::string_view bytes) {
   MemoryStream stream(to_bytes(bytes));
-  return FrameReader(stream).read_frame();
+  FrameReader reader(stream);
+  return read_frame(reader);
 }
 
 TEST(FrameTest, MatchesGoldenBytes) {
@@ -34,15 +39,16 @@ TEST(FrameTest, ResumesAfterEveryByte) {
   MemoryStream stream(to_bytes(bytes), 1);
   FrameReader reader(stream);
   for (int frame_count = 0; frame_count < 2;) {
-    const auto frame = reader.read_frame();
-    ASSERT_TRUE(frame);
-    if (*frame) {
-      EXPECT_EQ((*frame)->header.request_id, 7);
-      EXPECT_EQ(to_string_view((*frame)->payload.get_bytes()), "abc");
+    const Result<bool> is_complete = read_frame(reader);
+    ASSERT_TRUE(is_complete);
+    if (*is_complete) {
+      EXPECT_EQ(reader.get_header().request_id, 7);
+      EXPECT_EQ(to_string_view(reader.get_message().payload), "abc");
+      reader.finish_frame();
       ++frame_count;
     }
   }
-  EXPECT_TRUE(has_error(reader.read_frame(), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(read_frame(reader), ErrorCode::kUnavailable));
 }
 
 TEST(FrameTest, DetectsEveryBitFlipInHeaderAndBody) {
@@ -62,7 +68,7 @@ TEST(FrameTest, MapsUnknownErrorCodeToUnavailable) {
     proto::ErrorBody body;
     body.set_code(code);
     body.set_message("failed");
-    return parse_error_body(Buffer::copy_from(to_bytes(body.SerializeAsString()))).code;
+    return parse_error_body(to_bytes(body.SerializeAsString())).code;
   };
   EXPECT_EQ(parse_code(1), ErrorCode::kInvalidArgument);
   EXPECT_EQ(parse_code(17), ErrorCode::kOverloaded);
@@ -76,7 +82,7 @@ TEST(FrameTest, RejectsOversizedPayload) {
   header.header_checksum = compute_checksum(get_record_bytes(header).subspan(4));
   EXPECT_TRUE(has_error(decode_frame(to_string_view(get_record_bytes(header))),
                         ErrorCode::kInvalidArgument));
-  EXPECT_TRUE(has_error(encode_frame({}, Message(), BufferChain(65, Buffer::allocate(kMiB))),
+  EXPECT_TRUE(has_error(check_message_size({.payload = std::vector(65, Buffer::allocate(kMiB))}),
                         ErrorCode::kInvalidArgument));
 }
 

@@ -4,8 +4,10 @@
 #include <string>
 
 #include "rpc/client.h"
+#include "rpc/frame.h"
 #include "rpc/rpc.pb.h"
 #include "rpc/server.h"
+#include "support/memory_stream.h"
 
 namespace caldera::rpc {
 
@@ -22,6 +24,17 @@ inline Message make_message(uint32_t code, std::string text = {}) {
   message.set_code(code);
   message.set_message(std::move(text));
   return message;
+}
+
+inline std::string encode_frame(const FrameHeader& header, const Message& body,
+                                const Buffer& payload = {}) {
+  MemoryStream stream({});
+  write_frame(stream, header,
+              {.body = serialize_body(body).get_bytes(),
+               .payload = {&payload, 1},
+               .send_deadline = Instant::max(),
+               .flushes = true});
+  return stream.get_sent_bytes();
 }
 
 inline Buffer make_pattern(size_t size) {

@@ -33,6 +33,15 @@ TEST(EventLoopTest, RunsPostedFunctionsInOrder) {
   EXPECT_EQ(loop->run(final_index.wait()), 10000);
 }
 
+TEST(EventLoopTest, CoalescedWakeupEndsAfterItsDelayWithTooFewEvents) {
+  const auto loop = EventLoop::create().value();
+  const Future<Instant> wakeup_time;
+  loop->post([&] { wakeup_time.set_value(get_time()); });
+  loop->get_scheduler().coalesce_next_wakeup({.event_count = 1000, .max_delay = 20ms});
+  const Instant start = get_time();
+  EXPECT_GE(loop->run(wakeup_time.wait()) - start, 20ms);
+}
+
 TEST(EventLoopTest, ResumesOnTerminationSignal) {
   const auto loop = EventLoop::create().value();
   loop->post([] { std::raise(SIGTERM); });

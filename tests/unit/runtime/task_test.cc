@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/future.h"
+#include "runtime/lazy_timer.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
@@ -34,6 +35,43 @@ Task<> hold_permit(Semaphore& semaphore, int unit_count, std::vector<int>& grant
   const Semaphore::Permit permit = co_await semaphore.acquire(unit_count);
   grants.push_back(unit_count);
   co_await sleep_for(1s);
+}
+
+TEST_F(TaskTest, BackgroundWorkFollowsOutputAndTakesNoLongerThanTheForeground) {
+  std::string order;
+  const auto make_step = [&](char name) {
+    return Callback([&, name] {
+      order += name;
+      now += 1ms;
+    });
+  };
+  std::array background{make_step('1'), make_step('2'), make_step('3'), make_step('4')};
+  for (Callback& step : background) {
+    step.set_background(true);
+    scheduler.schedule(step);
+  }
+  Callback output = make_step('o');
+  Callback batch = make_step('b');
+  scheduler.schedule_output(output);
+  batch.schedule_last();
+  scheduler.run_ready();
+  EXPECT_EQ(order, "bo12");
+  scheduler.run_ready();
+  EXPECT_EQ(order, "bo123");
+}
+
+TEST_F(TaskTest, LazyTimerExpiresOnlyAtItsLastDeadline) {
+  std::vector<Instant> expiry_times;
+  LazyTimer timer([&] { expiry_times.push_back(now); });
+  for (const auto& [first, last] : {std::pair(1s, 2s), std::pair(5s, 3s)}) {
+    timer.set_deadline(Instant(first));
+    timer.set_deadline(Instant(last));
+    run_until_idle();
+  }
+  timer.set_deadline(Instant(6s));
+  timer.clear_deadline();
+  run_until_idle();
+  EXPECT_EQ(expiry_times, (std::vector{Instant(2s), Instant(3s)}));
 }
 
 TEST_F(TaskTest, WaitForAllRunsTasksConcurrently) {

@@ -7,8 +7,7 @@
 #include <sstream>
 
 #include "base/counters.h"
-#include "base/log.h"
-#include "runtime/task_scope.h"
+#include "runtime/acceptor.h"
 
 namespace caldera::api {
 namespace {
@@ -16,7 +15,6 @@ namespace {
 namespace http = boost::beast::http;
 using Parser = http::request_parser<http::string_body>;
 
-constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kCloseTimeout = 1s;
 
 const Counter kConnectionsRejected("api_connections_rejected");
@@ -151,18 +149,12 @@ Task<> serve_connection(std::unique_ptr<Stream> stream, const HttpHandler& handl
 
 Task<> serve_http(std::unique_ptr<Listener> listener, HttpHandler handler, HttpLimits limits) {
   TaskScope connections;
-  while (true) {
-    Result<std::unique_ptr<Stream>> stream = co_await listener->accept();
-    if (!stream) {
-      log_warning("http_accept_failed",
-                  {{"address", listener->get_address()}, {"error", stream.error()}});
-      co_await sleep_for(kAcceptRetryDelay);
-    } else if (connections.size() >= limits.max_connection_count) {
-      kConnectionsRejected.add();
-    } else {
-      connections.spawn(serve_connection(*std::move(stream), handler, limits));
-    }
-  }
+  co_await accept_connections(*listener, connections,
+                              [&](std::unique_ptr<Stream> stream) {
+                                return serve_connection(std::move(stream), handler, limits);
+                              },
+                              {.max_handler_count = limits.max_connection_count,
+                               .dropped_connections = &kConnectionsRejected});
 }
 
 }  // namespace caldera::api

@@ -6,7 +6,6 @@
 namespace caldera {
 namespace {
 
-constexpr uint64_t kRequestMemorySize = 256 * kMiB;
 constexpr size_t kMaxConnectionCount = 65536;
 // Bounds the lists of leases that a session exchanges with its shard.
 constexpr size_t kMaxOpenVolumeCount = 65536;
@@ -40,8 +39,7 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
       write_path_(maps_,
                   thread ? thread->shared_pipeline
                          : own_pipeline_.emplace(io_, execute_inline, options_.journal),
-                  thread ? std::move(thread->executor) : execute_inline, options_),
-      request_memory_(kRequestMemorySize) {}
+                  thread ? std::move(thread->executor) : execute_inline, options_) {}
 
 void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
   if (connections_.size() >= kMaxConnectionCount) {
@@ -77,7 +75,7 @@ Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake 
   }
   const Status status = co_await nbd::serve_connection(*stream, std::move(handshake),
                                                        std::bind_front(&Gateway::open_device, this),
-                                                       {.shared_memory = request_memory_});
+                                                       connection_limits_);
   if (!status) {
     log_debug("NBD connection ended",
               {{"peer", stream->get_peer_name()}, {"error", status.error()}});

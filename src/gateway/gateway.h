@@ -55,7 +55,7 @@ class Gateway {
   SessionTable sessions_;
   std::optional<CommitPipeline> own_pipeline_;
   WritePath write_path_;
-  Semaphore request_memory_;
+  nbd::ConnectionLimits connection_limits_;
   HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By the export name of client 0.
   TaskScope volume_tasks_;
   TaskScope connections_;

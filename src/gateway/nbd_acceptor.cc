@@ -2,13 +2,12 @@
 
 #include "base/log.h"
 #include "nbd/server.h"
-#include "runtime/task_scope.h"
+#include "runtime/acceptor.h"
 
 namespace caldera {
 namespace {
 
 constexpr size_t kMaxHandshakeCount = 4096;
-constexpr Duration kAcceptRetryDelay = 100ms;
 
 Task<> run_handshake(std::unique_ptr<Stream> stream, const ConnectionHandler& handler,
                      const TlsStarter& start_tls) {
@@ -26,17 +25,11 @@ Task<> run_handshake(std::unique_ptr<Stream> stream, const ConnectionHandler& ha
 Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler handler,
                           TlsStarter start_tls) {
   TaskScope handshakes;
-  while (true) {
-    if (auto stream = co_await listener->accept()) {
-      handshakes.spawn(run_handshake(*std::move(stream), handler, start_tls));
-    } else {
-      log_warning("NBD client not accepted", {{"error", stream.error()}});
-      co_await sleep_for(kAcceptRetryDelay);
-    }
-    while (handshakes.size() >= kMaxHandshakeCount) {
-      co_await handshakes.wait_for_next();
-    }
-  }
+  co_await accept_connections(*listener, handshakes,
+                              [&](std::unique_ptr<Stream> stream) {
+                                return run_handshake(std::move(stream), handler, start_tls);
+                              },
+                              {.max_handler_count = kMaxHandshakeCount, .evicts_oldest = true});
 }
 
 }  // namespace caldera

@@ -11,7 +11,8 @@ namespace caldera {
 using ConnectionHandler = std::function<Task<>(std::unique_ptr<Stream>, nbd::Handshake)>;
 
 // Accepts NBD clients until it is cancelled, and passes each to `handler` once it names an export.
-// If `start_tls` is set, clients must use TLS.
+// If `start_tls` is set, clients must use TLS. At the limit of unfinished handshakes, a new client
+// replaces the oldest.
 Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler handler,
                           TlsStarter start_tls = {});
 

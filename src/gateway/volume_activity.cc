@@ -26,45 +26,16 @@ Registry& get_registry() {
   return registry;
 }
 
-void increase_value(std::atomic<uint64_t>& value, uint64_t amount) {
-  value.store(value.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+proto::VolumeActivity::Requests to_proto(const nbd::RequestStatistics& statistics) {
+  proto::VolumeActivity::Requests requests;
+  requests.set_count(statistics.get_count());
+  requests.set_byte_count(statistics.get_byte_count());
+  requests.set_nanoseconds(statistics.get_total_duration().count());
+  requests.set_stall_nanoseconds(statistics.get_stall_duration(get_cached_time()).count());
+  return requests;
 }
 
 }  // namespace
-
-RequestStatistics::InFlightRequest::InFlightRequest(RequestStatistics& statistics)
-    : statistics_(statistics) {
-  if (statistics_.in_flight_count_++ == 0) {
-    statistics_.progress_time_.store(start_time_, std::memory_order_relaxed);
-  }
-}
-
-RequestStatistics::InFlightRequest::~InFlightRequest() {
-  if (--statistics_.in_flight_count_ == 0) {
-    statistics_.progress_time_.store(Instant::max(), std::memory_order_relaxed);
-  }
-}
-
-Duration RequestStatistics::InFlightRequest::record_completion(uint64_t byte_count) {
-  const Instant end_time = get_time();
-  const Duration duration = end_time - start_time_;
-  increase_value(statistics_.count_, 1);
-  increase_value(statistics_.byte_count_, byte_count);
-  increase_value(statistics_.nanoseconds_, duration.count());
-  statistics_.progress_time_.store(end_time, std::memory_order_relaxed);
-  return duration;
-}
-
-proto::VolumeActivity::Requests RequestStatistics::to_proto() const {
-  proto::VolumeActivity::Requests requests;
-  requests.set_count(count_.load(std::memory_order_relaxed));
-  requests.set_byte_count(byte_count_.load(std::memory_order_relaxed));
-  requests.set_nanoseconds(nanoseconds_.load(std::memory_order_relaxed));
-  const Instant now = get_time();
-  const Instant progress_time = std::min(now, progress_time_.load(std::memory_order_relaxed));
-  requests.set_stall_nanoseconds((now - progress_time).count());
-  return requests;
-}
 
 VolumeActivity::~VolumeActivity() {
   Registry& registry = get_registry();
@@ -90,9 +61,9 @@ Task<Result<proto::VolumeActivity>> get_volume_activity(
     volume.set_name(entry.name);
     volume.set_volume(activity->volume);
     volume.set_has_writer(activity->has_writer);
-    *volume.mutable_reads() = activity->reads.to_proto();
-    *volume.mutable_writes() = activity->writes.to_proto();
-    *volume.mutable_discards() = activity->discards.to_proto();
+    *volume.mutable_reads() = to_proto(activity->disk->reads);
+    *volume.mutable_writes() = to_proto(activity->disk->writes);
+    *volume.mutable_discards() = to_proto(activity->disk->discards);
   }
   co_return response;
 }

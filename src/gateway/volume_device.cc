@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/request_counters.h"
 #include "nbd/wire.h"
 
 namespace caldera {
@@ -11,10 +10,6 @@ namespace {
 // A block status request advances in steps of this many blocks, and ends early once it has seen as
 // many map entries.
 constexpr uint64_t kAllocationStepBlockCount = 8192;
-
-const RequestCounters kReads("nbd_read");
-const RequestCounters kWrites("nbd_write");
-const RequestCounters kZeroWrites("nbd_zero");
 
 }  // namespace
 
@@ -28,7 +23,8 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
             .size_bytes = description.size_bytes(),
             .is_read_only = description.has_snapshot_version(),
             .allows_multiple_connections =
-                description.is_shared() || description.has_snapshot_version()},
+                description.is_shared() || description.has_snapshot_version(),
+            .disk = open_volume_->activity.disk},
       connection_{.client = client} {
   open_volume_->activity.set_name(description.name());
   open_volume_->activity.volume = description.volume();
@@ -53,29 +49,25 @@ Task<> VolumeDevice::wait_for_admission(uint32_t payload_size, Duration delay) {
   return open_volume_->volume.get_limiter().wait_for_admission(payload_size, delay);
 }
 
-Task<Result<BufferChain>> VolumeDevice::read(uint64_t offset, uint32_t length) {
-  const uint64_t end = offset + length;
-  RequestStatistics::InFlightRequest request(open_volume_->activity.reads);
-  Result<BufferChain> result = co_await open_volume_->volume.read_blocks(
-      offset / kBlockSize, divide_round_up(end, kBlockSize));
-  kReads.add(request.record_completion(length), length, result.has_value());
-  CO_ASSIGN_OR_RETURN(BufferChain blocks, std::move(result));
-  if (const size_t last_length = end % kBlockSize; last_length != 0) {
-    blocks.back() = blocks.back().get_slice(0, last_length);
-  }
-  if (const size_t skipped = offset % kBlockSize; skipped != 0) {
-    blocks.front() = blocks.front().get_slice(skipped, blocks.front().size() - skipped);
-  }
-  co_return blocks;
+void VolumeDevice::start_read(nbd::Operation operation) {
+  tasks_.spawn(run_read(std::move(operation)));
 }
 
-Task<Status> VolumeDevice::write(uint64_t offset, Buffer data) {
-  const size_t length = data.size();
-  return write_range(offset, length, std::move(data));
+Task<> VolumeDevice::run_read(nbd::Operation operation) {
+  const uint64_t offset = operation.get_offset();
+  Result<BufferChain> blocks = co_await open_volume_->volume.read_blocks(
+      offset / kBlockSize, divide_round_up(offset + operation.get_length(), kBlockSize));
+  blocks ? operation.complete_read({blocks->data(), blocks->size()}, offset % kBlockSize)
+         : operation.fail(blocks.error());
 }
 
-Task<Status> VolumeDevice::write_zeroes(uint64_t offset, uint64_t length) {
-  return write_range(offset, length, {});
+void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
+  if (may_write()) {
+    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), std::move(operation),
+                                     std::move(data));
+  } else {
+    tasks_.spawn(elect_writer_and_write(std::move(operation), std::move(data)));
+  }
 }
 
 bool VolumeDevice::may_write() const {
@@ -83,28 +75,20 @@ bool VolumeDevice::may_write() const {
                                            : open_volume_->arbiter.is_writer(connection_);
 }
 
-Task<Status> VolumeDevice::write_range(uint64_t offset, uint64_t length, Buffer data) {
-  const bool is_discard = data.empty();
-  VolumeActivity& activity = open_volume_->activity;
-  RequestStatistics::InFlightRequest request(is_discard ? activity.discards : activity.writes);
-  WriterArbiter& arbiter = open_volume_->arbiter;
+Task<> VolumeDevice::elect_writer_and_write(nbd::Operation operation, Buffer data) {
   Status status;
-  if (!may_write()) {
-    if (info_.allows_multiple_connections) {
-      connection_.has_written = true;
-    } else {
-      status = co_await arbiter.elect_writer(connection_);
-    }
-    publish_writer_presence();
+  if (info_.allows_multiple_connections) {
+    connection_.has_written = true;
+  } else {
+    status = co_await open_volume_->arbiter.elect_writer(connection_);
   }
+  publish_writer_presence();
   if (status) {
     CALDERA_ASSERT(may_write());
-    status =
-        co_await open_volume_->writer.write(arbiter.get_term(), offset, length, std::move(data));
+    start_write(std::move(operation), std::move(data));
+  } else {
+    operation.fail(status.error());
   }
-  const Duration duration = request.record_completion(length);
-  (is_discard ? kZeroWrites : kWrites).add(duration, length, status.has_value());
-  co_return status;
 }
 
 Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(uint64_t offset,

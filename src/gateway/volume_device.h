@@ -33,9 +33,8 @@ class VolumeDevice final : public nbd::BlockDevice {
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
-  Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) override;
-  Task<Status> write(uint64_t offset, Buffer data) override;
-  Task<Status> write_zeroes(uint64_t offset, uint64_t length) override;
+  void start_read(nbd::Operation operation) override;
+  void start_write(nbd::Operation operation, Buffer data) override;
   Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t offset,
                                                                   uint64_t length) override;
   Task<Status> open_dirty_bitmap(std::string name) override;
@@ -45,14 +44,14 @@ class VolumeDevice final : public nbd::BlockDevice {
  private:
   bool may_write() const;
   void publish_writer_presence();
-
-  // Writes `data`, or zeros if it is empty, and records the request.
-  Task<Status> write_range(uint64_t offset, uint64_t length, Buffer data);
+  Task<> run_read(nbd::Operation operation);
+  Task<> elect_writer_and_write(nbd::Operation operation, Buffer data);
 
   std::shared_ptr<OpenVolume> open_volume_;
   nbd::DeviceInfo info_;
   WriterArbiter::Connection connection_;
   DirtyBitmap dirty_bitmap_;
+  TaskScope tasks_;
 };
 
 }  // namespace caldera

@@ -15,8 +15,7 @@ Status combine_parts(const Status& first, const Status& second) {
 
 }  // namespace
 
-Task<Status> VolumeWriter::write(uint64_t writer_term, uint64_t offset, uint64_t length,
-                                 Buffer data) {
+Task<> VolumeWriter::run_write(uint64_t writer_term, nbd::Operation operation, Buffer data) {
   CALDERA_ASSERT(writer_term >= writer_term_);
   if (std::exchange(writer_term_, writer_term) != writer_term) {
     open_patch_groups_.clear();
@@ -24,7 +23,8 @@ Task<Status> VolumeWriter::write(uint64_t writer_term, uint64_t offset, uint64_t
 
   // A partial first block, whole blocks, and a partial last block.
   boost::container::static_vector<Future<Status>, 3> parts;
-  for (uint64_t position = offset, end = offset + length; position < end;) {
+  const uint64_t offset = operation.get_offset();
+  for (uint64_t position = offset, end = offset + operation.get_length(); position < end;) {
     const uint64_t block = position / kBlockSize;
     const auto block_offset = static_cast<uint32_t>(position % kBlockSize);
     const bool is_partial = block_offset != 0 || end - position < kBlockSize;
@@ -45,7 +45,7 @@ Task<Status> VolumeWriter::write(uint64_t writer_term, uint64_t offset, uint64_t
     Status part_status = co_await parts[index].wait();
     status = index == 0 ? std::move(part_status) : combine_parts(status, part_status);
   }
-  co_return status;
+  operation.complete(status);
 }
 
 Future<Status> VolumeWriter::start_patch(uint64_t block, Patch patch) {

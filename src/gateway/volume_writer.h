@@ -5,6 +5,7 @@
 
 #include "gateway/block_locks.h"
 #include "gateway/volume.h"
+#include "nbd/operation.h"
 #include "runtime/future.h"
 
 namespace caldera {
@@ -15,9 +16,10 @@ class VolumeWriter {
  public:
   explicit VolumeWriter(Volume& volume) : volume_(volume) {}
 
-  // Writes `data` at `offset`, or `length` zeros if `data` is empty. `writer_term` is the current
-  // WriterArbiter::get_term().
-  Task<Status> write(uint64_t writer_term, uint64_t offset, uint64_t length, Buffer data);
+  // Writes `data`, or zeros if it is empty. `writer_term` is the current WriterArbiter::get_term().
+  void start_write(uint64_t writer_term, nbd::Operation operation, Buffer data) {
+    modifications_.spawn(run_write(writer_term, std::move(operation), std::move(data)));
+  }
 
   bool is_idle() const { return modifications_.empty(); }
   Task<> wait_until_idle() { return modifications_.join(); }
@@ -36,6 +38,7 @@ class VolumeWriter {
     Future<Status> result;
   };
 
+  Task<> run_write(uint64_t writer_term, nbd::Operation operation, Buffer data);
   Future<Status> start_patch(uint64_t block, Patch patch);
   Task<> run_patches(uint64_t block, std::shared_ptr<PatchGroup> group);
   Task<> run_block_write(uint64_t first_block, uint64_t end_block, Buffer data,

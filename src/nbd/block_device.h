@@ -2,12 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
-#include "runtime/clock.h"
+#include "nbd/disk_state.h"
+#include "nbd/operation.h"
 #include "runtime/task.h"
 
 namespace caldera::nbd {
@@ -17,6 +19,7 @@ struct DeviceInfo {
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool allows_multiple_connections = false;
+  std::shared_ptr<DiskState> disk = std::make_shared<DiskState>();  // Devices of a disk share it.
 };
 
 struct AllocationExtent {
@@ -30,13 +33,8 @@ struct DirtyExtent {
 };
 
 // One connection's access to a disk. The server checks bounds and the read-only flag first, and
-// passes ranges of any alignment with a nonzero length. It starts operations in the order of their
-// arrival, and cancels them when the connection ends.
-//
-// A modification is durable when it returns, so there is no flush. kFenced and kPermissionDenied
-// become EPERM, kNoSpace becomes ENOSPC, and other errors become EIO, except for kUnavailable: the
-// server then closes the connection without a reply, because the outcome is unknown. It does the
-// same for kConflict, which means that another server has taken over the disk.
+// passes ranges of any alignment with a nonzero length. It starts modifications in the order of
+// their arrival. A modification is durable when it completes, so there is no flush.
 class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
@@ -56,13 +54,13 @@ class BlockDevice {
   // Waits for a positive `delay` from admit_request(), which a change of the limits replaces.
   virtual Task<> wait_for_admission(uint32_t /*payload_size*/, Duration /*delay*/) { co_return; }
 
-  virtual Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) = 0;
+  virtual void start_read(Operation operation) = 0;
 
-  // `data` is an allocation of its own, which the device may keep.
-  virtual Task<Status> write(uint64_t offset, Buffer data) = 0;
+  // Returns the destination of the next `size` bytes of a write's payload.
+  virtual Buffer allocate_payload(uint32_t size) { return Buffer::allocate(size); }
 
-  // Serves both TRIM and WRITE_ZEROES.
-  virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length) = 0;
+  // `data` is a result of allocate_payload(). It is empty for TRIM and WRITE_ZEROES.
+  virtual void start_write(Operation operation, Buffer data) = 0;
 
   // Returns consecutive extents that start at `offset` and cover at least one byte of the range.
   virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset,

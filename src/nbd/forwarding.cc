@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "nbd/client_negotiation.h"
+#include "nbd/server.h"
 #include "runtime/task_scope.h"
 
 namespace caldera::nbd {
@@ -10,7 +11,6 @@ namespace {
 
 constexpr size_t kRelayBufferSize = 64 * kKiB;
 constexpr size_t kMaxRelayQueueSize = kMiB;
-constexpr Duration kCloseTimeout = 5s;
 
 void append_string(std::string& payload, std::string_view text) {
   append_record(payload, BigUint32(text.size()));

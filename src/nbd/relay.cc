@@ -32,18 +32,10 @@ class Relay::RemoteDevice final : public BlockDevice {
 
   const DeviceInfo& get_info() const override { return info_; }
 
-  Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) override {
-    CO_ASSIGN_OR_RETURN(Buffer data, co_await client_->call(Command::kRead, offset, length));
-    co_return BufferChain{std::move(data)};
-  }
+  void start_read(Operation operation) override { tasks_.spawn(run_read(std::move(operation))); }
 
-  Task<Status> write(uint64_t offset, Buffer data) override {
-    const size_t length = data.size();
-    return modify_range(Command::kWrite, offset, length, std::move(data));
-  }
-
-  Task<Status> write_zeroes(uint64_t offset, uint64_t length) override {
-    return modify_range(Command::kWriteZeroes, offset, length, {});
+  void start_write(Operation operation, Buffer data) override {
+    tasks_.spawn(run_write(std::move(operation), std::move(data)));
   }
 
   // The protocol permits "allocated" for any range.
@@ -53,9 +45,20 @@ class Relay::RemoteDevice final : public BlockDevice {
   }
 
  private:
-  Task<Status> modify_range(Command command, uint64_t offset, uint32_t length, Buffer data) {
-    Task<Status> write = send_until_space_suffices(command, offset, length, std::move(data));
-    return info_.allows_multiple_connections ? std::move(write) : run_as_writer(std::move(write));
+  Task<> run_read(Operation operation) {
+    Result<Buffer> data =
+        co_await client_->call(Command::kRead, operation.get_offset(), operation.get_length());
+    data ? operation.complete_read({&*data, 1}) : operation.fail(data.error());
+  }
+
+  Task<> run_write(Operation operation, Buffer data) {
+    const Command command = data.empty() ? Command::kWriteZeroes : Command::kWrite;
+    Task<Status> write = send_until_space_suffices(command, operation.get_offset(),
+                                                   operation.get_length(), std::move(data));
+    if (!info_.allows_multiple_connections) {
+      write = run_as_writer(std::move(write));
+    }
+    operation.complete(co_await write);
   }
 
   Task<Status> run_as_writer(Task<Status> write) {
@@ -92,15 +95,15 @@ class Relay::RemoteDevice final : public BlockDevice {
   DeviceInfo info_;
   std::optional<uint64_t> writer_term_;  // Absent until a write has succeeded.
   Instant next_no_space_log_time_;
+  TaskScope tasks_;
 };
 
 Task<Status> Relay::serve_client(Stream& client) {
   CO_ASSIGN_OR_RETURN(Handshake handshake, co_await begin_handshake(client));
   // Only the limits of the connection apply, so a client that is paused is never disconnected.
-  Semaphore memory(kTiB);
   co_return co_await serve_connection(client, std::move(handshake),
                                       std::bind_front(&Relay::open_device, this),
-                                      {.shared_memory = memory});
+                                      {.memory = std::make_shared<MemoryBudget>(kTiB)});
 }
 
 Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string export_name) {

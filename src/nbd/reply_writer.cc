@@ -1,103 +1,120 @@
 #include "nbd/reply_writer.h"
 
 #include <algorithm>
-#include <vector>
 
 namespace caldera::nbd {
 namespace {
 
-constexpr size_t kHeaderSpaceSize = 256;
-constexpr size_t kMaxExtentCount = 16384;
+constexpr uint64_t kMinBacklogSize = 64 * kKiB;
 
-ChunkHeader make_chunk_header(const RequestHeader& request, ChunkType type, size_t length) {
-  return {.type = std::to_underlying(type), .cookie = request.cookie, .length = length};
+ChunkHeader make_chunk_header(uint64_t cookie, ChunkType type, size_t length) {
+  return {.type = std::to_underlying(type), .cookie = cookie, .length = length};
 }
-
-uint32_t get_extent_flags(const AllocationExtent& extent) {
-  return extent.is_allocated ? 0 : kExtentHole | kExtentZero;
-}
-
-uint32_t get_extent_flags(const DirtyExtent& extent) { return extent.is_dirty ? kExtentDirty : 0; }
 
 }  // namespace
 
+ReplyWriter::ReplyWriter(Stream& stream, bool uses_structured_replies, MemoryPool& memory,
+                         std::function<void()> handle_progress)
+    : stream_(stream),
+      uses_structured_replies_(uses_structured_replies),
+      memory_(memory),
+      handle_progress_(std::move(handle_progress)) {}
+
 template <Record... Records>
 void ReplyWriter::send_records(const Records&... records) {
-  constexpr size_t kSize = (sizeof(Records) + ...);
-  if (header_space_.size() < kSize) {
-    header_space_ = Buffer::allocate(kHeaderSpaceSize);
-  }
-  size_t offset = 0;
+  record_sent_bytes();
+  MutableByteSpan output = stream_.append_output((sizeof(Records) + ...));
   for (const ByteSpan bytes : {get_record_bytes(records)...}) {
-    copy_bytes(bytes, header_space_.get_bytes().subspan(offset));
-    offset += bytes.size();
+    copy_bytes(bytes, output);
+    output = output.subspan(bytes.size());
   }
-  stream_.write(header_space_.get_slice(0, kSize));
-  header_space_ = header_space_.get_slice(kSize, header_space_.size() - kSize);
 }
 
-void ReplyWriter::send_status(const RequestHeader& request, ReplyError error) {
-  const Command command = request.get_command();
+void ReplyWriter::send_status(Command command, uint64_t cookie, ReplyError error) {
   if (uses_structured_replies_ && (command == Command::kRead || command == Command::kBlockStatus)) {
-    send_records(make_chunk_header(request, ChunkType::kError, sizeof(ErrorDescriptor)),
+    send_records(make_chunk_header(cookie, ChunkType::kError, sizeof(ErrorDescriptor)),
                  ErrorDescriptor{.error = std::to_underlying(error), .message_length = 0});
   } else {
-    send_records(SimpleReplyHeader{.error = std::to_underlying(error), .cookie = request.cookie});
+    send_records(SimpleReplyHeader{.error = std::to_underlying(error), .cookie = cookie});
   }
+  record_queued_reply();
 }
 
-void ReplyWriter::send_data(const RequestHeader& request, BufferChain data) {
-  CALDERA_ASSERT(get_total_size(data) == request.length);
+void ReplyWriter::send_read_header(const Request& request) {
   if (uses_structured_replies_) {
-    const size_t length = sizeof(request.offset) + request.length;
-    send_records(make_chunk_header(request, ChunkType::kOffsetData, length), request.offset);
+    const BigUint64 offset = request.offset;
+    send_records(
+        make_chunk_header(request.cookie, ChunkType::kOffsetData, sizeof(offset) + request.length),
+        offset);
   } else {
     send_records(SimpleReplyHeader{.error = 0, .cookie = request.cookie});
   }
-  for (Buffer& buffer : data) {
-    stream_.write(std::move(buffer));
-  }
 }
 
-void ReplyWriter::send_extents(const RequestHeader& request,
-                               std::span<const AllocationExtent> allocation,
-                               std::span<const DirtyExtent> dirty_bitmap) {
-  CALDERA_ASSERT(!allocation.empty() || !dirty_bitmap.empty());
-  if (!allocation.empty()) {
-    send_context_extents(request, kAllocationContextId, allocation, dirty_bitmap.empty());
-  }
-  if (!dirty_bitmap.empty()) {
-    send_context_extents(request, kDirtyBitmapContextId, dirty_bitmap, true);
-  }
-}
-
-template <typename Extent>
-void ReplyWriter::send_context_extents(const RequestHeader& request, BigUint32 context_id,
-                                       std::span<const Extent> extents, bool is_last_chunk) {
-  const size_t max_count = (request.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
-  std::vector<ExtentDescriptor> descriptors;
-  uint64_t remaining_length = request.length;
-  for (const Extent& extent : extents) {
-    const uint32_t length = std::min(extent.length, remaining_length);
-    const uint32_t flags = get_extent_flags(extent);
-    if (!descriptors.empty() && descriptors.back().flags == flags) {
-      descriptors.back().length += length;
-    } else if (descriptors.size() == max_count) {
-      break;
-    } else if (length > 0) {
-      descriptors.push_back({.length = length, .flags = flags});
+void ReplyWriter::send_slices(Request& request) {
+  record_sent_bytes();
+  for (BufferChain& slice : request.slices) {
+    for (Buffer& buffer : slice) {
+      stream_.write(std::move(buffer));
     }
-    remaining_length -= length;
+    slice.clear();
   }
-  CALDERA_ASSERT(!descriptors.empty());
-  const ByteSpan payload = std::as_bytes(std::span(descriptors));
-  ChunkHeader header =
-      make_chunk_header(request, ChunkType::kBlockStatus, sizeof(context_id) + payload.size());
-  if (!is_last_chunk) {
-    header.flags = 0;
+  record_queued_reply();
+}
+
+// It precedes each addition to the queue, which would otherwise hide the progress.
+void ReplyWriter::record_sent_bytes() {
+  if (backlog_size_ == 0) {
+    return;
   }
-  send_records(header, context_id);
-  stream_.write(Buffer::copy_from(payload));
+  if (const uint64_t queued_bytes = stream_.get_queued_bytes(); queued_bytes < backlog_size_) {
+    backlog_reply_count_ -=
+        std::min(backlog_reply_count_, (backlog_size_ - queued_bytes) / sizeof(SimpleReplyHeader));
+    set_backlog_size(queued_bytes);
+    handle_progress_();
+  }
+}
+
+void ReplyWriter::record_queued_reply() {
+  if (const uint64_t queued_bytes = stream_.get_queued_bytes(); queued_bytes >= kMinBacklogSize) {
+    const bool is_new_backlog = backlog_size_ == 0;
+    set_backlog_size(queued_bytes);
+    ++backlog_reply_count_;
+    Scheduler::get_current().schedule_after_poll(monitor_);
+    if (is_new_backlog) {
+      handle_progress_();
+    }
+  }
+}
+
+void ReplyWriter::set_backlog_size(uint64_t queued_bytes) {
+  memory_.remove_usage(backlog_size_);
+  backlog_size_ = queued_bytes;
+  if (queued_bytes < kMinBacklogSize) {
+    backlog_size_ = backlog_reply_count_ = 0;
+  }
+  memory_.add_usage(backlog_size_);
+}
+
+void ReplyWriter::monitor_backlog() {
+  record_sent_bytes();
+  set_backlog_size(stream_.get_queued_bytes());
+  progress_waiter_.cancel_all();
+  if (backlog_size_ > 0) {
+    progress_waiter_.spawn(wait_for_progress());
+  }
+}
+
+Task<> ReplyWriter::wait_for_progress() {
+  while (backlog_size_ > 0) {
+    const uint64_t limit = backlog_size_ - 1;
+    co_await stream_.wait_writable(limit);
+    if (stream_.get_queued_bytes() > limit) {  // The stream has failed.
+      set_backlog_size(0);
+      handle_progress_();
+    }
+    record_sent_bytes();
+  }
 }
 
 }  // namespace caldera::nbd

@@ -1,42 +1,56 @@
 #pragma once
 
-#include <span>
+#include <functional>
 
-#include "nbd/block_device.h"
-#include "nbd/wire.h"
-#include "runtime/network.h"
+#include "nbd/request_table.h"
+#include "runtime/stream.h"
+#include "runtime/task_scope.h"
 
 namespace caldera::nbd {
 
 // Encodes the replies of the transmission phase and queues them on a Stream. Only READ and
 // BLOCK_STATUS get structured replies, because the simple reply is shorter.
+//
+// Queued output above a small threshold is a backlog, which counts as usage of `memory`.
 class ReplyWriter {
  public:
-  ReplyWriter(Stream& stream, bool uses_structured_replies)
-      : stream_(stream), uses_structured_replies_(uses_structured_replies) {}
+  // `handle_progress` is called when a backlog begins or shrinks.
+  ReplyWriter(Stream& stream, bool uses_structured_replies, MemoryPool& memory,
+              std::function<void()> handle_progress);
+  ~ReplyWriter() { memory_.remove_usage(backlog_size_); }
 
   // Sends a reply without a payload.
-  void send_status(const RequestHeader& request, ReplyError error);
+  void send_status(Command command, uint64_t cookie, ReplyError error);
 
-  void send_data(const RequestHeader& request, BufferChain data);
+  // Sends the part of a successful read's reply that precedes the data.
+  void send_read_header(const Request& request);
 
-  // Sends as many extents as `request` asks for, clipped to its range, in one chunk for each
-  // context that has any.
-  void send_extents(const RequestHeader& request, std::span<const AllocationExtent> allocation,
-                    std::span<const DirtyExtent> dirty_bitmap);
+  // Sends and removes the results in Request::slices.
+  void send_slices(Request& request);
+
+  uint64_t get_backlog_size() const { return backlog_size_; }
+
+  // Returns the number of replies that have joined the backlog, less one for each reply header's
+  // worth of bytes that the client has received since.
+  size_t get_backlog_reply_count() const { return backlog_reply_count_; }
 
  private:
   template <Record... Records>
   void send_records(const Records&... records);
-  template <typename Extent>
-  void send_context_extents(const RequestHeader& request, BigUint32 context_id,
-                            std::span<const Extent> extents, bool is_last_chunk);
+  void record_sent_bytes();
+  void record_queued_reply();
+  void set_backlog_size(uint64_t queued_bytes);
+  void monitor_backlog();
+  Task<> wait_for_progress();
 
   Stream& stream_;
   bool uses_structured_replies_;
-
-  // Headers are slices of one allocation, whose unused remainder this is.
-  Buffer header_space_;
+  uint64_t backlog_size_ = 0;
+  size_t backlog_reply_count_ = 0;
+  MemoryPool& memory_;
+  std::function<void()> handle_progress_;
+  Callback monitor_{[this] { monitor_backlog(); }};
+  TaskScope progress_waiter_;
 };
 
 }  // namespace caldera::nbd

@@ -7,7 +7,6 @@ namespace {
 
 struct CommandRules {
   uint16_t allowed_flags = 0;  // Besides kCommandFua, which every command may carry.
-  bool modifies_device = false;
   ReplyError out_of_range_error = ReplyError::kInvalid;
 };
 
@@ -18,14 +17,12 @@ std::optional<CommandRules> get_rules(Command command, Extensions extensions) {
       return CommandRules{.allowed_flags = extensions.has_structured_replies ? kCommandDontFragment
                                                                              : uint16_t{0}};
     case Command::kWrite:
-      return CommandRules{.modifies_device = true, .out_of_range_error = ReplyError::kNoSpace};
+      return CommandRules{.out_of_range_error = ReplyError::kNoSpace};
     case Command::kFlush:
-      return CommandRules{};
     case Command::kTrim:
-      return CommandRules{.modifies_device = true};
+      return CommandRules{};
     case Command::kWriteZeroes:
       return CommandRules{.allowed_flags = kCommandNoHole | kCommandFastZero,
-                          .modifies_device = true,
                           .out_of_range_error = ReplyError::kNoSpace};
     case Command::kBlockStatus:
       if (!extensions.has_allocation_context && !extensions.has_dirty_bitmap_context) {
@@ -49,7 +46,7 @@ ReplyError validate_request(const RequestHeader& request, const DeviceInfo& info
   if (command == Command::kFlush) {
     return ReplyError::kNone;
   }
-  if (rules->modifies_device && info.is_read_only) {
+  if (is_modification(command) && info.is_read_only) {
     return ReplyError::kPermission;
   }
   if (request.length == 0 || (command == Command::kRead && request.length > kMaxPayloadSize)) {

@@ -27,30 +27,6 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_export(const Handshake& handshak
   co_return device;
 }
 
-// Negotiates until the client enters the transmission phase, and returns the device for it.
-Task<Result<std::unique_ptr<BlockDevice>>> finish_handshake(Stream& stream, Handshake& handshake,
-                                                            DeviceOpener open_device,
-                                                            Duration remaining_time) {
-  while (true) {
-    Result<std::unique_ptr<BlockDevice>> device = co_await open_export(handshake, open_device);
-    if (device) {
-      accept_export(stream, handshake, (*device)->get_info());
-      if (handshake.pending_option != Option::kInfo) {
-        co_return device;
-      }
-      device->reset();
-    } else if (handshake.pending_option == Option::kExportName ||
-               has_error(device, ErrorCode::kConflict)) {
-      // The first has no error reply. After the second, the client must connect again.
-      co_return device;
-    } else {
-      reject_export(stream, handshake, device.error());
-    }
-    CO_RETURN_IF_ERROR(
-        co_await run_handshake_step(negotiate_until_export(stream, handshake), remaining_time));
-  }
-}
-
 }  // namespace
 
 Task<Result<Handshake>> begin_handshake(Stream& stream, Duration timeout) {
@@ -72,16 +48,39 @@ Task<Result<Handshake>> begin_tls_handshake(std::unique_ptr<Stream>& stream,
   co_return handshake;
 }
 
+Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handshake,
+                                                DeviceOpener open_device, Duration timeout) {
+  while (true) {
+    Result<std::unique_ptr<BlockDevice>> device = co_await open_export(handshake, open_device);
+    if (device) {
+      accept_export(stream, handshake, (*device)->get_info());
+      if (handshake.pending_option != Option::kInfo) {
+        (*device)->begin_transmission();
+        const ContextSelection contexts = handshake.get_active_contexts();
+        co_return NegotiatedExport{*std::move(device),
+                                   {.has_structured_replies = handshake.uses_structured_replies,
+                                    .has_allocation_context = contexts.has_allocation,
+                                    .has_dirty_bitmap_context = contexts.dirty_bitmap.has_value()}};
+      }
+      device->reset();
+    } else if (handshake.pending_option == Option::kExportName ||
+               has_error(device, ErrorCode::kConflict)) {
+      // The first has no error reply. After the second, the client must connect again.
+      co_return std::unexpected(device.error());
+    } else {
+      reject_export(stream, handshake, device.error());
+    }
+    CO_RETURN_IF_ERROR(
+        co_await run_handshake_step(negotiate_until_export(stream, handshake), timeout));
+  }
+}
+
 Task<Status> serve_connection(Stream& stream, Handshake handshake, DeviceOpener open_device,
                               ConnectionLimits limits) {
-  CO_ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
-                      co_await finish_handshake(stream, handshake, std::move(open_device),
-                                                limits.handshake_timeout));
-  const ContextSelection contexts = handshake.get_active_contexts();
-  const Extensions extensions{.has_structured_replies = handshake.uses_structured_replies,
-                              .has_allocation_context = contexts.has_allocation,
-                              .has_dirty_bitmap_context = contexts.dirty_bitmap.has_value()};
-  Transmission transmission(stream, *device, extensions, limits);
+  CO_ASSIGN_OR_RETURN(const NegotiatedExport negotiated,
+                      co_await finish_handshake(stream, std::move(handshake),
+                                                std::move(open_device), limits.handshake_timeout));
+  Transmission transmission(stream, *negotiated.device, negotiated.extensions, std::move(limits));
   co_return co_await transmission.serve_requests();
 }
 

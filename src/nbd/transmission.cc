@@ -1,7 +1,13 @@
 #include "nbd/transmission.h"
 
+#include "base/scope_exit.h"
+#include "nbd/block_status.h"
+
 namespace caldera::nbd {
 namespace {
+
+// A connection starts no further read while it holds this many bytes for earlier ones.
+constexpr uint64_t kReadWindowSize = 8 * kMiB;
 
 ReplyError to_reply_error(ErrorCode code) {
   switch (code) {
@@ -27,34 +33,26 @@ Status check_framing(const RequestHeader& header) {
   return {};
 }
 
-// Returns the bytes that a request and its reply carry. A rejected write has a payload too.
-uint32_t get_payload_size(const RequestHeader& header, ReplyError error) {
-  const Command command = header.get_command();
-  const bool has_payload =
-      command == Command::kWrite || (command == Command::kRead && error == ReplyError::kNone);
-  return has_payload ? header.length.value() : 0;
-}
-
-Task<Status> drain_output(Stream& stream, size_t queued_bytes_limit) {
-  co_await stream.wait_writable(queued_bytes_limit);
-  co_return Status();
-}
-
-bool has_waiters(Semaphore& semaphore) { return !semaphore.try_acquire(0); }
-
 }  // namespace
 
 Transmission::Transmission(Stream& stream, BlockDevice& device, Extensions extensions,
-                           const ConnectionLimits& limits)
+                           ConnectionLimits limits)
     : stream_(stream),
       device_(device),
+      info_(device.get_info()),
+      requests_(std::make_unique<RequestTable>(
+          limits.memory, info_.disk,
+          [this](Request& request, const Error* error) { handle_result(request, error); })),
       extensions_(extensions),
-      limits_(limits),
-      replies_(stream, extensions.has_structured_replies),
-      connection_memory_(limits.max_in_flight_bytes) {}
+      limits_(std::move(limits)),
+      replies_(stream, extensions.has_structured_replies, limits_.memory->reads, [this] {
+        restart_stall_timer();
+        resume_waiting_requests();
+      }) {}
+
+Transmission::~Transmission() { RequestTable::detach(std::move(requests_)); }
 
 Task<Status> Transmission::serve_requests() {
-  device_.begin_transmission();
   TaskScope receiver;
   receiver.spawn([](Transmission& self) -> Task<> {
     self.end_connection(co_await self.receive_requests());
@@ -65,140 +63,282 @@ Task<Status> Transmission::serve_requests() {
   co_return *outcome_;
 }
 
-// Each step tries the call that cannot wait first, because a coroutine call allocates a frame.
+void Transmission::resume_input() {
+  is_paused_ = false;
+  state_changed_.notify_all();
+}
+
+bool Transmission::is_quiescent() const {
+  return is_paused_ && !outcome_ && !is_parsing_request_ && requests_->get_request_count() == 0 &&
+         stream_.get_queued_bytes() == 0;
+}
+
+Task<> Transmission::wait_until_quiescent() {
+  while (is_paused_ && !outcome_ && !is_quiescent()) {
+    if (stream_.get_queued_bytes() > 0) {
+      co_await stream_.wait_writable(0);
+      co_await yield_to_loop();
+    } else {
+      co_await state_changed_.wait();
+    }
+  }
+}
+
 Task<Status> Transmission::receive_requests() {
   while (!outcome_) {
-    while (requests_.size() >= limits_.max_in_flight_requests) {
-      co_await requests_.wait_for_next();
+    if (std::exchange(is_parsing_request_, false) && is_paused_) {
+      state_changed_.notify_all();
     }
-    Request request;
-    for (MutableByteSpan missing = get_writable_bytes(request.header); !missing.empty();) {
-      CO_ASSIGN_OR_RETURN(const size_t byte_count, stream_.read_available(missing));
-      if (byte_count == 0) {
-        co_await stream_.wait_readable();
-      }
-      missing = missing.subspan(byte_count);
+    if (!may_receive_request()) {
+      co_await state_changed_.wait();
+      continue;
     }
-    CO_RETURN_IF_ERROR(check_framing(request.header));
-    if (request.header.get_command() == Command::kDisconnect) {
+    CO_ASSIGN_OR_RETURN(const ByteSpan input, stream_.peek_input(sizeof(RequestHeader)));
+    if (input.size() < sizeof(RequestHeader)) {
+      co_await stream_.wait_readable();
+      continue;
+    }
+    const auto header = load_record<RequestHeader>(input);
+    stream_.consume_input(sizeof(header));
+    is_parsing_request_ = true;
+    CO_RETURN_IF_ERROR(check_framing(header));
+    const Command command = header.get_command();
+    if (command == Command::kDisconnect) {
       device_.record_disconnect();
       co_return co_await finish_requests();
     }
-    request.error = validate_request(request.header, device_.get_info(), extensions_);
 
-    const uint32_t size = get_payload_size(request.header, request.error);
-    if (request.header.get_command() != Command::kFlush) {
-      if (const Duration delay = device_.admit_request(size); delay > Duration::zero()) {
-        co_await device_.wait_for_admission(size, delay);
+    const ReplyError error = validate_request(header, info_, extensions_);
+    const bool is_valid = error == ReplyError::kNone;
+    const bool has_payload = command == Command::kWrite || (command == Command::kRead && is_valid);
+    const uint32_t payload_size = has_payload ? header.length.value() : 0;
+    if (command != Command::kFlush) {
+      if (const Duration delay = device_.admit_request(payload_size); delay > Duration::zero()) {
+        co_await device_.wait_for_admission(payload_size, delay);
       }
     }
-    if (size > 0) {
-      request.connection_permit = connection_memory_.try_acquire(size);
-      if (!request.connection_permit) {
-        request.connection_permit = co_await connection_memory_.acquire(size);
+    if (command == Command::kFlush || (!is_valid && payload_size == 0)) {
+      if (streamed_read_ == nullptr) {
+        replies_.send_status(command, header.cookie, error);
+      } else {
+        finished_requests_.push_back(requests_->add_request(header, error));
       }
-      request.shared_permit = limits_.shared_memory.try_acquire(size);
-      if (!request.shared_permit) {
-        request.shared_permit = co_await limits_.shared_memory.acquire(size);
-      }
+      continue;
     }
-    if (size > 0 && request.header.get_command() == Command::kWrite) {
-      request.payload = Buffer::allocate(size);
-      const MutableByteSpan bytes = request.payload.get_bytes();
-      CO_ASSIGN_OR_RETURN(const size_t byte_count, stream_.read_available(bytes));
-      if (byte_count < size) {
-        CO_RETURN_IF_ERROR(
-            co_await wait_for_client(stream_.read_exactly(bytes.subspan(byte_count))));
-      }
+    Request& request = requests_->add_request(header, error);
+    if (!is_modification(command)) {
+      waiting_reads_.push_back(request);
+      start_reads();
+      continue;
     }
-    requests_.spawn(execute_request(std::move(request)));
+    for (uint32_t remaining_length = header.length; remaining_length > 0;) {
+      // Each notification admits one slice of every waiting connection, so that none starves.
+      if (!requests_->admits_modification()) {
+        co_await info_.disk->write_memory_released.wait();
+      }
+      const uint32_t length = request.get_slice_length();
+      remaining_length -= length;
+      Buffer data;
+      if (has_payload) {
+        data = device_.allocate_payload(length);
+        CO_ASSIGN_OR_RETURN(const size_t byte_count, stream_.read_available(data.get_bytes()));
+        if (byte_count < length) {
+          CO_RETURN_IF_ERROR(
+              co_await receive_payload(data.get_bytes().subspan(byte_count), length));
+        }
+      }
+      start_modification(request, std::move(data));
+    }
   }
   co_return *outcome_;
 }
 
+bool Transmission::may_receive_request() const {
+  return !is_paused_ && requests_->get_request_count() + replies_.get_backlog_reply_count() <
+                            limits_.max_in_flight_requests;
+}
+
+Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t allocated_size) {
+  limits_.memory->writes.add_usage(allocated_size);
+  is_receiving_payload_ = true;
+  const ScopeExit release_memory([&] {
+    limits_.memory->writes.remove_usage(allocated_size);
+    is_receiving_payload_ = false;
+  });
+  restart_stall_timer();
+  while (!missing_bytes.empty()) {
+    CO_ASSIGN_OR_RETURN(const size_t byte_count, stream_.read_available(missing_bytes));
+    missing_bytes = missing_bytes.subspan(byte_count);
+    if (byte_count > 0) {
+      restart_stall_timer();
+    } else {
+      co_await stream_.wait_readable();
+    }
+  }
+  co_return Status();
+}
+
+void Transmission::start_modification(Request& request, Buffer data) {
+  if (outcome_) {
+    return;
+  }
+  if (request.error == ReplyError::kNone) {
+    device_.start_write(requests_->start_operation(request), std::move(data));
+  } else {
+    request.started_length += request.get_slice_length();
+    send_reply_if_finished(request);
+  }
+}
+
 Task<Status> Transmission::finish_requests() {
-  co_await requests_.join();
-  CO_RETURN_IF_ERROR(co_await wait_for_client(drain_output(stream_, 0)));
-  co_await stream_.close_gracefully(limits_.stall_timeout);
+  while (requests_->get_request_count() > 0) {
+    co_await state_changed_.wait();
+  }
+  co_await stream_.wait_writable(0);
+  co_await stream_.close_gracefully(kCloseTimeout);
   co_return Status();
 }
 
-Task<> Transmission::execute_request(Request request) {
-  const RequestHeader& header = request.header;
-  const Command command = header.get_command();
-  if (request.error != ReplyError::kNone || command == Command::kFlush) {
-    replies_.send_status(header, request.error);
-  } else if (command == Command::kRead) {
-    if (auto data = co_await device_.read(header.offset, header.length)) {
-      replies_.send_data(header, *std::move(data));
+void Transmission::start_reads() {
+  while (!waiting_reads_.empty() && !outcome_) {
+    Request& request = waiting_reads_.front();
+    if (request.error != ReplyError::kNone) {
+      request.started_length = request.length;
+      request.unlink();
+      send_reply_if_finished(request);
+    } else if (admits_read(request)) {
+      Operation operation = requests_->start_operation(request);
+      if (request.is_started()) {
+        request.unlink();
+      }
+      if (request.command == Command::kRead) {
+        device_.start_read(std::move(operation));
+      } else {
+        block_status_tasks_.spawn(answer_block_status(request, std::move(operation)));
+      }
+    } else if (request.read_bytes > 0 && request.operation_count == 0 &&
+               replies_.get_backlog_size() == 0 &&
+               (&request == streamed_read_ || request.read_bytes == requests_->get_read_bytes())) {
+      send_partial_reply(request);  // Nothing else would release memory of this connection.
     } else {
-      report_failure(header, std::move(data).error());
+      return;
     }
-  } else if (command == Command::kBlockStatus) {
-    if (Status status = co_await send_block_status(header); !status) {
-      report_failure(header, std::move(status).error());
-    }
+  }
+}
+
+bool Transmission::admits_read(const Request& request) const {
+  // The requests that wait for a streamed read cannot release their memory before it.
+  const uint64_t held_bytes =
+      replies_.get_backlog_size() +
+      (&request == streamed_read_ ? request.read_bytes : requests_->get_read_bytes());
+  const uint64_t window_bytes = request.started_length == 0
+                                    ? held_bytes
+                                    : uint64_t{request.operation_count} * kMaxOperationSize;
+  return window_bytes < kReadWindowSize && limits_.memory->reads.admits_holder(held_bytes);
+}
+
+Task<> Transmission::answer_block_status(Request& request, Operation operation) {
+  if (auto reply = co_await build_block_status_reply(device_, extensions_, request)) {
+    request.slices.front().push_back(*std::move(reply));
+    operation.complete();
   } else {
-    Task<Status> modification = command == Command::kWrite
-                                    ? device_.write(header.offset, std::move(request.payload))
-                                    : device_.write_zeroes(header.offset, header.length);
-    if (Status status = co_await modification) {
-      replies_.send_status(header, ReplyError::kNone);
-    } else {
-      report_failure(header, std::move(status).error());
-    }
-  }
-
-  // The request stays in flight, with its permits, for as long as the client is behind.
-  if (stream_.get_queued_bytes() > limits_.max_unsent_bytes) {
-    if (Status status = co_await wait_for_client(drain_output(stream_, limits_.max_unsent_bytes));
-        !status) {
-      end_connection(std::move(status));
-    }
+    operation.fail(reply.error());
   }
 }
 
-Task<Status> Transmission::send_block_status(const RequestHeader& header) {
-  std::vector<AllocationExtent> allocation;
-  std::vector<DirtyExtent> dirty_bitmap;
-  if (extensions_.has_allocation_context) {
-    CO_ASSIGN_OR_RETURN(allocation, co_await device_.get_allocation(header.offset, header.length));
+void Transmission::handle_result(Request& request, const Error* error) {
+  const ReplyError result = error == nullptr ? ReplyError::kNone : to_reply_error(error->code);
+  request.may_be_applied |= result != ReplyError::kPermission;
+  if (error != nullptr) {
+    if (error->code == ErrorCode::kUnavailable || error->code == ErrorCode::kConflict ||
+        &request == streamed_read_) {
+      end_connection(std::unexpected(*error));
+    }
+    request.is_fenced |= error->code == ErrorCode::kFenced;
+    if (request.error == ReplyError::kNone) {
+      request.error = result;
+    }
   }
-  if (extensions_.has_dirty_bitmap_context) {
-    CO_ASSIGN_OR_RETURN(dirty_bitmap,
-                        co_await device_.get_dirty_extents(header.offset, header.length));
+  // EPERM promises that nothing was modified. A displaced client must not be made to reconnect.
+  if (request.error == ReplyError::kPermission && request.may_be_applied &&
+      is_modification(request.command)) {
+    request.error = ReplyError::kIo;
+    if (request.is_fenced) {
+      end_connection(
+          make_error(ErrorCode::kUnavailable, "fenced after a part of the write was applied"));
+    }
   }
-  replies_.send_extents(header, allocation, dirty_bitmap);
-  co_return Status();
+  send_reply_if_finished(request);
 }
 
-void Transmission::report_failure(const RequestHeader& header, Error error) {
-  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kConflict) {
-    end_connection(std::unexpected(std::move(error)));
+void Transmission::send_reply_if_finished(Request& request) {
+  resume_waiting_requests();
+  if (!request.is_finished() || outcome_) {
+    return;
+  }
+  if (streamed_read_ != nullptr && streamed_read_ != &request) {
+    finished_requests_.push_back(request);
+    return;
+  }
+  send_reply(request);
+  streamed_read_ = nullptr;
+  while (!finished_requests_.empty()) {
+    send_reply(finished_requests_.front());
+  }
+}
+
+void Transmission::send_reply(Request& request) {
+  if (request.error != ReplyError::kNone || request.slices.empty()) {
+    replies_.send_status(request.command, request.cookie, request.error);
   } else {
-    replies_.send_status(header, to_reply_error(error.code));
+    if (request.command == Command::kRead && &request != streamed_read_) {
+      replies_.send_read_header(request);
+    }
+    replies_.send_slices(request);
+  }
+  requests_->record_reply(request);
+  requests_->remove_request(request);
+}
+
+// The header reports a success, so a later failure of the read can only close the connection.
+void Transmission::send_partial_reply(Request& request) {
+  if (streamed_read_ == nullptr) {
+    streamed_read_ = &request;
+    replies_.send_read_header(request);
+  }
+  CALDERA_ASSERT(streamed_read_ == &request);
+  replies_.send_slices(request);
+  requests_->release_read_memory(request);
+}
+
+void Transmission::restart_stall_timer() {
+  stall_timer_.set_deadline(get_cached_time() + limits_.stall_timeout);
+}
+
+void Transmission::handle_stall_timeout() {
+  const bool has_backlog = replies_.get_backlog_size() > 0;
+  if ((has_backlog && limits_.memory->reads.is_under_pressure()) ||
+      (is_receiving_payload_ && limits_.memory->writes.is_under_pressure())) {
+    end_connection(make_error(ErrorCode::kTimeout,
+                              "NBD client transferred no byte for {} ms while memory was scarce",
+                              limits_.stall_timeout / 1ms));
+  } else if (has_backlog || is_receiving_payload_) {
+    restart_stall_timer();
   }
 }
 
-Task<Status> Transmission::wait_for_client(Task<Status> transfer) {
-  std::optional<Status> status;
-  TaskScope scope;
-  scope.spawn(store_result(std::move(transfer), status));
-  while (!status) {
-    co_await scope.wait_for_next(get_time() + limits_.stall_timeout);
-    if (!status && has_waiters(limits_.shared_memory)) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "NBD client stalled while other requests waited: stall_timeout_ms={}",
-                           limits_.stall_timeout / 1ms);
-    }
+void Transmission::resume_waiting_requests() {
+  state_changed_.notify_all();
+  if (!waiting_reads_.empty()) {
+    read_starter_.schedule_last();
   }
-  co_return *std::move(status);
 }
 
 void Transmission::end_connection(Status outcome) {
   if (!outcome_) {
     outcome_ = std::move(outcome);
     outcome_set_.notify_all();
+    state_changed_.notify_all();
   }
 }
 

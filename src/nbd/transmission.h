@@ -3,53 +3,78 @@
 #include <optional>
 
 #include "nbd/reply_writer.h"
-#include "nbd/request_validation.h"
 #include "nbd/server.h"
-#include "runtime/task_scope.h"
+#include "runtime/lazy_timer.h"
 
 namespace caldera::nbd {
 
-// The transmission phase of one connection. One coroutine receives the requests, and starts another
-// for each of them, so replies may be reordered.
+// The transmission phase of one connection. One coroutine parses all requests that have arrived,
+// and passes them to the device as Operations. The end of a request's last Operation queues its
+// reply, so replies may be reordered.
+//
+// A modification without memory stops the parser. A read without memory waits in a queue, which
+// later modifications overtake.
 class Transmission {
  public:
-  // All arguments must outlive this object.
-  Transmission(Stream& stream, BlockDevice& device, Extensions extensions,
-               const ConnectionLimits& limits);
+  // `stream` and `device` must outlive this object.
+  Transmission(Stream& stream, BlockDevice& device, Extensions extensions, ConnectionLimits limits);
+  ~Transmission();
 
-  // Returns when the connection must be closed. Destruction cancels the unfinished requests.
+  // Returns when the connection must be closed.
   Task<Status> serve_requests();
 
+  // Stops the parser before the next request, until resume_input().
+  void pause_input() { is_paused_ = true; }
+  void resume_input();
+
+  // Whether the input is paused, and the replies to all parsed requests are sent. Another
+  // Transmission may then continue on the same stream.
+  bool is_quiescent() const;
+
+  // Resumes when is_quiescent(), the input is not paused, or the connection has ended.
+  Task<> wait_until_quiescent();
+
  private:
-  // A request with the memory that it may use.
-  struct Request {
-    RequestHeader header;
-    ReplyError error = ReplyError::kNone;
-    Buffer payload;
-    Semaphore::Permit connection_permit;
-    Semaphore::Permit shared_permit;
-  };
-
   Task<Status> receive_requests();
+  bool may_receive_request() const;
+  Task<Status> receive_payload(MutableByteSpan missing_bytes, size_t allocated_size);
+  void start_modification(Request& request, Buffer data);
   Task<Status> finish_requests();
-  Task<> execute_request(Request request);
-  Task<Status> send_block_status(const RequestHeader& header);
-  void report_failure(const RequestHeader& header, Error error);
 
-  // Awaits `transfer`, whose progress depends on the client, under the stall timeout.
-  Task<Status> wait_for_client(Task<Status> transfer);
+  void start_reads();
+  bool admits_read(const Request& request) const;
+  Task<> answer_block_status(Request& request, Operation operation);
 
+  void handle_result(Request& request, const Error* error);
+  void send_reply_if_finished(Request& request);
+  void send_reply(Request& request);
+  void send_partial_reply(Request& request);
+
+  void restart_stall_timer();
+  void handle_stall_timeout();
+  void resume_waiting_requests();
   void end_connection(Status outcome);
 
   Stream& stream_;
   BlockDevice& device_;
+  const DeviceInfo& info_;
+  std::unique_ptr<RequestTable> requests_;
   Extensions extensions_;
-  const ConnectionLimits& limits_;
+  bool is_paused_ = false;
+  bool is_parsing_request_ = false;
+  bool is_receiving_payload_ = false;
+  IntrusiveList<Request> waiting_reads_;  // Only the first may have started.
+  // A read whose reply is partly sent. The finished requests wait for it.
+  Request* streamed_read_ = nullptr;
+  IntrusiveList<Request> finished_requests_;
+  WaitQueue state_changed_;
+  ConnectionLimits limits_;
   ReplyWriter replies_;
-  Semaphore connection_memory_;
   std::optional<Status> outcome_;
   WaitQueue outcome_set_;
-  TaskScope requests_;
+  Callback read_starter_{[this] { start_reads(); }};
+  LazyTimer stall_timer_{[this] { handle_stall_timeout(); }};
+  TaskScope block_status_tasks_;
 };
 
 }  // namespace caldera::nbd

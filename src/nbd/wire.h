@@ -127,6 +127,11 @@ enum class Command : uint16_t {
   kBlockStatus = 7,
 };
 
+constexpr bool is_modification(Command command) {
+  return command == Command::kWrite || command == Command::kTrim ||
+         command == Command::kWriteZeroes;
+}
+
 // Flags of a RequestHeader.
 inline constexpr uint16_t kCommandFua = 1 << 0;
 inline constexpr uint16_t kCommandNoHole = 1 << 1;

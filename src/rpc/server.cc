@@ -1,22 +1,16 @@
 #include "rpc/server.h"
 
 #include "base/duration_histogram.h"
-#include "base/log.h"
 #include "base/protobuf.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/method_table.h"
 #include "rpc/revocation_list.h"
 #include "rpc/server_connection.h"
+#include "runtime/acceptor.h"
 #include "runtime/disk_buffer_pool.h"
 
 namespace caldera::rpc {
 namespace {
-
-constexpr Duration kAcceptRetryDelay = 100ms;
-
-// All nodes connect to a new leader at once. Their TLS handshakes, in one loop iteration, would
-// delay its heartbeats beyond the election timeout.
-constexpr uint64_t kAcceptsPerLoopIteration = 4;
 
 const Counter kConnectionsRejected("rpc_connections_rejected");
 
@@ -37,6 +31,10 @@ Task<Result<proto::RevocationList>> get_revocations(const Network& network) {
 }
 
 Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream) {
+  if (server.options.requires_revocations && !server.network.are_revocations_loaded()) {
+    kConnectionsRejected.add();
+    co_return;
+  }
   ServerConnection connection(server, std::move(stream));
   co_await connection.serve();
 }
@@ -80,7 +78,10 @@ Server::~Server() = default;
 Status Server::listen(const Address& address) {
   CALDERA_ASSERT(state_->listener == nullptr);
   ASSIGN_OR_RETURN(state_->listener, state_->network.listen(address));
-  state_->acceptor.spawn(accept_connections());
+  state_->acceptor.spawn(accept_connections(
+      *state_->listener, state_->connections, std::bind_front(serve_connection, std::ref(*state_)),
+      {.max_handler_count = state_->options.max_connection_count,
+       .dropped_connections = &kConnectionsRejected}));
   return {};
 }
 
@@ -95,26 +96,6 @@ void Server::handle(RawMethod method, RawHandler handler, PayloadAllocator alloc
   CALDERA_ASSERT(methods[method.id] == nullptr);
   methods[method.id] = std::make_unique<ServedMethod>(
       get_caller_roles(method.id), std::move(handler), std::move(allocate_payload));
-}
-
-Task<> Server::accept_connections() {
-  for (uint64_t accept_count = 0;; ++accept_count) {
-    // No request is dispatched inside listen(), so handlers may be registered after it.
-    if (accept_count % kAcceptsPerLoopIteration == 0) {
-      co_await yield_to_loop();
-    }
-    Result<std::unique_ptr<Stream>> stream = co_await state_->listener->accept();
-    if (!stream) {
-      log_warning("rpc_accept_failed", {{"address", get_address()}, {"error", stream.error()}});
-      co_await sleep_for(kAcceptRetryDelay);
-    } else if (state_->connections.size() >= state_->options.max_connection_count ||
-               (state_->options.requires_revocations &&
-                !state_->network.are_revocations_loaded())) {
-      kConnectionsRejected.add();
-    } else {
-      state_->connections.spawn(serve_connection(*state_, *std::move(stream)));
-    }
-  }
 }
 
 }  // namespace caldera::rpc

@@ -121,7 +121,6 @@ class Server {
                             const BufferChain& payload);
 
   void spawn_handler(Task<> handler);
-  Task<> accept_connections();
 
   std::unique_ptr<ServerState> state_;
 };

@@ -36,6 +36,11 @@ void TaskScope::cancel_all() {
   }
 }
 
+void TaskScope::cancel_oldest() {
+  CALDERA_ASSERT(!empty());
+  roots_.front().handle.destroy();
+}
+
 Task<> TaskScope::join() {
   while (!empty()) {
     co_await task_finished_.wait();

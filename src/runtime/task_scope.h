@@ -24,6 +24,7 @@ class TaskScope {
   void spawn(Task<> task);
 
   void cancel_all();
+  void cancel_oldest();
 
   // Resumes once no Task is left.
   Task<> join();

@@ -16,7 +16,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_device(MemoryDisk& disk, std::st
   co_return std::make_unique<MemoryDevice>(disk);
 }
 
-Task<Status> serve_input(uint8_t mode, ByteSpan input, Semaphore& shared_memory) {
+Task<Status> serve_input(uint8_t mode, ByteSpan input, std::shared_ptr<MemoryBudget> memory) {
   MemoryStream stream(input, (mode & 1) != 0 ? 3 : SIZE_MAX);
   MemoryDisk disk(4 * kKiB);
   disk.info.is_read_only = (mode & 2) != 0;
@@ -28,7 +28,7 @@ Task<Status> serve_input(uint8_t mode, ByteSpan input, Semaphore& shared_memory)
   co_return co_await serve_connection(
       stream, std::move(handshake),
       [&disk](std::string name) { return open_device(disk, std::move(name)); },
-      {.shared_memory = shared_memory, .max_in_flight_requests = 4, .max_in_flight_bytes = kKiB});
+      {.memory = std::move(memory), .max_in_flight_requests = 4});
 }
 
 }  // namespace
@@ -37,11 +37,11 @@ Task<Status> serve_input(uint8_t mode, ByteSpan input, Semaphore& shared_memory)
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace caldera;
   if (size > 0) {
-    Semaphore shared_memory(2 * kKiB);
+    const auto memory = std::make_shared<nbd::MemoryBudget>(2 * kKiB);
     Simulator simulator(0);
     const ByteSpan input = std::as_bytes(std::span(data + 1, size - 1));
     (void)simulator.add_process("server").run(nbd::serve_input(data[0], input, shared_memory));
-    CALDERA_ASSERT(shared_memory.try_acquire(2 * kKiB));
+    CALDERA_ASSERT(memory->reads.get_used_bytes() == 0 && memory->writes.get_used_bytes() == 0);
   }
   return 0;
 }

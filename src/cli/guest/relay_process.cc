@@ -8,12 +8,12 @@
 #include "cli/pid_file.h"
 #include "nbd/relay.h"
 #include "rpc/tls_network.h"
+#include "runtime/acceptor.h"
 #include "runtime/uring/event_loop.h"
 
 namespace caldera::cli {
 namespace {
 
-constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kSignalPollInterval = 500ms;
 
 // A check makes the gateway open the volume, so checks become rare for a guest that stays off.
@@ -42,24 +42,14 @@ class RelayServer {
   // `signals` must be blocked.
   Task<> serve_until_idle_exit(Listener& listener, sigset_t signals) {
     TaskScope tasks;
-    tasks.spawn(accept_clients(listener));
+    tasks.spawn(
+        accept_connections(listener, clients_, std::bind_front(&RelayServer::serve_client, this)));
     tasks.spawn(wait_for_signal_while_idle(signals));
     tasks.spawn(remove_files_once_revoked());
     co_await tasks.wait_for_next();
   }
 
  private:
-  Task<> accept_clients(Listener& listener) {
-    while (true) {
-      if (auto stream = co_await listener.accept()) {
-        clients_.spawn(serve_client(*std::move(stream)));
-      } else {
-        log_warning("client not accepted", {{"error", stream.error()}});
-        co_await sleep_for(kAcceptRetryDelay);
-      }
-    }
-  }
-
   Task<> serve_client(std::unique_ptr<Stream> stream) {
     const Status status = co_await nbd_relay_.serve_client(*stream);
     if (!status && !has_error(status, ErrorCode::kUnavailable)) {

@@ -31,9 +31,8 @@ class Server {
 
   Task<> serve_client(std::unique_ptr<Stream> stream) {
     if (const auto handshake = co_await begin_handshake(*stream)) {
-      std::ignore = co_await serve_connection(*stream, *handshake,
-                                              [this](const std::string&) { return open_device(); },
-                                              {.shared_memory = memory_});
+      std::ignore = co_await serve_connection(
+          *stream, *handshake, [this](const std::string&) { return open_device(); }, {});
     }
   }
 
@@ -47,7 +46,6 @@ class Server {
 
   ServerState& state_;
   std::unique_ptr<Listener> listener_;
-  Semaphore memory_{kGiB};
   TaskScope tasks_;
 };
 

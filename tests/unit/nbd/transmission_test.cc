@@ -59,6 +59,19 @@ TEST_F(TransmissionTest, BlockStatusMergesAndClipsExtents) {
             encode_records(context, ExtentDescriptor{3, 0}));
 }
 
+TEST_F(TransmissionTest, BlockStatusOfOneExtentScansInProportionToIt) {
+  TestClient client = open_export(true);
+  for (const uint32_t length : {4 * kKiB, 100 * kKiB + 1}) {
+    client.call_write(0, std::string(length, 'x'));
+    disk.accessed_bytes = 0;
+    const uint64_t cookie =
+        client.send_request(Command::kBlockStatus, 0, 4 * kMiB, kCommandRequestOne);
+    EXPECT_EQ(client.receive_chunk(cookie, ChunkType::kBlockStatus),
+              encode_records(BigUint32(kAllocationContextId), ExtentDescriptor{length, 0}));
+    EXPECT_LE(disk.accessed_bytes, 8 * length);
+  }
+}
+
 TEST_F(TransmissionTest, InvalidRequestsDoNotReachTheDevice) {
   TestClient client = open_export();
   EXPECT_EQ(client.call_write(kDiskSize - 1, "ab"), ReplyError::kNoSpace);
@@ -121,7 +134,7 @@ TEST_F(TransmissionTest, FlushOvertakesAndDisconnectAwaitsAPendingWrite) {
   EXPECT_EQ(client.receive_simple_reply(cookie), ReplyError::kNone);
   EXPECT_TRUE(client.is_closed_by_server());
   EXPECT_TRUE(outcomes.empty());  // The server waits for the client to close, up to a timeout.
-  simulator.run_for(2 * limits.stall_timeout);
+  simulator.run_for(2 * kCloseTimeout);
   EXPECT_TRUE(outcomes.at(0));
 }
 
@@ -134,14 +147,14 @@ TEST_F(TransmissionTest, LostConnectionCancelsRequestsAndReturnsTheirMemory) {
   }
   simulator.run_for(2min);
   EXPECT_EQ(disk.contents[0], '\0');
-  EXPECT_TRUE(shared_memory.try_acquire(UINT64_MAX));
+  EXPECT_EQ(limits.memory->writes.get_used_bytes(), 0);
 }
 
 TEST_F(TransmissionTest, RequestsAndBytesInFlightAreBounded) {
   limits.max_in_flight_requests = 4;
-  limits.max_in_flight_bytes = 100;
+  limits.memory = std::make_shared<MemoryBudget>(0);
   disk.latency = 1min;
-  for (const auto& [length, expected_count] : {std::pair(1, 4), std::pair(40, 2)}) {
+  for (const auto& [length, expected_count] : {std::pair(1, 4), std::pair(1 << 19, 2)}) {
     disk.started_count = 0;
     TestClient client = open_export();
     for (int index = 0; index < 8; ++index) {
@@ -155,24 +168,92 @@ TEST_F(TransmissionTest, RequestsAndBytesInFlightAreBounded) {
   }
 }
 
-TEST_F(TransmissionTest, StalledClientIsDisconnectedOnlyWhenAnotherNeedsItsMemory) {
+TEST_F(TransmissionTest, StalledClientIsDisconnectedOnlyUnderMemoryPressure) {
   // After the header, the client neither sends the write's payload nor receives the read's.
   for (const Command command : {Command::kWrite, Command::kRead}) {
     outcomes.clear();
-    {
-      TestClient stalled = open_export();
-      TestClient other = open_export();
-      stalled.send_request(command, 0, kMaxPayloadSize);
-      simulator.run_for(10 * limits.stall_timeout);
-      EXPECT_TRUE(outcomes.empty());
+    TestClient stalled = open_export();
+    stalled.send_request(command, 0, kMaxPayloadSize);
+    simulator.run_for(10 * limits.stall_timeout);
+    EXPECT_TRUE(outcomes.empty());
 
-      const Instant start_time = simulator.get_time();
-      EXPECT_EQ(other.call_write(0, "ab"), ReplyError::kNone);
-      EXPECT_LT(simulator.get_time() - start_time, 2 * limits.stall_timeout);
-      EXPECT_TRUE(has_error(outcomes.at(0), ErrorCode::kTimeout));
-    }
-    simulator.run_for(1s);
+    MemoryPool& pool = command == Command::kRead ? limits.memory->reads : limits.memory->writes;
+    pool.add_usage(kGiB);
+    simulator.run_for(limits.stall_timeout + 1s);
+    EXPECT_TRUE(has_error(outcomes.at(0), ErrorCode::kTimeout));
+    EXPECT_EQ(pool.get_used_bytes(), kGiB);
   }
+}
+
+TEST_F(TransmissionTest, SlowClientStaysConnectedUnderMemoryPressure) {
+  limits.memory->reads.add_usage(kGiB);
+  limits.memory->writes.add_usage(kGiB);
+  TestClient client = open_export();
+  const uint64_t cookie = client.send_request(Command::kWrite, 0, 8);
+  for (int index = 0; index < 8; ++index) {
+    simulator.run_for(limits.stall_timeout / 2);
+    client.send_bytes("x");
+  }
+  EXPECT_EQ(client.receive_simple_reply(cookie), ReplyError::kNone);
+  client.send_request(Command::kRead, 0, kMaxPayloadSize);
+  for (int index = 0; index < 16; ++index) {
+    simulator.run_for(limits.stall_timeout / 2);
+    ASSERT_TRUE(client.receive_bytes(128 * kKiB));
+  }
+  EXPECT_TRUE(outcomes.empty());
+}
+
+TEST_F(TransmissionTest, LargestRequestsNeedOnlyTheGuaranteedMemory) {
+  limits.memory = std::make_shared<MemoryBudget>(0);
+  disk.latency = 1ms;
+  TestClient client = open_export();
+  const Buffer data = simulator.get_random().draw_buffer(kMaxPayloadSize);
+  EXPECT_EQ(client.call_write(1, to_string_view(data.get_bytes())), ReplyError::kNone);
+  EXPECT_EQ(client.call_command(Command::kRead, 1, kMaxPayloadSize), ReplyError::kNone);
+  // These replies must not interrupt the data of the read.
+  const uint64_t flush_cookie = client.send_request(Command::kFlush, 0, 0);
+  const uint64_t write_cookie = client.send_write(0, "x");
+  simulator.run_for(1s);
+  EXPECT_LE(limits.memory->reads.get_used_bytes(), 2 * kMiB);
+  EXPECT_TRUE(client.receive_bytes(kMaxPayloadSize).value() == to_string_view(data.get_bytes()));
+  EXPECT_EQ(client.receive_simple_reply(flush_cookie), ReplyError::kNone);
+  EXPECT_EQ(client.receive_simple_reply(write_cookie), ReplyError::kNone);
+  EXPECT_EQ(limits.memory->reads.get_used_bytes(), 0);
+}
+
+TEST_F(TransmissionTest, UnreadStatusRepliesStopTheParser) {
+  TestClient client = open_export();
+  for (int index = 0; index < 200'000; ++index) {
+    client.send_request(Command::kFlush, 0, 0);
+  }
+  simulator.run_for(1min);
+  EXPECT_GT(client.get_unsent_bytes(), 0);
+}
+
+TEST_F(TransmissionTest, FailureOfALaterSliceFailsTheRequestButNotWithPermissionError) {
+  TestClient client = open_export();
+  const std::string data(4 * kMaxOperationSize, 'x');
+  disk.injected_error = ErrorCode::kFenced;
+  EXPECT_EQ(client.call_write(0, data), ReplyError::kPermission);
+  EXPECT_EQ(disk.started_count, 1);
+  disk.error_offset = 2 * kMaxOperationSize;
+  disk.injected_error = ErrorCode::kDataLost;
+  EXPECT_EQ(client.call_command(Command::kRead, 0, kMaxPayloadSize), ReplyError::kIo);
+  disk.injected_error = ErrorCode::kPermissionDenied;
+  EXPECT_EQ(client.call_write(0, data), ReplyError::kIo);
+  disk.injected_error = ErrorCode::kFenced;
+  client.send_write(0, data);
+  EXPECT_TRUE(client.is_closed_by_server());
+}
+
+TEST_F(TransmissionTest, FailureOfAPartlySentReadClosesTheConnection) {
+  limits.memory = std::make_shared<MemoryBudget>(0);
+  TestClient client = open_export();
+  disk.error_offset = 3 * kMaxOperationSize;
+  disk.injected_error = ErrorCode::kDataLost;
+  EXPECT_EQ(client.call_command(Command::kRead, 0, 4 * kMaxOperationSize), ReplyError::kNone);
+  EXPECT_FALSE(client.receive_bytes(4 * kMaxOperationSize));
+  EXPECT_TRUE(has_error(outcomes.at(0), ErrorCode::kDataLost));
 }
 
 }  // namespace

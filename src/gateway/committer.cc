@@ -131,8 +131,8 @@ void Committer::send_waiting_commits() {
 Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
   const Instant start_time = get_time();
   const uint64_t turn = queue.sent_count++;
-  const AttachmentLease& first_hold = items.front().get_lease();
-  const Session& session = first_hold.session->get_session();
+  const AttachmentLease& first_lease = items.front().get_lease();
+  const Session& session = first_lease.session->get_session();
   const proto::CommitRequest request = build_request(items);
   bool may_be_applied = false;
   auto response = co_await send_commit(cluster_, session, request, may_be_applied);
@@ -156,7 +156,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
     }
     ++index;
   }
-  (*first_hold.owner_executor)(std::bind_front(finish_commit, std::move(result)));
+  (*first_lease.owner_executor)(std::bind_front(finish_commit, std::move(result)));
   ++queue.resolved_count;
   queue.commit_resolved.notify_all();
   send_callback_.schedule_last();

@@ -35,7 +35,7 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
       cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}),
       io_(cluster_),
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
-      sessions_(cluster_, options_.name),
+      sessions_(cluster_, options_),
       write_path_(maps_,
                   thread ? thread->shared_pipeline
                          : own_pipeline_.emplace(io_, execute_inline, options_.journal),

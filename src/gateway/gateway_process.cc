@@ -7,6 +7,7 @@
 #include "base/scope_exit.h"
 #include "gateway/gateway.h"
 #include "gateway/nbd_acceptor.h"
+#include "gateway/process_lock.h"
 #include "gateway/volume_activity.h"
 #include "protocol/activity_methods.h"
 #include "rpc/server.h"
@@ -92,6 +93,16 @@ Status run_gateway_process(GatewayProcessOptions options) {
   rpc::Server counter_server(node.get_runtime(), {.requires_revocations = true});
   counter_server.handle(methods::kGetVolumeActivity, get_volume_activity);
   RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
+
+  // The lock must outlive every thread that serves a volume.
+  const Result<ProcessLock> lock =
+      ProcessLock::acquire(fmt::format("{}/{}", options.gateway.name, options.gateway.rpc_address));
+  if (lock) {
+    options.gateway.process_lock_id = lock->id;
+    options.gateway.process_nonce = node.get_runtime().random();
+  } else {
+    log_warning("a restart will wait for the read lease", {{"error", lock.error()}});
+  }
 
   if (options.thread_count == 0) {
     options.thread_count =

@@ -2,13 +2,14 @@
 
 #include "base/log.h"
 #include "nbd/forwarding.h"
+#include "runtime/backoff.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
 namespace {
 
 constexpr Duration kConnectTimeout = 1s;
-constexpr Duration kConnectRetryDelay = 100ms;
+constexpr Backoff kConnectBackoff{5ms, 200ms};
 constexpr Duration kHolderPollInterval = 1s;
 
 // Returns the address of the other member that holds `export_name`, which is empty if it is
@@ -22,9 +23,9 @@ Task<std::optional<std::string>> find_holder(nbd::DeviceOpener& open_device,
 
 // A holder whose host has failed does not close its connections.
 Task<> wait_for_holder_change(nbd::DeviceOpener& open_device, const std::string& export_name,
-                              std::string holder) {
+                              std::string holder, Duration poll_interval) {
   do {
-    co_await sleep_for(kHolderPollInterval);
+    co_await sleep_for(poll_interval);
   } while (co_await find_holder(open_device, export_name) == holder);
 }
 
@@ -41,20 +42,33 @@ Task<std::unique_ptr<Stream>> connect_to_holder(Network& network, const TlsStart
   co_return stream && *stream ? **std::move(stream) : nullptr;
 }
 
+// Runs `task` until it ends or `holder_change` does.
+Task<> run_until_holder_change(Task<> task, Task<> holder_change) {
+  TaskScope tasks;
+  tasks.spawn(std::move(holder_change));
+  tasks.spawn(std::move(task));
+  if (tasks.size() == 2) {
+    co_await tasks.wait_for_next();
+  }
+}
+
 }  // namespace
 
 Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stream& client,
                              const nbd::Handshake& handshake, nbd::DeviceOpener open_device) {
   const Instant deadline = get_time() + nbd::kDefaultHandshakeTimeout;
+  size_t failure_count = 0;
   while (const auto holder = co_await find_holder(open_device, handshake.export_name)) {
-    if (const auto server = co_await connect_to_holder(network, start_tls, *holder, handshake)) {
+    const auto watch_holder = std::bind_front(wait_for_holder_change, std::ref(open_device),
+                                              std::cref(handshake.export_name), *holder);
+    std::optional<std::unique_ptr<Stream>> server;
+    co_await run_until_holder_change(
+        store_result(connect_to_holder(network, start_tls, *holder, handshake), server),
+        watch_holder(kConnectBackoff.max_delay));
+    if (server && *server) {
       log_info("NBD connection forwarded", {{"peer", client.get_peer_name()}, {"holder", *holder}});
-      TaskScope tasks;
-      tasks.spawn(wait_for_holder_change(open_device, handshake.export_name, *holder));
-      tasks.spawn(nbd::relay_streams(client, *server));
-      if (tasks.size() == 2) {
-        co_await tasks.wait_for_next();
-      }
+      co_await run_until_holder_change(nbd::relay_streams(client, **server),
+                                       watch_holder(kHolderPollInterval));
       co_return true;
     }
     if (get_time() >= deadline) {
@@ -63,7 +77,9 @@ Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stre
                                                    {"error", "the holder is unreachable"}});
       co_return true;
     }
-    co_await sleep_for(kConnectRetryDelay);
+    if (server) {
+      co_await sleep_for(kConnectBackoff.get_delay(++failure_count));
+    }
   }
   co_return false;
 }

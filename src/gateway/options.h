@@ -46,6 +46,9 @@ struct GatewayOptions {
   std::string rpc_address;  // Where the process serves its counters, if it does.
   std::vector<Address> metadata_addresses;
   GatewayGroupOptions group;
+  // See proto::ProcessIdentity.
+  std::string process_lock_id;
+  uint64_t process_nonce = 0;
   // Set if NBD over TCP requires TLS. It starts TLS on connections to other members of the group.
   TlsStarter start_forwarding_tls;
 

@@ -7,12 +7,18 @@
 namespace caldera {
 
 Task<Result<std::shared_ptr<ShardSession>>> ShardSession::open(ClusterClient& cluster,
-                                                               ShardId shard, std::string owner) {
+                                                               ShardId shard,
+                                                               const GatewayOptions& options) {
+  proto::ProcessIdentity process;
+  process.set_lock_id(options.process_lock_id);
+  process.set_nonce(options.process_nonce);
   auto result = std::make_shared<ShardSession>();
   CO_ASSIGN_OR_RETURN(
       result->session_,
-      co_await Session::open(cluster, shard, std::move(owner),
-                             std::bind_front(&ShardSession::handle_renewal, result.get())));
+      co_await Session::open(cluster, shard, options.name,
+                             std::bind_front(&ShardSession::handle_renewal, result.get()),
+                             std::move(process)));
+  co_await result->wait_for_renewal();
   co_return result;
 }
 
@@ -91,9 +97,6 @@ void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& ren
   }
 }
 
-SessionTable::SessionTable(ClusterClient& cluster, std::string owner)
-    : cluster_(cluster), owner_(std::move(owner)) {}
-
 Task<Result<std::shared_ptr<ShardSession>>> SessionTable::get_session(ShardId shard) {
   while (opening_shards_.contains(shard)) {
     co_await open_finished_.wait();
@@ -107,7 +110,7 @@ Task<Result<std::shared_ptr<ShardSession>>> SessionTable::get_session(ShardId sh
     opening_shards_.erase(shard);
     open_finished_.notify_all();
   });
-  CO_ASSIGN_OR_RETURN(auto session, co_await ShardSession::open(cluster_, shard, owner_));
+  CO_ASSIGN_OR_RETURN(auto session, co_await ShardSession::open(cluster_, shard, options_));
   co_return sessions_[shard] = std::move(session);
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/attachment_lease.h"
+#include "gateway/options.h"
 
 namespace caldera {
 
@@ -16,8 +17,9 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
     std::shared_ptr<AttachmentLease> lease;  // Has no view yet, and may already have ended.
   };
 
+  // Returns after the first renewal, so no earlier process of this gateway holds an attachment.
   static Task<Result<std::shared_ptr<ShardSession>>> open(ClusterClient& cluster, ShardId shard,
-                                                          std::string owner);
+                                                          const GatewayOptions& options);
 
   Session& get_session() const { return *session_; }
 
@@ -53,7 +55,8 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
 // Keeps one open ShardSession for each shard that the thread uses.
 class SessionTable {
  public:
-  SessionTable(ClusterClient& cluster, std::string owner);
+  SessionTable(ClusterClient& cluster, const GatewayOptions& options)
+      : cluster_(cluster), options_(options) {}
 
   Task<Result<std::shared_ptr<ShardSession>>> get_session(ShardId shard);
 
@@ -62,7 +65,7 @@ class SessionTable {
 
  private:
   ClusterClient& cluster_;
-  std::string owner_;
+  const GatewayOptions& options_;
   std::map<ShardId, std::shared_ptr<ShardSession>> sessions_;
   std::set<ShardId> opening_shards_;
   WaitQueue open_finished_;

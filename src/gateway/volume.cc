@@ -4,11 +4,12 @@
 
 #include "base/log.h"
 #include "protocol/shard_methods.h"
+#include "runtime/backoff.h"
 
 namespace caldera {
 namespace {
 
-constexpr Duration kOpenRetryDelay = 50ms;
+constexpr Backoff kOpenBackoff{2ms, 100ms};
 constexpr size_t kHolderTokenSize = 16;
 constexpr uint64_t kMaxZeroCheckBlockCount = 8192;
 
@@ -32,7 +33,7 @@ Task<> Volume::run(std::function<bool()> is_in_use) {
       if (Status status = co_await open_lease()) {
         finished_open_count_ = open_count;
       } else if (is_transient(status.error())) {
-        co_await sleep_for(kOpenRetryDelay);
+        co_await sleep_for(kOpenBackoff.get_delay(open_count - finished_open_count_));
       } else {
         failure_ = std::move(status.error());
       }

@@ -8,6 +8,8 @@ namespace caldera::nbd {
 namespace {
 
 constexpr Backoff kConnectBackoff{.min_delay = 50ms, .max_delay = 1s};
+// Applies while no server answers, so that a restarted one is found soon.
+constexpr Duration kMaxUnansweredConnectDelay = 150ms;
 constexpr Duration kGreetingTimeout = 5s;
 constexpr Duration kProbeInterval = 1s;
 
@@ -79,8 +81,7 @@ Task<Status> ReconnectingClient::ensure_connection() {
                            last_error_);
     }
     co_await sleep_until(next_attempt_time_);
-    next_attempt_time_ = get_time() + kConnectBackoff.get_delay(attempt_count);
-    auto connection = co_await attempt_connection();
+    auto connection = co_await attempt_connection(kConnectBackoff.get_delay(attempt_count));
     if (connection) {
       connection_ = *std::move(connection);
     } else if (connection.error().detail == kRefusedByPolicy) {
@@ -92,11 +93,14 @@ Task<Status> ReconnectingClient::ensure_connection() {
   co_return Status();
 }
 
-Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection() {
+Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection(Duration retry_delay) {
+  const Instant start_time = get_time();
+  next_attempt_time_ = start_time + std::min(retry_delay, kMaxUnansweredConnectDelay);
   CO_ASSIGN_OR_RETURN(auto stream, co_await run_handshake_step(
                                        connect_to_server(network_, uri_.address,
                                                          kHandshakeFixedNewstyle, start_tls_),
                                        kGreetingTimeout));
+  next_attempt_time_ = start_time + retry_delay;
   // A write that the kernel retransmitted later could replace newer data of a shared attachment.
   stream->enable_abortive_close();
   co_return co_await run_handshake_step(Client::open_export(std::move(stream), uri_.export_name),

@@ -33,7 +33,7 @@ class ReconnectingClient {
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
 
   Task<Status> ensure_connection();
-  Task<Result<std::unique_ptr<Client>>> attempt_connection();
+  Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
   void drop_connection(const Error& error);
   Task<> detect_silence();
 

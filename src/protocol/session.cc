@@ -20,18 +20,20 @@ constexpr Duration kIdleHedgeDelay = 750ms;
 }  // namespace
 
 Task<Result<std::unique_ptr<Session>>> Session::open(ClusterClient& cluster, ShardId shard,
-                                                     std::string owner, Observer observer) {
+                                                     std::string owner, Observer observer,
+                                                     proto::ProcessIdentity process) {
   proto::OpenSessionRequest request;
   request.set_owner(std::move(owner));
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await cluster.call_shard(shard, methods::kOpenSession, request));
   co_return std::make_unique<Session>(cluster, shard, SessionId(response.session()),
-                                      std::move(observer));
+                                      std::move(observer), std::move(process));
 }
 
-Session::Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer)
+Session::Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer,
+                 proto::ProcessIdentity process)
     : cluster_(cluster), shard_(shard), id_(id), observer_(std::move(observer)) {
-  tasks_.spawn(run_renewal_loop());
+  tasks_.spawn(run_renewal_loop(std::move(process)));
 }
 
 Task<Status> Session::close(Instant deadline) {
@@ -41,11 +43,13 @@ Task<Status> Session::close(Instant deadline) {
   co_return Status();
 }
 
-Task<> Session::run_renewal_loop() {
+Task<> Session::run_renewal_loop(proto::ProcessIdentity process) {
+  proto::RenewSessionRequest request;
+  *request.mutable_process() = std::move(process);
+  request.set_lists_predecessors(true);
   Duration lease_duration{};
   while (!is_closed_) {
     const Instant send_time = get_time();
-    proto::RenewSessionRequest request;
     request.set_watermark(get_watermark());
     request.set_skips_delay(send_time + lease_duration / 2 >= lease_expiry_);
     request.set_omits_lease(!observer_);
@@ -58,6 +62,10 @@ Task<> Session::run_renewal_loop() {
     if (!response) {
       log_warning("session not renewed",
                   {{"shard", shard_}, {"session", id_}, {"error", response.error()}});
+    }
+    if (response && request.lists_predecessors()) {
+      request.set_lists_predecessors(false);
+      co_await close_predecessors(*response);
     }
     if (observer_ && (response || is_closed_)) {
       observer_(response);
@@ -72,6 +80,17 @@ Task<> Session::run_renewal_loop() {
       co_await wait_for_watermark_change(request.watermark(), send_time + kIdleRenewalInterval);
     }
   }
+}
+
+Task<> Session::close_predecessors(const proto::RenewSessionResponse& renewal) {
+  std::vector<Task<Result<proto::Empty>>> closes;
+  for (const uint64_t session : renewal.predecessor_sessions()) {
+    proto::CloseSessionRequest request;
+    request.set_session(session);
+    closes.push_back(cluster_.call_shard(shard_, methods::kCloseSession, request));
+  }
+  // A session that stays open only delays the opening of its volumes until its read lease expires.
+  co_await wait_for_all(std::move(closes));
 }
 
 Task<> Session::wait_for_watermark_change(uint64_t watermark, Instant deadline) const {

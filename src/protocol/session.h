@@ -19,11 +19,14 @@ class Session {
   using Observer = std::function<void(const Result<proto::RenewSessionResponse>&)>;
 
   // Waits for the shard without a deadline. `owner` names this process. Without an `observer`,
-  // which would see the revocations, the session has no read lease and renews less often.
+  // which would see the revocations, the session has no read lease and renews less often. Before
+  // the first renewal is observed, it closes the sessions of the predecessors of `process`.
   static Task<Result<std::unique_ptr<Session>>> open(ClusterClient& cluster, ShardId shard,
-                                                     std::string owner, Observer observer = {});
+                                                     std::string owner, Observer observer = {},
+                                                     proto::ProcessIdentity process = {});
 
-  Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer);
+  Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer,
+          proto::ProcessIdentity process);
 
   ShardId get_shard() const { return shard_; }
   SessionId get_id() const { return id_; }
@@ -47,7 +50,8 @@ class Session {
   Task<Status> close(Instant deadline);
 
  private:
-  Task<> run_renewal_loop();
+  Task<> run_renewal_loop(proto::ProcessIdentity process);
+  Task<> close_predecessors(const proto::RenewSessionResponse& renewal);
   Task<> wait_for_watermark_change(uint64_t watermark, Instant deadline) const;
 
   ClusterClient& cluster_;

@@ -48,6 +48,8 @@ Task<Status> run_gateway(Runtime runtime, GatewayOptions options, GatewayThreads
   const Address nbd_address{options.name, nbd::kDefaultPort};
   CO_ASSIGN_OR_RETURN(auto listener, runtime.network.listen(nbd_address));
   options.group.member_address = format_address(nbd_address);
+  options.process_lock_id = options.name;
+  options.process_nonce = runtime.random();
   std::deque<DelayedMailbox> mailboxes;
   const auto create_executor = [&] {
     return mailboxes.emplace_back(runtime.random, threads.max_post_delay).get_executor();

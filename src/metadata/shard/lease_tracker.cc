@@ -17,13 +17,26 @@ LeaseTracker::LeaseTracker(ShardReplica& replica, const ShardOptions& options)
   tasks_.spawn(run_timeout_loop());
 }
 
-Status LeaseTracker::record_renewal(SessionId session) {
+Status LeaseTracker::record_renewal(SessionId session, const proto::ProcessIdentity& process) {
   SessionTimers& timers = sessions_[session];
   if (timers.is_closing) {
     return make_error(ErrorCode::kUnavailable, "session {} is being closed", session);
   }
   timers.silent_duration = {};
+  timers.process = process;
   return {};
+}
+
+std::vector<SessionId> LeaseTracker::list_predecessors(
+    const proto::ProcessIdentity& process) const {
+  std::vector<SessionId> predecessors;
+  for (const auto& [id, timers] : sessions_) {
+    if (!process.lock_id().empty() && timers.process.lock_id() == process.lock_id() &&
+        timers.process.nonce() != process.nonce()) {
+      predecessors.push_back(id);
+    }
+  }
+  return predecessors;
 }
 
 void LeaseTracker::record_lease(SessionId session, Instant arrival_time) {

@@ -19,7 +19,10 @@ class LeaseTracker {
 
   // Resets the timeout of the open session `session`. Fails with kUnavailable if its closing has
   // been proposed: it must get no further read lease.
-  Status record_renewal(SessionId session);
+  Status record_renewal(SessionId session, const proto::ProcessIdentity& process);
+
+  // Returns the sessions that other processes with the lock of `process` have renewed in this term.
+  std::vector<SessionId> list_predecessors(const proto::ProcessIdentity& process) const;
 
   // Records a read lease for a request that arrived at `arrival_time`. Its response must list every
   // lease that has been revoked so far.
@@ -40,6 +43,7 @@ class LeaseTracker {
     // Advances by one maintenance interval at a time, so a pause of this process does not count.
     Duration silent_duration{};
     bool is_closing = false;
+    proto::ProcessIdentity process;
   };
 
   using SessionLease = std::pair<SessionId, LeaseId>;

@@ -77,14 +77,17 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
     }
     co_await leases_changed_.wait_until(response_time);
   }
-  co_return grant_lease(id, arrival_time);
+  co_return grant_lease(request, arrival_time);
 }
 
 Task<Status> Shard::confirm_renewal(const proto::RenewSessionRequest& request) {
   const SessionId id(request.session());
   const SessionState* const session = get_state().sessions.find(id);
   if (session != nullptr && request.watermark() > session->watermark) {
-    CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kAdvanceWatermark, request));
+    proto::RenewSessionRequest command;
+    command.set_session(request.session());
+    command.set_watermark(request.watermark());
+    CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kAdvanceWatermark, command));
   } else if (session == nullptr || !request.omits_lease()) {
     CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
   }
@@ -96,10 +99,12 @@ Task<Status> Shard::confirm_renewal(const proto::RenewSessionRequest& request) {
   }
   CO_RETURN_IF_ERROR(get_state().get_session(id));
   CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
-  co_return leader->get_leases().record_renewal(id);
+  co_return leader->get_leases().record_renewal(id, request.process());
 }
 
-Result<proto::RenewSessionResponse> Shard::grant_lease(SessionId id, Instant arrival_time) {
+Result<proto::RenewSessionResponse> Shard::grant_lease(const proto::RenewSessionRequest& request,
+                                                       Instant arrival_time) {
+  const SessionId id(request.session());
   ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
   ASSIGN_OR_RETURN(const SessionState* const session, get_state().get_session(id));
   leader->get_leases().record_lease(id, arrival_time);
@@ -110,6 +115,11 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(SessionId id, Instant arr
   }
   for (const LeaseId lease : leader->get_destage_advisor().list_leases_to_destage(id)) {
     *response.add_leases_to_destage() = to_proto(lease);
+  }
+  if (request.lists_predecessors()) {
+    for (const SessionId predecessor : leader->get_leases().list_predecessors(request.process())) {
+      response.add_predecessor_sessions(predecessor.value);
+    }
   }
   return response;
 }
@@ -129,8 +139,14 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
     const AttachmentState& current = **attachment;
     if (commands::is_held_by_other_member(current, request)) {
-      if (get_time() < leader->get_leases().get_lease_expiry(current.session)) {
+      const Instant lease_expiry = leader->get_leases().get_lease_expiry(current.session);
+      if (get_time() + options_.renewal_delay < lease_expiry) {
         co_return make_redirect(request, current.holder_address);
+      }
+      // The holder has missed several renewals, so the takeover starts as soon as it is safe.
+      if (get_time() < lease_expiry) {
+        co_await sleep_until(lease_expiry);
+        co_return co_await open_attachment(std::move(request));
       }
       request.set_expired_session(current.session.value);
     }

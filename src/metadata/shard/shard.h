@@ -54,7 +54,8 @@ class Shard final : public ShardView {
 
   // Confirms leadership after the arrival of `request`, and logs its watermark if that advanced.
   Task<Status> confirm_renewal(const proto::RenewSessionRequest& request);
-  Result<proto::RenewSessionResponse> grant_lease(SessionId id, Instant arrival_time);
+  Result<proto::RenewSessionResponse> grant_lease(const proto::RenewSessionRequest& request,
+                                                  Instant arrival_time);
 
   // Resumes when no revoked lease can serve reads of `target`. Fails with kUnavailable if this
   // replica stops leading first.

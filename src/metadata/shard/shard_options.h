@@ -15,8 +15,9 @@ struct ShardOptions {
   uint64_t range_block_count = 64 * kGiB / kBlockSize;
 
   // Must be equal on all replicas: a new leader waits for the leases of its predecessor.
-  Duration lease_duration = 3s;
-  Duration renewal_delay = 500ms;
+  Duration lease_duration = 1s;
+  // A gateway reads on through a silence of 90% of `lease_duration`, less two of these delays.
+  Duration renewal_delay = 200ms;
   // A silent session is closed after this time, or after lease_duration if that is longer.
   Duration session_timeout = 10s;
   Duration maintenance_interval = 500ms;

@@ -400,6 +400,8 @@ TEST_P(DamageTest, OverwritingALostJournalBlockReleasesItsSegment) {
   for (const uint32_t index : {0, 1, 2, 3}) {
     damage_cell(segment, index, 5);
   }
+  get_process(NodeRole::kGateway).crash();
+  run_for(20s);  // The session expires, and a worker destages the segment.
   restart_gateway();
   expect_loss_in_status();
   for (const uint64_t block : find_failing_blocks()) {

@@ -326,7 +326,7 @@ TEST_F(DisasterRecoveryTest, RestoredVolumeYieldsItsNameToANewerOne) {
 TEST_F(DisasterRecoveryTest, RecoveryThatAPowerLossInterruptsCanBeRepeated) {
   start_cluster();
   char value = 'a';
-  for (const Duration delay : {1ms, 3ms, 800ms, 1100ms, 1400ms, 3000ms}) {
+  for (const Duration delay : {1ms, 3ms, 800ms, 1100ms, 1400ms, 1700ms}) {
     SCOPED_TRACE(delay.count());
     ASSERT_TRUE(write_block(open_volume(), 0, ++value));
     run_for(1s);

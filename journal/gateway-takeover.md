@@ -1,0 +1,35 @@
+# Restart and failover of a gateway
+
+## Problem
+
+A gateway that restarted within 0.9 s stalled its guests for 3.8 s, and a failover of 1,000 volumes took 3.3 s.
+Both waited for the dead process's read lease of 3 s. The shard cannot tell a dead process from a paused or
+partitioned one, which may still serve reads.
+
+## Proving that the predecessor has exited
+
+| Evidence | Why or why not |
+|---|---|
+| The new process has the same name | Two processes can be started with one configuration, on two machines. |
+| The leader saw the connection close, or a member's connection is refused | A firewall or a reset by a proxy looks the same. |
+| The new process could bind the same RPC address | The address can move to another machine, or resolve differently. |
+| A file lock | A gateway has no data directory, and a locked file can be deleted. |
+| An abstract socket, with the boot identifier and the network namespace's cookie (chosen) | The kernel releases it only when the process exits. |
+
+Each renewal names the lock and a nonce of the process. The leader keeps them in memory, so the format is
+unchanged. It lists the sessions with the same lock and another nonce, and the new process closes them.
+
+The leader must not close them by itself: a delayed renewal of the dead process would close its successor's
+session. A process that receives the list is running, so everything on it is older. After a reboot, in a new
+network namespace, or if the leader changed after the exit, the gateway waits for the lease.
+
+## Failover
+
+Another machine has no such proof, so the lease is now 1 s, renewed every 200 ms. The price is that reads stall
+once a shard is silent for 0.5 to 0.7 s, where they had 1.7 to 2.2 s. Writes stall at once in either case.
+
+A member used to wait up to 1 s for a connection to the dead holder, and then 100 ms more, before it asked the
+shard again. It now asks while it connects, and the leader delays a request in the last 200 ms until the expiry.
+A relay retried its connection after up to 1 s, and now does so after 150 ms.
+
+In the simulator, the stalls had been 2,046 ms for a restart and 2,662 ms for a killed member.

@@ -117,6 +117,10 @@ Buffer Buffer::map_huge_pages(size_t size) {
 }
 
 void Buffer::free_allocation(Allocation* allocation) {
+  if (allocation->is_block) {
+    release_block(allocation);
+    return;
+  }
   if (allocation->is_pooled) {
     if (Pool& pool = Pool::get_current(); pool.size < pool.capacity) {
       pool.allocations[pool.size++] = allocation;

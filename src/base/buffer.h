@@ -72,11 +72,14 @@ class Buffer {
     void* memory;
     size_t mapped_size = 0;  // If not 0, `memory` is a result of mmap().
     bool is_pooled = false;
+    bool is_block = false;  // See block_pool.h.
   };
 
   struct Pool;
+  friend class BlockPool;
 
   static void free_allocation(Allocation* allocation);
+  static void release_block(Allocation* allocation);
 
   Allocation* owner_ = nullptr;
   MutableByteSpan bytes_;

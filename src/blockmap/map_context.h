@@ -23,13 +23,17 @@ struct MapContext {
     uint64_t generation = 0;  // The view's generation in which `range` was last current.
   };
 
+  MapContext(ObjectIo& object_io, size_t map_cache_size, size_t block_cache_size)
+      : io(object_io), runs(io.reader, 0), blocks(io.reader, block_cache_size), ranges(0) {
+    set_map_cache_size(map_cache_size);
+  }
+
   // Chunk tables get most of the cache: a miss costs a shard up to a millisecond, while a missing
   // page costs one small read.
-  MapContext(ObjectIo& object_io, size_t map_cache_size, size_t block_cache_size)
-      : io(object_io),
-        runs(io.reader, map_cache_size / 8),
-        blocks(io.reader, block_cache_size),
-        ranges(map_cache_size - map_cache_size / 8) {}
+  void set_map_cache_size(size_t size_bytes) {
+    runs.set_cache_size(size_bytes / 8);
+    ranges.set_capacity(size_bytes - size_bytes / 8);
+  }
 
   ObjectIo& io;
   RunReader runs;

@@ -14,8 +14,9 @@ constexpr uint64_t kMaxReadAheadEntryCount = 200'000;
 
 }  // namespace
 
-RunPageCache::RunPageCache(BlockReader& reader, size_t size_bytes)
-    : reader_(reader), cache_(std::max<size_t>(size_bytes / kBlockSize, 1)) {}
+RunPageCache::RunPageCache(BlockReader& reader, size_t size_bytes) : reader_(reader), cache_(0) {
+  set_size(size_bytes);
+}
 
 const RunPage* RunPageCache::find_page(const Range& range, const Run& run, uint64_t page_index) {
   const LoadedPage* const loaded = cache_.find({range.shard, run.page_chunks.front(), page_index});

@@ -21,6 +21,10 @@ class RunPageCache {
 
   RunPageCache(BlockReader& reader, size_t size_bytes);
 
+  void set_size(size_t size_bytes) {
+    cache_.set_capacity(std::max<size_t>(size_bytes / kBlockSize, 1));
+  }
+
   // Returns nullptr on a miss. The pointer is valid until the next suspension.
   const RunPage* find_page(const Range& range, const Run& run, uint64_t page_index);
 

@@ -19,6 +19,8 @@ class RunReader {
   Task<Result<std::vector<MapEntry>>> find_entries(const Range& range, Version version,
                                                    uint64_t first_block, uint64_t end_block);
 
+  void set_cache_size(size_t size_bytes) { pages_.set_size(size_bytes); }
+
   // Makes find_entries() return kUnknown entries for an unreadable page, instead of failing.
   void skip_unreadable_pages() { skips_unreadable_pages_ = true; }
   bool skips_unreadable_pages() const { return skips_unreadable_pages_; }

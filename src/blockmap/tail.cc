@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/block_pool.h"
 #include "runtime/scheduler.h"
 
 namespace caldera {
@@ -40,6 +41,7 @@ Status Tail::load(const proto::MapRoot& root, Version last_version) {
       break;
     }
     if (entry.version != get_last_version() + 1 ||
+        (entry.kind == EntryKind::kJournal && entry.block_count != 1) ||
         (entry.kind != EntryKind::kZero && !objects_.contains(entry.object))) {
       return make_error(ErrorCode::kCorrupt, "invalid tail entry: map={} version={} object={}",
                         root.header().map(), entry.version, entry.object);
@@ -76,27 +78,103 @@ void Tail::append(const MapEntry& entry, Buffer data, Version last_snapshot_vers
   if (entry.kind != EntryKind::kZero) {
     objects_.at(entry.object).last_version = entry.version;
   }
-  items_.push_back({.entry = entry, .data = std::move(data), .append_time = get_time()});
-  add_usage(items_.back(), 1);
-  insert_interval(entry, last_snapshot_version);
+  items_.push_back({.entry = entry, .data = std::move(data), .append_time = get_cached_time()});
+  Item& item = items_.back();
+  add_usage(item, 1);
+  if (entry.kind == EntryKind::kJournal) {
+    CALDERA_ASSERT(entry.block_count == 1);
+    if (Item* const previous = std::exchange(journal_index_[entry.first_block], &item)) {
+      mark_overwritten(*previous, last_snapshot_version);
+    }
+    return;
+  }
+  for (Item* const covered : list_journal_items(entry.first_block, entry.get_end_block())) {
+    journal_index_.erase(covered->entry.first_block);
+    mark_overwritten(*covered, last_snapshot_version);
+  }
+  insert_interval(entry);
 }
 
 void Tail::remove_prefix(Version version) {
   CALDERA_ASSERT(version <= get_last_version());
   for (; base_version_ < version; base_version_ = base_version_ + 1) {
     const Item& item = items_.front();
-    if (!item.is_dead) {
+    if (item.entry.kind != EntryKind::kJournal) {
       remove_intervals(item.entry);
+    } else if (!item.is_dead && find_journal_item(item.entry.first_block) == &item) {
+      journal_index_.erase(item.entry.first_block);
     }
     add_usage(item, -1);
     items_.pop_front();
   }
+  if (journal_index_.empty()) {
+    journal_index_.rehash(0);
+  }
   erase_if(objects_, [&](const auto& object) { return object.second.last_version <= version; });
 }
 
+std::vector<Tail::Item> Tail::take_buffered_items() {
+  std::vector<Item> items;
+  items.reserve(usage_.buffered_block_count);
+  for (Item& item : items_) {
+    if (Buffer data = replace_data(item, {}); !data.empty()) {
+      items.push_back({item.entry,
+                       data.is_shared() ? copy_to_block(data.get_bytes()) : std::move(data),
+                       item.append_time});
+    }
+  }
+  return items;
+}
+
+void Tail::adopt_buffered_items(std::vector<Item> items) {
+  for (Item& source : items) {
+    if (source.entry.version <= base_version_ || source.entry.version > get_last_version()) {
+      continue;
+    }
+    if (Item& item = items_[get_item_index(source.entry.version)];
+        item.entry == source.entry && !item.is_dead) {
+      replace_data(item, std::move(source.data));
+      item.append_time = source.append_time;
+    }
+  }
+}
+
 void Tail::find_locations(uint64_t first_block, uint64_t end_block, LocationList& locations) const {
+  for (const Item* const item : list_journal_items(first_block, end_block)) {
+    find_extents(first_block, item->entry.first_block, locations);
+    locations.push_back(get_location(item->entry));
+    first_block = item->entry.get_end_block();
+  }
+  find_extents(first_block, end_block, locations);
+}
+
+// Returns them in ascending order, by a lookup of each block or by a scan, whichever is cheaper.
+boost::container::small_vector<Tail::Item*, 16> Tail::list_journal_items(uint64_t first_block,
+                                                                         uint64_t end_block) const {
+  boost::container::small_vector<Item*, 16> items;
+  if (end_block - first_block <= journal_index_.size()) {
+    for (uint64_t block = first_block; block < end_block; ++block) {
+      if (const auto position = journal_index_.find(block); position != journal_index_.end()) {
+        items.push_back(position->second);
+      }
+    }
+    return items;
+  }
+  for (const auto& [block, item] : journal_index_) {
+    if (first_block <= block && block < end_block) {
+      items.push_back(item);
+    }
+  }
+  std::ranges::sort(items, {}, [](const Item* item) { return item->entry.first_block; });
+  return items;
+}
+
+void Tail::find_extents(uint64_t first_block, uint64_t end_block, LocationList& locations) const {
+  if (first_block == end_block) {
+    return;
+  }
   for (auto position = find_first_overlap(first_block);
-       position != index_.end() && position->first < end_block; ++position) {
+       position != extent_index_.end() && position->first < end_block; ++position) {
     const auto& [interval_first_block, interval] = *position;
     locations.push_back(get_location(items_[get_item_index(interval.version)].entry.get_overlap(
         std::max(first_block, interval_first_block), std::min(end_block, interval.end_block))));
@@ -114,60 +192,51 @@ Location Tail::get_location(const MapEntry& entry) const {
   return location;
 }
 
-Tail::Index::const_iterator Tail::find_first_overlap(uint64_t first_block) const {
-  const auto position = index_.upper_bound(first_block);
+Tail::ExtentIndex::const_iterator Tail::find_first_overlap(uint64_t first_block) const {
+  const auto position = extent_index_.upper_bound(first_block);
   const bool is_inside_previous =
-      position != index_.begin() && std::prev(position)->second.end_block > first_block;
+      position != extent_index_.begin() && std::prev(position)->second.end_block > first_block;
   return is_inside_previous ? std::prev(position) : position;
 }
 
-void Tail::insert_interval(const MapEntry& entry, Version last_snapshot_version) {
-  const Interval interval{entry.get_end_block(), entry.version};
-  auto position = index_.lower_bound(entry.first_block);
-  if (position != index_.end() && position->first == entry.first_block &&
-      position->second.end_block == interval.end_block) {
-    mark_overwritten(std::exchange(position->second, interval).version, last_snapshot_version);
-    return;
-  }
-  const bool has_overlap =
-      (position != index_.end() && position->first < interval.end_block) ||
-      (position != index_.begin() && std::prev(position)->second.end_block > entry.first_block);
-  if (has_overlap) {
-    split_interval(entry.first_block);
-    split_interval(interval.end_block);
-    position = index_.lower_bound(entry.first_block);
-    while (position != index_.end() && position->first < interval.end_block) {
-      mark_overwritten(position->second.version, last_snapshot_version);
-      position = index_.erase(position);
-    }
-  }
-  index_.emplace_hint(position, entry.first_block, interval);
+void Tail::insert_interval(const MapEntry& entry) {
+  split_interval(entry.first_block);
+  split_interval(entry.get_end_block());
+  const auto position = extent_index_.erase(extent_index_.lower_bound(entry.first_block),
+                                            extent_index_.lower_bound(entry.get_end_block()));
+  extent_index_.emplace_hint(position, entry.first_block,
+                             Interval{entry.get_end_block(), entry.version});
 }
 
 // Ensures that no interval contains both `block` - 1 and `block`.
 void Tail::split_interval(uint64_t block) {
   const auto position = find_first_overlap(block);
-  if (position != index_.end() && position->first < block) {
+  if (position != extent_index_.end() && position->first < block) {
     const auto [first_block, interval] = *position;
-    index_[first_block].end_block = block;
-    index_[block] = interval;
+    extent_index_[first_block].end_block = block;
+    extent_index_[block] = interval;
   }
 }
 
-void Tail::mark_overwritten(Version version, Version last_snapshot_version) {
-  Item& item = items_[get_item_index(version)];
-  if (item.entry.kind == EntryKind::kJournal && version > last_snapshot_version) {
-    add_usage(item, -1);
+void Tail::mark_overwritten(Item& item, Version last_snapshot_version) {
+  if (item.entry.version > last_snapshot_version) {
     item.is_dead = true;
-    item.data = {};
-    add_usage(item, 1);
+    replace_data(item, {});
   }
+}
+
+Buffer Tail::replace_data(Item& item, Buffer data) {
+  add_usage(item, -1);
+  std::swap(item.data, data);
+  add_usage(item, 1);
+  return data;
 }
 
 void Tail::remove_intervals(const MapEntry& entry) {
-  auto position = index_.lower_bound(entry.first_block);
-  while (position != index_.end() && position->first < entry.get_end_block()) {
-    position = position->second.version == entry.version ? index_.erase(position) : ++position;
+  auto position = extent_index_.lower_bound(entry.first_block);
+  while (position != extent_index_.end() && position->first < entry.get_end_block()) {
+    position =
+        position->second.version == entry.version ? extent_index_.erase(position) : ++position;
   }
 }
 

@@ -2,8 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <memory>
+#include <vector>
 
 #include "base/hash_map.h"
 #include "blockmap/location.h"
@@ -32,6 +33,10 @@ class Tail {
     bool is_dead = false;
   };
 
+  using ItemList =
+      boost::container::deque<Item, void,
+                              boost::container::deque_options_t<boost::container::block_size<32>>>;
+
   // Changes of this tail's usage are also applied to `total_usage`, which must outlive it.
   Tail(ShardId shard, TailUsage& total_usage);
   Tail(const Tail&) = delete;
@@ -55,6 +60,12 @@ class Tail {
   // Removes the entries up to `version`, and the objects that only they reference.
   void remove_prefix(Version version);
 
+  // Returns the newest entry of `block` if that is a journal entry, and otherwise null.
+  const Item* find_journal_item(uint64_t block) const {
+    const auto position = journal_index_.find(block);
+    return position == journal_index_.end() ? nullptr : position->second;
+  }
+
   // Appends the newest entries within [first_block, end_block) to `locations`, ascending.
   void find_locations(uint64_t first_block, uint64_t end_block, LocationList& locations) const;
 
@@ -62,19 +73,26 @@ class Tail {
   Location get_location(const MapEntry& entry) const;
   std::shared_ptr<const Segment> get_segment(ObjectId id) const { return objects_.at(id).segment; }
 
+  // Removes the buffered blocks, for another copy of this tail. No other Buffer shares their
+  // memory.
+  std::vector<Item> take_buffered_items();
+
+  // Takes the data and the append time of each of `items` that is an entry of this tail.
+  void adopt_buffered_items(std::vector<Item> items);
+
   // The tail holds the versions in (base version, last version].
   Version get_base_version() const { return base_version_; }
   Version get_last_version() const { return base_version_ + items_.size(); }
-  const std::deque<Item>& get_items() const { return items_; }
+  const ItemList& get_items() const { return items_; }
   const TailUsage& get_usage() const { return usage_; }
 
  private:
-  // The part of an entry that is not yet overwritten. The key is its first block.
+  // The part of a kZero or kChunk entry that no later one covers. The key is its first block.
   struct Interval {
     uint64_t end_block;
     Version version;
   };
-  using Index = absl::btree_map<uint64_t, Interval>;
+  using ExtentIndex = absl::btree_map<uint64_t, Interval>;
 
   struct Object {
     std::shared_ptr<const Segment> segment;
@@ -83,17 +101,23 @@ class Tail {
   };
 
   size_t get_item_index(Version version) const { return version - base_version_ - 1; }
-  Index::const_iterator find_first_overlap(uint64_t first_block) const;
-  void insert_interval(const MapEntry& entry, Version last_snapshot_version);
+  ExtentIndex::const_iterator find_first_overlap(uint64_t first_block) const;
+  void find_extents(uint64_t first_block, uint64_t end_block, LocationList& locations) const;
+  boost::container::small_vector<Item*, 16> list_journal_items(uint64_t first_block,
+                                                               uint64_t end_block) const;
+  void insert_interval(const MapEntry& entry);
   void split_interval(uint64_t block);
-  void mark_overwritten(Version version, Version last_snapshot_version);
+  void mark_overwritten(Item& item, Version last_snapshot_version);
+  Buffer replace_data(Item& item, Buffer data);
   void remove_intervals(const MapEntry& entry);
   void add_usage(const Item& item, int64_t sign);
 
   ShardId shard_;
   Version base_version_;
-  std::deque<Item> items_;
-  Index index_;
+  ItemList items_;
+  // The journal entries that no later entry covers. They take precedence over `extent_index_`.
+  HashMap<uint64_t, Item*> journal_index_;
+  ExtentIndex extent_index_;
   HashMap<ObjectId, Object> objects_;
   TailUsage usage_;
   TailUsage& total_usage_;

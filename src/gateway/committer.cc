@@ -2,124 +2,146 @@
 
 #include <algorithm>
 
+#include "base/block_pool.h"
 #include "base/duration_histogram.h"
-#include "gateway/commit_result.h"
+#include "base/log.h"
 #include "gateway/shard_session.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera {
 namespace {
 
+using Outcome = BlockWrite::Outcome;
+
 const StageHistogram kCommitStage("commit");
 
 // Further writes wait, and share the next commit.
-constexpr uint64_t kMaxCommitsInFlight = 2;
+constexpr uint64_t kMaxCommitsInFlight = 3;
 
 // Further writes wait for the next commit, so that each fits in a log entry.
 constexpr size_t kMaxCommitSize = 2 * kMiB;
-
-size_t estimate_commit_size(const StoredWrites& stored) {
-  size_t size = 512;  // The identifiers, and a placement or a chunk.
-  for (const PendingWrite* write : stored.writes) {
-    size += write->entry_count * sizeof(CommitEntry);
-  }
-  return size;
-}
+constexpr size_t kMaxGroupHeaderSize = 512;  // The identifiers, and a placement or a chunk.
 
 // Assigns versions to the writes, and returns the request that commits them.
-proto::CommitRequest build_request(const std::vector<StoredWrites>& items) {
+proto::CommitRequest build_request(const Session& session, std::span<WriteGroup> groups) {
   proto::CommitRequest request;
-  std::vector<const Placement*> placements;
-  for (const StoredWrites& stored : items) {
-    AttachmentLease& lease = stored.get_lease();
-    CALDERA_ASSERT(lease.session == items.front().get_lease().session);
-    Version& sent_version = lease.pipeline_state.sent_version;
+  request.set_shard(session.get_shard().value);
+  request.set_session(session.get_id().value);
+  request.set_watermark(session.get_watermark());
+  const Placement* placement = nullptr;
+  for (WriteGroup& group : groups) {
+    AttachmentLease& lease = *group.lease;
+    CALDERA_ASSERT(&lease.session->get_session() == &session && !lease.is_ended);
     proto::MapCommit& commit = *request.add_commits();
     commit.set_map(lease.view->get_map().value);
     commit.set_epoch(lease.epoch.value);
-    commit.set_base_version(sent_version.value);
-    std::string& entries = *commit.mutable_entries();
-    entries.reserve(stored.writes.size() * sizeof(CommitEntry));
-    stored.visit_entries([&](const MapEntry& entry, PendingWrite& write, uint32_t /*index*/) {
-      append_record(entries, CommitEntry{.first_block = entry.first_block,
-                                         .block_count = entry.block_count,
-                                         .object_offset = entry.object_offset,
-                                         .checksum = entry.checksum,
-                                         .kind = entry.kind});
-      write.last_version = sent_version = sent_version + 1;
+    commit.set_base_version(lease.sent_version.value);
+    group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t /*block_index*/) {
+      append_record(*commit.mutable_entries(), CommitEntry{.first_block = entry.first_block,
+                                                           .block_count = entry.block_count,
+                                                           .object_offset = entry.object_offset,
+                                                           .checksum = entry.checksum,
+                                                           .kind = entry.kind});
+      write.last_version = lease.sent_version = lease.sent_version + 1;
     });
-    if (stored.chunk) {
-      *commit.add_chunks() = to_proto(stored.chunk->chunk);
+    if (group.chunk) {
+      *commit.add_chunks() = to_proto(group.chunk->chunk);
     }
-    if (stored.segment) {
-      const Placement* placement = stored.open_segment->placement.get();
-      const auto position = std::ranges::find(placements, placement);
-      commit.set_segment_sequence(stored.segment->id.sequence);
-      commit.set_placement_index(position - placements.begin());
-      if (position == placements.end()) {
-        placements.push_back(placement);
+    if (group.segment) {
+      if (std::exchange(placement, group.segment->placement.get()) !=
+          group.segment->placement.get()) {
         auto& nodes = *request.add_placements()->mutable_nodes();
         std::ranges::for_each(*placement, [&](NodeId node) { nodes.Add(node.value); });
       }
+      commit.set_segment_sequence(group.segment->id.sequence);
+      commit.set_placement_index(request.placements_size() - 1);
     }
   }
   return request;
 }
 
-bool has_outcome(const proto::CommitResponse& response, proto::CommitResponse::Outcome outcome) {
-  return std::ranges::find(response.outcomes(), outcome) != response.outcomes().end();
-}
+using CommitResults = std::vector<MapCommitResult>;
 
-Task<Result<proto::CommitResponse>> send_commit(ClusterClient& cluster, const Session& session,
-                                                proto::CommitRequest request,
-                                                bool& may_be_applied) {
+Task<Result<CommitResults>> send_commit(ClusterClient& cluster, const proto::CommitRequest& request,
+                                        RetryOptions options) {
+  CO_ASSIGN_OR_RETURN(
+      const auto response,
+      co_await cluster.call_shard(ShardId(request.shard()), methods::kCommit, request, options));
   const int count = request.commits_size();
-  request.set_session(session.get_id().value);
-  request.set_watermark(session.get_watermark());
-  CO_ASSIGN_OR_RETURN(auto response, co_await cluster.call_shard(
-                                         session.get_shard(), methods::kCommit, std::move(request),
-                                         {.hedge_delay = kDataPathHedgeDelay,
-                                          .has_unknown_attempt = &may_be_applied}));
   if (response.outcomes_size() != count || response.last_snapshot_versions_size() != count ||
       response.edit_counts_size() != count) {
-    may_be_applied = true;
+    *options.has_unknown_attempt = true;
     co_return make_error(ErrorCode::kCorrupt, "commit response has {} outcomes, expected {}",
                          response.outcomes_size(), count);
   }
-  co_return response;
+  CommitResults results(count);
+  for (int index = 0; index < count; ++index) {
+    results[index] = {response.outcomes(index), Version(response.last_snapshot_versions(index)),
+                      response.edit_counts(index)};
+  }
+  co_return results;
+}
+
+bool has_outcome(const Result<CommitResults>& results, proto::CommitResponse::Outcome outcome) {
+  return results &&
+         std::ranges::find(*results, outcome, &MapCommitResult::outcome) != results->end();
+}
+
+// Returns one block of `write` in an allocation of its own, so that the write buffer's accounting
+// is exact.
+Buffer take_block(BlockWrite& write, uint32_t block_index) {
+  return write.block_count == 1 && !write.data.is_shared()
+             ? std::move(write.data)
+             : copy_to_block(write.data.get_bytes().subspan(block_index * kBlockSize, kBlockSize));
+}
+
+void apply_to_view(WriteGroup& group, const MapCommitResult& result) {
+  Tail& tail = group.lease->view->get_tail();
+  if (group.segment) {
+    tail.add_segment({.id = group.segment->id, .placement = *group.segment->placement});
+  }
+  if (group.chunk) {
+    tail.add_chunk(group.chunk->chunk);
+  }
+  group.visit_entries([&](MapEntry entry, BlockWrite& write, uint32_t block_index) {
+    entry.version = tail.get_last_version() + 1;
+    tail.append(entry, group.segment ? take_block(write, block_index) : Buffer(),
+                result.last_snapshot_version);
+  });
+  CALDERA_ASSERT(tail.get_last_version() == group.writes.back().last_version);
+  group.lease->view->observe_edit_count(result.edit_count);
 }
 
 }  // namespace
 
-void Committer::submit(StoredWrites stored) {
-  CALDERA_ASSERT(!stored.writes.empty() && !(stored.segment && stored.chunk));
-  CALDERA_ASSERT(stored.writes.front()->data.empty() == (!stored.segment && !stored.chunk));
-  const Session& session = stored.get_lease().session->get_session();
-  queues_[{session.get_shard(), session.get_id()}].waiting.push_back(std::move(stored));
+void Committer::submit(WriteGroup&& group) {
+  CALDERA_ASSERT(!group.writes.empty() && !(group.segment && group.chunk));
+  CALDERA_ASSERT(group.writes.front().data.empty() == (!group.segment && !group.chunk));
+  const Session& session = group.lease->session->get_session();
+  queues_[{session.get_shard(), session.get_id()}].waiting.push_back(std::move(group));
   send_callback_.schedule_last();
 }
 
 void Committer::send_waiting_commits() {
   for (auto& [key, queue] : queues_) {
-    if (queue.sent_count - queue.resolved_count >= kMaxCommitsInFlight) {
+    if (queue.sent_count - queue.resolved_count >= kMaxCommitsInFlight ||
+        queue.resolved_count < queue.barrier_count) {
       continue;
     }
-    std::vector<StoredWrites> items;
-    items.reserve(queue.waiting.size());
-    auto position = queue.waiting.begin();
-    for (size_t size = 0; position != queue.waiting.end() && size < kMaxCommitSize; ++position) {
-      StoredWrites& stored = *position;
-      if (stored.get_lease().is_ended) {
-        stored.open_segment = nullptr;
-        post_outcome(std::move(stored.writes), PendingWrite::Outcome::kNotApplied);
+    std::vector<WriteGroup> groups;
+    groups.reserve(queue.waiting.size());
+    auto group = queue.waiting.begin();
+    for (size_t size = 0; group != queue.waiting.end() && size < kMaxCommitSize; ++group) {
+      if (group->lease->is_ended) {
+        group->finish_writes(Outcome::kNotApplied);
       } else {
-        size += estimate_commit_size(stored);
-        items.push_back(std::move(stored));
+        size += kMaxGroupHeaderSize + group->entry_count * sizeof(CommitEntry);
+        groups.push_back(std::move(*group));
       }
     }
-    queue.waiting.erase(queue.waiting.begin(), position);
-    if (!items.empty()) {
-      commits_.spawn(run_commit(queue, std::move(items)));
+    queue.waiting.erase(queue.waiting.begin(), group);
+    if (!groups.empty()) {
+      commits_.spawn(run_commit(queue, std::move(groups)));
     }
   }
   std::erase_if(queues_, [](const auto& element) {
@@ -128,38 +150,63 @@ void Committer::send_waiting_commits() {
   });
 }
 
-Task<> Committer::run_commit(Queue& queue, std::vector<StoredWrites> items) {
-  const Instant start_time = get_time();
-  const uint64_t turn = queue.sent_count++;
-  const AttachmentLease& first_lease = items.front().get_lease();
-  const Session& session = first_lease.session->get_session();
-  const proto::CommitRequest request = build_request(items);
+Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
+  const Instant start_time = get_cached_time();
+  const uint64_t sequence = queue.sent_count++;
+  const proto::CommitRequest request =
+      build_request(groups.front().lease->session->get_session(), groups);
   bool may_be_applied = false;
-  auto response = co_await send_commit(cluster_, session, request, may_be_applied);
-  while (queue.resolved_count != turn) {
+  const RetryOptions options{.hedge_delay = kDataPathHedgeDelay,
+                             .has_unknown_attempt = &may_be_applied};
+  Result<CommitResults> results = co_await send_commit(cluster_, request, options);
+  while (queue.resolved_count != sequence) {
     co_await queue.commit_resolved.wait();
   }
-  // The request overtook its predecessor, which is resolved now.
-  if (response && has_outcome(*response, proto::CommitResponse::OUT_OF_ORDER)) {
-    may_be_applied |= has_outcome(*response, proto::CommitResponse::APPLIED);
-    response = co_await send_commit(cluster_, session, request, may_be_applied);
+  // The request overtook its predecessor, which is resolved now. Without the barrier, each new
+  // request would in turn overtake a repeated one, for as long as the load lasts.
+  if (has_outcome(results, proto::CommitResponse::OUT_OF_ORDER)) {
+    queue.barrier_count = queue.sent_count;
+    may_be_applied |= has_outcome(results, proto::CommitResponse::APPLIED);
+    results = co_await send_commit(cluster_, request, options);
   }
-  kCommitStage.add(get_time() - start_time);
-
-  CommitResult result{std::move(items), std::move(response), may_be_applied};
-  // The segments belong to this thread. Nothing suspends between their release and the post, so a
-  // seal cannot overtake the result.
-  for (int index = 0; auto& stored : result.items) {
-    const std::shared_ptr<OpenSegment> segment = std::exchange(stored.open_segment, nullptr);
-    if (segment && result.is_applied(index)) {
-      stored.get_lease().pipeline_state.segments.mark_committed(segment);
-    }
-    ++index;
+  kCommitStage.add(get_cached_time() - start_time);
+  CALDERA_ASSERT(!results || results->size() == groups.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    finish_group(
+        groups[index],
+        results ? Result<MapCommitResult>((*results)[index]) : std::unexpected(results.error()),
+        may_be_applied);
   }
-  (*first_lease.owner_executor)(std::bind_front(finish_commit, std::move(result)));
   ++queue.resolved_count;
   queue.commit_resolved.notify_all();
   send_callback_.schedule_last();
+}
+
+// `group` keeps its segment open, so a seal ends only after the view has these entries.
+void Committer::finish_group(WriteGroup& group, const Result<MapCommitResult>& result,
+                             bool may_be_applied) {
+  AttachmentLease& lease = *group.lease;
+  if (result && result->outcome == proto::CommitResponse::APPLIED) {
+    if (group.segment) {
+      lease.segments.mark_committed(group.segment);
+    }
+    if (!lease.is_ended) {
+      apply_to_view(group, *result);
+      destager_.check_budgets(lease);
+    }
+    group.finish_writes(Outcome::kApplied);
+    return;
+  }
+  if (!lease.is_ended) {
+    log_warning("commit not applied",
+                {{"shard", lease.session->get_session().get_shard()},
+                 {"map", lease.view->get_map()},
+                 {"epoch", lease.epoch},
+                 {"error", result ? proto::CommitResponse::Outcome_Name(result->outcome)
+                                  : result.error().message}});
+    lease.end();
+  }
+  group.finish_writes(may_be_applied ? Outcome::kUnknown : Outcome::kNotApplied);
 }
 
 }  // namespace caldera

@@ -3,32 +3,42 @@
 #include <map>
 #include <vector>
 
-#include "gateway/stored_writes.h"
+#include "gateway/block_write.h"
+#include "gateway/destager.h"
 
 namespace caldera {
 
-// The commit point of a write: sends the map entries of stored writes to their shards, one request
-// for all volumes of a session. The requests of one loop iteration share a Raft round.
+struct MapCommitResult {
+  proto::CommitResponse::Outcome outcome;
+  Version last_snapshot_version;
+  uint64_t edit_count;
+};
+
+// The commit point of a write. It sends the map entries of durable writes to their shards, with one
+// request for all volumes of a session, adds them to the volumes' tails, and finishes the writes.
 class Committer {
  public:
-  explicit Committer(ClusterClient& cluster) : cluster_(cluster) {}
+  Committer(ClusterClient& cluster, Destager& destager) : cluster_(cluster), destager_(destager) {}
 
-  // Each lease's writes reach finish_commit() in version order.
-  void submit(StoredWrites stored);
+  // The groups of one loop iteration share a request.
+  void submit(WriteGroup&& group);
 
  private:
-  // The commits of one session.
+  // The commits of one session, which are resolved in the order in which they were sent.
   struct Queue {
-    std::vector<StoredWrites> waiting;
+    std::vector<WriteGroup> waiting;
     uint64_t sent_count = 0;
     uint64_t resolved_count = 0;
+    uint64_t barrier_count = 0;  // No commit starts until this many are resolved.
     WaitQueue commit_resolved;
   };
 
   void send_waiting_commits();
-  Task<> run_commit(Queue& queue, std::vector<StoredWrites> items);
+  Task<> run_commit(Queue& queue, std::vector<WriteGroup> groups);
+  void finish_group(WriteGroup& group, const Result<MapCommitResult>& result, bool may_be_applied);
 
   ClusterClient& cluster_;
+  Destager& destager_;
   std::map<std::pair<ShardId, SessionId>, Queue> queues_;
   Callback send_callback_{[this] { send_waiting_commits(); }};
   TaskScope commits_;

@@ -35,13 +35,19 @@ uint64_t get_admitted_entry_count(const AttachmentLease& lease) {
   return get_tail(lease).get_usage().entry_count + lease.pending_entry_count;
 }
 
+// A thread can always start to write, which makes the others destage.
+template <typename Count>
+Count get_remaining_budget(Count budget, uint64_t other_threads_usage) {
+  return budget - std::min(static_cast<Count>(other_threads_usage), budget * 15 / 16);
+}
+
 }  // namespace
 
-Destager::Destager(MapContext& context, CommitPipeline& pipeline, const GatewayOptions& options)
+Destager::Destager(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options)
     : context_(context),
-      pipeline_(pipeline),
       options_(options.destage),
-      buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)),
+      shared_usage_(shared_usage),
+      gateway_buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)),
       read_cache_size_(options.read_cache_size) {
   timer_.spawn(run_timer());
 }
@@ -63,8 +69,8 @@ bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
   const uint64_t reserve = options_.max_tail_entry_count;
   return is_out_of_space_ &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count + reserve &&
-         context_.head_usage.entry_count <
-             buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
+         shared_usage_.entry_count <
+             gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
 }
 
 WaitQueue::Awaiter Destager::wait_for_capacity(const std::shared_ptr<AttachmentLease>& lease) {
@@ -83,7 +89,7 @@ void Destager::wake_throttled_writes() {
 }
 
 void Destager::check_budgets(const AttachmentLease& lease) {
-  resize_read_cache();
+  update_budgets();
   const bool is_tight =
       get_destage_pressure() >= kStartPressure ||
       get_tail(lease).get_usage().entry_count >= options_.max_tail_entry_count / 2;
@@ -212,7 +218,7 @@ Task<> Destager::run_destage(Entry& entry) {
       choose_destage_prefix(get_tail(lease), lease.view->get_range_block_count(),
                             choose_prefix_entry_count(lease), options_.max_block_count);
   CALDERA_ASSERT(last_version > get_tail(lease).get_base_version());
-  co_await pipeline_.seal_segments(lease);
+  co_await lease.segments.seal_segments();
   const Status status =
       co_await destage_prefix(*lease.view, lease.session->get_session(), last_version);
   kDestageStage.add(get_time() - start_time);
@@ -235,18 +241,32 @@ Task<> Destager::run_destage(Entry& entry) {
 
 // The read cache borrows what the write buffer leaves unused. It follows each write, because a
 // periodic adjustment would evict thousands of blocks at once.
-void Destager::resize_read_cache() {
-  const uint64_t used_count =
-      std::min(buffer_block_budget_, context_.head_usage.buffered_block_count);
-  context_.blocks.set_cache_size(read_cache_size_ +
-                                 (buffer_block_budget_ - used_count) * kBlockSize);
+void Destager::update_budgets() {
+  const TailUsage& usage = context_.head_usage;
+  const TailUsage previous = std::exchange(published_usage_, usage);
+  const uint64_t entry_count = shared_usage_.entry_count +=
+      usage.entry_count - previous.entry_count;
+  const uint64_t block_count = shared_usage_.buffered_block_count +=
+      usage.buffered_block_count - previous.buffered_block_count;
+  buffer_block_budget_ =
+      get_remaining_budget(gateway_buffer_block_budget_, block_count - usage.buffered_block_count);
+  journal_budget_ = {get_remaining_budget(gateway_journal_budget_.target_block_count,
+                                          entry_count - usage.entry_count),
+                     get_remaining_budget(gateway_journal_budget_.max_block_count,
+                                          entry_count - usage.entry_count)};
+  const uint64_t cache_size =
+      read_cache_size_ +
+      subtract_saturating(gateway_buffer_block_budget_, block_count) * kBlockSize;
+  context_.blocks.set_cache_size(
+      static_cast<size_t>(cache_share_ * static_cast<double>(cache_size)));
 }
 
 Task<> Destager::run_timer() {
   while (true) {
-    journal_budget_ = compute_journal_budget(
-        context_.io.nodes.get_space(), buffer_block_budget_ * options_.journal_to_buffer_ratio);
-    resize_read_cache();
+    gateway_journal_budget_ =
+        compute_journal_budget(context_.io.nodes.get_space(),
+                               gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio);
+    update_budgets();
     start_destages();
     wake_throttled_writes();
     co_await sleep_for(kTimerInterval);

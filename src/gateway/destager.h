@@ -1,20 +1,28 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <list>
 #include <memory>
 #include <vector>
 
-#include "gateway/commit_pipeline.h"
+#include "gateway/attachment_lease.h"
 #include "gateway/options.h"
 
 namespace caldera {
 
+// The sum of the TailUsage of all threads of a gateway.
+struct SharedUsage {
+  std::atomic<uint64_t> entry_count;
+  std::atomic<uint64_t> buffered_block_count;
+};
+
 // Keeps the tails of a thread's volumes within the write buffer and the journal budget. It destages
-// as late as they allow, because a block that is overwritten first is never destaged.
+// as late as they allow, because a block that is overwritten first is never destaged. A
+// thread may use whatever the other threads leave of those budgets.
 class Destager {
  public:
-  Destager(MapContext& context, CommitPipeline& pipeline, const GatewayOptions& options);
+  Destager(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options);
 
   // Destages `lease` until it ends.
   void add_lease(std::shared_ptr<AttachmentLease> lease);
@@ -42,6 +50,9 @@ class Destager {
   // Destages every tail, which frees the journal's space.
   void request_all();
 
+  // Sets this thread's fraction of the gateway's read cache.
+  void set_cache_share(double share) { cache_share_ = share; }
+
  private:
   struct Entry {
     std::shared_ptr<AttachmentLease> lease;
@@ -59,7 +70,7 @@ class Destager {
   double get_pressure(const TailUsage& usage, double entry_budget) const;
   double get_destage_pressure() const;
   size_t choose_prefix_entry_count(const AttachmentLease& lease) const;
-  void resize_read_cache();
+  void update_budgets();
   bool is_due(const AttachmentLease& lease, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
   size_t get_max_concurrency() const;
@@ -71,11 +82,16 @@ class Destager {
   Task<> run_timer();
 
   MapContext& context_;
-  CommitPipeline& pipeline_;
   DestageOptions options_;
-  uint64_t buffer_block_budget_;
+  SharedUsage& shared_usage_;
+  TailUsage published_usage_;  // This thread's part of `shared_usage_`.
+  uint64_t gateway_buffer_block_budget_;
+  JournalBudget gateway_journal_budget_;  // Each entry of a tail counts as one block.
   uint64_t read_cache_size_;
-  JournalBudget journal_budget_;  // Each entry of a tail counts as one block.
+  double cache_share_ = 1;
+  // Of this thread.
+  uint64_t buffer_block_budget_ = 0;
+  JournalBudget journal_budget_;
   std::list<Entry> entries_;
   bool is_out_of_space_ = false;
   Instant last_success_time_;

@@ -11,10 +11,10 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-DirectWriter::DirectWriter(ChunkWriter& writer, CommitPipeline& pipeline)
-    : writer_(writer), pipeline_(pipeline) {}
+DirectWriter::DirectWriter(ChunkWriter& writer, Committer& committer)
+    : writer_(writer), committer_(committer) {}
 
-void DirectWriter::submit(PendingWrite& write) {
+void DirectWriter::submit(BlockWrite& write) {
   const AttachmentLease& lease = *write.lease;
   const QueueKey key{lease.session->get_session().get_shard(), lease.view->get_map(), lease.epoch,
                      write.first_block / lease.view->get_range_block_count()};
@@ -34,31 +34,31 @@ void DirectWriter::start_chunks() {
 
 Task<> DirectWriter::write_chunk(Queue& queue) {
   ++queue.active_chunk_count;
-  StoredWrites stored;
+  WriteGroup group{.lease = queue.waiting.front()->lease.get()};
   std::vector<Buffer> blocks;
   uint32_t block_count = 0;
   do {
-    stored.writes.push_back(queue.waiting.front());
+    group.add_write(*queue.waiting.front());
     queue.waiting.pop_front();
-    blocks.push_back(stored.writes.back()->data);
-    block_count += stored.writes.back()->block_count;
+    blocks.push_back(group.writes.back().data);
+    block_count += group.writes.back().block_count;
   } while (!queue.waiting.empty() &&
            block_count + queue.waiting.front()->block_count <= kTargetChunkBlockCount);
 
   while (true) {
-    if (stored.get_lease().is_ended) {
-      finish_writes(stored.writes, PendingWrite::Outcome::kNotApplied);
+    if (group.lease->is_ended) {
+      group.finish_writes(BlockWrite::Outcome::kNotApplied);
       break;
     }
-    auto written = co_await writer_.write_chunk(stored.get_lease().session->get_session(), blocks,
+    auto written = co_await writer_.write_chunk(group.lease->session->get_session(), blocks,
                                                 proto::SPACE_CLASS_USER);
     if (written) {
-      stored.chunk = *std::move(written);
-      pipeline_.commit_writes(std::move(stored));
+      group.chunk = std::make_unique<WrittenChunk>(*std::move(written));
+      committer_.submit(std::move(group));
       break;
     }
     if (written.error().code == ErrorCode::kNoSpace) {
-      finish_writes(stored.writes, PendingWrite::Outcome::kNoSpace);
+      group.finish_writes(BlockWrite::Outcome::kNoSpace);
       break;
     }
     co_await sleep_for(kRetryDelay);

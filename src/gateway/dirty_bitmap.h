@@ -15,6 +15,8 @@ class DirtyBitmap {
   // Fails with kNotFound if `volume` is not a snapshot, or there is no snapshot `base_snapshot`.
   static Task<Result<DirtyBitmap>> open(const Volume& volume, std::string base_snapshot);
 
+  bool is_open() const { return base_ != nullptr; }
+
   // Has the contract of BlockDevice::get_dirty_extents().
   Task<Result<std::vector<nbd::DirtyExtent>>> get_extents(uint64_t offset, uint64_t length);
 

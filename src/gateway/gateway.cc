@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "gateway/group_forwarding.h"
 
@@ -11,43 +12,45 @@ constexpr size_t kMaxConnectionCount = 65536;
 constexpr size_t kMaxOpenVolumeCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;
+// A migration is abandoned if the volume's requests are still unanswered after this time.
+constexpr Duration kQuiescenceTimeout = 100ms;
+constexpr Duration kMigrationRetryDelay = 2s;
 
-GatewayOptions get_thread_share(GatewayOptions options, size_t thread_count) {
-  options.write_buffer_size /= thread_count;
-  options.read_cache_size /= thread_count;
-  options.map_cache_size /= thread_count;
-  return options;
+const Counter kMigrations("volume_migrations");
+
+// Estimates the CPU time of all past requests, in units of the time for one byte.
+uint64_t estimate_total_load(const nbd::DiskState& disk) {
+  constexpr uint64_t kRequestCost = 16 * kKiB;
+  return (disk.reads.get_count() + disk.writes.get_count() + disk.discards.get_count()) *
+             kRequestCost +
+         disk.reads.get_byte_count() + 2 * disk.writes.get_byte_count();
 }
 
 }  // namespace
 
-size_t get_owner_thread(std::string_view export_name, size_t thread_count) {
-  const Result<ExportName> name = parse_export_name(export_name);
-  return name ? (name->attachment.value + name->shard.value) % thread_count : 0;
-}
-
 Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
-                 std::optional<GatewayThreadOptions> thread)
+                 GatewayThreadOptions thread)
     : client_network_(client_network),
-      options_(get_thread_share(std::move(options), thread ? thread->count : 1)),
-      thread_index_(thread ? thread->index : 0),
-      thread_count_(thread ? thread->count : 1),
+      options_(std::move(options)),
+      thread_(std::move(thread)),
       cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}),
       io_(cluster_),
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
       sessions_(cluster_, options_),
-      write_path_(maps_,
-                  thread ? thread->shared_pipeline
-                         : own_pipeline_.emplace(io_, execute_inline, options_.journal),
-                  thread ? std::move(thread->executor) : execute_inline, options_) {}
+      write_path_(maps_, thread_.group.get_usage(), options_) {
+  thread_.group.add_thread(thread_.index, *this, thread_.executor);
+}
 
-void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
+void Gateway::add_connection(DetachedStream attach_stream, nbd::Handshake handshake,
+                             std::shared_ptr<ThreadGroup::Assignment> assignment) {
+  std::unique_ptr<Stream> stream = attach_stream(client_network_);
   if (connections_.size() >= kMaxConnectionCount) {
     log_warning("NBD connection refused",
                 {{"peer", stream->get_peer_name()}, {"limit", kMaxConnectionCount}});
-    return;
+  } else if (!is_stopped_) {
+    connections_.spawn(
+        serve_connection(std::move(stream), std::move(handshake), std::move(assignment)));
   }
-  connections_.spawn(serve_connection(std::move(stream), std::move(handshake)));
 }
 
 Task<> Gateway::send_heartbeats(Address nbd_address) {
@@ -63,54 +66,159 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
 }
 
 Task<> Gateway::stop() {
+  is_stopped_ = true;
+  balancer_task_.cancel_all();
   connections_.cancel_all();
   co_await sessions_.close_sessions(get_time() + kStopTimeout);
 }
 
-Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
+Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,
+                                 std::shared_ptr<ThreadGroup::Assignment> assignment) {
   if (!options_.group.name.empty() &&
       co_await forward_to_holder(client_network_, options_.start_forwarding_tls, *stream, handshake,
                                  std::bind_front(&Gateway::open_device, this))) {
     co_return;
   }
-  const Status status = co_await nbd::serve_connection(*stream, std::move(handshake),
-                                                       std::bind_front(&Gateway::open_device, this),
-                                                       connection_limits_);
-  if (!status) {
-    log_debug("NBD connection ended",
-              {{"peer", stream->get_peer_name()}, {"error", status.error()}});
+  auto negotiated = co_await nbd::finish_handshake(*stream, std::move(handshake),
+                                                   std::bind_front(&Gateway::open_device, this));
+  if (!negotiated) {
+    log_debug("NBD handshake ended",
+              {{"peer", stream->get_peer_name()}, {"error", negotiated.error()}});
+    co_return;
   }
+  assignment = nullptr;  // From here on, the connection migrates with its volume.
+  co_await serve_requests(std::move(stream), *std::move(negotiated));
+}
+
+Task<> Gateway::serve_requests(std::unique_ptr<Stream> stream, nbd::NegotiatedExport negotiated) {
+  const auto& device = dynamic_cast<VolumeDevice&>(*negotiated.device);
+  ClientConnection connection(std::move(stream), std::move(negotiated), connection_limits_);
+  if (device.is_migratable()) {
+    device.get_open_volume().connections.push_back(connection);
+  }
+  co_await connection.serve_requests();
 }
 
 Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string export_name) {
   CO_ASSIGN_OR_RETURN(ExportName name, parse_export_name(export_name));
-  if (get_owner_thread(export_name, thread_count_) != thread_index_) {
+  const auto assignment = thread_.group.get_assignment(export_name, thread_.index);
+  if (assignment->thread_index != thread_.index) {
     co_return make_error(ErrorCode::kUnsupported, "use a new connection for each export");
   }
-  const ClientId client = std::exchange(name.client, ClientId());
-  const std::string key = format_export_name(name);
-  if (volumes_.size() >= kMaxOpenVolumeCount && !volumes_.contains(key)) {
+  std::shared_ptr<OpenVolume> open_volume;
+  if (const auto position = volumes_.find(assignment->key); position != volumes_.end()) {
+    open_volume = position->second.lock();
+  } else if (volumes_.size() < kMaxOpenVolumeCount) {
+    open_volume = std::make_shared<OpenVolume>(name, assignment, cluster_.get_runtime().random);
+    volume_tasks_.spawn(run_volume(open_volume));
+  } else {
     co_return make_error(ErrorCode::kBusy,
                          "the gateway thread has reached its limit of {} open volumes",
                          kMaxOpenVolumeCount);
   }
-  std::shared_ptr<OpenVolume> open_volume = volumes_[key].lock();
-  if (!open_volume) {
-    const VolumeContext context{options_, maps_, sessions_, write_path_};
-    volumes_[key] = open_volume = std::make_shared<OpenVolume>(context, std::move(name));
-    volume_tasks_.spawn(run_volume(key, open_volume));
-  }
   CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.refresh_description());
-  co_return std::make_unique<VolumeDevice>(std::move(open_volume), client, description);
+  co_return std::make_unique<VolumeDevice>(std::move(open_volume), name.client, description);
 }
 
-Task<> Gateway::run_volume(std::string key, std::shared_ptr<OpenVolume> open_volume) {
-  co_await open_volume->volume.run(
-      [&] { return open_volume.use_count() > 1 || !open_volume->writer.is_idle(); });
+// Each device and each open_device() in progress holds another reference to `open_volume`.
+Task<> Gateway::run_volume(std::shared_ptr<OpenVolume> open_volume) {
+  const std::string key = open_volume->assignment->key;
+  const bool is_new = volumes_.emplace(key, open_volume).second;
+  CALDERA_ASSERT(is_new && open_volume->assignment->thread_index == thread_.index);
+  if (thread_.group.get_thread_count() > 1 && balancer_task_.empty()) {
+    balancer_task_.spawn(balance_load());
+  }
+  const auto is_in_use = [&] {
+    return open_volume.use_count() > 1 || !open_volume->writer.is_idle();
+  };
+  while (co_await open_volume->volume.run(volume_context_, is_in_use)) {
+    if (co_await try_migrate_volume(open_volume)) {
+      volumes_.erase(key);
+      co_return;
+    }
+    open_volume->next_migration_time = get_time() + kMigrationRetryDelay;
+  }
   volumes_.erase(key);
+  open_volume->assignment = nullptr;
   open_volume->activity.volume = 0;  // Its remaining connections are fenced.
   // The write path refers to the writes in progress, which now end soon.
   co_await open_volume->writer.wait_until_idle();
+}
+
+// Runs while this thread has volumes.
+Task<> Gateway::balance_load() {
+  ThreadBalancer& balancer = thread_.group.get_balancer();
+  while (!volumes_.empty()) {
+    const Instant start_time = get_time();
+    const Duration start_cpu_time = thread_.get_cpu_time();
+    resize_caches();
+    co_await sleep_for(ThreadBalancer::kSampleInterval);
+    const Instant now = get_time();
+    const double utilization = 1.0 * (thread_.get_cpu_time() - start_cpu_time) / (now - start_time);
+    std::vector<OpenVolume*> volumes;
+    std::vector<double> loads;
+    for (const auto& [key, reference] : volumes_) {
+      OpenVolume& volume = *volumes.emplace_back(reference.lock().get());
+      const uint64_t total_load = estimate_total_load(*volume.activity.disk);
+      loads.push_back(
+          static_cast<double>(total_load - std::exchange(volume.sampled_load, total_load)));
+    }
+    for (const auto [index, target] : balancer.plan_migrations(thread_.index, utilization, loads)) {
+      OpenVolume& volume = *volumes[index];
+      if (now >= volume.next_migration_time &&
+          volume.activity.disk->writes.get_stall_duration(now) < kQuiescenceTimeout) {
+        volume.target_thread = target;
+        volume.volume.interrupt_run();
+      }
+    }
+    if (volumes_.empty()) {
+      balancer.deactivate_thread(thread_.index);
+      resize_caches();
+      co_await sessions_.close_sessions(get_time() + kStopTimeout);
+    }
+  }
+}
+
+void Gateway::resize_caches() {
+  const size_t thread_count =
+      std::max<size_t>(thread_.group.get_balancer().count_active_threads(), 1);
+  const double share = volumes_.empty() ? 0 : 1 / static_cast<double>(thread_count);
+  maps_.set_map_cache_size(
+      static_cast<size_t>(share * static_cast<double>(options_.map_cache_size)));
+  write_path_.get_destager().set_cache_share(share);
+}
+
+// The target thread resumes the attachment under its own session, as after the loss of a session,
+// so fencing depends on nothing in this function. On success, `open_volume` becomes null.
+Task<bool> Gateway::try_migrate_volume(std::shared_ptr<OpenVolume>& open_volume) {
+  std::vector<DetachedConnection> connections = co_await ClientConnection::try_detach_all(
+      open_volume->connections, get_time() + kQuiescenceTimeout);
+  const auto make_message = [&]() -> ThreadGroup::Message {
+    kMigrations.add();
+    open_volume->volume.leave_thread();
+    return [volume = std::move(open_volume),
+            connections = std::move(connections)](Gateway& target) mutable {
+      if (!target.is_stopped_) {
+        target.volume_tasks_.spawn(target.run_volume(std::move(volume)));
+        target.resume_connections(std::move(connections));
+      }
+    };
+  };
+  if (open_volume.use_count() == 1 + std::ssize(connections) && open_volume->writer.is_idle() &&
+      open_volume->arbiter.is_idle() &&
+      thread_.group.try_reassign(open_volume->assignment, open_volume->target_thread,
+                                 make_message)) {
+    co_return true;
+  }
+  resume_connections(std::move(connections));
+  co_return false;
+}
+
+void Gateway::resume_connections(std::vector<DetachedConnection> connections) {
+  for (DetachedConnection& connection : connections) {
+    connections_.spawn(serve_requests(connection.attach_stream(client_network_),
+                                      std::move(connection.negotiated)));
+  }
 }
 
 }  // namespace caldera

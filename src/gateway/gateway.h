@@ -4,33 +4,28 @@
 #include <string>
 
 #include "gateway/volume_device.h"
-#include "nbd/server.h"
 
 namespace caldera {
 
-// Returns the index of the thread that serves `export_name`. Attachments that were created in
-// sequence are spread evenly.
-size_t get_owner_thread(std::string_view export_name, size_t thread_count);
-
-// The position of one thread in a gateway that has several.
 struct GatewayThreadOptions {
+  ThreadGroup& group;
   size_t index;
-  size_t count;
-  CommitPipeline& shared_pipeline;
-  Executor executor;  // How the pipeline reaches the thread.
+  Executor executor;                       // How other threads reach this one.
+  std::function<Duration()> get_cpu_time;  // Of this thread.
 };
 
-// One thread of a gateway. It has its own connections, sessions and buffers, and serves the exports
-// that get_owner_thread() assigns to it.
+// One thread of a gateway. It has its own connections, sessions and buffers, and takes the requests
+// of its volumes from their sockets to their replies without any other thread.
 class Gateway {
  public:
-  // `client_network` carries NBD, and must outlive the Gateway. The threads share the buffer and
-  // cache sizes of `options` equally.
+  // `client_network` carries NBD, and must outlive the Gateway. The threads that have volumes share
+  // the buffer and cache sizes of `options`.
   Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
-          std::optional<GatewayThreadOptions> thread = {});
+          GatewayThreadOptions thread);
 
-  // Takes over a connection whose client has named an export.
-  void add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);
+  // Takes over a connection whose client has named the export of `assignment`.
+  void add_connection(DetachedStream attach_stream, nbd::Handshake handshake,
+                      std::shared_ptr<ThreadGroup::Assignment> assignment);
 
   // Reports this gateway to the cluster until it is cancelled. One thread of a process runs it.
   Task<> send_heartbeats(Address nbd_address);
@@ -41,24 +36,32 @@ class Gateway {
   Task<> stop();
 
  private:
-  Task<> serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);
+  Task<> serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,
+                          std::shared_ptr<ThreadGroup::Assignment> assignment);
+  Task<> serve_requests(std::unique_ptr<Stream> stream, nbd::NegotiatedExport negotiated);
   Task<Result<std::unique_ptr<nbd::BlockDevice>>> open_device(std::string export_name);
-  Task<> run_volume(std::string key, std::shared_ptr<OpenVolume> open_volume);
+  Task<> run_volume(std::shared_ptr<OpenVolume> open_volume);
+
+  Task<> balance_load();
+  void resize_caches();
+  Task<bool> try_migrate_volume(std::shared_ptr<OpenVolume>& open_volume);
+  void resume_connections(std::vector<DetachedConnection> connections);
 
   Network& client_network_;
   GatewayOptions options_;
-  size_t thread_index_;
-  size_t thread_count_;
+  GatewayThreadOptions thread_;
   ClusterClient cluster_;
   ObjectIo io_;
   MapContext maps_;
   SessionTable sessions_;
-  std::optional<CommitPipeline> own_pipeline_;
   WritePath write_path_;
+  VolumeContext volume_context_{options_, maps_, sessions_, write_path_};
   nbd::ConnectionLimits connection_limits_;
-  HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By the export name of client 0.
+  HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By the key of their assignment.
+  bool is_stopped_ = false;
   TaskScope volume_tasks_;
   TaskScope connections_;
+  TaskScope balancer_task_;
 };
 
 }  // namespace caldera

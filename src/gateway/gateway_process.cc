@@ -12,18 +12,19 @@
 #include "protocol/activity_methods.h"
 #include "rpc/server.h"
 #include "rpc/service_thread.h"
+#include "runtime/disk_buffer_pool.h"
 
 namespace caldera {
 namespace {
 
-// More threads wake up for fewer requests each, which raises the cost of an operation.
-// journal/gateway-threads.md has the measurements.
-constexpr size_t kMaxDefaultThreadCount = 3;
+// A thread without volumes costs only its memory and its polls of the cluster view.
+constexpr size_t kMaxDefaultThreadCount = 6;
 
-struct PipelineService : SharedPipeline {
-  PipelineService(const rpc::TlsLoop& node, const GatewayProcessOptions& options)
-      : SharedPipeline(node.get_runtime(), node.get_executor(), options.gateway) {}
-};
+Duration get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 // The main thread serves RPC, and has no view of its own.
 Task<> forward_revocations(ClusterClient& cluster, const rpc::TlsLoop& main_node) {
@@ -40,12 +41,9 @@ Task<> forward_revocations(ClusterClient& cluster, const rpc::TlsLoop& main_node
 // The volumes of one thread.
 struct VolumeService {
   VolumeService(const rpc::TlsLoop& node, const GatewayProcessOptions& options, size_t index,
-                CommitPipeline* shared_pipeline, const rpc::TlsLoop* main_node)
+                ThreadGroup* group, const rpc::TlsLoop* main_node)
       : gateway(node.get_runtime(), node.loop->get_network(), options.gateway,
-                shared_pipeline == nullptr
-                    ? std::nullopt
-                    : std::optional(GatewayThreadOptions{index, options.thread_count,
-                                                         *shared_pipeline, node.get_executor()})) {
+                {*group, index, node.get_executor(), get_thread_cpu_time}) {
     if (index == 0) {
       tasks.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
       tasks.spawn(forward_revocations(gateway.get_cluster(), *main_node));
@@ -54,25 +52,12 @@ struct VolumeService {
 
   Task<> stop() { return gateway.stop(); }
 
+  DiskBufferPool cell_memory;
   Gateway gateway;
   TaskScope tasks;
 };
 
 using VolumeThread = rpc::ServiceThread<VolumeService>;
-
-Task<> pass_to_owner(std::span<VolumeThread> threads, std::unique_ptr<Stream> stream,
-                     nbd::Handshake handshake) {
-  auto detached =
-      co_await run_until_deadline(stream->detach(), get_time() + nbd::kDefaultHandshakeTimeout);
-  if (detached && *detached) {
-    const VolumeThread& owner = threads[get_owner_thread(handshake.export_name, threads.size())];
-    owner.get_loop().post(
-        [&gateway = owner.get_service().gateway, &network = owner.get_loop().get_network(),
-         attach = **std::move(detached), handshake = std::move(handshake)]() mutable {
-          gateway.add_connection(attach(network), std::move(handshake));
-        });
-  }
-}
 
 }  // namespace
 
@@ -108,23 +93,25 @@ Status run_gateway_process(GatewayProcessOptions options) {
     options.thread_count =
         std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxDefaultThreadCount);
   }
-  rpc::ServiceThread<PipelineService> pipeline_thread;
-  CommitPipeline* shared_pipeline = nullptr;
-  if (options.thread_count > 1) {
-    RETURN_IF_ERROR(pipeline_thread.start(options.credentials, options.source_host, options));
-    shared_pipeline = &pipeline_thread.get_service().pipeline;
-  }
+  ThreadGroup group(options.thread_count);
   std::vector<VolumeThread> threads(options.thread_count);
-  const ScopeExit stop_pipeline([&] { pipeline_thread.stop_loop(); });
+  // The threads release their volumes concurrently, and none is destroyed while another may post.
+  const ScopeExit stop_threads([&] {
+    std::vector<std::jthread> stops;
+    stops.reserve(threads.size());
+    for (VolumeThread& thread : threads) {
+      stops.emplace_back(&VolumeThread::stop_loop, &thread);
+    }
+  });
   for (size_t index = 0; index < threads.size(); ++index) {
     RETURN_IF_ERROR(threads[index].start(options.credentials, options.source_host, options, index,
-                                         shared_pipeline, &node));
+                                         &group, &node));
   }
   TaskScope acceptors;
   for (std::unique_ptr<Listener>& listener : listeners) {
     const bool is_local = listener->get_address().is_unix_socket();
     acceptors.spawn(accept_nbd_clients(std::move(listener),
-                                       std::bind_front(pass_to_owner, std::span(threads)),
+                                       std::bind_front(&ThreadGroup::route_connection, &group),
                                        is_local ? nullptr : start_tls));
   }
   log_info("gateway started", {{"name", options.gateway.name, LogField::kQuoted},

@@ -1,51 +1,36 @@
 #pragma once
 
-#include <list>
-
 #include "chunk/hedging.h"
-#include "chunk/object_io.h"
+#include "gateway/append_attempt.h"
 #include "gateway/committer.h"
-#include "gateway/journal_batch.h"
 #include "gateway/options.h"
-#include "gateway/write_queue.h"
 
 namespace caldera {
 
-// Appends the small writes of all of a gateway's volumes to their segments, with one message for
-// each node and batch, and passes them to the Committer once 11 of 11 nodes have them.
+// Appends the small writes of all volumes of a thread to their segments, with one message for each
+// node and batch, and passes them to the Committer once 11 of 11 nodes have them.
 //
 // If a node fails or is late, the batch is written again, to fresh segments on other nodes. The
 // first complete attempt is committed, and the others are garbage.
 class JournalWriter {
  public:
-  // `executor` belongs to the calling thread.
-  JournalWriter(ObjectIo& io, Committer& committer, const Executor& executor,
-                JournalOptions options);
+  JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options);
 
-  // Thread-safe.
-  void submit(std::span<PendingWrite* const> writes) { queue_.add_writes(writes); }
+  void submit(BlockWrite& write) {
+    queue_.add_write(write);
+    if (queue_.get_block_count() >= min_batch_size_) {
+      start_callback_.schedule_last();
+    }
+  }
 
  private:
-  // One transmission of a batch to 11 nodes.
-  struct Attempt {
-    std::shared_ptr<const Placement> placement;
-    std::vector<StoredWrites> groups;
-    Instant start_time;
-    FragmentMask durable_fragments = 0;
-    bool has_failed = false;
-  };
+  uint64_t get_min_batch_size(Instant now) const;
+  void start_batch();
+  Task<> run_batch(Instant start_time);
+  Task<Status> store_batch(JournalBatch& batch);
 
-  void start_batches();
-  Task<> run_batch(std::vector<PendingWrite*> writes);
-  Task<Result<std::vector<StoredWrites>>> store_batch(JournalBatch& batch);
-  Status start_attempt(JournalBatch& batch, std::list<Attempt>& attempts, TaskScope& appends);
-  Task<> append_cells(Attempt& attempt, uint32_t index, proto::AppendRequest request, Buffer cells);
-  bool try_hedge(const Attempt& attempt);
-
-  bool is_healthy_placement(const Placement& placement) const;
-  void review_spread();
-  Status update_placement();
-  void set_placement(const Placement& placement);
+  bool try_hedge(const AppendAttempt& attempt);
+  void record_latency(const AppendAttempt& attempt);
   Duration get_hedge_delay() const;
   Duration get_forced_hedge_delay() const;
 
@@ -53,19 +38,16 @@ class JournalWriter {
   Committer& committer_;
   JournalOptions options_;
   WriteQueue queue_;
+  uint64_t min_batch_size_ = 1;  // In blocks, as of the last start_batch().
+  size_t batch_count_ = 0;       // In flight.
   Instant next_batch_time_;
-
-  std::shared_ptr<const Placement> placement_;  // Of all open segments.
-  int64_t placement_budget_bytes_ = 0;          // What each node may still get from it.
-  Instant placement_review_time_;
-  uint64_t reviewed_view_count_ = 0;
-  std::vector<NodeId> failed_nodes_;  // Those whose append failed since `placement_` was updated.
+  JournalPlacer placer_;
 
   Duration mean_latency_ = 1ms;           // Until 8 fragments are durable.
   Duration mean_complete_latency_ = 1ms;  // Until all are.
   HedgeBudget hedge_budget_;
 
-  Callback start_callback_{[this] { start_batches(); }};
+  Callback start_callback_{[this] { start_batch(); }};
   TaskScope batches_;
 };
 

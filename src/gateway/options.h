@@ -11,9 +11,9 @@
 namespace caldera {
 
 struct JournalOptions {
-  uint32_t max_batch_block_count = 1024;
+  uint32_t max_batch_block_count = 256;
   uint32_t max_segment_block_count = 1024;
-  size_t max_batches_in_flight = 2;
+  size_t max_batches_in_flight = 4;
   // A batch is never hedged earlier than this.
   Duration min_hedge_delay = 4ms;
 };

@@ -19,13 +19,14 @@ bool is_transient(const Error& error) {
 
 }  // namespace
 
-Volume::Volume(VolumeContext context, ExportName export_name)
-    : context_(context), export_name_(std::move(export_name)), holder_token_(kHolderTokenSize, 0) {
-  context_.maps.io.cluster.get_runtime().random.generate_secret(
-      std::as_writable_bytes(std::span(holder_token_)));
+Volume::Volume(ExportName export_name, Random& random)
+    : export_name_(std::move(export_name)), holder_token_(kHolderTokenSize, 0) {
+  random.generate_secret(std::as_writable_bytes(std::span(holder_token_)));
 }
 
-Task<> Volume::run(std::function<bool()> is_in_use) {
+Task<bool> Volume::run(const VolumeContext& context, std::function<bool()> is_in_use) {
+  context_ = &context;
+  co_await yield_to_ready_tasks();  // The first open then also serves refresh_description().
   Instant last_use_time = get_time();
   while (!failure_) {
     if (!lease_ || lease_->is_ended || finished_open_count_ < required_open_count_) {
@@ -40,21 +41,41 @@ Task<> Volume::run(std::function<bool()> is_in_use) {
       state_changed_->notify_all();
       continue;
     }
-    co_await state_changed_->wait_for(context_.options.idle_volume_timeout / 2);
+    if (std::exchange(is_interrupted_, false)) {
+      co_return true;
+    }
+    co_await state_changed_->wait_for(context_->options.idle_volume_timeout / 2);
     if (is_in_use()) {
       last_use_time = get_time();
-    } else if (get_time() - last_use_time >= context_.options.idle_volume_timeout) {
+    } else if (get_time() - last_use_time >= context_->options.idle_volume_timeout) {
       failure_ = Error{ErrorCode::kFenced, "the volume was idle, and has been closed"};
     }
   }
   if (lease_) {
     log_info("volume closed",
              {{"name", description_.name(), LogField::kQuoted}, {"error", *failure_}});
-    lease_->end();
-    lease_->session->start_release(lease_->attachment, lease_->epoch);
-    lease_ = nullptr;
+    release_lease();
   }
   state_changed_->notify_all();
+  co_return false;
+}
+
+void Volume::interrupt_run() {
+  is_interrupted_ = true;
+  state_changed_->notify_all();
+}
+
+void Volume::leave_thread() {
+  migrated_items_ = lease_->view->get_tail().take_buffered_items();
+  release_lease();
+  is_interrupted_ = false;
+  context_ = nullptr;
+}
+
+void Volume::release_lease() {
+  lease_->end();
+  lease_->session->start_release(lease_->attachment, lease_->epoch);
+  lease_ = nullptr;
 }
 
 Task<Result<proto::OpenAttachmentResponse>> Volume::refresh_description() {
@@ -101,45 +122,6 @@ Task<Result<LocationList>> Volume::find_locations(uint64_t first_block, uint64_t
   return read_view(&MapView::find_locations, first_block, end_block);
 }
 
-Task<Status> Volume::write_blocks(uint64_t first_block, uint64_t end_block, Buffer data) {
-  CALDERA_ASSERT(data.empty() || data.size() == (end_block - first_block) * kBlockSize);
-  // While the tail cannot shrink, its remaining entries are for discards that free something.
-  if (data.empty() && context_.write_path.is_out_of_space() &&
-      co_await is_known_zero(first_block, end_block)) {
-    co_return Status();
-  }
-  for (uint64_t block = first_block; block < end_block;) {
-    Result<std::shared_ptr<AttachmentLease>> lease = co_await wait_for_lease();
-    if (!lease) {
-      co_return block == first_block
-          ? std::unexpected(lease.error())
-          : make_error(ErrorCode::kUnavailable, "fenced after a part of the write was applied");
-    }
-    PendingWrite write{.lease = *std::move(lease), .first_block = block};
-    write.block_count = end_block - block;
-    if (!data.empty()) {
-      const uint64_t range_size = write.lease->view->get_range_block_count();
-      write.block_count = std::min<uint64_t>(
-          {write.block_count, range_size - block % range_size, kMaxChunkBlockCount});
-      write.data =
-          data.get_slice((block - first_block) * kBlockSize, write.block_count * kBlockSize);
-    }
-    const PendingWrite::Outcome outcome = co_await context_.write_path.write_blocks(write);
-    if (outcome == PendingWrite::Outcome::kNoSpace) {
-      co_return make_error(ErrorCode::kNoSpace, "the cluster has no space");
-    }
-    if (outcome == PendingWrite::Outcome::kUnknown && !co_await wait_for_lease()) {
-      co_return make_error(ErrorCode::kUnavailable, "fenced while a commit was unanswered");
-    }
-    if (outcome == PendingWrite::Outcome::kApplied ||
-        (outcome == PendingWrite::Outcome::kUnknown &&
-         write.last_version <= write.lease->final_version.value())) {
-      block += write.block_count;
-    }
-  }
-  co_return Status();
-}
-
 Task<bool> Volume::is_known_zero(uint64_t first_block, uint64_t end_block) {
   if (end_block - first_block > kMaxZeroCheckBlockCount) {
     co_return false;
@@ -155,15 +137,15 @@ Task<Status> Volume::open_lease() {
     co_await lease_->session->release_lease(lease_->attachment, lease_->epoch);
   }
   CO_ASSIGN_OR_RETURN(const auto session,
-                      co_await context_.sessions.get_session(export_name_.shard));
+                      co_await context_->sessions.get_session(export_name_.shard));
   proto::OpenAttachmentRequest request;
   request.set_attachment(export_name_.attachment.value);
   request.set_secret(export_name_.secret);
-  request.set_gateway(context_.options.name);
-  request.set_group(context_.options.group.name);
-  request.set_nbd_address(context_.options.group.member_address);
+  request.set_gateway(context_->options.name);
+  request.set_group(context_->options.group.name);
+  request.set_nbd_address(context_->options.group.member_address);
   request.set_holder_token(holder_token_);
-  request.set_is_resume(lease_ != nullptr);
+  request.set_is_resume(finished_open_count_ > 0);
   CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));
   limiter_.set_limits(opened.description.limits());
   if (lease_ && lease_->epoch == opened.lease->epoch) {
@@ -181,8 +163,8 @@ Task<Status> Volume::open_lease() {
     co_return status;
   }
   if (lease_) {
-    lease_->final_version = opened.lease->pipeline_state.sent_version;
-  } else {
+    lease_->final_version = opened.lease->sent_version;
+  } else if (!request.is_resume()) {
     // From here on, only this object changes the writing client: a resume fails after another
     // holder.
     is_first_holder_ = opened.description.is_first_lease();
@@ -202,17 +184,18 @@ Task<Status> Volume::load_view(AttachmentLease& lease,
   const MapId map(description.map());
   if (description.has_snapshot_version()) {
     const MapReference snapshot{export_name_.shard, map, Version(description.snapshot_version())};
-    CO_ASSIGN_OR_RETURN(lease.view, co_await MapView::load_snapshot(context_.maps, snapshot));
+    CO_ASSIGN_OR_RETURN(lease.view, co_await MapView::load_snapshot(context_->maps, snapshot));
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(lease.view,
-                      co_await MapView::load_head(context_.maps, export_name_.shard, map));
+                      co_await MapView::load_head(context_->maps, export_name_.shard, map));
   if (lease.view->get_epoch() != lease.epoch) {
     lease.end();
     co_return make_error(ErrorCode::kFenced, "epoch {} has been replaced", lease.epoch);
   }
-  lease.pipeline_state.sent_version = lease.view->get_tail().get_last_version();
-  context_.write_path.add_lease(lease.shared_from_this());
+  lease.view->get_tail().adopt_buffered_items(std::exchange(migrated_items_, {}));
+  lease.sent_version = lease.view->get_tail().get_last_version();
+  context_->write_path.get_destager().add_lease(lease.shared_from_this());
   co_return Status();
 }
 

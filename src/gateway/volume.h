@@ -24,11 +24,16 @@ struct VolumeContext {
 // kConflict if that process is in the same gateway group.
 class Volume {
  public:
-  Volume(VolumeContext context, ExportName export_name);
+  Volume(ExportName export_name, Random& random);
 
-  // Holds the attachment until the volume is fenced or `is_in_use` has been false for the idle
-  // timeout.
-  Task<> run(std::function<bool()> is_in_use);
+  // Holds the attachment on the thread of `context`. Returns true after interrupt_run(), and false
+  // once the volume is fenced or `is_in_use` has been false for the idle timeout.
+  Task<bool> run(const VolumeContext& context, std::function<bool()> is_in_use);
+  void interrupt_run();
+
+  // Releases the lease, and keeps its buffered blocks for a run() on another thread. Call it after
+  // run() has returned true, with no request in progress.
+  void leave_thread();
 
   // Returns the attachment's description as of some moment during the call.
   Task<Result<proto::OpenAttachmentResponse>> refresh_description();
@@ -36,7 +41,8 @@ class Volume {
   // Returns the description as of the last open.
   const proto::OpenAttachmentResponse& get_description() const { return description_; }
   RateLimiter& get_limiter() { return limiter_; }
-  MapContext& get_map_context() const { return context_.maps; }
+  MapContext& get_map_context() const { return context_->maps; }
+  WritePath& get_write_path() const { return context_->write_path; }
   ShardId get_shard() const { return export_name_.shard; }
 
   // Whether no other process has ever served the attachment. It may be false in error.
@@ -51,24 +57,30 @@ class Volume {
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
 
-  // Writes `data`, or zeros if it is empty, exactly once. Fails with kUnavailable if the volume was
-  // fenced while the outcome was unknown, or after a part was applied.
-  Task<Status> write_blocks(uint64_t first_block, uint64_t end_block, Buffer data);
+  // May be false in error.
+  Task<bool> is_known_zero(uint64_t first_block, uint64_t end_block);
+
+  // The result may be null, or have ended.
+  const std::shared_ptr<AttachmentLease>& get_lease() const { return lease_; }
+
+  // Returns a lease that has not ended.
+  Task<Result<std::shared_ptr<AttachmentLease>>> wait_for_lease();
 
  private:
-  Task<bool> is_known_zero(uint64_t first_block, uint64_t end_block);
   Task<Status> open_lease();
+  void release_lease();
   Task<Status> load_view(AttachmentLease& lease, const proto::OpenAttachmentResponse& description);
-  Task<Result<std::shared_ptr<AttachmentLease>>> wait_for_lease();
   template <typename T>
   Task<Result<T>> read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
                             uint64_t first_block, uint64_t end_block);
 
-  VolumeContext context_;
+  const VolumeContext* context_ = nullptr;
   ExportName export_name_;
   std::string holder_token_;  // Lets the shard tell whether another holder came in between.
   std::shared_ptr<AttachmentLease> lease_;
   std::optional<Error> failure_;
+  bool is_interrupted_ = false;
+  std::vector<Tail::Item> migrated_items_;
 
   proto::OpenAttachmentResponse description_;
   RateLimiter limiter_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/block_pool.h"
 #include "nbd/wire.h"
 
 namespace caldera {
@@ -59,6 +60,10 @@ Task<> VolumeDevice::run_read(nbd::Operation operation) {
       offset / kBlockSize, divide_round_up(offset + operation.get_length(), kBlockSize));
   blocks ? operation.complete_read({blocks->data(), blocks->size()}, offset % kBlockSize)
          : operation.fail(blocks.error());
+}
+
+Buffer VolumeDevice::allocate_payload(uint32_t size) {
+  return size == kBlockSize ? allocate_block() : Buffer::allocate(size);
 }
 
 void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {

@@ -2,7 +2,9 @@
 
 #include <memory>
 
+#include "gateway/client_connection.h"
 #include "gateway/dirty_bitmap.h"
+#include "gateway/thread_group.h"
 #include "gateway/volume_activity.h"
 #include "gateway/volume_writer.h"
 #include "gateway/writer_arbiter.h"
@@ -10,15 +12,25 @@
 
 namespace caldera {
 
-// The state that all connections to one attachment share.
+// The state that all connections to one attachment share. It migrates between threads with them.
 struct OpenVolume {
-  OpenVolume(VolumeContext context, ExportName export_name)
-      : volume(context, std::move(export_name)), arbiter(volume), writer(volume) {}
+  OpenVolume(ExportName export_name, std::shared_ptr<ThreadGroup::Assignment> thread_assignment,
+             Random& random)
+      : volume(std::move(export_name), random),
+        arbiter(volume),
+        writer(volume),
+        assignment(std::move(thread_assignment)) {}
 
   Volume volume;
   WriterArbiter arbiter;
   VolumeWriter writer;
   VolumeActivity activity;
+
+  std::shared_ptr<ThreadGroup::Assignment> assignment;
+  IntrusiveList<ClientConnection> connections;  // Those that can migrate.
+  uint64_t sampled_load = 0;
+  size_t target_thread = 0;  // Of the next migration.
+  Instant next_migration_time = Instant::min();
 };
 
 // Presents an OpenVolume to one NBD connection.
@@ -28,12 +40,16 @@ class VolumeDevice final : public nbd::BlockDevice {
                const proto::OpenAttachmentResponse& description);
   ~VolumeDevice() override;
 
+  OpenVolume& get_open_volume() const { return *open_volume_; }
+  bool is_migratable() const { return !dirty_bitmap_.is_open(); }
+
   const nbd::DeviceInfo& get_info() const override { return info_; }
   void begin_transmission() override { open_volume_->arbiter.add_connection(connection_); }
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
   void start_read(nbd::Operation operation) override;
+  Buffer allocate_payload(uint32_t size) override;
   void start_write(nbd::Operation operation, Buffer data) override;
   Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t offset,
                                                                   uint64_t length) override;

@@ -1,9 +1,12 @@
 #include "gateway/volume_writer.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 namespace caldera {
 namespace {
+
+using Outcome = BlockWrite::Outcome;
 
 // kFenced promises that nothing was applied, so it is the result only if it is that of both parts.
 Status combine_parts(const Status& first, const Status& second) {
@@ -15,15 +18,128 @@ Status combine_parts(const Status& first, const Status& second) {
 
 }  // namespace
 
-Task<> VolumeWriter::run_write(uint64_t writer_term, nbd::Operation operation, Buffer data) {
+void WriteGroup::finish_writes(Outcome outcome) {
+  CALDERA_ASSERT(!writes.empty() && lease->pending_entry_count >= entry_count);
+  lease->pending_entry_count -= entry_count;
+  writes.clear_and_dispose(
+      [&](BlockWrite* write) { write->writer->finish_submission(*write, outcome); });
+}
+
+void VolumeWriter::start_write(uint64_t writer_term, nbd::Operation operation, Buffer data) {
   CALDERA_ASSERT(writer_term >= writer_term_);
   if (std::exchange(writer_term_, writer_term) != writer_term) {
     open_patch_groups_.clear();
   }
+  if (operation.get_offset() % kBlockSize != 0 || operation.get_length() % kBlockSize != 0) {
+    tasks_.spawn(write_unaligned(std::move(operation), std::move(data)));
+    return;
+  }
+  BlockWrite& write = create_write(operation.get_offset(), operation.get_length(), std::move(data));
+  write.operation = std::move(operation);
+  lock_and_submit(write);
+}
 
+void VolumeWriter::finish_submission(BlockWrite& write, Outcome outcome) {
+  if (outcome == Outcome::kApplied) {
+    complete_write(write, {});
+  } else {
+    tasks_.spawn(submit_after_waiting(write, outcome));
+  }
+}
+
+Task<> VolumeWriter::wait_until_idle() {
+  while (!is_idle()) {
+    co_await (tasks_.empty() ? write_completed_.wait() : tasks_.wait_for_next());
+  }
+}
+
+BlockWrite& VolumeWriter::create_write(uint64_t offset, uint64_t length, Buffer data) {
+  CALDERA_ASSERT(data.empty() || data.size() == length);
+  std::list<BlockWrite>& free_writes = volume_.get_write_path().get_free_writes();
+  if (free_writes.empty()) {
+    free_writes.emplace_front();
+  }
+  writes_.splice(writes_.begin(), free_writes, free_writes.begin());
+  BlockWrite& write = writes_.front();
+  write.first_block = offset / kBlockSize;
+  write.block_count = length / kBlockSize;
+  write.data = std::move(data);
+  write.writer = this;
+  write.position = writes_.begin();
+  return write;
+}
+
+void VolumeWriter::lock_and_submit(BlockWrite& write) {
+  write.lock.emplace(locks_, write.first_block, write.first_block + write.block_count,
+                     BlockLocks::Mode::kShared, writer_term_);
+  submit_write(write);
+}
+
+void VolumeWriter::submit_write(BlockWrite& write) {
+  write.lease = volume_.get_lease();
+  if (!write.lease || write.lease->is_ended || (write.lock && !write.lock->is_granted()) ||
+      !volume_.get_write_path().try_submit(write)) {
+    tasks_.spawn(submit_after_waiting(write, Outcome::kNotApplied));
+  }
+}
+
+Task<> VolumeWriter::submit_after_waiting(BlockWrite& write, Outcome previous_outcome) {
+  co_await yield_to_ready_tasks();  // The caller may be the Committer, which is not reentrant.
+  if (write.lock) {
+    co_await write.lock->wait_until_granted();
+  }
+  if (const std::optional<Status> status = co_await resolve_or_submit(write, previous_outcome)) {
+    complete_write(write, *status);
+  }
+}
+
+// Returns the result of `write`, or nullopt once it has been submitted.
+Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
+                                                            Outcome previous_outcome) {
+  WritePath& write_path = volume_.get_write_path();
+  if (previous_outcome == Outcome::kUnknown) {
+    if (!co_await volume_.wait_for_lease()) {
+      co_return make_error(ErrorCode::kUnavailable, "fenced while a commit was unanswered");
+    }
+    if (write.last_version <= write.lease->final_version.value()) {
+      co_return Status();
+    }
+  }
+  // While the tail cannot shrink, its remaining entries are for discards that free something.
+  if (write.data.empty() && write_path.is_out_of_space() &&
+      co_await volume_.is_known_zero(write.first_block, write.first_block + write.block_count)) {
+    co_return Status();
+  }
+  for (std::optional outcome = previous_outcome; outcome;) {
+    CO_ASSIGN_OR_RETURN(write.lease, co_await volume_.wait_for_lease());
+    outcome = co_await write_path.submit_when_admitted(write, *outcome);
+    if (outcome == Outcome::kNoSpace) {
+      co_return make_error(ErrorCode::kNoSpace, "the cluster has no space");
+    }
+  }
+  co_return std::nullopt;
+}
+
+void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
+  CALDERA_ASSERT(!write.is_linked() && write.result.has_value() == write.operation.empty());
+  write.data = {};
+  write.lease = nullptr;
+  write.lock.reset();
+  write.min_used_bytes.reset();
+  if (write.result) {
+    std::exchange(write.result, std::nullopt)->set_value(status);
+  } else {
+    write.operation.complete(status);
+  }
+  std::list<BlockWrite>& free_writes = volume_.get_write_path().get_free_writes();
+  free_writes.splice(free_writes.begin(), writes_, write.position);
+  write_completed_.notify_all();
+}
+
+Task<> VolumeWriter::write_unaligned(nbd::Operation operation, Buffer data) {
+  const uint64_t offset = operation.get_offset();
   // A partial first block, whole blocks, and a partial last block.
   boost::container::static_vector<Future<Status>, 3> parts;
-  const uint64_t offset = operation.get_offset();
   for (uint64_t position = offset, end = offset + operation.get_length(); position < end;) {
     const uint64_t block = position / kBlockSize;
     const auto block_offset = static_cast<uint32_t>(position % kBlockSize);
@@ -35,8 +151,9 @@ Task<> VolumeWriter::run_write(uint64_t writer_term, nbd::Operation operation, B
       parts.push_back(
           start_patch(block, {block_offset, static_cast<uint32_t>(size), std::move(slice)}));
     } else {
-      modifications_.spawn(run_block_write(block, block + size / kBlockSize, std::move(slice),
-                                           parts.emplace_back()));
+      BlockWrite& write = create_write(position, size, std::move(slice));
+      write.result = parts.emplace_back();
+      lock_and_submit(write);
     }
     position += size;
   }
@@ -56,7 +173,7 @@ Future<Status> VolumeWriter::start_patch(uint64_t block, Patch patch) {
   const std::shared_ptr<PatchGroup> group = position->second;
   group->patches.push_back(std::move(patch));
   if (is_new) {
-    modifications_.spawn(run_patches(block, group));
+    tasks_.spawn(run_patches(block, group));
   }
   return group->result;
 }
@@ -87,17 +204,10 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
   }
   const bool is_zero =
       std::ranges::all_of(data.get_bytes(), [](std::byte value) { return value == std::byte{0}; });
-  group->result.set_value(
-      co_await volume_.write_blocks(block, block + 1, is_zero ? Buffer() : data));
-}
-
-Task<> VolumeWriter::run_block_write(uint64_t first_block, uint64_t end_block, Buffer data,
-                                     Future<Status> result) {
-  BlockLocks::Lock lock(locks_, first_block, end_block, BlockLocks::Mode::kShared, writer_term_);
-  if (!lock.is_granted()) {
-    co_await lock.wait_until_granted();
-  }
-  result.set_value(co_await volume_.write_blocks(first_block, end_block, std::move(data)));
+  BlockWrite& write = create_write(block * kBlockSize, kBlockSize, is_zero ? Buffer() : data);
+  write.result = group->result;
+  submit_write(write);
+  std::ignore = co_await group->result.wait();  // Until then, `lock` covers the write.
 }
 
 }  // namespace caldera

@@ -1,28 +1,31 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
+#include <list>
 #include <vector>
 
-#include "gateway/block_locks.h"
 #include "gateway/volume.h"
-#include "nbd/operation.h"
-#include "runtime/future.h"
 
 namespace caldera {
 
-// Applies byte-granular modifications from a volume's connections. A modification continues when
-// its connection ends, and is ordered before whatever a later connection writes.
+// Applies byte-granular modifications from a volume's connections, each exactly once. A
+// modification continues when its connection ends, and is ordered before whatever a later
+// connection writes.
+//
+// An aligned write that need not wait for anything runs without a coroutine.
 class VolumeWriter {
  public:
   explicit VolumeWriter(Volume& volume) : volume_(volume) {}
 
-  // Writes `data`, or zeros if it is empty. `writer_term` is the current WriterArbiter::get_term().
-  void start_write(uint64_t writer_term, nbd::Operation operation, Buffer data) {
-    modifications_.spawn(run_write(writer_term, std::move(operation), std::move(data)));
-  }
+  // Writes `data` to the range of `operation`, or zeros if `data` is empty. `writer_term` is the
+  // current WriterArbiter::get_term(). The operation fails with kUnavailable if the volume was
+  // fenced while the outcome was unknown, or after a part was applied.
+  void start_write(uint64_t writer_term, nbd::Operation operation, Buffer data);
 
-  bool is_idle() const { return modifications_.empty(); }
-  Task<> wait_until_idle() { return modifications_.join(); }
+  // Ends the current submission of `write`.
+  void finish_submission(BlockWrite& write, BlockWrite::Outcome outcome);
+
+  bool is_idle() const { return writes_.empty() && tasks_.empty(); }
+  Task<> wait_until_idle();
 
  private:
   // A modification of part of a block.
@@ -38,17 +41,25 @@ class VolumeWriter {
     Future<Status> result;
   };
 
-  Task<> run_write(uint64_t writer_term, nbd::Operation operation, Buffer data);
+  BlockWrite& create_write(uint64_t offset, uint64_t length, Buffer data);
+  void lock_and_submit(BlockWrite& write);
+  void submit_write(BlockWrite& write);
+  Task<> submit_after_waiting(BlockWrite& write, BlockWrite::Outcome previous_outcome);
+  Task<std::optional<Status>> resolve_or_submit(BlockWrite& write,
+                                                BlockWrite::Outcome previous_outcome);
+  void complete_write(BlockWrite& write, const Status& status);
+
+  Task<> write_unaligned(nbd::Operation operation, Buffer data);
   Future<Status> start_patch(uint64_t block, Patch patch);
   Task<> run_patches(uint64_t block, std::shared_ptr<PatchGroup> group);
-  Task<> run_block_write(uint64_t first_block, uint64_t end_block, Buffer data,
-                         Future<Status> result);
 
   Volume& volume_;
   uint64_t writer_term_ = 0;
   BlockLocks locks_;
+  std::list<BlockWrite> writes_;
+  WaitQueue write_completed_;
   HashMap<uint64_t, std::shared_ptr<PatchGroup>> open_patch_groups_;
-  TaskScope modifications_;
+  TaskScope tasks_;
 };
 
 }  // namespace caldera

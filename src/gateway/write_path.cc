@@ -2,93 +2,91 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/duration_histogram.h"
 
 namespace caldera {
 namespace {
 
-using Outcome = PendingWrite::Outcome;
+using Outcome = BlockWrite::Outcome;
 
 const StageHistogram kBackpressureStage("write_backpressure");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
 constexpr Duration kMinThrottleDelay = 2ms;  // Shorter delays accumulate.
 
+bool is_within_one_range(const BlockWrite& write) {
+  const uint64_t range_block_count = write.lease->view->get_range_block_count();
+  return write.first_block % range_block_count + write.block_count <= range_block_count;
+}
+
 }  // namespace
 
-WritePath::WritePath(MapContext& context, CommitPipeline& pipeline, Executor executor,
-                     const GatewayOptions& options)
+WritePath::WritePath(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options)
     : nodes_(context.io.nodes),
       direct_write_block_count_(options.direct_write_block_count),
       no_space_timeout_(options.no_space_timeout),
-      pipeline_(pipeline),
-      executor_(std::move(executor)),
-      direct_writer_(context.io.writer, pipeline),
-      destager_(context, pipeline, options) {}
+      destager_(context, shared_usage, options),
+      committer_(context.io.cluster, destager_),
+      journal_writer_(context.io, committer_, options.journal),
+      direct_writer_(context.io.writer, committer_) {}
 
-void WritePath::add_lease(std::shared_ptr<AttachmentLease> lease) {
-  lease->owner_executor = &executor_;
-  destager_.add_lease(std::move(lease));
+bool WritePath::try_submit(BlockWrite& write) {
+  if (is_out_of_space() || is_critical(nodes_.get_space()) ||
+      !destager_.has_capacity(*write.lease)) {
+    return false;
+  }
+  submit(write);
+  return true;
 }
 
-Task<Outcome> WritePath::write_blocks(PendingWrite& write) {
+Task<std::optional<Outcome>> WritePath::submit_when_admitted(BlockWrite& write,
+                                                             Outcome previous_outcome) {
   AttachmentLease& lease = *write.lease;
-  CALDERA_ASSERT(write.block_count > 0 && lease.owner_executor == &executor_);
-  if (!write.data.empty() && is_critical(nodes_.get_space())) {
+  bool lacks_space = previous_outcome == Outcome::kNoSpace;
+  if (!lacks_space && !write.data.empty() && is_critical(nodes_.get_space())) {
     co_await throttle_write(write);
   }
-  for (SpaceWait space_wait; !lease.is_ended;) {
-    if (destager_.has_capacity(lease) ||
-        (write.data.empty() && destager_.has_reserve_for_zeros(lease))) {
+  while (!lease.is_ended) {
+    if (std::exchange(lacks_space, false)) {
+      if (!co_await should_wait_for_space(write)) {
+        co_return Outcome::kNoSpace;
+      }
+      co_await sleep_for(kNoSpaceRetryDelay);
+    } else if (destager_.has_capacity(lease) ||
+               (write.data.empty() && destager_.has_reserve_for_zeros(lease))) {
       submit(write);
-      lease.pending_entry_count += write.entry_count;
-      while (!write.outcome) {
-        co_await write.finished.wait();
-      }
-      lease.pending_entry_count -= write.entry_count;
-      if (write.outcome != Outcome::kNoSpace) {
-        destager_.check_budgets(lease);
-        co_return *write.outcome;
-      }
-    } else if (!destager_.is_out_of_space()) {
+      co_return std::nullopt;
+    } else if (destager_.is_out_of_space()) {
+      lacks_space = true;
+    } else {
       destager_.check_budgets(lease);
       const Instant start_time = get_time();
       co_await destager_.wait_for_capacity(write.lease);
       kBackpressureStage.add(get_time() - start_time);
-      continue;
     }
-
-    if (!co_await should_wait_for_space(write, space_wait)) {
-      co_return Outcome::kNoSpace;
-    }
-    co_await sleep_for(kNoSpaceRetryDelay);
   }
   co_return Outcome::kNotApplied;
 }
 
-void WritePath::submit(PendingWrite& write) {
-  write.outcome.reset();
+void WritePath::submit(BlockWrite& write) {
+  AttachmentLease& lease = *write.lease;
+  CALDERA_ASSERT(write.block_count > 0 && !lease.is_ended);
   write.entry_count = 1;
   if (write.data.empty()) {
-    pipeline_.commit_writes({.writes = {&write}});
-  } else if (write.block_count >= direct_write_block_count_) {
+    WriteGroup group{.lease = &lease};
+    group.add_write(write);
+    committer_.submit(std::move(group));
+  } else if (write.block_count >= direct_write_block_count_ && is_within_one_range(write)) {
     direct_writer_.submit(write);
   } else {
     write.entry_count = write.block_count;
-    write.submit_time = get_time();
-    write.checksums.clear();
-    for (size_t offset = 0; offset < write.data.size(); offset += kBlockSize) {
-      write.checksums.push_back(
-          compute_checksum(write.data.get_bytes().subspan(offset, kBlockSize)));
-    }
-    journal_writes_.push_back(&write);
-    submit_callback_.schedule_last();
+    journal_writer_.submit(write);
   }
+  lease.pending_entry_count += write.entry_count;
 }
 
 // An overwrite adds no live data, so in an outage it lacks only the space of the absent nodes.
-Task<bool> WritePath::is_overwrite_in_outage(const PendingWrite& write) {
+Task<bool> WritePath::is_overwrite_in_outage(const BlockWrite& write) {
   if (write.data.empty() || !nodes_.has_outage()) {
     co_return false;
   }
@@ -99,20 +97,22 @@ Task<bool> WritePath::is_overwrite_in_outage(const PendingWrite& write) {
 }
 
 // The timeout restarts whenever reclamation makes progress.
-Task<bool> WritePath::should_wait_for_space(const PendingWrite& write, SpaceWait& wait) {
+Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
   const bool waits_for_nodes = co_await is_overwrite_in_outage(write);
   const Instant now = get_time();
   if (now < fail_fast_end_time_ && !waits_for_nodes) {
     co_return false;
   }
-  if (!wait.min_used_bytes) {
+  if (!write.min_used_bytes) {
     destager_.request_all();
   }
   const uint64_t used_bytes = nodes_.get_space().used_bytes;
-  if (waits_for_nodes || used_bytes < wait.min_used_bytes.value_or(UINT64_MAX)) {
-    wait = {used_bytes, now};
+  if (waits_for_nodes || used_bytes < write.min_used_bytes.value_or(UINT64_MAX)) {
+    write.min_used_bytes = used_bytes;
+    write.reclamation_time = now;
   }
-  if (now < std::max(wait.progress_time, destager_.get_last_success_time()) + no_space_timeout_) {
+  if (now <
+      std::max(write.reclamation_time, destager_.get_last_success_time()) + no_space_timeout_) {
     co_return true;
   }
   fail_fast_end_time_ = now + no_space_timeout_ / 10;
@@ -120,7 +120,7 @@ Task<bool> WritePath::should_wait_for_space(const PendingWrite& write, SpaceWait
 }
 
 // Each delay is computed when its write is next, so the queue speeds up as soon as space returns.
-Task<> WritePath::throttle_write(const PendingWrite& write) {
+Task<> WritePath::throttle_write(const BlockWrite& write) {
   const bool conserves_space = co_await is_overwrite_in_outage(write);
   const Semaphore::Permit lock = co_await throttle_lock_.acquire();
   if (write.lease->is_ended || get_time() < fail_fast_end_time_) {

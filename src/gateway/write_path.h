@@ -1,39 +1,38 @@
 #pragma once
 
-#include "gateway/destager.h"
 #include "gateway/direct_writer.h"
+#include "gateway/journal_writer.h"
 #include "runtime/semaphore.h"
 
 namespace caldera {
 
-// Admits the writes of whole blocks from all volumes of a thread, and passes them to the
-// CommitPipeline or the DirectWriter.
+// Takes the writes of whole blocks from all volumes of a thread to their commit, on that thread.
+// Small writes pass through the JournalWriter, large ones through the DirectWriter, and zeros go
+// straight to the Committer. A write never finishes during its submission.
 class WritePath {
  public:
-  // `executor` belongs to the calling thread.
-  WritePath(MapContext& context, CommitPipeline& pipeline, Executor executor,
-            const GatewayOptions& options);
+  WritePath(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options);
 
-  // Call once for each hold that may be written.
-  void add_lease(std::shared_ptr<AttachmentLease> lease);
+  Destager& get_destager() { return destager_; }
 
-  // Waits for buffer and disk space, and returns when the outcome is known or the lease has ended.
-  // A write with data lies within one range, and fits in one chunk.
-  Task<PendingWrite::Outcome> write_blocks(PendingWrite& write);
+  // Submits `write` unless it must wait for buffer or disk space.
+  bool try_submit(BlockWrite& write);
+
+  // Waits for that space, and submits `write`. Otherwise it returns kNoSpace or kNotApplied.
+  // `previous_outcome` is that of its last submission.
+  Task<std::optional<BlockWrite::Outcome>> submit_when_admitted(
+      BlockWrite& write, BlockWrite::Outcome previous_outcome);
 
   bool is_out_of_space() const { return destager_.is_out_of_space(); }
 
- private:
-  // Of a write that has found no space.
-  struct SpaceWait {
-    std::optional<uint64_t> min_used_bytes;
-    Instant progress_time;
-  };
+  // Finished writes, the most recent first, whose memory the VolumeWriters reuse.
+  std::list<BlockWrite>& get_free_writes() { return free_writes_; }
 
-  void submit(PendingWrite& write);
-  Task<bool> is_overwrite_in_outage(const PendingWrite& write);
-  Task<bool> should_wait_for_space(const PendingWrite& write, SpaceWait& wait);
-  Task<> throttle_write(const PendingWrite& write);
+ private:
+  void submit(BlockWrite& write);
+  Task<bool> is_overwrite_in_outage(const BlockWrite& write);
+  Task<bool> should_wait_for_space(BlockWrite& write);
+  Task<> throttle_write(const BlockWrite& write);
 
   NodeSelector& nodes_;
   uint32_t direct_write_block_count_;
@@ -41,16 +40,11 @@ class WritePath {
   Semaphore throttle_lock_{1};
   Instant next_admission_time_;
   Instant fail_fast_end_time_;  // Until then, a write without space fails at once.
-  CommitPipeline& pipeline_;
-  Executor executor_;
-  // The small writes of this loop iteration, which enter the pipeline together.
-  std::vector<PendingWrite*> journal_writes_;
-  Callback submit_callback_{[this] {
-    pipeline_.append_and_commit(journal_writes_);
-    journal_writes_.clear();
-  }};
-  DirectWriter direct_writer_;
+  std::list<BlockWrite> free_writes_;
   Destager destager_;
+  Committer committer_;
+  JournalWriter journal_writer_;
+  DirectWriter direct_writer_;
 };
 
 }  // namespace caldera

@@ -1,37 +1,69 @@
 #include "gateway/write_queue.h"
 
-namespace caldera {
+#include <algorithm>
 
-void WriteQueue::add_writes(std::span<PendingWrite* const> writes) {
-  std::unique_lock lock(mutex_);
-  for (PendingWrite* write : writes) {
-    writes_.push_back(write);
-    block_count_ += write->block_count;
-  }
-  if (block_count_ >= wakeup_block_count_) {
-    wakeup_block_count_ = kNoWakeup;
-    lock.unlock();
-    wake_consumer_();
-  }
+#include "gateway/block_write.h"
+
+namespace caldera {
+namespace {
+
+constexpr uint32_t kMaxSparseFlowBlockCount = 4;
+
+// Removes the oldest writes of `flow`: at least one, and until they have `block_quota` blocks.
+void take_writes(WriteQueue::Flow& flow, uint64_t block_quota, WriteGroup& group) {
+  group.lease = flow.writes.front()->lease.get();
+  auto position = flow.writes.begin();
+  do {
+    group.add_write(**position++);
+  } while (position != flow.writes.end() && group.entry_count < block_quota);
+  flow.writes.erase(flow.writes.begin(), position);
+  flow.block_count -= group.entry_count;
 }
 
-std::vector<PendingWrite*> WriteQueue::take_writes(uint64_t min_block_count,
-                                                   uint64_t max_block_count) {
-  const std::scoped_lock lock(mutex_);
-  if (block_count_ < min_block_count) {
-    wakeup_block_count_ = min_block_count;
-    return {};
+}  // namespace
+
+void WriteQueue::add_write(BlockWrite& write) {
+  CALDERA_ASSERT(write.entry_count == write.block_count);
+  if (flows_.empty()) {
+    start_time_ = get_cached_time();
   }
-  wakeup_block_count_ = kNoWakeup;
-  std::vector<PendingWrite*> writes;
-  writes.reserve(std::min<uint64_t>(writes_.size(), max_block_count));
+  Flow& flow = write.lease->journal_flow;
+  if (flow.writes.empty()) {
+    flows_.push_back(&flow);
+  }
+  flow.writes.push_back(&write);
+  flow.block_count += write.block_count;
+  block_count_ += write.block_count;
+}
+
+std::vector<WriteGroup> WriteQueue::take_groups(uint32_t max_block_count) {
+  const bool takes_all = block_count_ <= max_block_count;
+  if (!takes_all) {
+    // Sparse flows get at most half of the batch, so they cannot starve the others.
+    uint32_t sparse_block_count = 0;
+    for (auto flow = flows_.begin(), sparse_end = flow;
+         flow != flows_.end() && sparse_block_count < max_block_count / 2; ++flow) {
+      if ((*flow)->block_count <= kMaxSparseFlowBlockCount &&
+          (sparse_block_count += (*flow)->block_count) <= max_block_count / 2) {
+        std::rotate(sparse_end++, flow, flow + 1);
+      }
+    }
+  }
+  std::vector<WriteGroup> groups;
+  groups.reserve(std::min<size_t>(flows_.size(), max_block_count));
   uint64_t taken_count = 0;
-  for (; !writes_.empty() && taken_count < max_block_count; writes_.pop_front()) {
-    writes.push_back(writes_.front());
-    taken_count += writes.back()->block_count;
+  while (groups.size() < flows_.size() && taken_count < max_block_count) {
+    Flow& flow = *flows_[groups.size()];
+    const size_t share_count = takes_all ? 1 : flows_.size() - groups.size();
+    take_writes(flow, (max_block_count - taken_count) / share_count, groups.emplace_back());
+    taken_count += groups.back().entry_count;
   }
   block_count_ -= taken_count;
-  return writes;
+  std::ranges::rotate(flows_, flows_.begin() + std::ssize(groups));
+  std::erase_if(flows_, [](const Flow* flow) { return flow->writes.empty(); });
+  start_time_ = get_cached_time();
+  CALDERA_ASSERT(flows_.empty() == (block_count_ == 0));
+  return groups;
 }
 
 }  // namespace caldera

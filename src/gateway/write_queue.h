@@ -1,37 +1,39 @@
 #pragma once
 
-#include <deque>
-#include <functional>
-#include <mutex>
-#include <span>
+#include <cstdint>
 #include <vector>
 
-#include "gateway/pending_write.h"
+#include "runtime/clock.h"
 
 namespace caldera {
 
-// The writes that wait for a journal batch. It is thread-safe, and wakes its one consumer only when
-// that can start a batch.
+struct BlockWrite;
+struct WriteGroup;
+
+// The writes that wait for a journal batch, with fair queuing between leases.
 class WriteQueue {
  public:
-  // `wake_consumer` is called on the thread that adds writes.
-  explicit WriteQueue(std::function<void()> wake_consumer)
-      : wake_consumer_(std::move(wake_consumer)) {}
+  // The waiting writes of one lease.
+  struct Flow {
+    std::vector<BlockWrite*> writes;
+    uint32_t block_count = 0;
+  };
 
-  void add_writes(std::span<PendingWrite* const> writes);
+  void add_write(BlockWrite& write);
 
-  // Removes the oldest writes, until they have `max_block_count` blocks. If fewer than
-  // `min_block_count` blocks wait, it returns none, and the consumer is woken once that many do.
-  std::vector<PendingWrite*> take_writes(uint64_t min_block_count, uint64_t max_block_count);
+  // Removes writes until they have `max_block_count` blocks, and returns one group for each lease.
+  // If more are waiting, leases with few blocks go first, and the others take turns.
+  std::vector<WriteGroup> take_groups(uint32_t max_block_count);
+
+  uint64_t get_block_count() const { return block_count_; }
+
+  // When a write was added to the empty queue, or a batch left others behind.
+  Instant get_start_time() const { return start_time_; }
 
  private:
-  static constexpr uint64_t kNoWakeup = UINT64_MAX;
-
-  std::function<void()> wake_consumer_;
-  std::mutex mutex_;
-  std::deque<PendingWrite*> writes_;
+  std::vector<Flow*> flows_;  // Those that are not empty, in the order of their turns.
   uint64_t block_count_ = 0;
-  uint64_t wakeup_block_count_ = 1;
+  Instant start_time_;
 };
 
 }  // namespace caldera

@@ -41,6 +41,8 @@ class WriterArbiter {
   // Increases whenever the writer changes.
   uint64_t get_term() const { return term_; }
 
+  bool is_idle() const { return claims_.empty(); }
+
  private:
   Task<> claim_attachment(ClientId client, Future<Status> result);
 

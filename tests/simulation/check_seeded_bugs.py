@@ -26,9 +26,9 @@ class Bug(NamedTuple):
 
 
 BUGS = [
-    Bug("acknowledge-on-10-fragments", "gateway/journal_writer.cc",
-        "attempt.durable_fragments |= 1U << index;",
-        "attempt.durable_fragments |= 1U << index | 1U << 10;"),
+    Bug("acknowledge-on-10-fragments", "gateway/append_attempt.cc",
+        "durable_fragments_ |= 1U << fragment_index;",
+        "durable_fragments_ |= 1U << fragment_index | 1U << 10;"),
     Bug("no-log-sync", "wal/log.cc",
         "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
     Bug("no-chunk-sync", "storage/fragment_store.cc",
@@ -47,7 +47,7 @@ BUGS = [
     Bug("destage-across-snapshot", "blockmap/destage.cc",
         "retained_versions_.emplace_back(version);", ""),
     Bug("destage-without-seal", "gateway/destager.cc",
-        "co_await pipeline_.seal_segments(lease);", ""),
+        "co_await lease.segments.seal_segments();", ""),
     Bug("compact-across-snapshot", "worker/run_merger.cc",
         "retention.versions.push_back(version);", ""),
     Bug("drop-zeros-of-clone", "worker/run_merger.cc",
@@ -64,7 +64,7 @@ BUGS = [
         "is_client_displaced(attachment.displaced_clients, client)", "false"),
     Bug("unlocked-read-modify-write", "gateway/volume_writer.cc",
         "BlockLocks::Mode::kExclusive", "BlockLocks::Mode::kShared"),
-    Bug("assume-unknown-commit-applied", "gateway/volume.cc",
+    Bug("assume-unknown-commit-applied", "gateway/volume_writer.cc",
         "write.last_version <= write.lease->final_version.value()", "true"),
     Bug("read-released-version", "blockmap/map_view.cc",
         "CO_RETURN_IF_ERROR(check_version_retained(response.header()));", ""),

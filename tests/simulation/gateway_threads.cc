@@ -34,11 +34,14 @@ class DelayedMailbox {
   }};
 };
 
-Task<> add_connection(std::deque<Gateway>& gateways, std::unique_ptr<Stream> stream,
-                      nbd::Handshake handshake) {
-  Gateway& owner = gateways[get_owner_thread(handshake.export_name, gateways.size())];
-  owner.add_connection(std::move(stream), std::move(handshake));
-  co_return;
+// Stands for a thread's CPU clock, whose rate changes at random so that volumes migrate.
+auto make_cpu_clock(Random& random) {
+  return [&random, time = Duration(), is_overloaded = false]() mutable {
+    if (random.draw_below(16) == 0) {
+      is_overloaded = random.draw_below(3) == 0;
+    }
+    return time += is_overloaded ? ThreadBalancer::kSampleInterval : Duration();
+  };
 }
 
 }  // namespace
@@ -50,27 +53,20 @@ Task<Status> run_gateway(Runtime runtime, GatewayOptions options, GatewayThreads
   options.group.member_address = format_address(nbd_address);
   options.process_lock_id = options.name;
   options.process_nonce = runtime.random();
+  ThreadGroup group(threads.count);
   std::deque<DelayedMailbox> mailboxes;
-  const auto create_executor = [&] {
-    return mailboxes.emplace_back(runtime.random, threads.max_post_delay).get_executor();
-  };
-  std::optional<SharedPipeline> shared;
   std::deque<Gateway> gateways;
-  if (threads.count == 1) {
-    gateways.emplace_back(runtime, runtime.network, options);
-  } else {
-    shared.emplace(runtime, create_executor(), options);
-    for (size_t index = 0; index < threads.count; ++index) {
-      gateways.emplace_back(
-          runtime, runtime.network, options,
-          GatewayThreadOptions{index, threads.count, shared->pipeline, create_executor()});
-    }
+  for (size_t index = 0; index < threads.count; ++index) {
+    DelayedMailbox& mailbox = mailboxes.emplace_back(runtime.random, threads.max_post_delay);
+    gateways.emplace_back(
+        runtime, runtime.network, options,
+        GatewayThreadOptions{group, index, mailbox.get_executor(), make_cpu_clock(runtime.random)});
   }
   TaskScope heartbeats;
   heartbeats.spawn(gateways.front().send_heartbeats(nbd_address));
   TaskScope acceptor;
-  acceptor.spawn(
-      accept_nbd_clients(std::move(listener), std::bind_front(add_connection, std::ref(gateways))));
+  acceptor.spawn(accept_nbd_clients(std::move(listener),
+                                    std::bind_front(&ThreadGroup::route_connection, &group)));
   co_await termination_requested.wait();
   acceptor.cancel_all();
   TaskScope stops;

@@ -278,6 +278,27 @@ TEST_F(WritePathTest, RepeatsALostCommitAfterASessionLoss) {
   EXPECT_EQ(read_block(connect(create_and_attach_snapshot("after")), 0), make_block('b'));
 }
 
+TEST_F(WritePathTest, StopsRepeatingCommitsAfterOneHasOvertakenAnother) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  // Zeros need no batch, so they keep the maximum of commits in flight.
+  const auto count_repeated_commits = [&](int write_count) {
+    const int64_t initial_count = get_counter("rpc.commit.ok") - get_stage_count("commit");
+    for (int index = 0; index < write_count; ++index) {
+      start_request(client, Command::kWriteZeroes, 0, kBlockSize);
+      run_for(200us);
+    }
+    return static_cast<int64_t>(get_counter("rpc.commit.ok") - get_stage_count("commit")) -
+           initial_count;
+  };
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    count_repeated_commits(100);
+    node->process.restart();
+    count_repeated_commits(7000);
+    EXPECT_LT(count_repeated_commits(500), 10);
+  }
+}
+
 TEST_F(WritePathTest, KeepsEightConcurrentSectorWritesToOneBlock) {
   start_cluster({}, true);
   for (const size_t connection_count : {1, 3}) {

@@ -3,32 +3,67 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "gateway/block_write.h"
+#include "support/simulator.h"
+
 namespace caldera {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
-TEST(WriteQueueTest, WakesTheConsumerOnceWhenItsMinimumIsReached) {
-  int wakeup_count = 0;
-  WriteQueue queue([&] { ++wakeup_count; });
-  PendingWrite write{.block_count = 2};
-  EXPECT_THAT(queue.take_writes(3, 100), IsEmpty());
-  for (const int expected_count : {0, 1, 1}) {
-    queue.add_writes({{&write}});
-    EXPECT_EQ(wakeup_count, expected_count);
+class WriteQueueTest : public testing::Test {
+ protected:
+  // The writes are numbered from 0.
+  void add_write(size_t lease_index, uint32_t block_count) {
+    BlockWrite& write = writes.emplace_back();
+    write.first_block = writes.size() - 1;
+    write.block_count = write.entry_count = block_count;
+    write.lease =
+        leases.try_emplace(lease_index, std::make_shared<AttachmentLease>()).first->second;
+    queue.add_write(write);
   }
+
+  std::vector<uint64_t> take_write_numbers(uint32_t max_block_count) {
+    std::vector<uint64_t> numbers;
+    for (const WriteGroup& group : queue.take_groups(max_block_count)) {
+      for (const BlockWrite& write : group.writes) {
+        numbers.push_back(write.first_block);
+      }
+    }
+    return numbers;
+  }
+
+  Simulator simulator{1};
+  Scheduler::Activation activation{simulator.add_process("gateway").get_scheduler()};
+  std::map<size_t, std::shared_ptr<AttachmentLease>> leases;
+  std::list<BlockWrite> writes;
+  WriteQueue queue;
+};
+
+TEST_F(WriteQueueTest, ReturnsTheOldestWritesUntilTheMaximumIsReached) {
+  for (int index = 0; index < 3; ++index) {
+    add_write(0, 2);
+  }
+  EXPECT_THAT(take_write_numbers(3), ElementsAre(0, 1));
+  EXPECT_EQ(queue.get_block_count(), 2);
+  EXPECT_THAT(take_write_numbers(3), ElementsAre(2));
 }
 
-TEST(WriteQueueTest, ReturnsTheOldestWritesUntilTheMaximumIsReached) {
-  WriteQueue queue([] {});
-  PendingWrite first{.block_count = 2};
-  PendingWrite second{.block_count = 2};
-  PendingWrite third{.block_count = 2};
-  queue.add_writes({{&first, &second, &third}});
-  EXPECT_THAT(queue.take_writes(1, 3), ElementsAre(&first, &second));
-  EXPECT_THAT(queue.take_writes(3, 3), IsEmpty());
-  EXPECT_THAT(queue.take_writes(2, 3), ElementsAre(&third));
+TEST_F(WriteQueueTest, TakesEverythingThatFitsWithOneGroupForEachLease) {
+  for (const size_t lease_index : {0, 1, 0, 0, 0}) {
+    add_write(lease_index, 2);
+  }
+  EXPECT_THAT(take_write_numbers(10), ElementsAre(0, 2, 3, 4, 1));
+}
+
+TEST_F(WriteQueueTest, ASmallWriteOvertakesLargeOnesWhichTakeTurns) {
+  for (const size_t lease_index : {0, 0, 1, 1, 2, 2}) {
+    add_write(lease_index, 32);
+  }
+  add_write(3, 1);
+  EXPECT_THAT(take_write_numbers(64), ElementsAre(6, 0, 2));
+  EXPECT_THAT(take_write_numbers(64), ElementsAre(4, 1));
+  EXPECT_THAT(take_write_numbers(64), ElementsAre(3, 5));
 }
 
 }  // namespace

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "chunk/chunk_writer.h"
+#include "gateway/attachment_lease.h"
+#include "gateway/block_locks.h"
+#include "nbd/operation.h"
+#include "runtime/future.h"
+
+namespace caldera {
+
+class VolumeWriter;
+
+// A write of whole blocks. Its VolumeWriter owns it, and submits it once under each lease.
+struct BlockWrite : ListHook {
+  enum class Outcome {
+    kApplied,
+    kNoSpace,
+    kNotApplied,  // The lease ended first.
+    kUnknown,     // The lease ended. It was applied if `last_version` <= `lease->final_version`.
+  };
+
+  uint64_t first_block = 0;
+  uint32_t block_count = 0;
+  Buffer data;  // Empty for zeros.
+
+  // The current submission.
+  std::shared_ptr<AttachmentLease> lease;
+  uint32_t entry_count = 0;  // That it adds to the tail.
+  Version last_version;      // Set when it is sent in a commit.
+
+  VolumeWriter* writer = nullptr;
+  std::list<BlockWrite>::iterator position;  // In the list of `writer`.
+  std::optional<BlockLocks::Lock> lock;      // Absent if the caller holds one.
+  // One of these receives the result.
+  nbd::Operation operation;
+  std::optional<Future<Status>> result;
+
+  // Set while the write finds no space: the cluster's lowest use since then, and when it fell.
+  std::optional<uint64_t> min_used_bytes;
+  Instant reclamation_time;
+};
+
+// Writes of one lease that are stored consecutively and committed together: in `segment`, in
+// `chunk`, or nowhere because they are zeros.
+struct WriteGroup {
+  // Calls `visit(entry, write, block_index)` for each map entry, without its version.
+  template <typename Visitor>
+  void visit_entries(Visitor visit) {
+    MapEntry entry{.object_offset = segment_offset};
+    if (segment || chunk) {
+      entry.kind = segment ? EntryKind::kJournal : EntryKind::kChunk;
+      entry.object = segment ? segment->id : chunk->chunk.id;
+    }
+    for (BlockWrite& write : writes) {
+      entry.block_count = segment ? 1 : write.block_count;
+      for (uint32_t index = 0; index < write.entry_count; ++index) {
+        entry.first_block = write.first_block + index;
+        entry.checksum = segment ? checksums[entry.object_offset - segment_offset] : 0;
+        visit(entry, write, index);
+        entry.object_offset += entry.kind == EntryKind::kZero ? 0 : entry.block_count;
+      }
+    }
+  }
+
+  void add_write(BlockWrite& write) {
+    CALDERA_ASSERT(write.lease.get() == lease && !write.is_linked());
+    writes.push_back(write);
+    entry_count += write.entry_count;
+  }
+
+  // Returns the writes to their VolumeWriter, which submits none again during the call. Afterwards,
+  // `lease` may be destroyed.
+  void finish_writes(BlockWrite::Outcome outcome);
+
+  AttachmentLease* lease = nullptr;
+  IntrusiveList<BlockWrite> writes;
+  uint32_t entry_count = 0;
+
+  uint32_t segment_offset = 0;
+  std::shared_ptr<OpenSegment> segment;
+  boost::container::small_vector<uint32_t, 16> checksums;  // Of each block in `segment`.
+  std::unique_ptr<WrittenChunk> chunk;
+};
+
+}  // namespace caldera

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxActiveChunksPerQueue = 2;
 constexpr uint32_t kTargetChunkBlockCount = 8 * kMiB / kBlockSize;
+constexpr Duration kNextSliceTimeout = 5ms;
 constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
@@ -18,18 +19,29 @@ void DirectWriter::submit(BlockWrite& write) {
   const AttachmentLease& lease = *write.lease;
   const QueueKey key{lease.session->get_session().get_shard(), lease.view->get_map(), lease.epoch,
                      write.first_block / lease.view->get_range_block_count()};
-  queues_[key].waiting.push_back(&write);
+  Queue& queue = queues_[key];
+  queue.waiting.push_back(&write);
+  queue.waiting_block_count += write.block_count;
+  queue.start_time =
+      write.operation.has_successor() ? get_time() + kNextSliceTimeout : Instant::min();
   start_callback_.schedule_last();
 }
 
 void DirectWriter::start_chunks() {
+  Instant next_start_time = Instant::max();
   for (auto& [key, queue] : queues_) {
     while (!queue.waiting.empty() && queue.active_chunk_count < kMaxActiveChunksPerQueue) {
+      if (queue.waiting_block_count < kTargetChunkBlockCount && get_time() < queue.start_time) {
+        next_start_time = std::min(next_start_time, queue.start_time);
+        start_callback_.schedule_at(next_start_time);
+        break;
+      }
       chunks_.spawn(write_chunk(queue));
     }
   }
-  std::erase_if(queues_,
-                [](const auto& element) { return element.second.active_chunk_count == 0; });
+  std::erase_if(queues_, [](const auto& element) {
+    return element.second.active_chunk_count == 0 && element.second.waiting.empty();
+  });
 }
 
 Task<> DirectWriter::write_chunk(Queue& queue) {
@@ -44,6 +56,7 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
     block_count += group.writes.back().block_count;
   } while (!queue.waiting.empty() &&
            block_count + queue.waiting.front()->block_count <= kTargetChunkBlockCount);
+  queue.waiting_block_count -= block_count;
 
   while (true) {
     if (group.lease->is_ended) {

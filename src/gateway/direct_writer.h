@@ -9,7 +9,7 @@
 namespace caldera {
 
 // Stores large writes in chunks, so that their data is written once, and passes them to the
-// Committer. Writes of one lease that wait together share a chunk.
+// Committer. Writes of one lease that wait together share a chunk, as do the slices of one request.
 class DirectWriter {
  public:
   DirectWriter(ChunkWriter& writer, Committer& committer);
@@ -21,6 +21,8 @@ class DirectWriter {
   struct Queue {
     std::deque<BlockWrite*> waiting;
     size_t active_chunk_count = 0;
+    uint32_t waiting_block_count = 0;
+    Instant start_time;  // Until then, only a full chunk starts.
   };
   using QueueKey = std::tuple<ShardId, MapId, Epoch, uint64_t>;  // A lease and a range index.
 

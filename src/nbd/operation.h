@@ -48,6 +48,9 @@ class Operation {
   uint64_t get_offset() const { return offset_; }
   uint32_t get_length() const { return length_; }
 
+  // Whether another slice of the same request follows.
+  bool has_successor() const;
+
   // Ends a modification, which is durable if `status` is a success.
   void complete(const Status& status = {});
 

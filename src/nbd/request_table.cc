@@ -149,6 +149,10 @@ RequestStatistics& RequestTable::get_statistics(Command command) const {
   return is_modification(command) ? disk_->discards : disk_->reads;
 }
 
+bool Operation::has_successor() const {
+  return !empty() && offset_ + length_ < request_->offset + request_->length;
+}
+
 void Operation::complete(const Status& status) {
   CALDERA_ASSERT(!empty() && (request_->command != Command::kRead || !status));
   finish(status ? nullptr : &status.error());

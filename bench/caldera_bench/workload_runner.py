@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import contextlib
+import json
+import os
 import shutil
 import threading
 from collections.abc import Iterator
@@ -37,13 +39,16 @@ class WorkloadRunner:
         print_cells(COLUMNS)
         print_cells(["---"] * len(COLUMNS))
 
+    def create_volumes(self, prefix: str, count: int, size: str) -> VolumeSet:
+        names = [f"{prefix}{index}" for index in range(count)]
+        self.cluster.run("volume", "create", *names, "--size", size)
+        return VolumeSet(names, self.cluster.run("volume", "attach", *names).split(),
+                         self.cluster.directory / f"{prefix}.state")
+
     def get_volumes(self, prefix: str, count: int, size: str, unit: str = "4K") -> VolumeSet:
         """Creates and fills the volumes on the first call with `prefix`."""
         if prefix not in self.volume_sets:
-            names = [f"{prefix}{index}" for index in range(count)]
-            self.cluster.run("volume", "create", *names, "--size", size)
-            volumes = VolumeSet(names, self.cluster.run("volume", "attach", *names).split(),
-                                self.cluster.directory / f"{prefix}.state")
+            volumes = self.create_volumes(prefix, count, size)
             run_bench(self.cluster.binary, volumes.uris,
                       volumes.get_bench_options(f"--prefill --sizes {unit}", 0.1))
             self.volume_sets[prefix] = volumes
@@ -54,6 +59,18 @@ class WorkloadRunner:
         self.cluster.run("snapshot", "create", *names)
         return VolumeSet(names, self.cluster.run("snapshot", "attach", *names).split(),
                          shutil.copy(volumes.state_path, volumes.state_path.with_suffix(".backup")))
+
+    @contextlib.contextmanager
+    def start_relay(self, volumes: VolumeSet) -> Iterator[VolumeSet]:
+        """Yields the first of `volumes` as a guest reaches it."""
+        os.environ["CALDERA_RELAY_DIRECTORY"] = str(self.cluster.directory / "relays")
+        self.cluster.run("volume", "attach", volumes.names[0], "--format", "qemu")
+        relay, = json.loads(self.cluster.run("relay", "list", "--json"))
+        try:
+            yield VolumeSet(volumes.names[:1], [f"nbd+unix:///?socket={relay['socket']}"],
+                            volumes.state_path)
+        finally:
+            self.cluster.run("relay", "remove", relay["name"], "--force")
 
     def measure_load(self, title: str, volumes: VolumeSet, options: str) -> Figures:
         figures, = run_load(self.cluster, volumes.uris,

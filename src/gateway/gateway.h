@@ -56,7 +56,7 @@ class Gateway {
   SessionTable sessions_;
   WritePath write_path_;
   VolumeContext volume_context_{options_, maps_, sessions_, write_path_};
-  nbd::ConnectionLimits connection_limits_;
+  nbd::ConnectionLimits connection_limits_{.scheduler = thread_.group.create_bulk_scheduler()};
   HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By the key of their assignment.
   bool is_stopped_ = false;
   TaskScope volume_tasks_;

@@ -7,6 +7,7 @@
 
 #include "gateway/destager.h"
 #include "gateway/thread_balancer.h"
+#include "nbd/bulk_scheduler.h"
 #include "nbd/handshake.h"
 #include "runtime/executor.h"
 
@@ -47,6 +48,9 @@ class ThreadGroup {
   size_t get_thread_count() const { return threads_.size(); }
   ThreadBalancer& get_balancer() { return balancer_; }
   SharedUsage& get_usage() { return usage_; }
+  std::shared_ptr<nbd::BulkScheduler> create_bulk_scheduler() const {
+    return std::make_shared<nbd::BulkScheduler>(bulk_state_);
+  }
 
  private:
   struct Thread {
@@ -59,6 +63,8 @@ class ThreadGroup {
   std::vector<Thread> threads_;
   ThreadBalancer balancer_;
   SharedUsage usage_;
+  std::shared_ptr<nbd::BulkScheduler::SharedState> bulk_state_ =
+      std::make_shared<nbd::BulkScheduler::SharedState>();
   std::mutex mutex_;
   HashMap<std::string, std::weak_ptr<Assignment>> assignments_;
   size_t sweep_size_ = 0;  // Expired assignments are erased once the map has this size.

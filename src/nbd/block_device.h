@@ -33,8 +33,8 @@ struct DirtyExtent {
 };
 
 // One connection's access to a disk. The server checks bounds and the read-only flag first, and
-// passes ranges of any alignment with a nonzero length. It starts modifications in the order of
-// their arrival. A modification is durable when it completes, so there is no flush.
+// passes ranges of any alignment with a nonzero length. A modification is durable when it
+// completes, so there is no flush.
 class BlockDevice {
  public:
   virtual ~BlockDevice() = default;

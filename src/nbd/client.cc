@@ -88,7 +88,7 @@ Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream
 
 Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description)
     : stream_(std::move(stream)), descriptor_(descriptor), description_(std::move(description)) {
-  receiver_.spawn(receive_replies());
+  receiver_.spawn(run_receiver());
 }
 
 Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t length, Buffer data) {
@@ -103,12 +103,12 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
       sent_requests_[cookie].call = nullptr;
     }
   });
-  stream_->write(
-      Buffer::copy_from(get_record_bytes(RequestHeader{.flags = 0,
-                                                       .type = std::to_underlying(command),
-                                                       .cookie = cookie,
-                                                       .offset = offset,
-                                                       .length = length})));
+  const RequestHeader header{.flags = 0,
+                             .type = std::to_underlying(command),
+                             .cookie = cookie,
+                             .offset = offset,
+                             .length = length};
+  copy_bytes(get_record_bytes(header), stream_->append_output(sizeof(header)));
   if (!data.empty()) {
     stream_->write(std::move(data));
   }
@@ -129,13 +129,7 @@ void Client::abort(std::string message) {
   fail_calls(std::move(message));
 }
 
-Task<> Client::receive_replies() {
-  Status status;
-  while (status) {
-    status = co_await receive_reply();
-  }
-  fail_calls(std::move(status.error().message));
-}
+Task<> Client::run_receiver() { fail_calls((co_await receive_replies()).error().message); }
 
 void Client::fail_calls(std::string message) {
   failure_ = Error{ErrorCode::kUnavailable, std::move(message)};
@@ -147,25 +141,31 @@ void Client::fail_calls(std::string message) {
   }
 }
 
-Task<Status> Client::receive_reply() {
-  SimpleReplyHeader header;
-  CO_RETURN_IF_ERROR(co_await stream_->read_exactly(get_writable_bytes(header)));
-  const uint64_t cookie = header.cookie;
-  if (header.magic != kSimpleReplyMagic || !sent_requests_.contains(cookie)) {
-    co_return make_error(ErrorCode::kCorrupt, "NBD reply with cookie={} matches no request",
-                         cookie);
+Task<Status> Client::receive_replies() {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const ByteSpan input, stream_->peek_input(sizeof(SimpleReplyHeader)));
+    if (input.size() < sizeof(SimpleReplyHeader)) {
+      co_await stream_->wait_readable();
+      continue;
+    }
+    const auto header = load_record<SimpleReplyHeader>(input);
+    stream_->consume_input(sizeof(header));
+    const uint64_t cookie = header.cookie;
+    if (header.magic != kSimpleReplyMagic || !sent_requests_.contains(cookie)) {
+      co_return make_error(ErrorCode::kCorrupt, "NBD reply with cookie={} matches no request",
+                           cookie);
+    }
+    Buffer data = Buffer::allocate(header.error == 0 ? sent_requests_[cookie].reply_length : 0);
+    if (!data.empty()) {
+      CO_RETURN_IF_ERROR(co_await stream_->read_exactly(data.get_bytes()));
+    }
+    if (Call* call = sent_requests_[cookie].call) {
+      call->result =
+          header.error == 0 ? Result<Buffer>(std::move(data)) : make_reply_error(header.error);
+      call->finished.notify_all();
+    }
+    sent_requests_.erase(cookie);
   }
-  Buffer data = Buffer::allocate(header.error == 0 ? sent_requests_[cookie].reply_length : 0);
-  if (!data.empty()) {
-    CO_RETURN_IF_ERROR(co_await stream_->read_exactly(data.get_bytes()));
-  }
-  if (Call* call = sent_requests_[cookie].call) {
-    call->result =
-        header.error == 0 ? Result<Buffer>(std::move(data)) : make_reply_error(header.error);
-    call->finished.notify_all();
-  }
-  sent_requests_.erase(cookie);
-  co_return Status();
 }
 
 }  // namespace caldera::nbd

@@ -61,8 +61,8 @@ class Client {
   };
 
   void fail_calls(std::string message);
-  Task<> receive_replies();
-  Task<Status> receive_reply();
+  Task<> run_receiver();
+  Task<Status> receive_replies();  // Returns only an error.
 
   std::unique_ptr<Stream> stream_;
   ExportDescriptor descriptor_;

@@ -43,13 +43,17 @@ class Operation {
   }
 
   bool empty() const { return request_ == nullptr; }
+  bool is_read() const;
 
   // The range in bytes. It lies within the device, is not empty, and has any alignment.
   uint64_t get_offset() const { return offset_; }
   uint32_t get_length() const { return length_; }
 
-  // Whether another slice of the same request follows.
+  // Whether another slice of the same request follows, and does not wait for the end of this one.
   bool has_successor() const;
+
+  // Records that the request's slices wait for the window of the BulkScheduler.
+  void mark_as_paced();
 
   // Ends a modification, which is durable if `status` is a success.
   void complete(const Status& status = {});

@@ -2,6 +2,7 @@
 
 #include "base/request_counters.h"
 #include "nbd/block_status.h"
+#include "nbd/bulk_scheduler.h"
 
 namespace caldera::nbd {
 namespace {
@@ -21,8 +22,7 @@ uint32_t get_modification_size(Command command, uint32_t length) {
 
 uint32_t Request::get_slice_length() const {
   const uint32_t remaining_length = length - started_length;
-  const bool has_payload = command == Command::kRead || command == Command::kWrite;
-  return has_payload && remaining_length > kMaxOperationSize
+  return has_payload() && remaining_length > kMaxOperationSize
              ? kMaxOperationSize - (offset + started_length) % kPreferredBlockSize
              : remaining_length;
 }
@@ -60,7 +60,7 @@ Request& RequestTable::add_request(const RequestHeader& header, ReplyError error
   request.flags = header.flags;
   request.started_length = 0;
   request.error = error;
-  request.may_be_applied = request.is_fenced = false;
+  request.may_be_applied = request.is_fenced = request.is_paced = false;
   request.start_time = Instant::max();
   ++request_count_;
   return request;
@@ -100,7 +100,11 @@ Operation RequestTable::start_operation(Request& request) {
     read_bytes_ += size;
     memory_->reads.add_usage(size);
     request.slices.emplace_back();
+    ++read_operation_count_;
   }
+  request.is_bulk =
+      (request.has_payload() && request.length >= kMinBulkSize) ||
+      (request.command == Command::kRead && read_operation_count_ > kMinBulkReadDepth);
   const Instant now = get_cached_time();
   get_statistics(request.command).record_operation_start(now);
   request.start_time = std::min(request.start_time, now);
@@ -120,7 +124,8 @@ void RequestTable::release_read_memory(Request& request) {
   memory_->reads.remove_usage(std::exchange(request.read_bytes, 0));
 }
 
-void RequestTable::end_operation(Request& request, uint32_t length, const Error* error) {
+void RequestTable::end_operation(Request& request, uint64_t offset, uint32_t length,
+                                 const Error* error) {
   CALDERA_ASSERT(request.operation_count > 0);
   --request.operation_count;
   get_statistics(request.command).record_operation_end(get_cached_time());
@@ -131,9 +136,11 @@ void RequestTable::end_operation(Request& request, uint32_t length, const Error*
     if (admits_modification()) {
       disk_->write_memory_released.notify_all();
     }
+  } else {
+    --read_operation_count_;
   }
   if (!detached_self_) {
-    handle_result_(request, error);
+    handle_result_(request, offset, error);
   } else if (request.operation_count == 0) {
     remove_request(request);
     if (request_count_ == 0) {
@@ -150,8 +157,12 @@ RequestStatistics& RequestTable::get_statistics(Command command) const {
 }
 
 bool Operation::has_successor() const {
-  return !empty() && offset_ + length_ < request_->offset + request_->length;
+  return !empty() && !request_->is_paced && offset_ + length_ < request_->offset + request_->length;
 }
+
+void Operation::mark_as_paced() { request_->is_paced = true; }
+
+bool Operation::is_read() const { return request_->command == Command::kRead; }
 
 void Operation::complete(const Status& status) {
   CALDERA_ASSERT(!empty() && (request_->command != Command::kRead || !status));
@@ -181,7 +192,7 @@ void Operation::fail(const Error& error) {
 
 void Operation::finish(const Error* error) {
   Request& request = *std::exchange(request_, nullptr);
-  request.table.end_operation(request, length_, error);
+  request.table.end_operation(request, offset_, length_, error);
 }
 
 }  // namespace caldera::nbd

@@ -18,6 +18,7 @@ class RequestTable;
 struct Request : ListHook {
   explicit Request(RequestTable& owner) : table(owner) {}
 
+  bool has_payload() const { return command == Command::kRead || command == Command::kWrite; }
   bool is_started() const { return started_length == length; }
   bool is_finished() const { return is_started() && operation_count == 0; }
 
@@ -40,6 +41,8 @@ struct Request : ListHook {
   ReplyError error = ReplyError::kNone;
   bool may_be_applied = false;  // Whether an Operation has ended with a result other than EPERM.
   bool is_fenced = false;
+  bool is_bulk = false;
+  bool is_paced = false;
   bool is_used = false;
   std::vector<BufferChain> slices;  // The unsent results of a read or of a block status request.
 };
@@ -48,8 +51,8 @@ struct Request : ListHook {
 // itself until the device has ended all Operations.
 class RequestTable {
  public:
-  // Called at the end of each Operation. `error` is null after a success.
-  using ResultHandler = std::function<void(Request& request, const Error* error)>;
+  // Called at the end of the Operation at `offset`. `error` is null after a success.
+  using ResultHandler = std::function<void(Request& request, uint64_t offset, const Error* error)>;
 
   RequestTable(std::shared_ptr<MemoryBudget> memory, std::shared_ptr<DiskState> disk,
                ResultHandler handle_result);
@@ -75,7 +78,7 @@ class RequestTable {
  private:
   friend class Operation;
 
-  void end_operation(Request& request, uint32_t length, const Error* error);
+  void end_operation(Request& request, uint64_t offset, uint32_t length, const Error* error);
   RequestStatistics& get_statistics(Command command) const;
 
   std::shared_ptr<MemoryBudget> memory_;
@@ -83,6 +86,7 @@ class RequestTable {
   ResultHandler handle_result_;
   std::unique_ptr<RequestTable> detached_self_;
   size_t request_count_ = 0;
+  size_t read_operation_count_ = 0;
   uint64_t read_bytes_ = 0;
   IntrusiveList<Request> unused_requests_;
   std::deque<Request> requests_;

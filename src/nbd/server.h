@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "nbd/block_device.h"
+#include "nbd/bulk_scheduler.h"
 #include "nbd/handshake.h"
 #include "nbd/memory_budget.h"
 #include "nbd/request_validation.h"
@@ -27,8 +28,10 @@ inline constexpr Duration kCloseTimeout = 5s;
 using DeviceOpener =
     std::function<Task<Result<std::unique_ptr<BlockDevice>>>(std::string export_name)>;
 
+// All connections of a thread get copies of one object.
 struct ConnectionLimits {
   std::shared_ptr<MemoryBudget> memory = std::make_shared<MemoryBudget>();
+  std::shared_ptr<BulkScheduler> scheduler = std::make_shared<BulkScheduler>();
 
   // A connection that reaches it is not read until a request completes.
   uint32_t max_in_flight_requests = 256;

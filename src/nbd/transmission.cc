@@ -42,7 +42,9 @@ Transmission::Transmission(Stream& stream, BlockDevice& device, Extensions exten
       info_(device.get_info()),
       requests_(std::make_unique<RequestTable>(
           limits.memory, info_.disk,
-          [this](Request& request, const Error* error) { handle_result(request, error); })),
+          [this](Request& request, uint64_t offset, const Error* error) {
+            handle_result(request, offset, error);
+          })),
       extensions_(extensions),
       limits_(std::move(limits)),
       replies_(stream, extensions.has_structured_replies, limits_.memory->reads, [this] {
@@ -167,6 +169,11 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
   });
   restart_stall_timer();
   while (!missing_bytes.empty()) {
+    if (missing_bytes.size() >= kMinBulkSize) {
+      RequeueAwaiter background_turn;
+      background_turn.set_background(true);
+      co_await background_turn;
+    }
     CO_ASSIGN_OR_RETURN(const size_t byte_count, stream_.read_available(missing_bytes));
     missing_bytes = missing_bytes.subspan(byte_count);
     if (byte_count > 0) {
@@ -183,7 +190,7 @@ void Transmission::start_modification(Request& request, Buffer data) {
     return;
   }
   if (request.error == ReplyError::kNone) {
-    device_.start_write(requests_->start_operation(request), std::move(data));
+    dispatch_operation(request, requests_->start_operation(request), std::move(data));
   } else {
     request.started_length += request.get_slice_length();
     send_reply_if_finished(request);
@@ -211,11 +218,7 @@ void Transmission::start_reads() {
       if (request.is_started()) {
         request.unlink();
       }
-      if (request.command == Command::kRead) {
-        device_.start_read(std::move(operation));
-      } else {
-        block_status_tasks_.spawn(answer_block_status(request, std::move(operation)));
-      }
+      dispatch_operation(request, std::move(operation));
     } else if (request.read_bytes > 0 && request.operation_count == 0 &&
                replies_.get_backlog_size() == 0 &&
                (&request == streamed_read_ || request.read_bytes == requests_->get_read_bytes())) {
@@ -246,7 +249,19 @@ Task<> Transmission::answer_block_status(Request& request, Operation operation) 
   }
 }
 
-void Transmission::handle_result(Request& request, const Error* error) {
+void Transmission::dispatch_operation(Request& request, Operation operation, Buffer data) {
+  if (request.command == Command::kBlockStatus) {
+    block_status_tasks_.spawn(answer_block_status(request, std::move(operation)));
+  } else {
+    limits_.scheduler->submit_operation(bulk_queue_, std::move(operation), std::move(data),
+                                        request.is_bulk);
+  }
+}
+
+void Transmission::handle_result(Request& request, uint64_t offset, const Error* error) {
+  if (request.is_bulk) {
+    limits_.scheduler->record_bulk_end(bulk_queue_, offset);
+  }
   const ReplyError result = error == nullptr ? ReplyError::kNone : to_reply_error(error->code);
   request.may_be_applied |= result != ReplyError::kPermission;
   if (error != nullptr) {

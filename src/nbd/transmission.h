@@ -45,7 +45,8 @@ class Transmission {
   bool admits_read(const Request& request) const;
   Task<> answer_block_status(Request& request, Operation operation);
 
-  void handle_result(Request& request, const Error* error);
+  void dispatch_operation(Request& request, Operation operation, Buffer data = {});
+  void handle_result(Request& request, uint64_t offset, const Error* error);
   void send_reply_if_finished(Request& request);
   void send_reply(Request& request);
   void send_partial_reply(Request& request);
@@ -74,6 +75,7 @@ class Transmission {
   WaitQueue outcome_set_;
   Callback read_starter_{[this] { start_reads(); }};
   LazyTimer stall_timer_{[this] { handle_stall_timeout(); }};
+  BulkScheduler::Queue bulk_queue_{device_};
   TaskScope block_status_tasks_;
 };
 

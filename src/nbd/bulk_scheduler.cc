@@ -1,0 +1,117 @@
+#include "nbd/bulk_scheduler.h"
+
+#include <algorithm>
+
+namespace caldera::nbd {
+namespace {
+
+// The cost of an Operation is its length plus this.
+constexpr uint64_t kOperationCost = 16 * kKiB;
+constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
+
+// The window is the larger of these. journal/nbd-isolation.md has the measurements.
+constexpr uint64_t kMinWindowSize = 2 * kMiB;
+constexpr uint64_t kWindowSizePerQueue = 128 * kKiB;
+constexpr Duration kWindowEntryTimeout = 5ms;
+
+// A request is recent for this long.
+constexpr Duration kActivityPeriod = 1s;
+// The first requests of a deep queue are not bulk requests. They arrive within this time.
+constexpr Duration kQueueFillTime = 5ms;
+// The shared time has this resolution, so that its cache line rarely moves between threads.
+constexpr Duration kSharedTimeResolution = kActivityPeriod / 100;
+
+}  // namespace
+
+void BulkScheduler::Queue::start_on_device(Operation operation, Buffer data) {
+  if (operation.is_read()) {
+    device_.start_read(std::move(operation));
+  } else {
+    device_.start_write(std::move(operation), std::move(data));
+  }
+}
+
+BulkScheduler::BulkScheduler(std::shared_ptr<SharedState> shared) : shared_(std::move(shared)) {
+  set_background(true);
+}
+
+void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer data, bool is_bulk) {
+  const Instant now = get_cached_time();
+  const Instant interactive_time =
+      shared_->interactive_request_time.load(std::memory_order_relaxed);
+  if (is_bulk) {
+    queue.bulk_request_time_ = now;
+    queue.first_small_request_time_ = Instant::max();
+  } else if (now >= interactive_time + kSharedTimeResolution &&
+             now >= queue.bulk_request_time_ + kActivityPeriod) {
+    queue.first_small_request_time_ = std::min(queue.first_small_request_time_, now);
+    if (now - queue.first_small_request_time_ >= kQueueFillTime) {
+      shared_->interactive_request_time.store(now, std::memory_order_relaxed);
+    }
+  }
+  if (!is_bulk || now >= interactive_time + kActivityPeriod) {
+    queue.start_on_device(std::move(operation), std::move(data));
+    return;
+  }
+  operation.mark_as_paced();
+  queue.operations_.emplace_back(std::move(operation), std::move(data));
+  if (!queue.is_linked()) {
+    waiting_queues_.push_back(queue);
+    schedule_run();
+  }
+}
+
+void BulkScheduler::record_bulk_end(const Queue& queue, uint64_t offset) {
+  const auto entry = std::ranges::find_if(window_, [&](const WindowEntry& candidate) {
+    return candidate.queue == &queue && candidate.offset == offset;
+  });
+  if (entry != window_.end()) {
+    window_cost_ -= entry->cost;
+    window_.erase(entry);
+    schedule_run();
+  }
+}
+
+void BulkScheduler::run() {
+  const Instant now = get_cached_time();
+  for (; !window_.empty() && window_.front().expiry_time <= now; window_.pop_front()) {
+    window_cost_ -= window_.front().cost;
+  }
+  for (uint64_t started_cost = 0; !waiting_queues_.empty();) {
+    if (is_window_full()) {
+      Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
+      return;
+    }
+    if (started_cost >= kMaxCostPerRun) {
+      schedule_run();
+      return;
+    }
+    Queue& queue = waiting_queues_.front();
+    auto [operation, data] = std::move(queue.operations_.front());
+    queue.operations_.pop_front();
+    queue.unlink();
+    if (!queue.operations_.empty()) {
+      waiting_queues_.push_back(queue);
+    }
+    const uint64_t cost = operation.get_length() + kOperationCost;
+    window_.push_back({&queue, operation.get_offset(), cost, now + kWindowEntryTimeout});
+    window_cost_ += cost;
+    started_cost += cost;
+    queue.start_on_device(std::move(operation), std::move(data));
+  }
+}
+
+bool BulkScheduler::is_window_full() const {
+  const auto queue_count = static_cast<ptrdiff_t>(window_cost_ / kWindowSizePerQueue);
+  const auto end = waiting_queues_.end();
+  return window_cost_ >= kMinWindowSize &&
+         std::ranges::next(waiting_queues_.begin(), queue_count, end) == end;
+}
+
+void BulkScheduler::schedule_run() {
+  if (!waiting_queues_.empty() && !ListHook::is_linked()) {
+    Scheduler::get_current().schedule(*this);
+  }
+}
+
+}  // namespace caldera::nbd

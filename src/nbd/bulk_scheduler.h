@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+
+#include "nbd/block_device.h"
+#include "runtime/scheduler.h"
+
+namespace caldera::nbd {
+
+// A read or write of at least this length is a bulk request.
+inline constexpr uint32_t kMinBulkSize = 256 * kKiB;
+
+// So is a read of a connection that already has this many in flight. Small writes never are,
+// because a device batches them.
+inline constexpr uint32_t kMinBulkReadDepth = 8;
+
+// Keeps the bulk Operations of a thread from delaying interactive connections: those that have
+// recently sent requests, but no bulk request. If there are none, it limits nothing.
+//
+// Otherwise bulk Operations start in round-robin order, as background work of the event loop, and
+// within a window that bounds the queues in sockets and disks. An Operation leaves the window when
+// it ends or after a timeout, so a slow network or a stalled volume cannot stop the others.
+class BulkScheduler final : private Runnable {
+ public:
+  // When an interactive connection last sent a request. The threads of a process share it.
+  struct SharedState {
+    std::atomic<Instant> interactive_request_time{Instant::min()};
+  };
+
+  // The Operations of one connection. Destruction cancels those that have not started.
+  class Queue : public ListHook {
+   public:
+    explicit Queue(BlockDevice& device) : device_(device) {}
+
+   private:
+    friend class BulkScheduler;
+
+    void start_on_device(Operation operation, Buffer data);
+
+    BlockDevice& device_;
+    Instant bulk_request_time_ = Instant::min();
+    Instant first_small_request_time_ = Instant::max();  // Since then.
+    std::deque<std::pair<Operation, Buffer>> operations_;
+  };
+
+  explicit BulkScheduler(std::shared_ptr<SharedState> shared = std::make_shared<SharedState>());
+
+  // Passes a read or a modification to the device, now or later. `data` is the payload of a write.
+  void submit_operation(Queue& queue, Operation operation, Buffer data, bool is_bulk);
+
+  // Call at the end of the bulk Operation at `offset`.
+  void record_bulk_end(const Queue& queue, uint64_t offset);
+
+ private:
+  struct WindowEntry {
+    const Queue* queue;  // It may have been destroyed.
+    uint64_t offset;
+    uint64_t cost;
+    Instant expiry_time;
+  };
+
+  void run() override;
+  bool is_window_full() const;
+  void schedule_run();
+
+  std::shared_ptr<SharedState> shared_;
+  IntrusiveList<Queue> waiting_queues_;
+  std::deque<WindowEntry> window_;  // In the order of expiry.
+  uint64_t window_cost_ = 0;
+};
+
+}  // namespace caldera::nbd

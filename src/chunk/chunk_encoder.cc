@@ -1,5 +1,8 @@
 #include "chunk/chunk_encoder.h"
 
+#include <algorithm>
+
+#include "runtime/disk_buffer_pool.h"
 #include "runtime/wait.h"
 
 namespace caldera {
@@ -8,11 +11,11 @@ namespace {
 // About 200 microseconds of work. A count, unlike a clock, keeps simulations deterministic.
 constexpr uint32_t kRowsPerYield = 8;
 
-std::vector<const std::byte*> list_blocks(const std::vector<Buffer>& buffers) {
+std::vector<const std::byte*> list_blocks(std::span<const ByteSpan> spans) {
   std::vector<const std::byte*> blocks;
-  for (const Buffer& buffer : buffers) {
-    for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize) {
-      blocks.push_back(buffer.data() + offset);
+  for (const ByteSpan bytes : spans) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
+      blocks.push_back(bytes.data() + offset);
     }
   }
   return blocks;
@@ -22,13 +25,13 @@ std::vector<const std::byte*> list_blocks(const std::vector<Buffer>& buffers) {
 
 // Works on one row of all fragments at a time. Those 44 KiB stay in the cache from the copy to the
 // checksums, so each block is read from memory once.
-Task<FragmentBuffers> encode_chunk(ShardId shard, ObjectId id, std::vector<Buffer> blocks) {
+Task<FragmentBuffers> encode_chunk(ShardId shard, ObjectId id, std::span<const ByteSpan> blocks) {
   const std::vector<const std::byte*> sources = list_blocks(blocks);
   const uint32_t row_count = get_row_count(sources.size());
   FragmentBuffers fragments;
   std::array<uint32_t, kFragmentCount> seeds;
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    fragments[index] = Buffer::allocate(row_count * kRowSize);
+    fragments[index] = allocate_disk_buffer(row_count * kRowSize);
     seeds[index] = compute_fragment_seed(shard, id, index);
   }
   for (uint32_t row = 0; row < row_count; ++row) {
@@ -52,6 +55,12 @@ Task<FragmentBuffers> encode_chunk(ShardId shard, ObjectId id, std::vector<Buffe
     }
   }
   co_return fragments;
+}
+
+std::vector<ByteSpan> list_byte_spans(std::span<const Buffer> buffers) {
+  std::vector<ByteSpan> spans(buffers.size());
+  std::ranges::transform(buffers, spans.begin(), &Buffer::get_bytes);
+  return spans;
 }
 
 }  // namespace caldera

@@ -112,7 +112,8 @@ Task<Result<Reconstruction>> encode_from_sources(ObjectIo& io, ShardId shard, co
     partial.has_lost_rows = true;  // A salvage then copies the other blocks.
     co_return partial;
   }
-  co_return Reconstruction{requested, co_await encode_chunk(shard, chunk.id, std::move(blocks))};
+  co_return Reconstruction{requested,
+                           co_await encode_chunk(shard, chunk.id, list_byte_spans(blocks))};
 }
 
 }  // namespace

@@ -17,12 +17,17 @@ constexpr int kLatenessFactor = 3;
 constexpr Duration kMinForegroundLateness = 20ms;
 constexpr Duration kMinBackgroundLateness = 200ms;
 
+// A burst of 11 large puts would delay the appends in the sender's link, and at all their nodes at
+// once. So a background put starts when its predecessor has finished or has had this much time.
+constexpr Duration kPutIntervalPerRow = 4us;
+constexpr Duration kMinPutInterval = 200us;  // A shorter one is not worth a wakeup.
+
 using PutResult = Result<rpc::Received<proto::WriteResponse>>;
 
 // Returns the number of blocks in `blocks`.
-Result<uint32_t> validate_blocks(const std::vector<Buffer>& blocks) {
+Result<uint32_t> validate_blocks(std::span<const ByteSpan> blocks) {
   size_t block_count = 0;
-  for (const Buffer& buffer : blocks) {
+  for (const ByteSpan buffer : blocks) {
     if (buffer.size() % kBlockSize != 0) {
       return make_error(ErrorCode::kInvalidArgument, "buffer size {} is not a multiple of {}",
                         buffer.size(), kBlockSize);
@@ -63,15 +68,16 @@ class ChunkWriter::Upload {
 
   Task<Result<WrittenChunk>> store_fragments(SourceLister list_sources) {
     writer_.redirect_budget_.record_request();
+    const Duration interval = kPutIntervalPerRow * get_row_count(output_.chunk.block_count);
     TaskScope stores;
     for (uint32_t index = 0; index < kFragmentCount; ++index) {
-      if (!fragments_[index].empty()) {
-        stores.spawn(store_fragment(index));
+      if (fragments_[index].empty()) {
+        continue;
       }
-      // Encrypting and sending all fragments at once would delay clients by milliseconds.
-      if (!is_foreground()) {
-        co_await yield_to_loop();
+      if (!is_foreground() && !stores.empty() && interval >= kMinPutInterval) {
+        co_await stores.wait_for_next(get_time() + interval);
       }
+      stores.spawn(store_fragment(index));
     }
     while (!stores.empty() && status_) {
       co_await stores.wait_for_next();
@@ -162,6 +168,9 @@ class ChunkWriter::Upload {
     nodes_.record_write(node, result, space_class_);
     possible_old_copies_ |= result && result->body.may_be_old_copy() ? to_fragment_mask(index) : 0;
     status = result ? Status() : std::unexpected(result.error());
+    if (result) {
+      output_.node_spaces.emplace_back(node, result->body.space());
+    }
     if (result && ++stored_count_ == kFragmentCount / 2 + 1) {
       lateness_ = std::max(kLatenessFactor * (get_time() - start_time_),
                            is_foreground() ? kMinForegroundLateness : kMinBackgroundLateness);
@@ -187,6 +196,14 @@ class ChunkWriter::Upload {
 Task<Result<WrittenChunk>> ChunkWriter::write_chunk(Session& session, std::vector<Buffer> blocks,
                                                     proto::SpaceClass space_class,
                                                     SourceLister list_sources) {
+  co_return co_await write_borrowed_blocks(session, list_byte_spans(blocks), space_class,
+                                           std::move(list_sources));
+}
+
+Task<Result<WrittenChunk>> ChunkWriter::write_borrowed_blocks(Session& session,
+                                                              std::span<const ByteSpan> blocks,
+                                                              proto::SpaceClass space_class,
+                                                              SourceLister list_sources) {
   CO_ASSIGN_OR_RETURN(const uint32_t block_count, validate_blocks(blocks));
   if (cluster_.get_view_count() == 0) {
     CO_RETURN_IF_ERROR(co_await cluster_.refresh_view(get_time() + kViewTimeout));
@@ -197,8 +214,7 @@ Task<Result<WrittenChunk>> ChunkWriter::write_chunk(Session& session, std::vecto
                   .placement = placement,
                   .block_count = block_count,
                   .live_block_count = block_count};
-  FragmentBuffers fragments =
-      co_await encode_chunk(session.get_shard(), output.chunk.id, std::move(blocks));
+  FragmentBuffers fragments = co_await encode_chunk(session.get_shard(), output.chunk.id, blocks);
   Upload upload(*this, session, std::move(output), std::move(fragments), space_class);
   co_return co_await upload.store_fragments(std::move(list_sources));
 }

@@ -14,6 +14,7 @@ namespace caldera {
 struct WrittenChunk {
   Chunk chunk;
   std::vector<ObjectReservation> reservations;
+  std::vector<std::pair<NodeId, proto::NodeSpace>> node_spaces;  // From the replies to its puts.
 };
 
 class SourceList;
@@ -35,6 +36,12 @@ class ChunkWriter {
   Task<Result<WrittenChunk>> write_chunk(Session& session, std::vector<Buffer> blocks,
                                          proto::SpaceClass space_class,
                                          SourceLister list_sources = {});
+
+  // As write_chunk(), for memory that the caller keeps valid, such as that of another thread.
+  Task<Result<WrittenChunk>> write_borrowed_blocks(Session& session,
+                                                   std::span<const ByteSpan> blocks,
+                                                   proto::SpaceClass space_class,
+                                                   SourceLister list_sources = {});
 
   // Stores the nonempty `fragments` of an existing chunk under new names, with `space_class`.
   // Each goes to its present node if that accepts writes, and otherwise to another node. The

@@ -47,6 +47,11 @@ class NodeSelector {
   // Makes `node` suspect until it answers a probe, whose delay grows with repeated failures.
   void record_failure(NodeId node) { failures_.record_failure(node); }
 
+  // Records the space that `node` has reported to another thread.
+  void record_space(NodeId node, const proto::NodeSpace& space) {
+    table_.record_space(node, space);
+  }
+
   // Records the result of an append or a put: the node's space, kNoSpace, or a failure.
   void record_write(NodeId node, const Result<rpc::Received<proto::WriteResponse>>& result,
                     proto::SpaceClass space_class = proto::SPACE_CLASS_USER);

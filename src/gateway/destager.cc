@@ -19,7 +19,10 @@ constexpr double kStartPressure = 0.85;
 constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
 
 constexpr size_t kMinPrefixEntryCount = 1024;
-constexpr size_t kMaxPrefixEntryCount = 16 * 1024;
+constexpr size_t kMaxPrefixEntryCount = 32 * 1024;
+constexpr uint64_t kMinPrefixBlockLimit = 8 * kMiB / kBlockSize;
+// A rack's outage, or the end of a burst, makes all tails due at once. They get about 128 MiB/s.
+constexpr Duration kDeferrableTimePerEntry = 30us;
 constexpr Duration kTimerInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kMinScanInterval = 1ms;
@@ -43,8 +46,10 @@ Count get_remaining_budget(Count budget, uint64_t other_threads_usage) {
 
 }  // namespace
 
-Destager::Destager(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options)
+Destager::Destager(MapContext& context, SharedUsage& shared_usage, IoJobRunner run_job,
+                   const GatewayOptions& options)
     : context_(context),
+      run_job_(std::move(run_job)),
       options_(options.destage),
       shared_usage_(shared_usage),
       gateway_buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)),
@@ -118,10 +123,16 @@ double Destager::get_destage_pressure() const {
 bool Destager::is_due(const AttachmentLease& lease, Instant now) const {
   const Tail& tail = get_tail(lease);
   const TailUsage& usage = tail.get_usage();
+  if (usage.entry_count >= options_.max_tail_entry_count * 3 / 4) {
+    return true;
+  }
+  // No write waits for the other destages, so they are paced.
+  if (now < next_deferrable_time_) {
+    return false;
+  }
   const Duration age = now - tail.get_items().front().append_time;
   const Duration idle_time = now - tail.get_items().back().append_time;
   return tail.get_base_version() < lease.requested_destage_version ||
-         usage.entry_count >= options_.max_tail_entry_count * 3 / 4 ||
          age >= options_.max_entry_age ||
          (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
          (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
@@ -203,10 +214,17 @@ void Destager::start_destages() {
 }
 
 // Pressure takes only the older half of a tail, because the newer half still absorbs overwrites.
-size_t Destager::choose_prefix_entry_count(const AttachmentLease& lease) const {
-  return is_due(lease, get_time()) ? kMaxPrefixEntryCount
-                                   : std::clamp(get_tail(lease).get_items().size() / 2,
-                                                kMinPrefixEntryCount, kMaxPrefixEntryCount);
+// A destage frees its blocks only at its end, so it takes no more than writes can buffer meanwhile.
+Task<TailPrefix> Destager::choose_prefix(const AttachmentLease& lease, bool is_due) const {
+  const Tail& tail = get_tail(lease);
+  const size_t entry_count =
+      is_due ? kMaxPrefixEntryCount
+             : std::clamp(tail.get_items().size() / 2, kMinPrefixEntryCount, kMaxPrefixEntryCount);
+  const auto headroom = static_cast<uint64_t>((1 - kStartPressure) *
+                                              static_cast<double>(gateway_buffer_block_budget_));
+  return copy_tail_prefix(
+      tail, lease.view->get_range_block_count(), entry_count,
+      std::min<uint64_t>(options_.max_block_count, std::max(headroom, kMinPrefixBlockLimit)));
 }
 
 Task<> Destager::run_destage(Entry& entry) {
@@ -214,13 +232,17 @@ Task<> Destager::run_destage(Entry& entry) {
   entry.is_running = true;
   const Instant start_time = get_time();
   AttachmentLease& lease = *entry.lease;
-  const Version last_version =
-      choose_destage_prefix(get_tail(lease), lease.view->get_range_block_count(),
-                            choose_prefix_entry_count(lease), options_.max_block_count);
-  CALDERA_ASSERT(last_version > get_tail(lease).get_base_version());
+  const bool is_tail_due = is_due(lease, start_time);
+  if (is_tail_due && start_time >= next_deferrable_time_) {
+    next_deferrable_time_ =
+        start_time + kDeferrableTimePerEntry * std::min<size_t>(get_tail(lease).get_items().size(),
+                                                                options_.max_block_count);
+    pacing_callback_.schedule_at(next_deferrable_time_);
+  }
+  TailPrefix prefix = co_await choose_prefix(lease, is_tail_due);
   co_await lease.segments.seal_segments();
-  const Status status =
-      co_await destage_prefix(*lease.view, lease.session->get_session(), last_version);
+  const Status status = co_await destage_prefix(*lease.view, lease.session->get_session(),
+                                                std::move(prefix), run_job_);
   kDestageStage.add(get_time() - start_time);
   is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
   if (status) {

@@ -6,6 +6,8 @@
 #include <memory>
 #include <vector>
 
+#include "blockmap/tail_prefix.h"
+#include "chunk/io_job.h"
 #include "gateway/attachment_lease.h"
 #include "gateway/options.h"
 
@@ -22,7 +24,8 @@ struct SharedUsage {
 // thread may use whatever the other threads leave of those budgets.
 class Destager {
  public:
-  Destager(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options);
+  Destager(MapContext& context, SharedUsage& shared_usage, IoJobRunner run_job,
+           const GatewayOptions& options);
 
   // Destages `lease` until it ends.
   void add_lease(std::shared_ptr<AttachmentLease> lease);
@@ -69,7 +72,7 @@ class Destager {
   // Returns the used share of the write buffer or of `entry_budget`, whichever is greater.
   double get_pressure(const TailUsage& usage, double entry_budget) const;
   double get_destage_pressure() const;
-  size_t choose_prefix_entry_count(const AttachmentLease& lease) const;
+  Task<TailPrefix> choose_prefix(const AttachmentLease& lease, bool is_due) const;
   void update_budgets();
   bool is_due(const AttachmentLease& lease, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
@@ -82,6 +85,7 @@ class Destager {
   Task<> run_timer();
 
   MapContext& context_;
+  IoJobRunner run_job_;
   DestageOptions options_;
   SharedUsage& shared_usage_;
   TailUsage published_usage_;  // This thread's part of `shared_usage_`.
@@ -96,9 +100,11 @@ class Destager {
   bool is_out_of_space_ = false;
   Instant last_success_time_;
   Instant next_pressure_scan_time_;
+  Instant next_deferrable_time_;     // See is_due().
   std::array<Ranking, 2> rankings_;  // Without and with pressure.
   std::vector<std::weak_ptr<AttachmentLease>> waiting_leases_;
   Callback start_callback_{[this] { start_destages(); }};
+  Callback pacing_callback_{[this] { start_destages(); }};
   TaskScope destages_;
   TaskScope timer_;
 };

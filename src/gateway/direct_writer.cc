@@ -10,10 +10,17 @@ constexpr uint32_t kTargetChunkBlockCount = 8 * kMiB / kBlockSize;
 constexpr Duration kNextSliceTimeout = 5ms;
 constexpr Duration kRetryDelay = 100ms;
 
+Task<Status> write_user_chunk(ObjectIo& io, Session& session, std::span<const ByteSpan> blocks,
+                              WrittenChunk& output) {
+  CO_ASSIGN_OR_RETURN(
+      output, co_await io.writer.write_borrowed_blocks(session, blocks, proto::SPACE_CLASS_USER));
+  co_return Status();
+}
+
 }  // namespace
 
-DirectWriter::DirectWriter(ChunkWriter& writer, Committer& committer)
-    : writer_(writer), committer_(committer) {}
+DirectWriter::DirectWriter(IoJobRunner run_job, NodeSelector& nodes, Committer& committer)
+    : run_job_(std::move(run_job)), nodes_(nodes), committer_(committer) {}
 
 void DirectWriter::submit(BlockWrite& write) {
   const AttachmentLease& lease = *write.lease;
@@ -47,12 +54,12 @@ void DirectWriter::start_chunks() {
 Task<> DirectWriter::write_chunk(Queue& queue) {
   ++queue.active_chunk_count;
   WriteGroup group{.lease = queue.waiting.front()->lease.get()};
-  std::vector<Buffer> blocks;
+  std::vector<ByteSpan> blocks;
   uint32_t block_count = 0;
   do {
     group.add_write(*queue.waiting.front());
     queue.waiting.pop_front();
-    blocks.push_back(group.writes.back().data);
+    blocks.push_back(group.writes.back().data.get_bytes());
     block_count += group.writes.back().block_count;
   } while (!queue.waiting.empty() &&
            block_count + queue.waiting.front()->block_count <= kTargetChunkBlockCount);
@@ -63,14 +70,12 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
       group.finish_writes(BlockWrite::Outcome::kNotApplied);
       break;
     }
-    auto written = co_await writer_.write_chunk(group.lease->session->get_session(), blocks,
-                                                proto::SPACE_CLASS_USER);
-    if (written) {
-      group.chunk = std::make_unique<WrittenChunk>(*std::move(written));
+    const Status status = co_await store_blocks(blocks, group);
+    if (status) {
       committer_.submit(std::move(group));
       break;
     }
-    if (written.error().code == ErrorCode::kNoSpace) {
+    if (has_error(status, ErrorCode::kNoSpace)) {
       group.finish_writes(BlockWrite::Outcome::kNoSpace);
       break;
     }
@@ -78,6 +83,19 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
   }
   --queue.active_chunk_count;
   start_callback_.schedule_last();
+}
+
+Task<Status> DirectWriter::store_blocks(std::span<const ByteSpan> blocks, WriteGroup& group) {
+  Session& session = group.lease->session->get_session();
+  auto written = std::make_unique<WrittenChunk>();
+  const IoJob job = [&](ObjectIo& io) { return write_user_chunk(io, session, blocks, *written); };
+  CO_RETURN_IF_ERROR(co_await run_job_(job));
+  // This thread throttles writes by the space that it knows of.
+  for (const auto& [node, space] : written->node_spaces) {
+    nodes_.record_space(node, space);
+  }
+  group.chunk = std::move(written);
+  co_return Status();
 }
 
 }  // namespace caldera

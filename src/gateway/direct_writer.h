@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "chunk/chunk_writer.h"
+#include "chunk/io_job.h"
 #include "gateway/committer.h"
 
 namespace caldera {
@@ -12,7 +12,7 @@ namespace caldera {
 // Committer. Writes of one lease that wait together share a chunk, as do the slices of one request.
 class DirectWriter {
  public:
-  DirectWriter(ChunkWriter& writer, Committer& committer);
+  DirectWriter(IoJobRunner run_job, NodeSelector& nodes, Committer& committer);
 
   // `write` lies within one range, and fits in one chunk.
   void submit(BlockWrite& write);
@@ -28,8 +28,10 @@ class DirectWriter {
 
   void start_chunks();
   Task<> write_chunk(Queue& queue);
+  Task<Status> store_blocks(std::span<const ByteSpan> blocks, WriteGroup& group);
 
-  ChunkWriter& writer_;
+  IoJobRunner run_job_;
+  NodeSelector& nodes_;
   Committer& committer_;
   std::map<QueueKey, Queue> queues_;
   Callback start_callback_{[this] { start_chunks(); }};

@@ -37,7 +37,10 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
       io_(cluster_),
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
       sessions_(cluster_, options_),
-      write_path_(maps_, thread_.group.get_usage(), options_) {
+      write_path_(maps_, thread_.group.get_usage(),
+                  std::bind_front(&BackgroundPool::run_job, &thread_.group.get_background_pool(),
+                                  std::ref(io_), std::cref(thread_.executor)),
+                  options_) {
   thread_.group.add_thread(thread_.index, *this, thread_.executor);
 }
 

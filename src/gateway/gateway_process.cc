@@ -59,6 +59,17 @@ struct VolumeService {
 
 using VolumeThread = rpc::ServiceThread<VolumeService>;
 
+struct BackgroundService {
+  BackgroundService(const rpc::TlsLoop& node, const std::vector<Address>& metadata_addresses,
+                    BackgroundPool* pool)
+      : thread(node.get_runtime(), metadata_addresses, *pool, node.get_executor()) {
+    ::pthread_setname_np(::pthread_self(), "background");
+  }
+
+  DiskBufferPool fragment_memory;
+  BackgroundThread thread;
+};
+
 }  // namespace
 
 Status run_gateway_process(GatewayProcessOptions options) {
@@ -95,6 +106,8 @@ Status run_gateway_process(GatewayProcessOptions options) {
   }
   ThreadGroup group(options.thread_count);
   std::vector<VolumeThread> threads(options.thread_count);
+  std::vector<rpc::ServiceThread<BackgroundService>> background_threads(
+      group.get_background_thread_count());
   // The threads release their volumes concurrently, and none is destroyed while another may post.
   const ScopeExit stop_threads([&] {
     std::vector<std::jthread> stops;
@@ -102,10 +115,17 @@ Status run_gateway_process(GatewayProcessOptions options) {
     for (VolumeThread& thread : threads) {
       stops.emplace_back(&VolumeThread::stop_loop, &thread);
     }
+    for (auto& thread : background_threads) {
+      thread.stop_loop();
+    }
   });
   for (size_t index = 0; index < threads.size(); ++index) {
     RETURN_IF_ERROR(threads[index].start(options.credentials, options.source_host, options, index,
                                          &group, &node));
+  }
+  for (auto& thread : background_threads) {
+    RETURN_IF_ERROR(thread.start(options.credentials, options.source_host,
+                                 options.gateway.metadata_addresses, &group.get_background_pool()));
   }
   TaskScope acceptors;
   for (std::unique_ptr<Listener>& listener : listeners) {

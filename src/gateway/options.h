@@ -20,7 +20,7 @@ struct JournalOptions {
 
 struct DestageOptions {
   // The most journal blocks that one destage writes.
-  uint32_t max_block_count = 2048;
+  uint32_t max_block_count = kMaxChunkBlockCount;
   // Bounds the time to open a volume, and its share of the shard's memory.
   size_t max_tail_entry_count = 128 * 1024;
   // The journal may exceed the write buffer by this factor, because overwritten blocks leave the

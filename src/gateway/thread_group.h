@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "gateway/background_pool.h"
 #include "gateway/destager.h"
 #include "gateway/thread_balancer.h"
 #include "nbd/bulk_scheduler.h"
@@ -46,11 +47,14 @@ class ThreadGroup {
                     const std::function<Message()>& make_message);
 
   size_t get_thread_count() const { return threads_.size(); }
+  // A gateway with one thread runs its background jobs on that thread.
+  size_t get_background_thread_count() const { return threads_.size() > 1 ? threads_.size() : 0; }
   ThreadBalancer& get_balancer() { return balancer_; }
   SharedUsage& get_usage() { return usage_; }
   std::shared_ptr<nbd::BulkScheduler> create_bulk_scheduler() const {
     return std::make_shared<nbd::BulkScheduler>(bulk_state_);
   }
+  BackgroundPool& get_background_pool() { return background_pool_; }
 
  private:
   struct Thread {
@@ -65,6 +69,7 @@ class ThreadGroup {
   SharedUsage usage_;
   std::shared_ptr<nbd::BulkScheduler::SharedState> bulk_state_ =
       std::make_shared<nbd::BulkScheduler::SharedState>();
+  BackgroundPool background_pool_;
   std::mutex mutex_;
   HashMap<std::string, std::weak_ptr<Assignment>> assignments_;
   size_t sweep_size_ = 0;  // Expired assignments are erased once the map has this size.

@@ -21,14 +21,15 @@ bool is_within_one_range(const BlockWrite& write) {
 
 }  // namespace
 
-WritePath::WritePath(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options)
+WritePath::WritePath(MapContext& context, SharedUsage& shared_usage, const IoJobRunner& run_job,
+                     const GatewayOptions& options)
     : nodes_(context.io.nodes),
       direct_write_block_count_(options.direct_write_block_count),
       no_space_timeout_(options.no_space_timeout),
-      destager_(context, shared_usage, options),
+      destager_(context, shared_usage, run_job, options),
       committer_(context.io.cluster, destager_),
       journal_writer_(context.io, committer_, options.journal),
-      direct_writer_(context.io.writer, committer_) {}
+      direct_writer_(run_job, nodes_, committer_) {}
 
 bool WritePath::try_submit(BlockWrite& write) {
   if (is_out_of_space() || is_critical(nodes_.get_space()) ||

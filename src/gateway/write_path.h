@@ -11,7 +11,8 @@ namespace caldera {
 // straight to the Committer. A write never finishes during its submission.
 class WritePath {
  public:
-  WritePath(MapContext& context, SharedUsage& shared_usage, const GatewayOptions& options);
+  WritePath(MapContext& context, SharedUsage& shared_usage, const IoJobRunner& run_job,
+            const GatewayOptions& options);
 
   Destager& get_destager() { return destager_; }
 

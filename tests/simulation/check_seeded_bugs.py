@@ -44,7 +44,7 @@ BUGS = [
     Bug("delete-above-watermark", "metadata/shard/shard_state.cc",
         "!references.find_object(fragment) &&\n         is_past_watermark(fragment.object)",
         "!references.find_object(fragment)"),
-    Bug("destage-across-snapshot", "blockmap/destage.cc",
+    Bug("destage-across-snapshot", "blockmap/prefix_writer.cc",
         "retained_versions_.emplace_back(version);", ""),
     Bug("destage-without-seal", "gateway/destager.cc",
         "co_await lease.segments.seal_segments();", ""),

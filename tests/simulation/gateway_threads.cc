@@ -62,6 +62,12 @@ Task<Status> run_gateway(Runtime runtime, GatewayOptions options, GatewayThreads
         runtime, runtime.network, options,
         GatewayThreadOptions{group, index, mailbox.get_executor(), make_cpu_clock(runtime.random)});
   }
+  std::deque<BackgroundThread> background_threads;
+  while (background_threads.size() < group.get_background_thread_count()) {
+    DelayedMailbox& mailbox = mailboxes.emplace_back(runtime.random, threads.max_post_delay);
+    background_threads.emplace_back(runtime, options.metadata_addresses,
+                                    group.get_background_pool(), mailbox.get_executor());
+  }
   TaskScope heartbeats;
   heartbeats.spawn(gateways.front().send_heartbeats(nbd_address));
   TaskScope acceptor;

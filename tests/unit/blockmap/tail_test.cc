@@ -5,7 +5,8 @@
 #include <map>
 #include <random>
 
-#include "blockmap/destage.h"
+#include "blockmap/tail_prefix.h"
+#include "runtime/task_scope.h"
 
 namespace caldera {
 namespace {
@@ -51,6 +52,17 @@ class TailTest : public testing::Test, public Clock {
       }
     }
     return versions;
+  }
+
+  Version find_prefix_end(uint64_t range_block_count, size_t entry_count, uint32_t block_count) {
+    std::optional<TailPrefix> prefix;
+    TaskScope scope;
+    scope.spawn(
+        store_result(copy_tail_prefix(tail, range_block_count, entry_count, block_count), prefix));
+    while (!prefix) {
+      scheduler.run_ready();
+    }
+    return prefix->last_version;
   }
 
   Scheduler scheduler{*this};
@@ -100,16 +112,16 @@ TEST_F(TailTest, DestagePrefixCountsLiveBlocksAndKeepsAChunkWhole) {
   append_extent(10, 2, 5);
   append_extent(20, 2, 5);
   append_block(2);
-  EXPECT_EQ(choose_destage_prefix(tail, 64, 100, 1), Version(2));
-  EXPECT_EQ(choose_destage_prefix(tail, 64, 3, 100), Version(4));
+  EXPECT_EQ(find_prefix_end(64, 100, 1), Version(2));
+  EXPECT_EQ(find_prefix_end(64, 3, 100), Version(4));
 }
 
 TEST_F(TailTest, DestagePrefixCoversABoundedNumberOfRanges) {
   for (uint64_t block = 0; block < 2000; ++block) {
     append_block(block);
   }
-  EXPECT_EQ(choose_destage_prefix(tail, 1, 2000, 2000), Version(1024));
-  EXPECT_EQ(choose_destage_prefix(tail, 2, 2000, 2000), Version(2000));
+  EXPECT_EQ(find_prefix_end(1, 2000, 2000), Version(1024));
+  EXPECT_EQ(find_prefix_end(2, 2000, 2000), Version(2000));
 }
 
 }  // namespace

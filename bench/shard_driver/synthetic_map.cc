@@ -6,6 +6,7 @@
 #include "chunk/object_io.h"
 #include "management/attachments.h"
 #include "management/targets.h"
+#include "protocol/commit_message.h"
 #include "protocol/export_name.h"
 #include "protocol/shard_methods.h"
 #include "runtime/semaphore.h"
@@ -184,14 +185,11 @@ class MapFiller {
   }
 
   // If the shard rejects the entry, it also rejects the destage.
-  Task<Result<proto::CommitResponse>> commit_zero_entry(uint64_t block) {
-    proto::CommitRequest request;
-    proto::MapCommit& commit = *request.add_commits();
-    commit.set_map(lease_.map());
-    commit.set_epoch(lease_.epoch());
-    commit.set_base_version(version_.value);
-    append_record(*commit.mutable_entries(), CommitEntry{.first_block = block, .block_count = 1});
-    return session_.call(methods::kCommit, std::move(request));
+  Task<Result<CommitResults>> commit_zero_entry(uint64_t block) {
+    CommitBuilder commit(session_.get_shard(), session_.get_id());
+    commit.add_map({MapId(lease_.map()), Epoch(lease_.epoch()), version_});
+    commit.add_entry({.first_block = block, .block_count = 1});
+    co_return co_await io_.cluster.commit(commit.finish(/*watermark=*/0));
   }
 
   ObjectIo& io_;

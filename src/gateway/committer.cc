@@ -6,7 +6,6 @@
 #include "base/duration_histogram.h"
 #include "base/log.h"
 #include "gateway/shard_session.h"
-#include "protocol/shard_methods.h"
 
 namespace caldera {
 namespace {
@@ -23,63 +22,27 @@ constexpr size_t kMaxCommitSize = 2 * kMiB;
 constexpr size_t kMaxGroupHeaderSize = 512;  // The identifiers, and a placement or a chunk.
 
 // Assigns versions to the writes, and returns the request that commits them.
-proto::CommitRequest build_request(const Session& session, std::span<WriteGroup> groups) {
-  proto::CommitRequest request;
-  request.set_shard(session.get_shard().value);
-  request.set_session(session.get_id().value);
-  request.set_watermark(session.get_watermark());
-  const Placement* placement = nullptr;
+std::string build_request(const Session& session, std::span<WriteGroup> groups) {
+  CommitBuilder builder(session.get_shard(), session.get_id());
   for (WriteGroup& group : groups) {
     AttachmentLease& lease = *group.lease;
     CALDERA_ASSERT(&lease.session->get_session() == &session && !lease.is_ended);
-    proto::MapCommit& commit = *request.add_commits();
-    commit.set_map(lease.view->get_map().value);
-    commit.set_epoch(lease.epoch.value);
-    commit.set_base_version(lease.sent_version.value);
+    builder.add_map({.map = lease.view->get_map(),
+                     .epoch = lease.epoch,
+                     .base_version = lease.sent_version,
+                     .segment_sequence = group.segment ? group.segment->id.sequence : 0},
+                    group.segment ? group.segment->placement.get() : nullptr,
+                    group.chunk ? std::span(&group.chunk->chunk, 1) : std::span<Chunk>());
     group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t /*block_index*/) {
-      append_record(*commit.mutable_entries(), CommitEntry{.first_block = entry.first_block,
-                                                           .block_count = entry.block_count,
-                                                           .object_offset = entry.object_offset,
-                                                           .checksum = entry.checksum,
-                                                           .kind = entry.kind});
+      builder.add_entry({.first_block = entry.first_block,
+                         .block_count = entry.block_count,
+                         .object_offset = entry.object_offset,
+                         .checksum = entry.checksum,
+                         .kind = entry.kind});
       write.last_version = lease.sent_version = lease.sent_version + 1;
     });
-    if (group.chunk) {
-      *commit.add_chunks() = to_proto(group.chunk->chunk);
-    }
-    if (group.segment) {
-      if (std::exchange(placement, group.segment->placement.get()) !=
-          group.segment->placement.get()) {
-        auto& nodes = *request.add_placements()->mutable_nodes();
-        std::ranges::for_each(*placement, [&](NodeId node) { nodes.Add(node.value); });
-      }
-      commit.set_segment_sequence(group.segment->id.sequence);
-      commit.set_placement_index(request.placements_size() - 1);
-    }
   }
-  return request;
-}
-
-using CommitResults = std::vector<MapCommitResult>;
-
-Task<Result<CommitResults>> send_commit(ClusterClient& cluster, const proto::CommitRequest& request,
-                                        RetryOptions options) {
-  CO_ASSIGN_OR_RETURN(
-      const auto response,
-      co_await cluster.call_shard(ShardId(request.shard()), methods::kCommit, request, options));
-  const int count = request.commits_size();
-  if (response.outcomes_size() != count || response.last_snapshot_versions_size() != count ||
-      response.edit_counts_size() != count) {
-    *options.has_unknown_attempt = true;
-    co_return make_error(ErrorCode::kCorrupt, "commit response has {} outcomes, expected {}",
-                         response.outcomes_size(), count);
-  }
-  CommitResults results(count);
-  for (int index = 0; index < count; ++index) {
-    results[index] = {response.outcomes(index), Version(response.last_snapshot_versions(index)),
-                      response.edit_counts(index)};
-  }
-  co_return results;
+  return builder.finish(session.get_watermark());
 }
 
 bool has_outcome(const Result<CommitResults>& results, proto::CommitResponse::Outcome outcome) {
@@ -153,12 +116,11 @@ void Committer::send_waiting_commits() {
 Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   const Instant start_time = get_cached_time();
   const uint64_t sequence = queue.sent_count++;
-  const proto::CommitRequest request =
-      build_request(groups.front().lease->session->get_session(), groups);
+  const std::string request = build_request(groups.front().lease->session->get_session(), groups);
   bool may_be_applied = false;
   const RetryOptions options{.hedge_delay = kDataPathHedgeDelay,
                              .has_unknown_attempt = &may_be_applied};
-  Result<CommitResults> results = co_await send_commit(cluster_, request, options);
+  Result<CommitResults> results = co_await cluster_.commit(request, options);
   while (queue.resolved_count != sequence) {
     co_await queue.commit_resolved.wait();
   }
@@ -167,7 +129,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   if (has_outcome(results, proto::CommitResponse::OUT_OF_ORDER)) {
     queue.barrier_count = queue.sent_count;
     may_be_applied |= has_outcome(results, proto::CommitResponse::APPLIED);
-    results = co_await send_commit(cluster_, request, options);
+    results = co_await cluster_.commit(request, options);
   }
   kCommitStage.add(get_cached_time() - start_time);
   CALDERA_ASSERT(!results || results->size() == groups.size());

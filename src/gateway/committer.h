@@ -5,14 +5,9 @@
 
 #include "gateway/block_write.h"
 #include "gateway/destager.h"
+#include "protocol/commit_message.h"
 
 namespace caldera {
-
-struct MapCommitResult {
-  proto::CommitResponse::Outcome outcome;
-  Version last_snapshot_version;
-  uint64_t edit_count;
-};
 
 // The commit point of a write. It sends the map entries of durable writes to their shards, with one
 // request for all volumes of a session, adds them to the volumes' tails, and finishes the writes.

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "management/history_status.h"
+#include "management/link_health.h"
 #include "management/membership.h"
 #include "management/space_health.h"
 #include "management/storage_health.h"
@@ -248,6 +249,7 @@ ClusterStatus assess_health(const ClusterReports& reports) {
   assess_replaced_disks(reports, status);
   assess_racks(status);
   assess_nodes(reports, status);
+  assess_metadata_links(reports, status);
   if (status.health == Health::kOk && !reports.membership.is_confirmed()) {
     add_problem(status, Health::kDegraded,
                 "A new metadata leader has not heard from every node yet. No action is needed.");

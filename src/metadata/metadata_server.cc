@@ -25,7 +25,7 @@ Status validate_options(const MetadataOptions& options) {
   return validate_shard_count(options.initial_shard_count);
 }
 
-proto::GroupHealth make_group_health(const raft::GroupStatus& status) {
+proto::GroupHealth make_group_health(const raft::GroupStatus& status, GatewayLinks::Summary links) {
   proto::GroupHealth health;
   for (const raft::MemberStatus& member : status.members) {
     if (member.is_learner) {
@@ -35,6 +35,9 @@ proto::GroupHealth make_group_health(const raft::GroupStatus& status) {
       voter.set_address(format_address(member.address));
       voter.set_is_reachable(member.is_reachable || member.address == status.leader);
       voter.set_is_recovering(member.is_recovering);
+      voter.set_is_slow(member.is_slow);
+      const std::set<std::string>& gateways = links.disconnected_gateways[voter.address()];
+      voter.mutable_disconnected_gateways()->Add(gateways.begin(), gateways.end());
     }
   }
   health.set_leader_address(status.leader ? format_address(*status.leader) : "");
@@ -48,12 +51,15 @@ class MetadataNode {
         options_(std::move(options)),
         cluster_(runtime, {.metadata_addresses = options_.initial_members,
                            .refresh_interval = options_.cluster.heartbeat_interval}),
-        supervisor_(cluster_, options_.address, options_.cluster.leader_return_delay,
-                    {.find_group = std::bind_front(&MetadataNode::find_group, this),
-                     .open_shard =
-                         [this](ShardId shard, std::vector<Address> members) {
-                           return shard_server_->open_shard(shard, std::move(members));
-                         }}),
+        supervisor_(
+            cluster_, options_.address, options_.cluster.leader_return_delay,
+            {.find_group = std::bind_front(&MetadataNode::find_group, this),
+             .open_shard =
+                 [this](ShardId shard, std::vector<Address> members) {
+                   return shard_server_->open_shard(shard, std::move(members));
+                 },
+             .summarize_gateway_links =
+                 [this](ShardId shard) { return shard_server_->summarize_gateway_links(shard); }}),
         server_(runtime) {}
 
   Task<Status> run(Disk& disk, Future<Status> termination) {
@@ -181,7 +187,8 @@ class MetadataNode {
 
   Task<Result<proto::GroupHealth>> get_group_health(ShardId shard) {
     CO_RETURN_IF_ERROR(co_await confirm_leadership(shard));
-    co_return make_group_health(find_group(shard)->get_status());
+    co_return make_group_health(find_group(shard)->get_status(),
+                                shard_server_->summarize_gateway_links(shard));
   }
 
   Task<Result<proto::HistoryStatus>> get_history_status(ShardId shard) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "metadata/recovery/recovery_methods.h"
+#include "metadata/request_forwarding.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
@@ -79,20 +80,43 @@ Result<proto::HistoryStatus> ShardServer::get_history_status(ShardId shard) {
   return shards_.at(shard)->get_history_status();
 }
 
+GatewayLinks::Summary ShardServer::summarize_gateway_links(ShardId id) {
+  const auto shard = shards_.find(id);
+  return shard == shards_.end() ? GatewayLinks::Summary()
+                                : shard->second->get_gateway_links().make_summary(get_time());
+}
+
+Result<Shard*> ShardServer::get_open_shard(ShardId id) {
+  const auto position = shards_.find(id);
+  if (position == shards_.end()) {
+    return make_error(ErrorCode::kNotLeader, "shard {} is not open on this metadata node", id);
+  }
+  return position->second.get();
+}
+
+void ShardServer::route_commit(const rpc::IncomingMessage& request, rpc::Responder responder) {
+  const Result<CommitView> commit = CommitView::parse(request.body);
+  const Result<Shard*> shard = commit ? get_open_shard(ShardId(commit->get_header().shard))
+                                      : std::unexpected(commit.error());
+  if (shard) {
+    (*shard)->commit_entries(*commit, std::move(responder));
+  } else {
+    responder.send_error(shard.error());
+  }
+}
+
 template <typename Request, typename Response, typename Handler>
 void ShardServer::route_method(rpc::Method<Request, Response> method, Handler handler) {
   const bool is_inspection = std::ranges::count(kInspectionMethods, method.id) != 0;
   server_.handle(method, [this, handler, is_inspection](Request request) -> Task<Result<Response>> {
-    const ShardId id(request.shard());
-    const auto position = shards_.find(id);
-    if (position == shards_.end()) {
-      return reject_request<Response>(
-          make_error(ErrorCode::kNotLeader, "shard {} is not open on this metadata node", id));
+    const Result<Shard*> shard = get_open_shard(ShardId(request.shard()));
+    if (!shard) {
+      return reject_request<Response>(std::unexpected(shard.error()));
     }
-    if (Status status = position->second->check_serving(!is_inspection); !status) {
+    if (Status status = (*shard)->check_serving(!is_inspection); !status) {
       return reject_request<Response>(std::unexpected(std::move(status).error()));
     }
-    return std::invoke(handler, *position->second, std::move(request));
+    return std::invoke(handler, **shard, std::move(request));
   });
 }
 
@@ -111,13 +135,17 @@ void ShardServer::route_query(rpc::Method<Request, Response> method, Query query
 }
 
 void ShardServer::register_data_methods() {
+  server_.handle(methods::kForwardRequest, [this](rpc::Received<proto::ForwardRequest> request) {
+    raft::Group* const group = find_group(ShardId(request.body.shard()));
+    return forward_request(group, cluster_.get_rpc(), std::move(request));
+  });
   route_command(methods::kOpenSession, commands::kOpenSession);
   route_method(methods::kRenewSession, &Shard::renew_session);
   route_command(methods::kCloseSession, commands::kCloseSession);
   route_method(methods::kOpenAttachment, &Shard::open_attachment);
   route_command(methods::kClaimAttachment, commands::kClaimAttachment);
   route_command(methods::kReleaseLease, commands::kReleaseLease);
-  route_method(methods::kCommit, &Shard::commit_entries);
+  server_.handle(methods::kCommit, std::bind_front(&ShardServer::route_commit, this));
   route_query(methods::kLoadMap, queries::load_map);
   route_query(methods::kLoadMapHeader, queries::load_map_header);
   route_method(methods::kLoadRange, &Shard::load_range);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/jobs/job_service.h"
+#include "metadata/shard/gateway_links.h"
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_view.h"
 #include "protocol/cluster_client.h"
@@ -16,8 +17,9 @@ class Group;
 class Host;
 }  // namespace raft
 namespace rpc {
+class Responder;
 class Server;
-}
+}  // namespace rpc
 
 class Shard;
 
@@ -43,7 +45,12 @@ class ShardServer {
   // `shard` must be open. Fails with kNotLeader.
   Result<proto::HistoryStatus> get_history_status(ShardId shard);
 
+  // Empty unless this process has led shard `id` lately.
+  GatewayLinks::Summary summarize_gateway_links(ShardId id);
+
  private:
+  Result<Shard*> get_open_shard(ShardId id);
+  void route_commit(const rpc::IncomingMessage& request, rpc::Responder responder);
   void register_data_methods();
   void register_management_methods();
 

@@ -4,8 +4,10 @@
 
 #include "base/log.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/commit_message.h"
 #include "protocol/geometry.h"
 #include "protocol/group_layout.h"
+#include "protocol/shard_methods.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/revocation_list.h"
 
@@ -105,6 +107,28 @@ Task<Result<GroupClient*>> ClusterClient::find_shard(ShardId shard, Instant dead
   co_return &position->second;
 }
 
+Task<Result<CommitResults>> ClusterClient::commit(std::string_view request, RetryOptions options) {
+  const auto header = load_record<CommitHeader>(to_bytes(request));
+  CO_ASSIGN_OR_RETURN(GroupClient* const group,
+                      co_await find_shard(ShardId(header.shard), options.deadline));
+  CO_ASSIGN_OR_RETURN(const std::string response,
+                      co_await group->call(methods::kCommit, request, options));
+  if (response.size() != header.map_count * sizeof(MapCommitResult)) {
+    if (options.has_unknown_attempt != nullptr) {
+      *options.has_unknown_attempt = true;
+    }
+    co_return make_error(ErrorCode::kCorrupt, "the response to a commit of {} maps has {} bytes",
+                         header.map_count, response.size());
+  }
+  co_return parse_records<MapCommitResult>(response);
+}
+
+std::vector<std::string> ClusterClient::list_unreachable_replicas(ShardId shard) const {
+  const auto position = shards_.find(shard);
+  return position == shards_.end() ? std::vector<std::string>()
+                                   : position->second.list_unreachable_replicas();
+}
+
 Task<Status> ClusterClient::discover_node(NodeId node, Instant deadline) {
   track_storage_nodes();
   CO_RETURN_IF_ERROR(co_await refresh_view(deadline));
@@ -123,9 +147,11 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
     if (replicas.empty()) {
       continue;
     }
+    const ShardId id(layout.id());
     GroupClient& group =
-        layout.id() == 0 ? cluster_group_
-                         : shards_.try_emplace(ShardId(layout.id()), rpc_, replicas).first->second;
+        layout.id() == 0
+            ? cluster_group_
+            : shards_.try_emplace(id, rpc_, replicas, rpc::Lane::kForeground, id).first->second;
     for (const Address& replica : replicas) {
       runtime_.network.prefetch_address(replica);
     }

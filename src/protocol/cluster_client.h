@@ -19,6 +19,8 @@ inline constexpr uint32_t kSpaceUpdatesPerSecond = 64;
 // Describes this executable.
 proto::NodeVersion get_node_version();
 
+struct MapCommitResult;
+
 struct StorageNode {
   Address address;
   proto::StorageNodeInfo info;
@@ -89,6 +91,14 @@ class ClusterClient {
     request.set_shard(shard.value);
     co_return co_await group->call(method, request, options);
   }
+
+  // Sends `request`, a result of CommitBuilder that outlives the Task, as call_shard() does.
+  // Returns a result for each of its maps.
+  Task<Result<std::vector<MapCommitResult>>> commit(std::string_view request,
+                                                    RetryOptions options = {});
+
+  // See GroupClient.
+  std::vector<std::string> list_unreachable_replicas(ShardId shard) const;
 
   // As call_shard(), but `group` 0 is the cluster group.
   template <typename Request, typename Response>

@@ -1,11 +1,12 @@
 #include "protocol/group_client.h"
 
 #include <algorithm>
+#include <list>
 
 #include "base/format_version.h"
+#include "protocol/forwarding_methods.h"
 #include "rpc/error_details.h"
 #include "runtime/backoff.h"
-#include "runtime/task_scope.h"
 
 namespace caldera {
 namespace {
@@ -13,7 +14,11 @@ namespace {
 constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr size_t kEqualTimeoutCount = 6;
 constexpr Backoff kRetryBackoff{.min_delay = 250us, .max_delay = 50ms};
-constexpr Duration kHedgeInterval = 50ms;
+constexpr Duration kHedgeInterval = 20ms;
+constexpr int kLatencySmoothingFactor = 8;
+
+// One lost packet makes a replica unreachable for a retransmission timeout, which is shorter.
+constexpr Duration kMinReportedOutage = 400ms;
 
 // A control request stays queued at an overloaded leader, while hedges check for a successor.
 constexpr Duration kControlAttemptTimeout = 4s;
@@ -24,9 +29,10 @@ constexpr Duration kControlHedgeInterval = 1s;
 // The attempts of one request. At most one is in flight to each replica.
 class GroupClient::Call {
  public:
-  Call(GroupClient& group, RequestSender send_request, RetryOptions options)
+  Call(GroupClient& group, rpc::RawMethod method, std::string_view request, RetryOptions options)
       : group_(group),
-        send_request_(std::move(send_request)),
+        method_(method),
+        request_(request),
         options_(options),
         lane_(options.lane.value_or(group.default_lane_)) {
     group.observers_.push_back(observer_);
@@ -37,15 +43,12 @@ class GroupClient::Call {
     options_.attempt_timeout += group.retry_jitter_;
   }
 
-  Task<Status> run() {
+  Task<Result<std::string>> run() {
     do {
-      const Instant wake_time = start_due_attempt();
-      if (!result_) {
-        co_await observer_.changed.wait_until(std::min(wake_time, options_.deadline));
-      }
+      co_await observer_.changed.wait_until(std::min(start_due_attempt(), options_.deadline));
     } while (!result_ && get_time() < options_.deadline);
-    if (!result_) {
-      co_await attempts_.join();  // They time out at the deadline.
+    while (!result_ && !attempts_.empty()) {
+      co_await observer_.changed.wait();  // They time out at the deadline.
     }
     co_return result_ ? *std::move(result_)
                       : make_error(ErrorCode::kUnavailable,
@@ -53,8 +56,20 @@ class GroupClient::Call {
   }
 
  private:
+  struct Attempt final : rpc::Call {
+    Attempt(GroupClient::Call& call, Address address) : owner(call), replica(std::move(address)) {}
+    void handle_reply(const Result<rpc::IncomingMessage>& reply) override {
+      owner.finish_attempt(*this, reply);
+    }
+
+    GroupClient::Call& owner;
+    Address replica;
+    Instant start_time = get_cached_time();
+    bool is_forwarded = false;
+  };
+
   bool is_pending(const Address& replica) const {
-    return std::ranges::count(pending_replicas_, replica) != 0;
+    return std::ranges::count(attempts_, replica, &Attempt::replica) != 0;
   }
 
   // Returns the time at which the next attempt is due.
@@ -64,54 +79,122 @@ class GroupClient::Call {
       return retry_time_;
     }
     if (!is_pending(group_.get_presumed_leader())) {
-      hedge_time_ = options_.hedge_delay ? now + *options_.hedge_delay : Instant::max();
-      attempts_.spawn(run_attempt(group_.get_presumed_leader()));
-    } else if (now >= hedge_time_) {
-      hedge_time_ = now + hedge_interval_;
+      hedge_time_ = get_hedge_time(now);
+      start_attempt(group_.get_presumed_leader());
+    } else if (lane_ != rpc::Lane::kControl) {
+      // A leader that answers other requests is only busy, and hedges would add to its load.
+      hedge_time_ = std::max(hedge_time_, get_hedge_time(group_.success_time_));
+    }
+    if (now >= hedge_time_) {
+      hedge_time_ = now + hedge_interval_ + group_.mean_latency_;
       start_hedge();
     }
     return hedge_time_;
+  }
+
+  Instant get_hedge_time(Instant start_time) const {
+    return options_.hedge_delay ? start_time + *options_.hedge_delay + 2 * group_.mean_latency_
+                                : Instant::max();
   }
 
   void start_hedge() {
     for (size_t count = 0; count < group_.replicas_.size(); ++count) {
       const Address& replica = group_.replicas_[hedge_index_++ % group_.replicas_.size()];
       if (!is_pending(replica)) {
-        attempts_.spawn(run_attempt(replica));
+        start_attempt(replica);
         return;
       }
     }
   }
 
-  Task<> run_attempt(Address replica) {
-    pending_replicas_.push_back(replica);
-    Status status = co_await send_request_(
-        replica, {.timeout = std::min(options_.attempt_timeout, options_.deadline - get_time()),
-                  .lane = lane_});
-    std::erase(pending_replicas_, replica);
-    if (!status && (status.error().detail == rpc::kIncompatibleReleaseDetail ||
-                    status.error().detail == rpc::kRejectedCredentialsDetail)) {
-      record_incompatible_replica(replica, status.error());
+  // Returns nothing if `replica` gets the request itself.
+  std::optional<proto::ForwardRequest> make_forward_request(const Address& replica,
+                                                            Duration timeout) const {
+    if (replica == group_.known_leader_ || group_.shard_ == ShardId() ||
+        !methods::is_forwardable(method_.id)) {
+      return std::nullopt;
+    }
+    std::vector<std::string> silent = group_.unreachable_replicas_.list_addresses();
+    std::ranges::transform(failed_replicas_, std::back_inserter(silent), format_address);
+    std::ranges::transform(attempts_, std::back_inserter(silent), format_address,
+                           &Attempt::replica);
+    if (silent.empty()) {
+      return std::nullopt;
+    }
+    proto::ForwardRequest request;
+    request.set_shard(group_.shard_.value);
+    request.set_method_id(method_.id);
+    request.set_request(std::string(request_));
+    request.mutable_silent_replicas()->Add(silent.begin(), silent.end());
+    request.set_timeout_ms(std::clamp<Duration>(timeout, 0s, kMaxAttemptTimeout) / 1ms);
+    return request;
+  }
+
+  void start_attempt(const Address& replica) {
+    const Duration timeout =
+        std::min(options_.attempt_timeout, options_.deadline - get_cached_time());
+    const std::optional<proto::ForwardRequest> forward = make_forward_request(replica, timeout);
+    Attempt& attempt = attempts_.emplace_back(*this, replica);
+    attempt.is_forwarded = forward.has_value();
+    rpc::Channel channel(group_.rpc_, replica, lane_);
+    if (forward) {
+      channel.start_call(attempt, {methods::kForwardRequest.id},
+                         {.body = to_bytes(forward->SerializeAsString())}, timeout);
+    } else {
+      channel.start_call(attempt, method_, {.body = to_bytes(request_)}, timeout);
+    }
+  }
+
+  Result<std::string> accept_response(const Attempt& attempt, ByteSpan body) {
+    if (options_.hedge_delay == kDataPathHedgeDelay) {
+      // The limit keeps one stall from delaying the reaction to the next.
+      const Instant end_time = std::min(get_cached_time(), get_hedge_time(attempt.start_time));
+      group_.mean_latency_ +=
+          (end_time - attempt.start_time - group_.mean_latency_) / kLatencySmoothingFactor;
+    }
+    if (!attempt.is_forwarded) {
+      group_.record_success(attempt.replica, attempt.replica);
+      return std::string(to_string_view(body));
+    }
+    ASSIGN_OR_RETURN(auto response, parse_message<proto::ForwardResponse>(body));
+    ASSIGN_OR_RETURN(const Address leader, parse_address(response.leader_address()));
+    group_.record_success(attempt.replica, leader);
+    return std::move(*response.mutable_response());
+  }
+
+  void finish_attempt(Attempt& attempt, const Result<rpc::IncomingMessage>& reply) {
+    Result<std::string> result =
+        reply ? accept_response(attempt, reply->body) : std::unexpected(reply.error());
+    const Address replica = std::move(attempt.replica);
+    const bool was_held =
+        attempt.is_forwarded && get_cached_time() - attempt.start_time > group_.mean_latency_ + 1ms;
+    attempts_.remove_if([&](const Attempt& other) { return &other == &attempt; });
+    if (!result && (result.error().detail == rpc::kIncompatibleReleaseDetail ||
+                    result.error().detail == rpc::kRejectedCredentialsDetail)) {
+      record_incompatible_replica(replica, result.error());
     }
     const bool is_unknown =
-        has_error(status, ErrorCode::kUnavailable) || has_error(status, ErrorCode::kTimeout);
-    const bool is_final = !is_unknown && !has_error(status, ErrorCode::kOverloaded) &&
-                          !has_error(status, ErrorCode::kNotLeader);
+        has_error(result, ErrorCode::kUnavailable) || has_error(result, ErrorCode::kTimeout);
+    const bool is_final = !is_unknown && !has_error(result, ErrorCode::kOverloaded) &&
+                          !has_error(result, ErrorCode::kNotLeader);
     if (options_.has_unknown_attempt != nullptr) {
-      *options_.has_unknown_attempt |= is_unknown || (is_final && !pending_replicas_.empty());
+      *options_.has_unknown_attempt |= is_unknown || (is_final && !attempts_.empty());
     }
-    if (status) {
-      group_.record_success(replica);
+    if (is_unknown && std::ranges::count(failed_replicas_, replica) == 0) {
+      failed_replicas_.push_back(replica);
     }
     if (!is_final) {
-      group_.record_failure(replica, status.error());
-      if (lane_ == rpc::Lane::kControl && !status.error().detail.empty()) {
+      const Address old_leader = group_.known_leader_;
+      group_.record_failure(replica, result.error());
+      if (lane_ == rpc::Lane::kControl && !result.error().detail.empty()) {
         // This replica knows a leader, and a hedge to any other would cost a TLS handshake.
         hedge_index_ = std::ranges::find(group_.replicas_, replica) - group_.replicas_.begin();
+      } else if (group_.known_leader_ != old_leader && was_held) {
+        failure_count_ = 0;  // A follower has held the request until an election ended.
       }
-      schedule_retry(std::move(status.error()));
+      schedule_retry(std::move(result.error()));
     } else if (!result_) {
-      result_ = std::move(status);
+      result_ = std::move(result);
     }
     observer_.changed.notify_all();
   }
@@ -152,12 +235,13 @@ class GroupClient::Call {
   }
 
   GroupClient& group_;
-  RequestSender send_request_;
+  rpc::RawMethod method_;
+  std::string_view request_;
   RetryOptions options_;
   rpc::Lane lane_;
   Duration hedge_interval_ = kHedgeInterval;
-  LeaderObserver observer_;  // Also notified when an attempt ends.
-  std::vector<Address> pending_replicas_;
+  LeaderObserver observer_;               // Also notified when an attempt ends.
+  std::vector<Address> failed_replicas_;  // Their attempts have had an unknown outcome.
   std::vector<Address> incompatible_replicas_;
   size_t failure_count_ = 0;
   size_t timeout_count_ = 0;
@@ -165,12 +249,13 @@ class GroupClient::Call {
   Instant retry_time_ = Instant::min();
   Instant hedge_time_ = Instant::max();
   Error last_error_{};
-  std::optional<Status> result_;
-  TaskScope attempts_;
+  std::optional<Result<std::string>> result_;
+  std::list<Attempt> attempts_;
 };
 
-GroupClient::GroupClient(rpc::Client& rpc, std::vector<Address> replicas, rpc::Lane default_lane)
-    : rpc_(rpc), replicas_(std::move(replicas)), default_lane_(default_lane) {
+GroupClient::GroupClient(rpc::Client& rpc, std::vector<Address> replicas, rpc::Lane default_lane,
+                         ShardId shard)
+    : rpc_(rpc), replicas_(std::move(replicas)), default_lane_(default_lane), shard_(shard) {
   CALDERA_ASSERT(!replicas_.empty());
 }
 
@@ -193,16 +278,24 @@ void GroupClient::set_retry_jitter(Duration jitter, Random& random) {
   random_ = &random;
 }
 
-Task<Status> GroupClient::run_call(RequestSender send_request, RetryOptions options) {
-  Call call(*this, std::move(send_request), options);
+std::vector<std::string> GroupClient::list_unreachable_replicas() const {
+  return unreachable_replicas_.list_addresses(kMinReportedOutage);
+}
+
+Task<Result<std::string>> GroupClient::call(rpc::RawMethod method, std::string_view request,
+                                            RetryOptions options) {
+  Call call(*this, method, request, options);
   co_return co_await call.run();
 }
 
-void GroupClient::record_success(const Address& replica) {
-  const bool was_presumed = get_presumed_leader() == replica;
-  set_presumed_leader(replica);
-  if (confirmed_leader_ != replica || !was_presumed) {
-    confirmed_leader_ = replica;
+void GroupClient::record_success(const Address& replica, const Address& leader) {
+  success_time_ = get_cached_time();
+  if (replica != leader) {
+    unreachable_replicas_.add_replica(leader, replica);
+  }
+  if (known_leader_ != leader || get_presumed_leader() != replica) {
+    known_leader_ = leader;
+    set_presumed_leader(replica);
     for (LeaderObserver& observer : observers_) {
       observer.changed.notify_all();
     }
@@ -210,7 +303,9 @@ void GroupClient::record_success(const Address& replica) {
 }
 
 void GroupClient::record_failure(const Address& replica, const Error& error) {
-  if (const Result<Address> hint = parse_address(error.detail); hint && *hint != replica) {
+  if (const Result<Address> hint = parse_address(error.detail);
+      hint && (*hint != replica || known_leader_ != replica)) {
+    known_leader_ = *hint;
     set_presumed_leader(*hint);
   } else if (error.code != ErrorCode::kOverloaded && get_presumed_leader() == replica) {
     leader_index_ = (leader_index_ + 1) % replicas_.size();

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <google/protobuf/message_lite.h>
-
-#include <functional>
 #include <vector>
 
+#include "base/protobuf.h"
+#include "protocol/identifiers.h"
+#include "protocol/unreachable_replicas.h"
 #include "rpc/client.h"
 #include "runtime/wait.h"
 
@@ -15,8 +15,8 @@ struct RetryOptions {
   // For the first attempts. It then doubles with each timeout, up to a bound, so slow requests
   // finish.
   Duration attempt_timeout = 1s;
-  // If the presumed leader has not answered after this time, the other replicas get the request in
-  // turn, until one of them or that leader answers.
+  // If the group has answered no request for this time, plus twice its mean latency, the other
+  // replicas get the request in turn, until one of them or the presumed leader answers.
   std::optional<Duration> hedge_delay;
   // The default is that of the GroupClient. rpc::Lane::kControl also sets the two values above.
   std::optional<rpc::Lane> lane;
@@ -25,14 +25,18 @@ struct RetryOptions {
 };
 
 // For small requests that a client's I/O waits for.
-inline constexpr Duration kDataPathHedgeDelay = 150ms;
+inline constexpr Duration kDataPathHedgeDelay = 40ms;
 
 // Sends requests to the leader of one Raft group. A replica may name a leader that is not among
 // the known replicas, so one current address is enough to find the group.
+//
+// If a shard's leader is silent, a follower forwards the request, and suspects the leader. If the
+// leader answers that follower, later requests take the same route until it is reachable again.
 class GroupClient {
  public:
+  // `shard` is 0 for the cluster group, whose requests are not forwarded.
   GroupClient(rpc::Client& rpc, std::vector<Address> replicas,
-              rpc::Lane default_lane = rpc::Lane::kForeground);
+              rpc::Lane default_lane = rpc::Lane::kForeground, ShardId shard = {});
 
   const std::vector<Address>& get_replicas() const { return replicas_; }
   void set_replicas(std::vector<Address> replicas);
@@ -41,6 +45,9 @@ class GroupClient {
   const Address& get_presumed_leader() const { return replicas_[leader_index_]; }
   // Adds `address` to the replicas if it is new.
   void set_presumed_leader(const Address& address);
+
+  // Returns the replicas that work, but have been unreachable for this client for some time.
+  std::vector<std::string> list_unreachable_replicas() const;
 
   // Delays each retry by a random time of up to `jitter`, and extends each timeout by `jitter`.
   void set_retry_jitter(Duration jitter, Random& random);
@@ -52,42 +59,36 @@ class GroupClient {
   template <typename Request, typename Response>
   Task<Result<Response>> call(rpc::Method<Request, Response> method, const Request& request,
                               RetryOptions options = {}) {
-    Response response;
-    CO_RETURN_IF_ERROR(co_await run_call(
-        [&](const Address& replica, rpc::CallOptions call_options) {
-          return store_body(rpc_.call(replica, method, request, {}, call_options), response);
-        },
-        options));
-    co_return response;
+    const std::string bytes = request.SerializeAsString();
+    CO_ASSIGN_OR_RETURN(const std::string response,
+                        co_await call(rpc::RawMethod{method.id}, bytes, options));
+    co_return parse_message<Response>(to_bytes(response));
   }
+  Task<Result<std::string>> call(rpc::RawMethod method, std::string_view request,
+                                 RetryOptions options);
 
  private:
   class Call;
-  using RequestSender = std::function<Task<Status>(const Address&, rpc::CallOptions)>;
 
   struct LeaderObserver : ListHook {
     WaitQueue changed;
   };
 
-  template <typename Response>
-  static Task<Status> store_body(Task<Result<rpc::Received<Response>>> call, Response& body) {
-    CO_ASSIGN_OR_RETURN(auto response, co_await call);
-    body = std::move(response.body);
-    co_return Status();
-  }
-
-  Task<Status> run_call(RequestSender send_request, RetryOptions options);
-  void record_success(const Address& replica);
+  void record_success(const Address& replica, const Address& leader);
   void record_failure(const Address& replica, const Error& error);
 
   rpc::Client& rpc_;
   std::vector<Address> replicas_;
   rpc::Lane default_lane_;
   size_t leader_index_ = 0;
-  Address confirmed_leader_;  // The last replica that answered a request.
+  ShardId shard_;
+  Address known_leader_;  // From the last answer. The presumed leader may only forward to it.
+  Instant success_time_ = Instant::min();
+  Duration mean_latency_{};  // Of the requests with kDataPathHedgeDelay.
   Duration retry_jitter_{};
   Random* random_ = nullptr;
   IntrusiveList<LeaderObserver> observers_;
+  UnreachableReplicas unreachable_replicas_{rpc_, replicas_};
 };
 
 }  // namespace caldera

@@ -53,6 +53,8 @@ Task<> Session::run_renewal_loop(proto::ProcessIdentity process) {
     request.set_watermark(get_watermark());
     request.set_skips_delay(send_time + lease_duration / 2 >= lease_expiry_);
     request.set_omits_lease(!observer_);
+    const std::vector<std::string> unreachable = cluster_.list_unreachable_replicas(shard_);
+    request.mutable_unreachable_replicas()->Assign(unreachable.begin(), unreachable.end());
     // The leader may hold a renewal for a small part of the lease.
     const Duration hedge_delay =
         observer_ ? lease_duration / 5 + kDataPathHedgeDelay : kIdleHedgeDelay;

@@ -2,6 +2,7 @@
 
 #include "protocol/map.pb.h"
 #include "protocol/shard.pb.h"
+#include "rpc/message.h"
 #include "rpc/method.h"
 #include "runtime/clock.h"
 
@@ -15,7 +16,7 @@ inline constexpr rpc::Method<proto::CloseSessionRequest, proto::Empty> kCloseSes
 inline constexpr rpc::Method<proto::OpenAttachmentRequest, proto::OpenAttachmentResponse>
     kOpenAttachment{203};
 inline constexpr rpc::Method<proto::ReleaseLeaseRequest, proto::Empty> kReleaseLease{204};
-inline constexpr rpc::Method<proto::CommitRequest, proto::CommitResponse> kCommit{205};
+inline constexpr rpc::RawMethod kCommit{205};  // See commit_message.h.
 inline constexpr rpc::Method<proto::LoadMapRequest, proto::MapRoot> kLoadMap{206};
 inline constexpr rpc::Method<proto::LoadMapRequest, proto::MapHeader> kLoadMapHeader{207};
 inline constexpr rpc::Method<proto::LoadRangeRequest, proto::LoadRangeResponse> kLoadRange{208};

@@ -56,12 +56,12 @@ const Election::Vote* Election::find_vote(const proto::Member& member) const {
   }
   const Vote& vote = position->second;
   const bool is_same_replica = member.replica_id() == 0 || member.replica_id() == vote.replica_id;
-  return is_same_replica && !vote.response.is_disk_damaged() ? &vote : nullptr;
+  return is_same_replica && !vote.response.is_disk_damaged ? &vote : nullptr;
 }
 
 const Election::Vote* Election::find_granted_vote(const proto::Member& member) const {
   const Vote* vote = is_voter(member) ? find_vote(member) : nullptr;
-  return vote != nullptr && vote->response.is_granted() ? vote : nullptr;
+  return vote != nullptr && vote->response.is_granted ? vote : nullptr;
 }
 
 Election::Outcome Election::get_outcome() const {
@@ -76,7 +76,7 @@ Election::Outcome Election::get_outcome() const {
     }
   }
   const size_t writable_count = std::ranges::count_if(
-      votes_, [](const auto& vote) { return !vote.second.response.is_disk_damaged(); });
+      votes_, [](const auto& vote) { return !vote.second.response.is_disk_damaged; });
   if (writable_count < get_min_copy_count(configuration_)) {
     return Outcome::kUndecided;  // The winner could commit nothing.
   }
@@ -94,13 +94,13 @@ Election::Outcome Election::get_outcome() const {
 bool Election::is_recovery_blocked(bool has_spare_vote) const {
   const auto is_awaited = [&](const proto::Member& member) {
     const auto vote = votes_.find(member.address());
-    const bool is_damaged = vote != votes_.end() && vote->second.response.is_disk_damaged();
+    const bool is_damaged = vote != votes_.end() && vote->second.response.is_disk_damaged;
     return find_vote(member) == nullptr && !is_declared_lost(member.replica_id()) &&
            !(is_damaged && has_spare_vote);
   };
   return std::ranges::any_of(recovery_members_, is_awaited) ||
          std::ranges::any_of(
-             votes_, [](const auto& vote) { return vote.second.response.blocks_recovery(); });
+             votes_, [](const auto& vote) { return vote.second.response.blocks_recovery != 0; });
 }
 
 }  // namespace caldera::raft

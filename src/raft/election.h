@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "raft/log.h"
+#include "raft/message.h"
 
 namespace caldera::raft {
 
@@ -34,7 +35,7 @@ class Election {
     uint64_t replica_id = 0;
     uint64_t boot_nonce = 0;
     bool is_recovering = false;
-    proto::VoteResponse response;
+    VoteResponse response;
   };
 
   // Forgets the votes. Voters of `configuration` without a replica id are those of a group that

@@ -20,21 +20,27 @@ Entry::Entry(uint64_t term, EntryType type, std::string_view data)
   copy_bytes(get_record_bytes(compute_entry_checksum(bytes)), bytes);
 }
 
+Result<Entry> Entry::parse_first(ByteSpan& bytes) {
+  if (bytes.size() < sizeof(Header) ||
+      load_record<Header>(bytes).data_size > bytes.size() - sizeof(Header)) {
+    return make_error(ErrorCode::kCorrupt, "a Raft entry is truncated: remaining_bytes={}",
+                      bytes.size());
+  }
+  const auto header = load_record<Header>(bytes);
+  const ByteSpan encoded = bytes.first(sizeof(Header) + header.data_size);
+  if (compute_entry_checksum(encoded) != header.checksum) {
+    return make_error(ErrorCode::kCorrupt, "a Raft entry has a wrong checksum: remaining_bytes={}",
+                      bytes.size());
+  }
+  bytes = bytes.subspan(encoded.size());
+  return Entry(Buffer::copy_from(encoded));
+}
+
 Result<std::vector<Entry>> Entry::parse_all(ByteSpan bytes) {
   std::vector<Entry> entries;
   while (!bytes.empty()) {
-    if (bytes.size() < sizeof(Header) ||
-        load_record<Header>(bytes).data_size > bytes.size() - sizeof(Header)) {
-      return make_error(ErrorCode::kCorrupt, "Raft entry {} is truncated: remaining_bytes={}",
-                        entries.size(), bytes.size());
-    }
-    const auto header = load_record<Header>(bytes);
-    const ByteSpan encoded = bytes.first(sizeof(Header) + header.data_size);
-    if (compute_entry_checksum(encoded) != header.checksum) {
-      return make_error(ErrorCode::kCorrupt, "Raft entry {} has a wrong checksum", entries.size());
-    }
-    entries.push_back(Entry(Buffer::copy_from(encoded)));
-    bytes = bytes.subspan(encoded.size());
+    ASSIGN_OR_RETURN(Entry entry, parse_first(bytes));
+    entries.push_back(std::move(entry));
   }
   return entries;
 }

@@ -20,6 +20,9 @@ class Entry {
  public:
   Entry(uint64_t term, EntryType type, std::string_view data);
 
+  // Copies the entry at the start of `bytes`, and advances `bytes`. Fails with kCorrupt.
+  static Result<Entry> parse_first(ByteSpan& bytes);
+
   // Copies the concatenated entries out of `bytes`. Fails with kCorrupt.
   static Result<std::vector<Entry>> parse_all(ByteSpan bytes);
 

@@ -22,38 +22,44 @@ bool FollowerProgress::can_send_entries(const ReplicaState& state) const {
              state.options.max_in_flight_bytes;
 }
 
-Envelope FollowerProgress::take_append(const ReplicaState& state, Instant now) {
-  Envelope envelope = state.make_envelope(member.address());
-  proto::AppendRequest& request = *envelope.message.mutable_append_request();
-  request.set_previous_index(get_previous_index(*this, state.log));
-  request.set_previous_term(state.log.get_term(request.previous_index()));
-  request.set_commit_index(state.commit_index);
-  request.set_follower_nonce(boot_nonce);
-  request.set_is_admitted(is_admitted(state));
+Message FollowerProgress::take_append(const ReplicaState& state, uint64_t replicated_index,
+                                      uint64_t read_round, Instant now) {
+  const uint64_t previous_index = get_previous_index(*this, state.log);
+  Message message = state.make_message(
+      member.address(), AppendRequest{.previous_index = previous_index,
+                                      .previous_term = state.log.get_term(previous_index),
+                                      .commit_index = state.commit_index,
+                                      .replicated_index = replicated_index,
+                                      .read_round = read_round,
+                                      .follower_nonce = boot_nonce,
+                                      .is_admitted = is_admitted(state),
+                                      .is_idle = state.is_idle});
+  sent_read_round = read_round;
   if (can_send_entries(state)) {
-    envelope.entries = state.log.get_entries(next_index, state.options.max_append_bytes);
-    next_index += envelope.entries.size();
+    message.entries = state.log.get_entries(next_index, state.options.max_append_bytes);
+    next_index += message.entries.size();
   }
   is_probing = is_probing || needs_checkpoint(state.log);
   is_send_due = false;
-  silence_duration += std::min(now - send_time, state.options.heartbeat_interval);
+  silence_duration += std::min(now - send_time, state.get_heartbeat_interval());
   send_time = now;
-  return envelope;
+  return message;
 }
 
-void FollowerProgress::record_response(const proto::AppendResponse& response, const Log& log) {
-  confirmed_read_round = std::max(confirmed_read_round, response.read_round());
-  if (response.is_accepted()) {
-    match_index = std::max(match_index, std::min(response.match_index(), log.get_last_index()));
+void FollowerProgress::record_response(const AppendResponse& response, const Log& log) {
+  confirmed_read_round = std::max(confirmed_read_round, response.read_round);
+  if (response.is_accepted) {
+    match_index = std::max(match_index, std::min(response.match_index, log.get_last_index()));
     next_index = is_probing ? match_index + 1 : std::max(next_index, match_index + 1);
     is_probing = false;
+    CALDERA_ASSERT(match_index < next_index && next_index <= log.get_last_index() + 1);
     return;
   }
   // One lost append causes a rejection of each append that was sent after it.
-  const bool is_stale = is_probing ? response.previous_index() != get_previous_index(*this, log)
-                                   : response.previous_index() <= match_index;
+  const bool is_stale = is_probing ? response.previous_index != get_previous_index(*this, log)
+                                   : response.previous_index <= match_index;
   if (!is_stale) {
-    next_index = std::max(match_index, std::min(response.match_index(), next_index - 1)) + 1;
+    next_index = std::max(match_index, std::min(response.match_index, next_index - 1)) + 1;
     is_probing = true;
     is_send_due = !needs_checkpoint(log);
   }

@@ -45,7 +45,8 @@ struct FollowerProgress {
   }
 
   bool is_reachable(const ReplicaState& state, Instant now) const {
-    return boot_nonce != 0 && now - response_time < state.options.election_timeout;
+    return boot_nonce != 0 &&
+           now - response_time < state.options.election_timeout + state.get_idle_extension();
   }
 
   bool is_caught_up(const ReplicaState& state, Instant now) const;
@@ -57,10 +58,11 @@ struct FollowerProgress {
   bool can_send_entries(const ReplicaState& state) const;
 
   // Returns the next append, with as many entries as may be sent, and records it as sent.
-  Envelope take_append(const ReplicaState& state, Instant now);
+  Message take_append(const ReplicaState& state, uint64_t replicated_index, uint64_t read_round,
+                      Instant now);
 
   // Updates the indexes from a response of the current boot.
-  void record_response(const proto::AppendResponse& response, const Log& log);
+  void record_response(const AppendResponse& response, const Log& log);
 };
 
 }  // namespace caldera::raft

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,6 +23,7 @@ struct MemberStatus {
   // Only the leader knows the remaining fields.
   bool is_reachable = false;
   bool is_recovering = false;  // Not counted in quorums yet, or too far behind to complete one.
+  bool is_slow = false;  // Its network is much slower than that of the others, or loses packets.
 };
 
 struct GroupStatus {
@@ -34,6 +36,9 @@ struct MembershipTarget {
   uint64_t version = 0;
   std::vector<Address> voters;  // A leader that leaves prefers the first as its successor.
 };
+
+// Receives the result of StateMachine::apply(). It must not call the Group.
+using ProposalHandler = std::move_only_function<void(Result<std::string>)>;
 
 // This process's replica of one Raft group. It must outlive the Tasks that it returns.
 //
@@ -50,6 +55,9 @@ class Group {
   // uncommitted, and with kInvalidArgument above kMaxCommandSize.
   virtual Task<Result<std::string>> propose(std::string command) = 0;
 
+  // Like propose(), without a coroutine. It may call `handler` before it returns.
+  virtual void start_proposal(std::string_view command, ProposalHandler handler) = 0;
+
   // Succeeds once a quorum has confirmed this leader after the Task started, and every command
   // committed before then is applied. Concurrent calls share one round of messages.
   virtual Task<Status> read_barrier() = 0;
@@ -64,6 +72,16 @@ class Group {
 
   // Resumes after is_leader() has changed. It may have changed back by then, in a later term.
   virtual Task<> wait_for_leadership_change() = 0;
+
+  // Returns the address of the leader, or an empty string. It is that of this replica only if
+  // is_leader() holds.
+  virtual std::string find_leader() const = 0;
+
+  // Resumes once find_leader() is neither empty nor `leader`.
+  virtual Task<> wait_for_other_leader(std::string leader) = 0;
+
+  // Reports that a client waits for the leader, which is then replaced soon if it stays silent.
+  virtual void suspect_leader() = 0;
 
   // Returns the kNotLeader error that propose() returns on a follower.
   virtual Error make_not_leader_error() const = 0;

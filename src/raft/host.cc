@@ -1,6 +1,7 @@
 #include "raft/host.h"
 
 #include "raft/hosted_group.h"
+#include "raft/link_measurement.h"
 #include "raft/methods.h"
 #include "rpc/server.h"
 
@@ -24,11 +25,14 @@ class SharedLogHost final : public Host {
   SharedLogHost(Runtime runtime, std::unique_ptr<Store> store, rpc::Server& server,
                 const HostOptions& options)
       : store_(std::move(store)),
-        transport_(runtime, format_address(options.address)),
+        transport_(runtime, format_address(options.address), options.replica),
         context_{options.replica, format_address(options.address), runtime.random, *store_,
                  transport_} {
-    server.handle(kDeliverMessages, [this](rpc::Received<proto::MessageBatch> batch) {
-      transport_.handle_batch(std::move(batch));
+    server.handle(kDeliverMessages, [this](const rpc::IncomingMessage& batch, rpc::Responder) {
+      transport_.handle_batch(batch);
+    });
+    server.handle(kMeasureLinks, [this](proto::MeasureLinksRequest request) {
+      return measure_links(transport_.get_rpc(), std::move(request));
     });
     server.handle(kSendCheckpointPiece, [this](proto::CheckpointPiece piece) {
       return transport_.handle_checkpoint_piece(std::move(piece));

@@ -1,13 +1,22 @@
 #include "raft/hosted_group.h"
 
+#include "base/duration_histogram.h"
 #include "base/log.h"
 
 namespace caldera::raft {
 namespace {
 
 // The limits for one loop iteration, so that a backlog does not stall the loop.
-constexpr uint64_t kMaxApplyBytes = 512 * kKiB;
+constexpr uint64_t kMaxApplyBytes = 128 * kKiB;
 constexpr uint64_t kMaxApplyCount = 1024;
+
+// The longest time for which a request waits because the leader awaits a whole quorum at once.
+constexpr Duration kMaxWakeupDelay = 1ms;
+
+// Proposals fail during a transfer, so one that times out is not repeated at once.
+constexpr int kElectionTimeoutsPerRelocation = 4;
+
+const StageHistogram kCommitStage("raft_commit");
 
 }  // namespace
 
@@ -23,7 +32,12 @@ HostedGroup::HostedGroup(const HostContext& context, GroupId id, StateMachine& s
       receiver_(state_machine),
       initial_pieces_(std::move(initial_pieces)),
       process_output_([this] { process_output(); }),
+      apply_entries_([this] {
+        apply_entries();
+        process_output_.schedule_last();
+      }),
       timer_([this] { process_output_.schedule_last(); }) {
+  apply_entries_.set_background(true);
   replica_.set_disk_damaged(context_.store.get_damage().has_value());
   context_.store.attach_client(id_, *this);
   context_.transport.attach_client(id_, *this);
@@ -42,14 +56,14 @@ bool HostedGroup::prepare_to_store(std::string_view command) {
 }
 
 // The leader sends a dropped message's entries again.
-void HostedGroup::receive_message(const Envelope& envelope) {
-  const bool is_storable = std::ranges::all_of(envelope.entries, [this](const Entry& entry) {
+void HostedGroup::receive_message(const Message& message) {
+  const bool is_storable = std::ranges::all_of(message.entries, [this](const Entry& entry) {
     return entry.get_type() != EntryType::kCommand || prepare_to_store(entry.get_data());
   });
-  if (!is_suspended_ && is_storable && admit_generation(envelope.message)) {
+  if (!is_suspended_ && is_storable && admit_generation(message)) {
     const std::string& conflict = replica_.get_state().conflict;
     const bool was_halted = !conflict.empty();
-    replica_.receive_message(envelope, get_time());
+    replica_.receive_message(message, get_cached_time());
     if (!was_halted && !conflict.empty()) {
       log_error("raft_group_halted", {{"group", id_}, {"conflict", conflict}});
     }
@@ -64,7 +78,7 @@ void HostedGroup::report_unreachable(const std::string& address) {
 }
 
 void HostedGroup::complete_write() {
-  replica_.complete_write(get_time());
+  replica_.complete_write(get_cached_time());
   process_output_.schedule_last();
 }
 
@@ -73,31 +87,61 @@ void HostedGroup::process_output() {
     return;
   }
   const Instant now = get_time();
+  if (now > leader_deadline_) {
+    context_.transport.get_link_monitor().record_scheduling_delay(now - leader_deadline_);
+  }
   replica_.set_disk_damaged(context_.store.get_damage().has_value());
   Output output = replica_.take_output(now);
-  for (Envelope& envelope : output.messages) {
-    envelope.message.set_generation(get_generation(replica_.get_state().log.get_last_index()));
-    context_.transport.send_message(id_, std::move(envelope));
+  for (Message& message : output.messages) {
+    message.header.generation = get_generation(replica_.get_state().log.get_last_index());
+    context_.transport.send_message(id_, message);
   }
+  const bool has_new_write = output.write.has_value();
   if (output.write) {
     context_.store.append_write(id_, *std::move(output.write));
   }
-  apply_entries();
+  const Instant deadline =
+      std::min(schedule_application(has_new_write, now), replica_.get_deadline());
+  timer_.schedule_at(deadline);
   context_.store.raise_format_version(state_machine_.get_format_version());
   update_leadership();
   replica_.discard_entries(applied_index_, !transfer_targets_.empty(), now);
-  start_checkpoint_transfers(now);
-  output_processed_.notify_all();
-  if (applied_index_ < replica_.get_state().commit_index) {
-    timer_.cancel();
-    Scheduler::get_current().schedule_after_poll(timer_);
-  } else {
-    timer_.schedule_at(replica_.get_deadline());
+  leader_deadline_ = Instant::max();
+  if (Leadership* const leadership = replica_.get_leadership()) {
+    leader_deadline_ = deadline;
+    start_checkpoint_transfers(*leadership, now);
+    coalesce_acknowledgements(*leadership, now);
+    leave_slow_node(*leadership, now);
   }
+  output_processed_.notify_all();
+}
+
+// A leader applies entries at once. A follower applies them in batches, and after its reply, so no
+// commit waits for that. Returns when to call this again.
+Instant HostedGroup::schedule_application(bool has_new_write, Instant now) {
+  const uint64_t commit_index = replica_.get_state().commit_index;
+  if (replica_.get_leadership() != nullptr) {
+    apply_entries();
+    return applied_index_ < commit_index ? now : Instant::max();
+  }
+  if (applied_index_ == commit_index || apply_entries_.is_pending()) {
+    return Instant::max();
+  }
+  const Instant overdue_time = application_time_ + context_.options.lazy_replication_interval;
+  if (now < (has_new_write ? overdue_time : application_time_)) {
+    return overdue_time;
+  }
+  apply_entries_.schedule_last();
+  return Instant::max();
 }
 
 void HostedGroup::apply_entries() {
+  if (is_suspended_) {
+    return;
+  }
   const ReplicaState& state = replica_.get_state();
+  CALDERA_ASSERT(state.log.get_prefix_index() <= applied_index_ &&
+                 applied_index_ <= state.commit_index);
   const uint64_t last_index = std::min(state.commit_index, applied_index_ + kMaxApplyCount);
   for (uint64_t byte_count = 0; applied_index_ < last_index && byte_count < kMaxApplyBytes;) {
     const Entry& entry = state.log.get_entry(++applied_index_);
@@ -106,17 +150,47 @@ void HostedGroup::apply_entries() {
       last_command_term_ = entry.get_term();
       std::string result = state_machine_.apply(applied_index_, entry.get_data());
       if (!proposals_.empty() && proposals_.front().index == applied_index_) {
+        CALDERA_ASSERT(entry.get_term() == announced_leader_term_);
+        kCommitStage.add(get_cached_time() - proposals_.front().start_time);
         finish_proposal(std::move(result));
       }
     }
   }
+  if (applied_index_ == state.commit_index) {
+    application_time_ = get_cached_time() + context_.options.lazy_replication_interval;
+  }
 }
 
 void HostedGroup::finish_proposal(Result<std::string> result) {
-  Proposal& proposal = proposals_.front();
+  proposals_.front().handler(std::move(result));
   proposals_.pop_front();
-  proposal.result = std::move(result);
-  proposal.finished.notify_all();
+}
+
+// The commit needs all of these events, so one wakeup for them costs it no time. It would delay the
+// other groups of this process.
+void HostedGroup::coalesce_acknowledgements(const Leadership& leadership, Instant now) const {
+  if (const unsigned count = leadership.count_awaited_acknowledgements(now);
+      count > 1 && context_.store.is_only_active_group(id_)) {
+    Scheduler::get_current().coalesce_next_wakeup({count, kMaxWakeupDelay});
+  }
+}
+
+void HostedGroup::leave_slow_node(Leadership& leadership, Instant now) {
+  const LinkMonitor& links = context_.transport.get_link_monitor();
+  if (!links.is_slow() || now < relocation_time_ || !is_leader()) {
+    return;
+  }
+  // Each group starts at another follower, so that no node gets all of them.
+  const std::vector<FollowerProgress>& followers = leadership.get_followers();
+  for (size_t index = 0; index < followers.size(); ++index) {
+    const std::string& target =
+        followers[(id_ + get_term() + index) % followers.size()].member.address();
+    if (!links.is_slow(target) && leadership.start_transfer(target, now)) {
+      relocation_time_ = now + kElectionTimeoutsPerRelocation * context_.options.election_timeout;
+      process_output_.schedule_last();
+      return;
+    }
+  }
 }
 
 // Runs after each message, before another leader can overwrite the entry of a waiting proposal.
@@ -138,13 +212,9 @@ void HostedGroup::update_leadership() {
   output_processed_.notify_all();
 }
 
-void HostedGroup::start_checkpoint_transfers(Instant now) {
-  const Leadership* leadership = replica_.get_leadership();
-  if (leadership == nullptr) {
-    return;
-  }
+void HostedGroup::start_checkpoint_transfers(const Leadership& leadership, Instant now) {
   const ReplicaState& state = replica_.get_state();
-  for (const FollowerProgress& follower : leadership->get_followers()) {
+  for (const FollowerProgress& follower : leadership.get_followers()) {
     if (follower.needs_checkpoint(state.log) && follower.is_reachable(state, now) &&
         transfer_targets_.insert(follower.member.address()).second) {
       transfers_.spawn(transfer_checkpoint(follower.member.address()));

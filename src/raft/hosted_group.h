@@ -32,11 +32,15 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   ~HostedGroup() override;
 
   Task<Result<std::string>> propose(std::string command) override;
+  void start_proposal(std::string_view command, ProposalHandler handler) override;
   Task<Status> read_barrier() override;
   FormatVersion get_format_version() const override { return state_machine_.get_format_version(); }
   bool is_leader() const override;
   uint64_t get_term() const override { return replica_.get_state().hard_state.term(); }
   Task<> wait_for_leadership_change() override;
+  std::string find_leader() const override;
+  Task<> wait_for_other_leader(std::string leader) override;
+  void suspect_leader() override;
   Error make_not_leader_error() const override;
   uint64_t get_applied_index() const override { return applied_index_; }
   bool may_follow_recovery() const override;
@@ -52,28 +56,34 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void set_leader_hint(std::string leader) override { leader_hint_ = std::move(leader); }
 
  private:
-  struct Proposal : ListHook {
-    uint64_t index = 0;
-    std::optional<Result<std::string>> result;
-    WaitQueue finished;
+  struct Proposal {
+    uint64_t index;
+    Instant start_time;
+    ProposalHandler handler;
   };
 
   void complete_write() override;
   GroupCapture capture_group() override;
   void complete_checkpoint() override;
-  void receive_message(const Envelope& envelope) override;
+  void receive_message(const Message& message) override;
   Task<Status> receive_checkpoint_piece(proto::CheckpointPiece piece) override;
   void report_unreachable(const std::string& address) override;
+  const proto::Configuration& get_configuration() const override {
+    return replica_.get_state().log.get_configuration();
+  }
   proto::ReplicaReport make_report() const override;
   void declare_lost(const proto::LostReplicas& replicas) override;
 
   // Returns whether the disk has the format version of `command`, and otherwise starts to raise it.
   bool prepare_to_store(std::string_view command);
   void process_output();
+  Instant schedule_application(bool has_new_write, Instant now);
   void apply_entries();
+  void coalesce_acknowledgements(const Leadership& leadership, Instant now) const;
+  void leave_slow_node(Leadership& leadership, Instant now);
   void finish_proposal(Result<std::string> result);
   void update_leadership();
-  void start_checkpoint_transfers(Instant now);
+  void start_checkpoint_transfers(const Leadership& leadership, Instant now);
   Task<> transfer_checkpoint(std::string address);
   void install_checkpoint(ReceivedCheckpoint checkpoint);
   bool may_discard(uint64_t target_version) const;
@@ -81,7 +91,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
 
   void install_generation(GenerationStart start);
   uint32_t get_known_generation() const;
-  bool admit_generation(const proto::Message& message);
+  bool admit_generation(const Message& message);
 
   bool is_installing() const { return received_checkpoint_ || generation_start_ || is_suspended_; }
   bool is_leader_in(uint64_t term) const { return is_leader() && get_term() == term; }
@@ -92,9 +102,11 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   StateMachine& state_machine_;
   Replica replica_;
   uint64_t applied_index_;
-  uint64_t last_command_term_ = 0;      // Of the last command that this boot has applied.
-  uint64_t announced_leader_term_ = 0;  // Zero if is_leader() was false.
-  IntrusiveList<Proposal> proposals_;   // In index order.
+  uint64_t last_command_term_ = 0;             // Of the last command that this boot has applied.
+  uint64_t announced_leader_term_ = 0;         // Zero if is_leader() was false.
+  std::deque<Proposal> proposals_;             // In index order.
+  Instant application_time_ = Instant::min();  // When a follower may apply entries again.
+  Instant relocation_time_ = Instant::min();   // When a slow leader may start a transfer again.
   WaitQueue output_processed_;
   WaitQueue leadership_changed_;
 
@@ -116,7 +128,9 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
 
   std::set<std::string> transfer_targets_;
   Callback process_output_;
+  Callback apply_entries_;
   Callback timer_;
+  Instant leader_deadline_ = Instant::max();  // Of `timer_`, if this replica leads.
   TaskScope transfers_;
 };
 

@@ -51,13 +51,13 @@ uint32_t HostedGroup::get_known_generation() const {
 }
 
 // A replica of an earlier generation may answer, and so catch up, but nothing else.
-bool HostedGroup::admit_generation(const proto::Message& message) {
-  if (message.generation() > get_known_generation()) {
-    announced_generation_ = message.generation();
+bool HostedGroup::admit_generation(const Message& message) {
+  if (message.header.generation > get_known_generation()) {
+    announced_generation_ = message.header.generation;
     replica_.accept_new_generation();
   }
-  return message.generation() == get_known_generation() || message.has_append_response() ||
-         message.has_vote_response() || message.body_case() == proto::Message::BODY_NOT_SET;
+  return message.header.generation == get_known_generation() ||
+         message.has_body<AppendResponse, VoteResponse, StaleTerm>();
 }
 
 }  // namespace caldera::raft

@@ -1,14 +1,8 @@
 // The methods of Group.
-#include "base/duration_histogram.h"
 #include "base/log.h"
 #include "raft/hosted_group.h"
 
 namespace caldera::raft {
-namespace {
-
-const StageHistogram kCommitStage("raft_commit");
-
-}  // namespace
 
 bool HostedGroup::is_leader() const {
   const Leadership* leadership = replica_.get_leadership();
@@ -49,22 +43,43 @@ Error HostedGroup::make_unknown_outcome_error() const {
 
 Task<> HostedGroup::wait_for_leadership_change() { co_await leadership_changed_.wait(); }
 
+std::string HostedGroup::find_leader() const {
+  return replica_.get_leadership() == nullptr || is_leader() ? replica_.get_leader_address() : "";
+}
+
+Task<> HostedGroup::wait_for_other_leader(std::string leader) {
+  while (find_leader().empty() || find_leader() == leader) {
+    co_await output_processed_.wait();
+  }
+}
+
+void HostedGroup::suspect_leader() {
+  replica_.suspect_leader(get_time());
+  process_output_.schedule_last();
+}
+
 Task<Result<std::string>> HostedGroup::propose(std::string command) {
   while (is_leader() && !prepare_to_store(command)) {
     co_await output_processed_.wait();
   }
+  const Future<Result<std::string>> result;
+  start_proposal(std::exchange(command, {}),
+                 [result](Result<std::string> value) { result.set_value(std::move(value)); });
+  co_return co_await result.wait();
+}
+
+void HostedGroup::start_proposal(std::string_view command, ProposalHandler handler) {
   if (!is_leader()) {
-    co_return std::unexpected(make_not_leader_error());
+    handler(std::unexpected(make_not_leader_error()));
+  } else if (!prepare_to_store(command)) {
+    handler(make_error(ErrorCode::kOverloaded, "{} is raising the format version of its disk",
+                       context_.address));
+  } else if (const Result<uint64_t> index = replica_.get_leadership()->propose(command); !index) {
+    handler(std::unexpected(index.error()));
+  } else {
+    proposals_.emplace_back(*index, get_cached_time(), std::move(handler));
+    process_output_.schedule_last();
   }
-  Proposal proposal;
-  CO_ASSIGN_OR_RETURN(proposal.index,
-                      replica_.get_leadership()->propose(std::exchange(command, {})));
-  proposals_.push_back(proposal);
-  process_output_.schedule_last();
-  const Instant start_time = get_time();
-  co_await proposal.finished.wait();
-  kCommitStage.add(get_time() - start_time);
-  co_return *std::move(proposal.result);
 }
 
 Task<Status> HostedGroup::read_barrier() {
@@ -129,6 +144,7 @@ GroupStatus HostedGroup::get_status() const {
     if (leadership == nullptr) {
       continue;
     }
+    entry.is_slow = context_.transport.get_link_monitor().is_slow(member.address());
     if (const FollowerProgress* follower = leadership->find_follower(member.address())) {
       entry.is_reachable = follower->is_reachable(state, get_time());
       entry.is_recovering = !follower->has_finished_recovery || !follower->counts_in_quorum() ||

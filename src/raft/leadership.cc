@@ -14,6 +14,9 @@ constexpr size_t kTypicalMemberCount = 8;
 constexpr int kLateCommitFactor = 3;
 constexpr int kLatencySmoothingFactor = 16;
 
+// Longer than the interval between the renewals of a gateway's lease.
+constexpr Duration kIdleDelay = 3s;
+
 // Rounding makes the groups of one process send at the same instants, and so share messages.
 Instant get_next_multiple(Instant time, Duration interval) {
   return time - time.time_since_epoch() % interval + interval;
@@ -26,7 +29,9 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
     : state_(state),
       first_index_(state.log.get_last_index() + 1),
       is_self_trusted_(!state.is_recovering || outcome == Election::Outcome::kWonByRecovery),
-      quorum_time_(now) {
+      quorum_time_(now),
+      advance_time_(now),
+      activity_time_(now) {
   CALDERA_ASSERT(state_.log.get_last_term() < state_.hard_state.term() && !state_.is_disk_damaged &&
                  state_.conflict.empty());
   if (outcome != Election::Outcome::kWonByRecovery) {
@@ -85,22 +90,22 @@ uint64_t Leadership::request_read_round() {
   return read_round_ + 1;
 }
 
-void Leadership::handle_response(const Envelope& envelope, Instant now) {
+void Leadership::handle_response(const Message& message, Instant now) {
   const auto follower = std::ranges::find_if(followers_, [&](const FollowerProgress& other) {
-    return other.member.address() == envelope.peer;
+    return other.member.address() == message.peer;
   });
   if (follower == followers_.end()) {
     return;
   }
-  const proto::AppendResponse& response = envelope.message.append_response();
-  if (envelope.message.boot_nonce() != follower->boot_nonce) {
+  const auto& response = std::get<AppendResponse>(message.body);
+  if (message.header.boot_nonce != follower->boot_nonce) {
     // Only a later boot can answer a request that names the known one.
-    if (response.follower_nonce() != follower->boot_nonce) {
+    if (response.follower_nonce != follower->boot_nonce) {
       return;
     }
-    adopt_boot(*follower, envelope.message);
+    adopt_boot(*follower, message.header);
   }
-  follower->has_finished_recovery |= !envelope.message.is_recovering();
+  follower->has_finished_recovery |= !message.header.is_recovering;
   follower->response_time = now;
   follower->silence_duration = {};
   follower->vacancy_round = 0;
@@ -109,13 +114,13 @@ void Leadership::handle_response(const Envelope& envelope, Instant now) {
 }
 
 // Forgets what an earlier boot acknowledged, because the disk may have lost it.
-void Leadership::adopt_boot(FollowerProgress& follower, const proto::Message& message) {
+void Leadership::adopt_boot(FollowerProgress& follower, const MessageHeader& header) {
   follower = {.member = follower.member,
-              .replica_id = message.replica_id(),
-              .boot_nonce = message.boot_nonce(),
-              .is_trusted = !message.is_recovering(),
+              .replica_id = header.replica_id,
+              .boot_nonce = header.boot_nonce,
+              .is_trusted = !header.is_recovering,
               .next_index = follower.next_index};
-  if (message.is_recovering()) {
+  if (header.is_recovering) {
     follower.admission_index = append_entry(EntryType::kNoOp);
   }
 }
@@ -208,7 +213,7 @@ Instant Leadership::get_send_time(const FollowerProgress& follower) const {
   const bool has_entries = follower.can_send_entries(state_);
   const bool has_read_round =
       follower.sent_read_round < read_round_ && confirmed_read_round_ < read_round_;
-  Instant send_time = get_next_multiple(follower.send_time, options.heartbeat_interval);
+  Instant send_time = get_next_multiple(follower.send_time, state_.get_heartbeat_interval());
   if (!has_entries && !has_read_round) {
     return follower.is_send_due ? Instant() : send_time;
   }
@@ -226,7 +231,12 @@ Instant Leadership::get_send_time(const FollowerProgress& follower) const {
   return stall_start_ ? std::min(send_time, *stall_start_ + get_eager_timeout()) : send_time;
 }
 
-void Leadership::advance_replication(Instant now, std::vector<Envelope>& messages) {
+void Leadership::advance_replication(Instant now, std::vector<Message>& messages) {
+  // No follower can answer a leader that is paused.
+  const Duration interval = now - std::exchange(advance_time_, now);
+  if (interval > state_.get_heartbeat_interval()) {
+    quorum_time_ = std::min(now, quorum_time_ + interval - state_.get_heartbeat_interval());
+  }
   for (FollowerProgress& follower : followers_) {
     if (follower.silence_duration >= state_.options.vacancy_timeout &&
         follower.vacancy_round == 0) {
@@ -241,12 +251,16 @@ void Leadership::advance_replication(Instant now, std::vector<Envelope>& message
       (state_.commit_index < state_.log.get_last_index() || confirmed_read_round_ < read_round_)) {
     stall_start_ = now;
   }
+  const auto is_reachable = [&](const FollowerProgress& follower) {
+    return follower.is_reachable(state_, now);
+  };
+  if (stall_start_ || !std::ranges::all_of(followers_, is_reachable)) {
+    activity_time_ = now;
+  }
+  state_.is_idle = now - activity_time_ >= kIdleDelay;
   for (FollowerProgress& follower : followers_) {
     while (get_send_time(follower) <= now) {
-      Envelope& envelope = messages.emplace_back(follower.take_append(state_, now));
-      envelope.message.mutable_append_request()->set_replicated_index(get_replicated_index());
-      envelope.message.mutable_append_request()->set_read_round(read_round_);
-      follower.sent_read_round = read_round_;
+      messages.push_back(follower.take_append(state_, get_replicated_index(), read_round_, now));
     }
   }
 }
@@ -257,6 +271,17 @@ Instant Leadership::get_deadline() const {
     deadline = std::min(deadline, get_send_time(follower));
   }
   return deadline;
+}
+
+unsigned Leadership::count_awaited_acknowledgements(Instant now) const {
+  if (!stall_start_ || now >= *stall_start_ + get_eager_timeout() ||
+      state_.commit_index == state_.log.get_last_index()) {
+    return 0;
+  }
+  return (durable_index_ <= state_.commit_index ? 1 : 0) +
+         std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
+           return follower.is_eager && follower.match_index <= state_.commit_index;
+         });
 }
 
 uint64_t Leadership::get_replicated_index() const {

@@ -43,16 +43,20 @@ class Leadership {
   uint64_t request_read_round();
   uint64_t get_confirmed_read_round() const { return confirmed_read_round_; }
 
-  void handle_response(const Envelope& envelope, Instant now);
+  void handle_response(const Message& message, Instant now);
 
   // Records that the leader's own log is durable up to `index`.
   void set_durable_index(uint64_t index, Instant now);
 
   // Starts the membership changes that are needed, and adds the due messages to `messages`.
-  void advance_replication(Instant now, std::vector<Envelope>& messages);
+  void advance_replication(Instant now, std::vector<Message>& messages);
   Instant get_deadline() const;
 
   bool has_lost_quorum(Instant now) const { return now >= get_quorum_deadline(); }
+
+  // How many eager followers must still answer before the next entry commits, plus one if the own
+  // disk must. Zero if no entry waits, or if its commit is late.
+  unsigned count_awaited_acknowledgements(Instant now) const;
 
   // The highest index that every member holds.
   uint64_t get_replicated_index() const;
@@ -65,13 +69,15 @@ class Leadership {
   };
 
   uint64_t append_entry(EntryType type, std::string_view data = {});
-  void adopt_boot(FollowerProgress& follower, const proto::Message& message);
+  void adopt_boot(FollowerProgress& follower, const MessageHeader& header);
   uint64_t get_min_commit_index() const;
   void update_quorum_state(Instant now);
   void select_eager_followers();
   Duration get_eager_timeout() const;
   Instant get_send_time(const FollowerProgress& follower) const;
-  Instant get_quorum_deadline() const { return quorum_time_ + 2 * state_.options.election_timeout; }
+  Instant get_quorum_deadline() const {
+    return quorum_time_ + 2 * state_.options.election_timeout + state_.get_idle_extension();
+  }
 
   // Returns the highest `field` that a quorum, and `min_copy_count_` members, have reached.
   template <typename T>
@@ -86,7 +92,7 @@ class Leadership {
   bool may_vacate(const FollowerProgress& follower) const;
   std::optional<proto::Member> find_member_change(Instant now) const;
   void maintain_members(Instant now);
-  void advance_transfer(Instant now, std::vector<Envelope>& messages);
+  void advance_transfer(Instant now, std::vector<Message>& messages);
 
   ReplicaState& state_;
   // These four follow the last configuration.
@@ -102,7 +108,9 @@ class Leadership {
   uint64_t read_round_ = 0;
   uint64_t confirmed_read_round_ = 0;
   bool is_read_round_requested_ = false;
-  Instant quorum_time_;  // When a quorum last answered.
+  Instant quorum_time_;    // When a quorum last answered.
+  Instant advance_time_;   // Of the last call of advance_replication().
+  Instant activity_time_;  // When an entry, a read round or a member was last awaited.
   // Since when entries or a read round have been waiting without progress.
   std::optional<Instant> stall_start_;
   Duration mean_commit_latency_{};  // An exponential moving average of those waits.

@@ -233,7 +233,7 @@ Status Leadership::start_transfer(const std::string& target, Instant now) {
 }
 
 // Waits until every proposal is committed, so that none ends with an unknown outcome.
-void Leadership::advance_transfer(Instant now, std::vector<Envelope>& messages) {
+void Leadership::advance_transfer(Instant now, std::vector<Message>& messages) {
   if (transfer_ && now >= transfer_->deadline) {
     transfer_.reset();
   }
@@ -243,7 +243,7 @@ void Leadership::advance_transfer(Instant now, std::vector<Envelope>& messages) 
   const uint64_t last_index = state_.log.get_last_index();
   if (state_.commit_index == last_index &&
       find_follower(transfer_->target)->match_index == last_index) {
-    messages.emplace_back(state_.make_envelope(transfer_->target)).message.mutable_timeout_now();
+    messages.push_back(state_.make_message(transfer_->target, TimeoutNow()));
     transfer_->is_target_notified = true;
   }
 }

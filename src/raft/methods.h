@@ -2,12 +2,13 @@
 
 #include "raft/raft.pb.h"
 #include "raft/replica_report.pb.h"
+#include "rpc/message.h"
 #include "rpc/method.h"
 
 namespace caldera::raft {
 
 // The payload holds the entries of all messages, in order.
-inline constexpr rpc::Method<proto::MessageBatch, void> kDeliverMessages{400};
+inline constexpr rpc::RawMethod kDeliverMessages{400};
 
 // The reply to the last piece waits until the checkpoint is durable.
 inline constexpr rpc::Method<proto::CheckpointPiece, proto::Empty> kSendCheckpointPiece{401};
@@ -20,5 +21,8 @@ inline constexpr rpc::Method<proto::Empty, proto::HostReport> kGetHostReport{403
 
 // For operators. See Replica::declare_lost().
 inline constexpr rpc::Method<proto::LostReplicas, proto::Empty> kDeclareLost{404};
+
+// Measures the round trips from the server to other nodes. See LinkMonitor.
+inline constexpr rpc::Method<proto::MeasureLinksRequest, proto::LinkMeasurement> kMeasureLinks{405};
 
 }  // namespace caldera::raft

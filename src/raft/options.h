@@ -12,15 +12,15 @@ struct ReplicaOptions {
   Duration heartbeat_interval = 100ms;
 
   // A follower that hears no leader for 1 to 1.5 times this long starts an election, and a leader
-  // that hears no quorum for twice this long steps down.
+  // that hears no quorum for twice this long steps down. See also ElectionTimer.
   Duration election_timeout = 600ms;
 
   // A leader vacates a member that has not answered its heartbeats for this long, so that a later
   // recovery election does not wait for it.
   Duration vacancy_timeout = 20s;
 
-  // Followers outside the fastest quorum get their entries in batches, this often. Zero sends
-  // every entry to every follower at once.
+  // Followers outside the fastest quorum get their entries in batches, this often, and all
+  // followers apply them this often. Zero sends every entry to every follower at once.
   Duration lazy_replication_interval = 50ms;
 
   // An entry that stays uncommitted for this long, and for three times the mean commit latency, is

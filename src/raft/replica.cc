@@ -24,7 +24,7 @@ uint64_t draw_identifier(Random& random) {
   return identifier;
 }
 
-void move_messages(std::vector<Envelope>& source, std::vector<Envelope>& destination) {
+void move_messages(std::vector<Message>& source, std::vector<Message>& destination) {
   std::ranges::move(source, std::back_inserter(destination));
   source.clear();
 }
@@ -40,7 +40,7 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
              .hard_state = std::move(durable_state.hard_state),
              .log = std::move(durable_state.log)},
       random_(random),
-      election_deadline_(now + random.draw_duration(0s, options.heartbeat_interval)),
+      election_timer_(state_.options, random, now),
       written_index_(state_.log.get_last_index()) {
   state_.commit_index = std::max(state_.log.get_prefix_index(), durable_state.commit_index);
   written_commit_index_ = state_.commit_index;
@@ -54,42 +54,41 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
   }
 }
 
-void Replica::receive_message(const Envelope& envelope, Instant now) {
-  const proto::Message& message = envelope.message;
-  if (message.is_rolled_back() && state_.is_recovering) {
+void Replica::receive_message(const Message& message, Instant now) {
+  if (message.header.is_rolled_back && state_.is_recovering) {
     return;  // This disk may be the current one, which the sender would overwrite.
   }
+  if (message.has_body<Conflict>()) {
+    if (state_.conflict.empty() && !message.entries.empty()) {
+      halt_replica(std::string(message.entries.front().get_data()), message.peer, now);
+    }
+    return;
+  }
   if (!state_.conflict.empty()) {
-    if (!message.has_conflict()) {
-      send_conflict(envelope.peer);
+    send_conflict(message.peer);
+    return;
+  }
+  if (message.header.term < state_.hard_state.term()) {
+    if (message.has_body<AppendRequest, VoteRequest>()) {
+      deferred_messages_.push_back(state_.make_message(message.peer, StaleTerm()));
     }
     return;
   }
-  if (!message.conflict().empty()) {
-    halt_replica(message.conflict(), envelope.peer, now);
-    return;
-  }
-  if (message.term() < state_.hard_state.term()) {
-    if (message.has_append_request() || message.has_vote_request()) {
-      deferred_messages_.push_back(state_.make_envelope(envelope.peer));
-    }
-    return;
-  }
-  if (message.term() > state_.hard_state.term()) {
-    set_term(message.term());
+  if (message.header.term > state_.hard_state.term()) {
+    set_term(message.header.term);
     become_follower(now);
   }
-  if (std::string conflict = find_conflict(envelope); !conflict.empty()) {
-    halt_replica(std::move(conflict), envelope.peer, now);
-  } else if (message.has_append_request() && !leadership_ && !state_.is_disk_damaged) {
-    handle_append(envelope, now);
-  } else if (message.has_append_response() && leadership_) {
-    leadership_->handle_response(envelope, now);
-  } else if (message.has_vote_request()) {
-    handle_vote_request(envelope, now);
-  } else if (message.has_vote_response()) {
-    handle_vote_response(envelope, now);
-  } else if (message.has_timeout_now() && !leadership_) {
+  if (std::string conflict = find_conflict(message); !conflict.empty()) {
+    halt_replica(std::move(conflict), message.peer, now);
+  } else if (message.has_body<AppendRequest>() && !leadership_ && !state_.is_disk_damaged) {
+    handle_append(message, now);
+  } else if (message.has_body<AppendResponse>() && leadership_) {
+    leadership_->handle_response(message, now);
+  } else if (message.has_body<VoteRequest>()) {
+    handle_vote_request(message, now);
+  } else if (message.has_body<VoteResponse>()) {
+    handle_vote_response(message, now);
+  } else if (message.has_body<TimeoutNow>() && !leadership_) {
     start_round(Phase::kVote, now);
   }
 }
@@ -106,46 +105,43 @@ void Replica::set_term(uint64_t term) {
 void Replica::become_follower(Instant now) {
   if (leadership_) {
     leadership_.reset();
-    reset_election_timer(now);
+    election_timer_.restart(now);
   }
   phase_ = Phase::kNone;
   leader_address_.clear();
 }
 
-void Replica::handle_append(const Envelope& envelope, Instant now) {
+void Replica::handle_append(const Message& message, Instant now) {
   phase_ = Phase::kNone;
   election_.reset();
-  leader_address_ = envelope.peer;
-  leader_contact_time_ = now;
-  state_.is_rolled_back = envelope.message.is_rolled_back();
-  reset_election_timer(now);
+  leader_address_ = message.peer;
+  state_.is_rolled_back = message.header.is_rolled_back;
+  const auto& request = std::get<AppendRequest>(message.body);
+  state_.is_idle = request.is_idle;
+  election_timer_.record_leader_contact(message.link, state_.get_idle_extension(), now);
 
-  const proto::AppendRequest& request = envelope.message.append_request();
-  const bool is_accepted = request.previous_index() <= state_.commit_index ||
-                           state_.log.has_entry(request.previous_index(), request.previous_term());
-  const uint64_t match_index = is_accepted
-                                   ? store_entries(request.previous_index(), envelope.entries)
-                                   : get_match_hint(request.previous_index());
+  const bool is_accepted = request.previous_index <= state_.commit_index ||
+                           state_.log.has_entry(request.previous_index, request.previous_term);
+  const uint64_t match_index = is_accepted ? store_entries(request.previous_index, message.entries)
+                                           : get_match_hint(request.previous_index);
   if (is_accepted) {
     state_.commit_index =
-        std::max(state_.commit_index, std::min(request.commit_index(), match_index));
-    replicated_index_ = request.replicated_index();
-    if (request.is_admitted() && request.follower_nonce() == state_.boot_nonce) {
+        std::max(state_.commit_index, std::min(request.commit_index, match_index));
+    replicated_index_ = request.replicated_index;
+    if (request.is_admitted && request.follower_nonce == state_.boot_nonce) {
       finish_recovery();
     }
   }
-  proto::AppendResponse& response =
-      *deferred_messages_.emplace_back(state_.make_envelope(envelope.peer))
-           .message.mutable_append_response();
-  response.set_is_accepted(is_accepted);
-  response.set_match_index(match_index);
-  response.set_previous_index(request.previous_index());
-  response.set_read_round(request.read_round());
-  response.set_follower_nonce(request.follower_nonce());
-  if (envelope.entries.empty() || request.follower_nonce() != state_.boot_nonce) {
-    response.set_commit_index(state_.commit_index);
-    response.set_commit_term(state_.log.get_term(state_.commit_index));
+  AppendResponse response{.is_accepted = is_accepted,
+                          .match_index = match_index,
+                          .previous_index = request.previous_index,
+                          .read_round = request.read_round,
+                          .follower_nonce = request.follower_nonce};
+  if (message.entries.empty() || request.follower_nonce != state_.boot_nonce) {
+    response.commit_index = state_.commit_index;
+    response.commit_term = state_.log.get_term(state_.commit_index);
   }
+  deferred_messages_.push_back(state_.make_message(message.peer, response));
 }
 
 // Returns the highest index that is known to match the leader's log. Committed entries do, or else
@@ -262,13 +258,15 @@ void Replica::complete_write(Instant now) {
   pending_writes_.pop_front();
   pending_write_bytes_ -= write.byte_count;
   if (leadership_ && write.term == state_.hard_state.term()) {
+    CALDERA_ASSERT(write.last_index <= state_.log.get_last_index());
     leadership_->set_durable_index(write.last_index, now);
   }
-  for (Envelope& envelope : write.messages) {
-    if (envelope.peer == state_.address) {
-      receive_message(envelope, now);  // A candidate's own vote.
+  election_timer_.extend_round(now);
+  for (Message& message : write.messages) {
+    if (message.peer == state_.address) {
+      receive_message(message, now);  // A candidate's own vote.
     } else {
-      ready_messages_.push_back(std::move(envelope));
+      ready_messages_.push_back(std::move(message));
     }
   }
 }
@@ -309,8 +307,13 @@ Output Replica::take_output(Instant now) {
     if (leadership_->has_lost_quorum(now) || is_disk_stalled()) {
       become_follower(now);
     }
-  } else if (now >= election_deadline_) {
-    state_.conflict.empty() ? start_round(Phase::kPreVote, now) : broadcast_conflict(now);
+  } else {
+    if (!pending_writes_.empty()) {
+      election_timer_.extend_round(now);
+    }
+    if (election_timer_.check_expiry(now)) {
+      state_.conflict.empty() ? start_round(Phase::kPreVote, now) : broadcast_conflict(now);
+    }
   }
   Output output{.write = take_write(now)};
   if (pending_writes_.empty()) {
@@ -324,7 +327,7 @@ Output Replica::take_output(Instant now) {
 }
 
 Instant Replica::get_deadline() const {
-  return leadership_ ? leadership_->get_deadline() : election_deadline_;
+  return leadership_ ? leadership_->get_deadline() : election_timer_.get_deadline();
 }
 
 }  // namespace caldera::raft

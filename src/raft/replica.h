@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "raft/election.h"
+#include "raft/election_timer.h"
 #include "raft/leadership.h"
 #include "runtime/random.h"
 
@@ -28,7 +29,7 @@ struct Write {
 
 struct Output {
   std::optional<Write> write;
-  std::vector<Envelope> messages;  // They need not wait for `write`.
+  std::vector<Message> messages;  // They need not wait for `write`.
 };
 
 // The Raft protocol for one replica of one group, as a state machine without I/O.
@@ -56,13 +57,16 @@ class Replica {
   // The commit index when recovery ended. It covers everything committed before this boot.
   uint64_t get_recovery_index() const { return recovery_index_; }
 
-  void receive_message(const Envelope& envelope, Instant now);
+  void receive_message(const Message& message, Instant now);
 
   // Reports that the oldest outstanding Write is durable.
   void complete_write(Instant now);
 
   // Reports a broken connection. If `address` is the leader, an election starts without a timeout.
   void report_unreachable(const std::string& address, Instant now);
+
+  // Reports that a client waits for the leader. See ElectionTimer.
+  void suspect_leader(Instant now) { election_timer_.suspect_leader(now); }
 
   // Lets the current recovery election end without `replica_id`. It has no effect on a later one.
   void declare_lost(uint64_t replica_id);
@@ -102,19 +106,19 @@ class Replica {
     uint64_t term;
     uint64_t last_index;
     uint64_t byte_count;
-    std::vector<Envelope> messages;  // Released when the write is durable.
+    std::vector<Message> messages;  // Released when the write is durable.
   };
 
   void become_follower(Instant now);
   void set_term(uint64_t term);
-  void handle_append(const Envelope& envelope, Instant now);
+  void handle_append(const Message& message, Instant now);
   uint64_t store_entries(uint64_t previous_index, const std::vector<Entry>& entries);
   uint64_t get_match_hint(uint64_t previous_index) const;
   void finish_recovery();
   std::optional<Write> take_write(Instant now);
   bool is_disk_stalled() const;
 
-  std::string find_conflict(const Envelope& envelope) const;
+  std::string find_conflict(const Message& message) const;
   void halt_replica(std::string conflict, const std::string& peer, Instant now);
   void send_conflict(const std::string& address);
   void broadcast_conflict(Instant now);
@@ -122,11 +126,9 @@ class Replica {
   const proto::Configuration* find_voting_configuration() const;
   uint64_t get_vote_comparison_index() const;
   void start_round(Phase phase, Instant now, uint64_t term_increment = 1);
-  void handle_vote_request(const Envelope& envelope, Instant now);
-  void handle_vote_response(const Envelope& envelope, Instant now);
+  void handle_vote_request(const Message& message, Instant now);
+  void handle_vote_response(const Message& message, Instant now);
   bool has_live_leader(Instant now) const;
-  void reset_election_timer(Instant now);
-  void wait_for_election_result(Instant now);
 
   ReplicaState state_;
   Random& random_;
@@ -134,11 +136,10 @@ class Replica {
   uint64_t recovery_index_ = 0;
 
   std::string leader_address_;
-  Instant leader_contact_time_;
   uint64_t replicated_index_ = 0;
 
   Phase phase_ = Phase::kNone;
-  Instant election_deadline_;
+  ElectionTimer election_timer_;
   uint64_t empty_term_count_ = 0;  // The terms that have started since the last entry.
   std::optional<Election> election_;
   std::optional<Leadership> leadership_;
@@ -149,8 +150,8 @@ class Replica {
   bool needs_write_ = false;
   std::deque<PendingWrite> pending_writes_;
   uint64_t pending_write_bytes_ = 0;
-  std::vector<Envelope> deferred_messages_;  // They wait until the current state is durable.
-  std::vector<Envelope> ready_messages_;
+  std::vector<Message> deferred_messages_;  // They wait until the current state is durable.
+  std::vector<Message> ready_messages_;
 };
 
 }  // namespace caldera::raft

@@ -7,34 +7,14 @@
 namespace caldera::raft {
 namespace {
 
-// After a leader's connection breaks, this many voters start an election per heartbeat interval.
-constexpr int kCandidatesPerHeartbeat = 5;
-
-constexpr uint64_t kMaxElectionBackoff = 4;
-
 // A recovery election raises the term by a random number up to this one. Old copies of all disks
 // would otherwise repeat the terms of the current ones, and hide the conflict between them.
 constexpr uint64_t kMaxRecoveryTermIncrement = 1 << 16;
 
 }  // namespace
 
-void Replica::reset_election_timer(Instant now) {
-  const Duration timeout = state_.options.election_timeout;
-  election_deadline_ = now + random_.draw_duration(timeout, timeout * 3 / 2);
-}
-
-// An election takes two disk writes in sequence. Each term that has produced no entry lengthens the
-// timeout, so that it also ends on slow disks.
-void Replica::wait_for_election_result(Instant now) {
-  reset_election_timer(now);
-  election_deadline_ +=
-      state_.options.election_timeout *
-      static_cast<int>(std::clamp<uint64_t>(empty_term_count_, 1, kMaxElectionBackoff) - 1);
-}
-
 bool Replica::has_live_leader(Instant now) const {
-  return leadership_ ||
-         (!leader_address_.empty() && now - leader_contact_time_ < state_.options.election_timeout);
+  return leadership_ || (!leader_address_.empty() && !election_timer_.is_leader_silent(now));
 }
 
 void Replica::report_unreachable(const std::string& address, Instant now) {
@@ -45,8 +25,7 @@ void Replica::report_unreachable(const std::string& address, Instant now) {
   const auto& members = state_.log.get_configuration().members();
   const auto rank =
       std::ranges::find(members, state_.address, &proto::Member::address) - members.begin();
-  election_deadline_ =
-      now + state_.options.heartbeat_interval * (rank + 1) / kCandidatesPerHeartbeat;
+  election_timer_.record_disconnection(rank, now);
 }
 
 void Replica::declare_lost(uint64_t replica_id) {
@@ -84,7 +63,7 @@ uint64_t Replica::get_vote_comparison_index() const {
 
 void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
   leader_address_.clear();
-  reset_election_timer(now);
+  election_timer_.restart(now);
   const proto::Configuration* configuration = find_voting_configuration();
   if (configuration == nullptr) {
     return;
@@ -93,34 +72,31 @@ void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
   if (phase == Phase::kVote) {
     set_term(state_.hard_state.term() + term_increment);
   } else {
-    const Duration interval = state_.options.heartbeat_interval;
-    election_deadline_ = now + random_.draw_duration(interval, 2 * interval);
+    election_timer_.wait_for_pre_votes(now);
   }
   if (!election_) {
     election_.emplace();
   }
   election_->start_round(*configuration, list_recovery_members(state_.log));
 
-  Envelope envelope = state_.make_envelope(state_.address);
-  proto::VoteRequest& request = *envelope.message.mutable_vote_request();
-  request.set_is_pre_vote(phase == Phase::kPreVote);
-  request.set_last_index(state_.log.get_last_index());
-  request.set_last_term(state_.log.get_last_term());
-  request.set_target_version(configuration->target_version());
+  const Message message = state_.make_message(
+      state_.address, VoteRequest{.last_index = state_.log.get_last_index(),
+                                  .last_term = state_.log.get_last_term(),
+                                  .target_version = configuration->target_version(),
+                                  .is_pre_vote = phase == Phase::kPreVote});
   for (const std::string& address : election_->list_addresses()) {
     if (address != state_.address) {
-      deferred_messages_.emplace_back(envelope).peer = address;
+      deferred_messages_.emplace_back(message).peer = address;
     }
   }
-  handle_vote_request(envelope, now);
+  handle_vote_request(message, now);
 }
 
-void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
-  const proto::VoteRequest& request = envelope.message.vote_request();
-  const uint64_t candidate_nonce = envelope.message.boot_nonce();
+void Replica::handle_vote_request(const Message& message, Instant now) {
+  const auto& request = std::get<VoteRequest>(message.body);
+  const uint64_t candidate_nonce = message.header.boot_nonce;
   const uint64_t voted_for = state_.hard_state.voted_for();
-  const auto candidate_rank =
-      std::tuple(request.last_term(), request.last_index(), candidate_nonce);
+  const auto candidate_rank = std::tuple(request.last_term, request.last_index, candidate_nonce);
   const auto get_rank = [this](uint64_t index, uint64_t nonce = 0) {
     return std::tuple(state_.log.get_term(index), index, nonce);
   };
@@ -131,48 +107,49 @@ void Replica::handle_vote_request(const Envelope& envelope, Instant now) {
   // Old disks and removed members could otherwise revive a configuration that this replica has
   // left.
   const uint64_t removal_version = state_.hard_state.removal_version();
-  const bool is_outdated = removal_version != 0 && request.target_version() <= removal_version;
+  const bool is_outdated = removal_version != 0 && request.target_version <= removal_version;
   const bool is_log_current = !is_outdated && candidate_rank >= get_rank(comparison_index) &&
-                              (request.last_index() > 0 || !state_.hard_state.was_damaged());
+                              (request.last_index > 0 || !state_.hard_state.was_damaged());
   const bool is_granted =
-      is_log_current && (request.is_pre_vote() ? !has_live_leader(now)
-                                               : voted_for == 0 || voted_for == candidate_nonce);
-  if (is_granted && !request.is_pre_vote()) {
+      is_log_current && (request.is_pre_vote ? !has_live_leader(now)
+                                             : voted_for == 0 || voted_for == candidate_nonce);
+  if (is_granted && !request.is_pre_vote) {
     state_.hard_state.set_voted_for(candidate_nonce);
     needs_write_ = true;
-    wait_for_election_result(now);
+    election_timer_.wait_for_result(empty_term_count_, now);
+  } else if (request.is_pre_vote && !leadership_) {
+    election_timer_.record_other_candidate(is_log_current, now);
   }
-  Envelope reply = state_.make_envelope(envelope.peer);
-  proto::VoteResponse& response = *reply.message.mutable_vote_response();
-  response.set_is_pre_vote(request.is_pre_vote());
-  response.set_is_granted(is_granted);
-  response.set_candidate_nonce(candidate_nonce);
   // Waiting for uncommitted entries of a replica that cannot be elected would never end.
   const bool lacks_committed_entry =
       candidate_rank <
       get_rank(std::max(state_.commit_index, state_.log.get_previous_configuration_index()));
-  response.set_blocks_recovery(is_outdated || lacks_committed_entry ||
-                               (!is_granted && find_voting_configuration() != nullptr));
-  response.set_is_disk_damaged(state_.is_disk_damaged);
-  if (request.is_pre_vote() && envelope.peer == state_.address) {
+  Message reply = state_.make_message(
+      message.peer,
+      VoteResponse{.candidate_nonce = candidate_nonce,
+                   .is_pre_vote = request.is_pre_vote != 0,
+                   .is_granted = is_granted,
+                   .blocks_recovery = is_outdated || lacks_committed_entry ||
+                                      (!is_granted && find_voting_configuration() != nullptr),
+                   .is_disk_damaged = state_.is_disk_damaged});
+  if (request.is_pre_vote && message.peer == state_.address) {
     handle_vote_response(reply, now);
   } else {
     deferred_messages_.push_back(std::move(reply));
   }
 }
 
-void Replica::handle_vote_response(const Envelope& envelope, Instant now) {
-  const proto::Message& message = envelope.message;
-  const proto::VoteResponse& response = message.vote_response();
-  if (phase_ != (response.is_pre_vote() ? Phase::kPreVote : Phase::kVote) ||
-      response.candidate_nonce() != state_.boot_nonce) {
+void Replica::handle_vote_response(const Message& message, Instant now) {
+  const auto& response = std::get<VoteResponse>(message.body);
+  if (phase_ != (response.is_pre_vote ? Phase::kPreVote : Phase::kVote) ||
+      response.candidate_nonce != state_.boot_nonce) {
     return;
   }
   const Election::Outcome outcome =
-      election_->add_vote(envelope.peer, {.replica_id = message.replica_id(),
-                                          .boot_nonce = message.boot_nonce(),
-                                          .is_recovering = message.is_recovering(),
-                                          .response = response});
+      election_->add_vote(message.peer, {.replica_id = message.header.replica_id,
+                                         .boot_nonce = message.header.boot_nonce,
+                                         .is_recovering = message.header.is_recovering != 0,
+                                         .response = response});
   if (outcome == Election::Outcome::kUndecided) {
     return;
   }

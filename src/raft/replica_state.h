@@ -1,19 +1,12 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "raft/log.h"
+#include "raft/message.h"
 #include "raft/options.h"
 
 namespace caldera::raft {
-
-// A message and its entries.
-struct Envelope {
-  std::string peer;  // The recipient of an outgoing message, or the sender of an incoming one.
-  proto::Message message;
-  std::vector<Entry> entries;
-};
 
 // What the roles of one replica share.
 struct ReplicaState {
@@ -39,15 +32,23 @@ struct ReplicaState {
   // See Group::set_rolled_back(). A follower copies it from its leader.
   bool is_rolled_back = false;
 
-  // Returns a message without a body that identifies this replica.
-  Envelope make_envelope(const std::string& recipient) const {
-    Envelope envelope{.peer = recipient};
-    envelope.message.set_term(hard_state.term());
-    envelope.message.set_replica_id(hard_state.replica_id());
-    envelope.message.set_boot_nonce(boot_nonce);
-    envelope.message.set_is_recovering(is_recovering);
-    envelope.message.set_is_rolled_back(is_rolled_back);
-    return envelope;
+  // An idle group has had no entry and no read barrier for some time, so no gateway uses it. Its
+  // heartbeat interval and its timeouts are longer. A follower copies this from its leader.
+  bool is_idle = false;
+
+  Duration get_idle_extension() const { return is_idle ? 2 * options.heartbeat_interval : 0s; }
+  Duration get_heartbeat_interval() const {
+    return options.heartbeat_interval + get_idle_extension();
+  }
+
+  Message make_message(const std::string& recipient, const MessageBody& body) const {
+    return {.peer = recipient,
+            .header = {.term = hard_state.term(),
+                       .replica_id = hard_state.replica_id(),
+                       .boot_nonce = boot_nonce,
+                       .is_recovering = is_recovering,
+                       .is_rolled_back = is_rolled_back},
+            .body = body};
   }
 };
 

@@ -72,9 +72,16 @@ void Store::append_write(GroupId id, const Write& write) {
   }
   pending_writes_.push_back({log_->get_end(), groups_.at(id).client});
   write_appended_.notify_all();
+  consecutive_write_count_ =
+      std::exchange(last_writing_group_, id) == id ? consecutive_write_count_ + 1 : 1;
   if (log_->get_end() >= next_checkpoint_position_) {
     request_checkpoint();
   }
+}
+
+bool Store::is_only_active_group(GroupId id) const {
+  constexpr uint64_t kMinWriteCount = 8;
+  return id == last_writing_group_ && consecutive_write_count_ >= kMinWriteCount;
 }
 
 Task<> Store::report_durable_writes() {

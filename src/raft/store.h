@@ -68,6 +68,9 @@ class Store {
   // is safe for a term and a vote: the replica then behaves like one with an old disk.
   void append_write(GroupId id, const Write& write);
 
+  // Whether the last few Writes were all those of group `id`.
+  bool is_only_active_group(GroupId id) const;
+
   // Starts a checkpoint as soon as none is running.
   void request_checkpoint();
 
@@ -125,6 +128,8 @@ class Store {
   Future<Error> failure_;
   std::map<GroupId, GroupRecord> groups_;
   std::deque<PendingWrite> pending_writes_;
+  GroupId last_writing_group_ = 0;
+  uint64_t consecutive_write_count_ = 0;  // Of that group.
   wal::LogPosition next_checkpoint_position_ = 0;
   bool is_checkpoint_requested_ = false;
   FormatVersion requested_format_version_ = kFormatVersion1;

@@ -1,7 +1,11 @@
 #include "raft/transport.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "raft/methods.h"
+#include "rpc/builtin_methods.h"
+#include "runtime/backoff.h"
 
 namespace caldera::raft {
 namespace {
@@ -10,93 +14,125 @@ constexpr size_t kMaxBatchPayloadSize = 4 * kMiB;
 constexpr Duration kWatchDuration = 10s;
 constexpr Duration kWatchRetryDelay = 100ms;
 constexpr Duration kCheckpointPieceTimeout = 60s;
+constexpr Backoff kKeepAliveInterval{.min_delay = 1s, .max_delay = 10s};
 
 }  // namespace
 
-Transport::Transport(Runtime runtime, std::string address)
-    : address_(std::move(address)), rpc_(runtime), send_batches_([this] {
-        for (auto& [name, peer] : peers_) {
-          send_batch(peer);
+Transport::Transport(Runtime runtime, std::string address, const ReplicaOptions& options)
+    : address_(std::move(address)),
+      rpc_(runtime),
+      link_monitor_(rpc_, runtime.random, address_, options.election_timeout),
+      send_batches_([this] {
+        for (Peer* peer : peers_with_batches_) {
+          send_batch(*peer);
         }
-      }) {}
+        peers_with_batches_.clear();
+      }) {
+  tasks_.spawn(keep_members_connected());
+}
 
-Transport::Peer* Transport::find_or_add_peer(const std::string& address) {
+Transport::Peer* Transport::find_or_add_peer(std::string_view address) {
   if (const auto known = peers_.find(address); known != peers_.end()) {
     return &known->second;
   }
-  Result<Address> parsed = parse_address(address);
+  const Result<Address> parsed = parse_address(address);
   if (!parsed) {
     log_warning("raft_peer_ignored", {{"error", parsed.error()}});
     return nullptr;
   }
-  Peer& peer = peers_[address];
-  peer.address = *std::move(parsed);
-  peer.batch.set_sender(address_);
-  return &peer;
+  const std::string name(address);
+  Peer peer{name, rpc::Channel(rpc_, *parsed), link_monitor_.add_link(name, *parsed)};
+  return &peers_.emplace(name, std::move(peer)).first->second;
 }
 
-void Transport::send_message(GroupId id, Envelope envelope) {
-  Peer* peer = find_or_add_peer(envelope.peer);
+void Transport::send_message(GroupId id, const Message& message) {
+  Peer* peer = find_or_add_peer(message.peer);
   if (peer == nullptr) {
     return;
   }
-  envelope.message.set_group(id);
-  envelope.message.set_entry_count(envelope.entries.size());
-  *peer->batch.add_messages() = std::move(envelope.message);
-  for (const Entry& entry : envelope.entries) {
+  if (peer->batch.empty()) {
+    peer->batch.append(sizeof(LinkHeader), '\0').append(address_);
+    peers_with_batches_.push_back(peer);
+    send_batches_.schedule_last();
+  }
+  encode_message(id, message, peer->batch);
+  for (const Entry& entry : message.entries) {
     peer->payload.push_back(entry.get_encoded());
     peer->payload_size += entry.get_encoded().size();
   }
   if (peer->payload_size >= kMaxBatchPayloadSize) {
     send_batch(*peer);
   }
-  send_batches_.schedule_last();
 }
 
 void Transport::send_batch(Peer& peer) {
-  if (peer.batch.messages_size() > 0) {
-    rpc_.notify(peer.address, kDeliverMessages, peer.batch, std::exchange(peer.payload, {}));
-    peer.batch.clear_messages();
+  if (!peer.batch.empty()) {
+    copy_bytes(get_record_bytes(link_monitor_.make_header(peer.link, get_cached_time())),
+               std::as_writable_bytes(std::span(peer.batch)));
+    peer.channel.notify(kDeliverMessages, {.body = to_bytes(peer.batch), .payload = peer.payload});
+    peer.batch.clear();
+    peer.payload.clear();
     peer.payload_size = 0;
   }
 }
 
-void Transport::handle_batch(rpc::Received<proto::MessageBatch> batch) {
-  const std::string& sender = batch.body.sender();
-  Peer* peer = find_or_add_peer(sender);
-  const Result<std::vector<Entry>> entries = Entry::parse_all(batch.payload.get_bytes());
-  if (!entries) {
-    log_warning("raft_batch_dropped", {{"sender", sender}, {"error", entries.error()}});
+void Transport::handle_batch(const rpc::IncomingMessage& batch) {
+  if (const Status status = deliver_batch(batch.body, batch.payload); !status) {
+    log_warning("raft_batch_dropped", {{"error", status.error()}});
   }
-  if (peer == nullptr || !entries) {
-    return;
+  received_message_.entries.clear();
+}
+
+Status Transport::deliver_batch(ByteSpan bytes, ByteSpan entry_bytes) {
+  if (bytes.size() < sizeof(LinkHeader) ||
+      bytes.size() < sizeof(LinkHeader) + load_record<LinkHeader>(bytes).address_size) {
+    return make_error(ErrorCode::kCorrupt, "a batch of {} bytes is truncated", bytes.size());
   }
-  std::span<const Entry> remaining = *entries;
-  for (proto::Message& message : *batch.body.mutable_messages()) {
-    if (message.entry_count() > remaining.size()) {
-      log_warning("raft_batch_dropped", {{"sender", sender},
-                                         {"entry_count", message.entry_count()},
-                                         {"remaining_count", remaining.size()}});
-      return;
+  const auto header = load_record<LinkHeader>(bytes);
+  Peer* peer = find_or_add_peer(to_string_view(bytes.subspan(sizeof(header), header.address_size)));
+  if (peer == nullptr) {
+    return {};
+  }
+  Message& message = received_message_;
+  message.peer = peer->address;
+  message.link = link_monitor_.record_header(peer->link, header, get_cached_time());
+  for (bytes = bytes.subspan(sizeof(header) + header.address_size); !bytes.empty();) {
+    ASSIGN_OR_RETURN(const GroupId group, decode_message(bytes, entry_bytes, message));
+    if (message.has_body<AppendRequest>() && !peer->is_watched) {
+      tasks_.spawn(watch_peer(*peer));
     }
-    const std::span<const Entry> taken = remaining.first(message.entry_count());
-    remaining = remaining.subspan(taken.size());
-    if (message.has_append_request() && !peer->is_watched) {
-      watches_.spawn(watch_peer(sender, *peer));
+    if (const auto client = clients_.find(group); client != clients_.end()) {
+      client->second->receive_message(message);
     }
-    if (const auto client = clients_.find(message.group()); client != clients_.end()) {
-      client->second->receive_message({sender, std::move(message), {taken.begin(), taken.end()}});
+  }
+  return {};
+}
+
+// An election would otherwise start with a TLS handshake between each pair of followers.
+Task<> Transport::keep_members_connected() {
+  for (size_t count = 1;; ++count) {
+    co_await sleep_for(kKeepAliveInterval.get_delay(count));
+    std::set<std::string_view> addresses{address_};
+    for (const auto& [id, client] : clients_) {
+      for (const proto::Member& member : client->get_configuration().members()) {
+        if (!addresses.insert(member.address()).second) {
+          continue;
+        }
+        if (const Result<Address> address = parse_address(member.address())) {
+          rpc_.notify(*address, rpc::kKeepAlive, {});
+        }
+      }
     }
   }
 }
 
-Task<> Transport::watch_peer(std::string address, Peer& peer) {
+Task<> Transport::watch_peer(Peer& peer) {
   peer.is_watched = true;
-  const auto reply = co_await rpc_.call(peer.address, kWatchPeer, proto::Empty(), {},
+  const auto reply = co_await rpc_.call(peer.channel.get_address(), kWatchPeer, proto::Empty(), {},
                                         {.timeout = 2 * kWatchDuration});
   if (has_error(reply, ErrorCode::kUnavailable)) {
     for (const auto& [id, client] : clients_) {
-      client->report_unreachable(address);
+      client->report_unreachable(peer.address);
     }
   }
   if (!reply) {

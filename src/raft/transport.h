@@ -4,8 +4,9 @@
 #include <string>
 
 #include "raft/group.h"
+#include "raft/link_monitor.h"
+#include "raft/options.h"
 #include "raft/replica_report.pb.h"
-#include "raft/replica_state.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
 
@@ -15,9 +16,10 @@ namespace caldera::raft {
 class TransportClient {
  public:
   virtual ~TransportClient() = default;
-  virtual void receive_message(const Envelope& envelope) = 0;
+  virtual void receive_message(const Message& message) = 0;
   virtual Task<Status> receive_checkpoint_piece(proto::CheckpointPiece piece) = 0;
   virtual void report_unreachable(const std::string& address) = 0;
+  virtual const proto::Configuration& get_configuration() const = 0;
   virtual proto::ReplicaReport make_report() const = 0;
   virtual void declare_lost(const proto::LostReplicas& replicas) = 0;
 };
@@ -25,41 +27,50 @@ class TransportClient {
 // Carries the messages of all groups of a Host: one batch for each peer and loop iteration.
 class Transport {
  public:
-  Transport(Runtime runtime, std::string address);
+  Transport(Runtime runtime, std::string address, const ReplicaOptions& options);
 
+  LinkMonitor& get_link_monitor() { return link_monitor_; }
+  rpc::Client& get_rpc() { return rpc_; }
   const std::map<GroupId, TransportClient*>& get_clients() const { return clients_; }
   void attach_client(GroupId id, TransportClient& client) { clients_[id] = &client; }
   void detach_client(GroupId id) { clients_.erase(id); }
 
   // The message may be lost.
-  void send_message(GroupId id, Envelope envelope);
+  void send_message(GroupId id, const Message& message);
   Task<Status> send_checkpoint_piece(std::string address, proto::CheckpointPiece piece);
 
   // The handlers of the methods in methods.h. Messages for groups that are not open are dropped.
-  void handle_batch(rpc::Received<proto::MessageBatch> batch);
+  void handle_batch(const rpc::IncomingMessage& batch);
   Task<Result<proto::Empty>> handle_checkpoint_piece(proto::CheckpointPiece piece);
   static Task<Result<proto::Empty>> handle_watch();
 
  private:
   struct Peer {
-    Address address;
-    proto::MessageBatch batch;
-    BufferChain payload;
+    std::string address;
+    rpc::Channel channel;
+    LinkMonitor::MonitoredLink& link;
+    std::string batch;
+    std::vector<Buffer> payload;
     size_t payload_size = 0;
     bool is_watched = false;
   };
 
   // Returns nullptr if `address` is malformed.
-  Peer* find_or_add_peer(const std::string& address);
+  Peer* find_or_add_peer(std::string_view address);
   void send_batch(Peer& peer);
-  Task<> watch_peer(std::string address, Peer& peer);
+  Status deliver_batch(ByteSpan bytes, ByteSpan entry_bytes);
+  Task<> watch_peer(Peer& peer);
+  Task<> keep_members_connected();
 
   std::string address_;
   rpc::Client rpc_;
+  LinkMonitor link_monitor_;
   std::map<GroupId, TransportClient*> clients_;
-  std::map<std::string, Peer> peers_;
+  std::map<std::string, Peer, std::less<>> peers_;
+  std::vector<Peer*> peers_with_batches_;
+  Message received_message_;  // Reuses its memory.
   Callback send_batches_;
-  TaskScope watches_;
+  TaskScope tasks_;
 };
 
 }  // namespace caldera::raft

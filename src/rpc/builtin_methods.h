@@ -15,4 +15,7 @@ inline constexpr Method<proto::KeepAliveRequest, void> kKeepAlive{2};
 // Returns the credentials that the server refuses.
 inline constexpr Method<proto::GetRevocationsRequest, proto::RevocationList> kGetRevocations{3};
 
+// Only measures a round trip.
+inline constexpr Method<proto::Ping, proto::Ping> kPing{4};
+
 }  // namespace caldera::rpc

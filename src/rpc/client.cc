@@ -92,6 +92,11 @@ std::optional<Identity> Client::get_server_identity(const Address& address, Lane
   return connection == nullptr ? std::nullopt : connection->get_server_identity();
 }
 
+uint32_t Client::count_lost_packets(const Address& address, Lane lane) const {
+  const ClientConnection* const connection = pool_->find_connection(address, lane);
+  return connection == nullptr ? 0 : connection->count_lost_packets();
+}
+
 Task<Result<Buffer>> Client::call_untyped(const Address& address, uint16_t method_id,
                                           const google::protobuf::MessageLite& request,
                                           BufferChain payload, CallOptions options,

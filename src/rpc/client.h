@@ -53,6 +53,9 @@ class Client {
   // Absent unless the server has answered on a connection that is still open.
   std::optional<Identity> get_server_identity(const Address& address, Lane lane) const;
 
+  // See Stream. A new connection starts at 0.
+  uint32_t count_lost_packets(const Address& address, Lane lane) const;
+
  private:
   friend class Channel;
   class Pool;

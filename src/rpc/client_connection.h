@@ -56,6 +56,7 @@ class ClientConnection {
     return stream_ && has_received_frame_ ? std::optional(stream_->get_peer_identity())
                                           : std::nullopt;
   }
+  uint32_t count_lost_packets() const { return stream_ ? stream_->count_lost_packets() : 0; }
 
  private:
   Task<> connect_and_read(Network& network);

@@ -15,6 +15,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {1, "GetCounters", kNoOtherRole, kAnyRole},
     {2, "KeepAlive", kAnyRole, kAnyRole},
     {3, "GetRevocations", kNoOtherRole, kAnyRole},
+    {4, "Ping", kAnyRole, kAnyRole},
 
     {100, "Append", kGateway, kStorage},
     {101, "Put", kGateway | kWorker, kStorage},
@@ -79,6 +80,8 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {402, "WatchPeer"},
     {403, "GetHostReport"},
     {404, "DeclareLost"},
+    {405, "MeasureLinks"},
+    {410, "ForwardRequest", kGateway | kWorker},
 
     {500, "CreateVolumes"},
     {501, "DeleteVolumes"},

@@ -70,6 +70,9 @@ Server::Server(Runtime runtime, ServerOptions options)
   handle(kGetRevocations, [this](const proto::GetRevocationsRequest& /*request*/) {
     return get_revocations(state_->network);
   });
+  handle(RawMethod{kPing.id}, [](const IncomingMessage& /*request*/, Responder responder) {
+    responder.send_response({});
+  });
   handle(kKeepAlive, [](const Received<proto::KeepAliveRequest>& /*request*/) {});
 }
 

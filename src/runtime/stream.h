@@ -90,6 +90,9 @@ class Stream {
   // Whether the peer's host has acknowledged all sent bytes. Its process need not have read them.
   virtual bool is_output_acknowledged() const = 0;
 
+  // The number of sent packets that the host has had to retransmit, if it is known.
+  virtual uint32_t count_lost_packets() const { return 0; }
+
   // Asks the host not to retransmit output once the stream is destroyed or its process has exited.
   virtual void enable_abortive_close() {}
 

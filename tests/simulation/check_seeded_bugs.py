@@ -38,7 +38,7 @@ BUGS = [
     Bug("no-checkpoint-sync", "wal/log_checkpoint.cc",
         "CO_RETURN_IF_ERROR(co_await space_.get_disk().sync());", ""),
     Bug("no-epoch-check", "metadata/shard/commit_command.cc",
-        "map.epoch.value != commit.epoch() || map.holder.value != request.session()", "false"),
+        "map.epoch != commit.epoch || map.holder != request.get_header().session", "false"),
     Bug("no-lease-check", "gateway/volume.cc",
         "if (!lease->session->get_session().has_lease()) {", "if (false) {"),
     Bug("delete-above-watermark", "metadata/shard/shard_state.cc",

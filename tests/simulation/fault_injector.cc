@@ -51,6 +51,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"temporary_old_metadata_majority", &FaultInjector::mount_old_metadata_majority, true},
       {"empty_metadata_disks_in_vacancy", &FaultInjector::erase_metadata_disks_during_vacancy,
        true},
+      {"packet_loss", &FaultInjector::lose_packets},
   };
   return kTypes;
 }

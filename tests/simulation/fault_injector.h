@@ -69,6 +69,7 @@ class FaultInjector {
   // Network faults.
   bool reset_connections();
   bool delay_traffic();
+  bool lose_packets();
   bool partition_network();
   bool block_one_direction();
   bool block_role_links();

@@ -64,7 +64,7 @@ ResponseObserver observe_references(CellLedger& ledger, const Request& request) 
         if (!body) {
           return;
         }
-        const auto response = parse_message<proto::CommitResponse>(is_commit ? *body : "");
+        const auto response = parse_commit_response(is_commit ? *body : "");
         for (const auto& [shard, stripe, length, commit_index] : references) {
           if (!is_commit || response.outcomes(commit_index) == proto::CommitResponse::APPLIED) {
             for (uint32_t index = 0; index < kFragmentCount; ++index) {

@@ -33,6 +33,15 @@ bool FaultInjector::delay_traffic() {
       [&] { links.set_host_delay(node.get_name(), 0s); });
 }
 
+bool FaultInjector::lose_packets() {
+  Node& node = draw_node();
+  SimulatedLinks& links = cluster_.get_simulator().get_links();
+  return impair_nodes(
+      {&node}, draw_duration(),
+      [&] { links.set_host_loss(node.get_name(), draw_one_of(random_, {0.02, 0.2})); },
+      [&] { links.set_host_loss(node.get_name(), 0); });
+}
+
 bool FaultInjector::partition_network() {
   NodeList side = {&draw_node()};
   const double probability = draw_one_of(random_, {0.0, 0.15, 0.5});

@@ -72,11 +72,11 @@ ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
 std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
     const Request& request) {
   if (request.method_id == methods::kCommit.id) {
-    const auto commit = parse_message<proto::CommitRequest>(request.body);
+    const auto commit = parse_commit_request(request.body);
     return [this, fenced_indexes = find_fenced_commits(commit),
             host = std::string(request.host)](std::string_view body) {
       last_commit_host_ = host;
-      check_commit_response(parse_message<proto::CommitResponse>(body), fenced_indexes);
+      check_commit_response(parse_commit_response(body), fenced_indexes);
     };
   }
   if (request.method_id == methods::kOpenAttachment.id) {
@@ -137,7 +137,7 @@ std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const R
     ends.push_back({load_record<FragmentId>(to_bytes(put.fragment())), request.payload.size()});
     record_target(ends.back().fragment, NodeId(put.node()), request.host);
   } else if (request.method_id == methods::kCommit.id) {
-    const auto batch = parse_message<proto::CommitRequest>(request.body);
+    const auto batch = parse_commit_request(request.body);
     for (const proto::MapCommit& commit : batch.commits()) {
       if (count_segment_blocks(commit) != 0) {
         check_segment_retained(batch, commit);

@@ -44,7 +44,7 @@ uint64_t count_segment_blocks(const proto::MapCommit& commit) {
 ReferenceList list_stripe_references(const Request& request) {
   ReferenceList references;
   if (request.method_id == methods::kCommit.id) {
-    const auto commit = parse_message<proto::CommitRequest>(request.body);
+    const auto commit = parse_commit_request(request.body);
     for (int index = 0; index < commit.commits_size(); ++index) {
       add_commit(references, commit, index);
     }

@@ -5,6 +5,7 @@
 #include "protocol/map_types.h"
 #include "protocol/shard.pb.h"
 #include "simulation/monitored_network.h"
+#include "support/commit_messages.h"
 
 namespace caldera::simulation {
 

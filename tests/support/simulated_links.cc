@@ -30,6 +30,7 @@ void SimulatedLinks::heal() {
   isolated_hosts_.clear();
   link_delays_.clear();
   host_delays_.clear();
+  host_loss_probabilities_.clear();
   resume_traffic();
 }
 
@@ -71,6 +72,13 @@ Duration SimulatedLinks::draw_latency(const std::string& source, const std::stri
   }
   if (!link_delays_.empty() && link_delays_.contains({source, destination})) {
     latency += link_delays_.at({source, destination});
+  }
+  if (const auto loss = host_loss_probabilities_.find(source);
+      loss != host_loss_probabilities_.end()) {
+    constexpr Duration kRetransmissionTimeout = 200ms;
+    while (random_.draw_bool(loss->second)) {
+      latency += kRetransmissionTimeout;
+    }
   }
   return latency;
 }

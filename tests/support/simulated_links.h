@@ -43,12 +43,17 @@ class SimulatedLinks {
   void isolate_host(const std::string& host) { isolated_hosts_.insert(host); }
   void reconnect_host(const std::string& host);
 
-  // Unblocks all links, and removes all delays.
+  // Unblocks all links, and removes all delays and losses.
   void heal();
 
   // Adds `delay` to one direction of a link, or to all traffic that `host` sends.
   void set_link_delay(const std::string& source, const std::string& destination, Duration delay);
   void set_host_delay(const std::string& host, Duration delay) { host_delays_[host] = delay; }
+
+  // Loses each packet that `host` sends with `probability`. TCP repeats it after a timeout.
+  void set_host_loss(const std::string& host, double probability) {
+    host_loss_probabilities_[host] = probability;
+  }
 
   // Fails the connections of `host` (with `peer`, unless it is empty) at both ends, and discards
   // their undelivered data.
@@ -77,6 +82,7 @@ class SimulatedLinks {
   std::set<std::string> unpowered_hosts_;
   std::map<Link, Duration> link_delays_;
   std::map<std::string, Duration> host_delays_;
+  std::map<std::string, double> host_loss_probabilities_;
   std::map<Address, SimulatedListener*> listeners_;
   IntrusiveList<SimulatedConnection> connections_;
   WaitQueue link_unblocked_;

@@ -13,7 +13,8 @@ constexpr Duration kCallTimeout = 1s;
 
 bool is_working_voter(const raft::GroupStatus& status, const Address& address) {
   const auto member = std::ranges::find(status.members, address, &raft::MemberStatus::address);
-  return member != status.members.end() && member->is_reachable && !member->is_recovering;
+  return member != status.members.end() && member->is_reachable && !member->is_recovering &&
+         !member->is_slow;
 }
 
 // The groups' layouts differ in their order, so their leaders go to different successors.
@@ -65,7 +66,7 @@ Task<Status> ReplicaSupervisor::follow_layout(const proto::GroupLayout& layout) 
     co_return groups_.open_shard(id, is_formed(layout) ? std::vector<Address>() : voters);
   }
   if (group->is_leader() && layout.is_converged()) {
-    co_await return_leadership(*group, id, voters.front());
+    co_await place_leader(*group, id, std::move(voters));
   } else if (group->is_leader()) {
     co_await settle_group(*group, id, {layout.layout_version(), std::move(voters)});
   }
@@ -93,9 +94,26 @@ Task<> ReplicaSupervisor::settle_group(raft::Group& group, ShardId id,
   }
 }
 
-Task<> ReplicaSupervisor::return_leadership(raft::Group& group, ShardId id,
-                                            Address preferred_leader) {
-  if (preferred_leader == address_ || !is_working_voter(group.get_status(), preferred_leader)) {
+Task<> ReplicaSupervisor::place_leader(raft::Group& group, ShardId id,
+                                       std::vector<Address> voters) {
+  GatewayLinks::Summary links = groups_.summarize_gateway_links(id);
+  const auto count_disconnected_gateways = [&](const Address& voter) {
+    return links.disconnected_gateways[format_address(voter)].size();
+  };
+  const auto is_suitable = [&](const Address& voter) {
+    return voter != address_ && count_disconnected_gateways(voter) == 0 &&
+           is_working_voter(group.get_status(), voter);
+  };
+  if (2 * count_disconnected_gateways(address_) > links.gateway_count) {
+    const auto successor = std::ranges::find_if(voters, is_suitable);
+    if (successor != voters.end() && co_await group.transfer_leadership(*successor)) {
+      log_warning("leadership left a node that most gateways cannot reach",
+                  {{"group", id}, {"leader", *successor}});
+    }
+    co_return;
+  }
+  const Address& preferred_leader = voters.front();
+  if (!is_suitable(preferred_leader)) {
     preferred_leader_times_.erase(id);
     co_return;
   }

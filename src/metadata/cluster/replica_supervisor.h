@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "metadata/shard/gateway_links.h"
 #include "protocol/cluster_client.h"
 #include "raft/group.h"
 
@@ -10,7 +11,8 @@ namespace caldera {
 
 // Makes the replicas of one metadata process follow the layouts in the cluster view. It opens the
 // replicas that arrive and discards those that have left. Where this process leads, it also changes
-// the members, and transfers leadership to the preferred leader.
+// the members, and transfers leadership to the preferred leader, or to one that most gateways
+// reach.
 //
 // A stale view is harmless, because each group's log records the newest layout version.
 class ReplicaSupervisor {
@@ -19,6 +21,7 @@ class ReplicaSupervisor {
     // Returns nullptr if this process has not opened the group. Group 0 is always open.
     std::function<raft::Group*(ShardId)> find_group;
     std::function<Status(ShardId, std::vector<Address> initial_members)> open_shard;
+    std::function<GatewayLinks::Summary(ShardId)> summarize_gateway_links;
   };
 
   ReplicaSupervisor(ClusterClient& cluster, Address address, Duration leader_return_delay,
@@ -37,14 +40,13 @@ class ReplicaSupervisor {
  private:
   Task<Status> follow_layout(const proto::GroupLayout& layout);
   Task<> settle_group(raft::Group& group, ShardId id, raft::MembershipTarget target);
-  Task<> return_leadership(raft::Group& group, ShardId id, Address preferred_leader);
+  Task<> place_leader(raft::Group& group, ShardId id, std::vector<Address> voters);
 
   ClusterClient& cluster_;
   Address address_;
   Duration leader_return_delay_;
   Groups groups_;
-  // For each group that this process leads: since when its preferred leader has been a working
-  // voter.
+  // For each group that this process leads: since when its preferred leader has been suitable.
   std::map<ShardId, Instant> preferred_leader_times_;
 };
 

@@ -10,6 +10,7 @@
 #include "metadata/shard/shard_log.pb.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/cluster_management.pb.h"
+#include "protocol/commit_message.h"
 #include "protocol/shard.pb.h"
 #include "protocol/volume.pb.h"
 
@@ -61,8 +62,10 @@ Result<proto::Empty> expire_leases(ShardState& state,
                                    const proto::shard_log::ExpireLeases& request);
 
 // commit_command.cc
-Result<proto::CommitResponse> commit_entries(ShardState& state,
-                                             const proto::CommitRequest& request);
+// Appends a MapCommitResult for each map of `request` to `results`.
+Status commit_entries(ShardState& state, const CommitView& request, std::string& results);
+// Its body is a proto::CommitRequest. Later formats have kCommitCommandType.
+inline constexpr uint8_t kVersion1CommitType = 9;
 
 // destage_command.cc and compact_command.cc
 Result<proto::Empty> destage_tail(ShardState& state, const proto::DestageRequest& request);
@@ -137,7 +140,6 @@ inline constexpr Command kDetach{5, detach_targets};
 inline constexpr Command kOpenAttachment{6, open_attachment};
 inline constexpr Command kReleaseLease{7, release_lease};
 inline constexpr Command kExpireLeases{8, expire_leases};
-inline constexpr Command kCommit{9, commit_entries};
 inline constexpr Command kDestage{10, destage_tail};
 inline constexpr Command kCompact{11, compact_runs};
 inline constexpr Command kRepair{12, repair_chunk};
@@ -182,7 +184,6 @@ inline constexpr std::tuple kAllCommands{
     kChangeHistory,
     kClaimAttachment,
     kCloseSession,
-    kCommit,
     kCompact,
     kConfirmUnpins,
     kCreateSnapshotSet,

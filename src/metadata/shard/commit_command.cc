@@ -2,6 +2,7 @@
 #include <limits>
 
 #include "base/log.h"
+#include "base/protobuf.h"
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/reference_validator.h"
@@ -14,23 +15,18 @@ using Outcome = proto::CommitResponse::Outcome;
 // Validates one MapCommit, and then appends it. It allocates only for a new segment or chunk.
 class TailAppender {
  public:
-  TailAppender(ShardState& state, MapState& map, const proto::CommitRequest& request,
-               const proto::MapCommit& commit)
+  TailAppender(ShardState& state, MapState& map, const CommitView& request, const MapCommit& commit)
       : state_(state),
         map_(map),
         request_(request),
         commit_(commit),
         validator_(state),
-        segment_id_{SessionId(request.session()), commit.segment_sequence()},
-        entry_count_(commit.entries().size() / sizeof(CommitEntry)) {}
+        segment_id_{request.get_header().session, commit.segment_sequence} {}
 
   Status validate_commit() {
-    for (const proto::Chunk& message : commit_.chunks()) {
-      ASSIGN_OR_RETURN(Chunk chunk, validator_.claim_chunk(message));
-      chunks_.push_back({.chunk = std::move(chunk)});
-    }
-    for (size_t index = 0; index < entry_count_; ++index) {
-      const CommitEntry entry = load_entry(index);
+    RETURN_IF_ERROR(commit_.chunks.empty() ? Status() : claim_chunks());
+    for (size_t index = 0; index < commit_.entry_count; ++index) {
+      const CommitEntry entry = commit_.get_entry(index);
       if (!record_entry(entry, map_.version + (index + 1))) {
         return make_error(
             ErrorCode::kInvalidArgument,
@@ -48,11 +44,11 @@ class TailAppender {
   }
 
   void append_commit() {
-    for (size_t index = 0; index < entry_count_; ++index) {
+    for (size_t index = 0; index < commit_.entry_count; ++index) {
       map_.version = map_.version + 1;
-      map_.tail.push_back(make_map_entry(load_entry(index), map_.version));
+      map_.tail.push_back(make_map_entry(commit_.get_entry(index), map_.version));
     }
-    state_.tail_entry_count += entry_count_;
+    state_.tail_entry_count += commit_.entry_count;
     if (new_segment_) {
       state_.references.add_segment(*new_segment_, map_.id);
       segment_ = &map_.segments.emplace_back(*new_segment_);
@@ -72,9 +68,13 @@ class TailAppender {
     std::optional<uint64_t> range_index;
   };
 
-  CommitEntry load_entry(size_t index) const {
-    return load_record<CommitEntry>(
-        to_bytes(commit_.entries()).subspan(index * sizeof(CommitEntry)));
+  Status claim_chunks() {
+    ASSIGN_OR_RETURN(const auto list, parse_message<proto::MapCommit>(commit_.chunks));
+    for (const proto::Chunk& message : list.chunks()) {
+      ASSIGN_OR_RETURN(Chunk chunk, validator_.claim_chunk(message));
+      chunks_.push_back({.chunk = std::move(chunk)});
+    }
+    return {};
   }
 
   // Notes what `entry` uses of its object, and returns whether it is valid.
@@ -119,16 +119,8 @@ class TailAppender {
       return state_.retired_nodes.empty() ? Status()
                                           : validator_.check_nodes(segment_->segment.placement);
     }
-    const uint32_t index = commit_.placement_index();
-    if (std::cmp_greater_equal(index, request_.placements_size()) ||
-        request_.placements(index).nodes_size() != kFragmentCount) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "placement_index={} does not name a placement of {} nodes", index,
-                        kFragmentCount);
-    }
-    new_segment_ = Segment{.id = segment_id_};
-    std::ranges::transform(request_.placements(index).nodes(), new_segment_->placement.begin(),
-                           [](uint32_t node) { return NodeId(node); });
+    new_segment_ =
+        Segment{.id = segment_id_, .placement = request_.get_placement(commit_.placement_index)};
     return validator_.claim_segment(*new_segment_);
   }
 
@@ -148,11 +140,10 @@ class TailAppender {
 
   ShardState& state_;
   MapState& map_;
-  const proto::CommitRequest& request_;
-  const proto::MapCommit& commit_;
+  const CommitView& request_;
+  const MapCommit& commit_;
   ReferenceValidator validator_;
   ObjectId segment_id_;
-  size_t entry_count_;
   std::vector<NewChunk> chunks_;
   uint32_t segment_block_count_ = 0;
   Version segment_last_version_;
@@ -160,22 +151,18 @@ class TailAppender {
   std::optional<Segment> new_segment_;
 };
 
-Outcome commit_to_map(ShardState& state, MapState& map, const proto::CommitRequest& request,
-                      const proto::MapCommit& commit) {
-  if (map.epoch.value != commit.epoch() || map.holder.value != request.session()) {
+Outcome commit_to_map(ShardState& state, MapState& map, const CommitView& request,
+                      const MapCommit& commit) {
+  if (map.epoch != commit.epoch || map.holder != request.get_header().session) {
     return proto::CommitResponse::FENCED;
   }
-  if (commit.base_version() > map.version.value) {
+  if (commit.base_version > map.version) {
     return proto::CommitResponse::OUT_OF_ORDER;
   }
-  if (commit.entries().size() % sizeof(CommitEntry) != 0) {
-    return proto::CommitResponse::REJECTED;
-  }
-  if (commit.base_version() < map.version.value) {
-    const uint64_t last_version =
-        commit.base_version() + commit.entries().size() / sizeof(CommitEntry);
-    return last_version <= map.version.value ? proto::CommitResponse::APPLIED
-                                             : proto::CommitResponse::REJECTED;
+  if (commit.base_version < map.version) {
+    return commit.base_version + commit.entry_count <= map.version
+               ? proto::CommitResponse::APPLIED
+               : proto::CommitResponse::REJECTED;
   }
   TailAppender appender(state, map, request, commit);
   if (const Status status = appender.validate_commit(); !status) {
@@ -190,30 +177,28 @@ Outcome commit_to_map(ShardState& state, MapState& map, const proto::CommitReque
   return proto::CommitResponse::APPLIED;
 }
 
-uint64_t get_last_snapshot_version(const MapState& map) {
-  return map.retained_versions.empty() ? 0 : map.retained_versions.rbegin()->first.value;
+Version get_last_snapshot_version(const MapState& map) {
+  return map.retained_versions.empty() ? Version() : map.retained_versions.rbegin()->first;
 }
 
 }  // namespace
 
-Result<proto::CommitResponse> commit_entries(ShardState& state,
-                                             const proto::CommitRequest& request) {
-  const SessionId session(request.session());
-  RETURN_IF_ERROR(state.get_session(session));
-  proto::CommitResponse response;
-  response.mutable_outcomes()->Reserve(request.commits_size());
-  response.mutable_last_snapshot_versions()->Reserve(request.commits_size());
-  response.mutable_edit_counts()->Reserve(request.commits_size());
-  for (const proto::MapCommit& commit : request.commits()) {
-    MapState* const map = state.maps.find_mutable(MapId(commit.map()));
-    response.add_outcomes(map == nullptr ? proto::CommitResponse::FENCED
-                                         : commit_to_map(state, *map, request, commit));
-    response.add_last_snapshot_versions(map == nullptr ? 0 : get_last_snapshot_version(*map));
-    response.add_edit_counts(map == nullptr ? 0 : map->edit_count);
-  }
+Status commit_entries(ShardState& state, const CommitView& request, std::string& results) {
+  const CommitHeader& header = request.get_header();
+  RETURN_IF_ERROR(state.get_session(header.session));
+  results.reserve(results.size() + header.map_count * sizeof(MapCommitResult));
+  request.visit_maps([&](const MapCommit& commit) {
+    MapCommitResult result;
+    if (MapState* const map = state.maps.find_mutable(commit.map)) {
+      result = {.outcome = commit_to_map(state, *map, request, commit),
+                .last_snapshot_version = get_last_snapshot_version(*map),
+                .edit_count = map->edit_count};
+    }
+    append_record(results, result);
+  });
   // Last, so that the watermark may pass the objects of this request.
-  raise_watermark(state, session, request.watermark());
-  return response;
+  raise_watermark(state, header.session, header.watermark);
+  return {};
 }
 
 }  // namespace caldera::commands

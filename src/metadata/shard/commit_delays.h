@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "protocol/identifiers.h"
-#include "protocol/shard.pb.h"
+#include "protocol/commit_message.h"
 #include "runtime/task.h"
 #include "runtime/wait.h"
 
@@ -23,7 +22,7 @@ class CommitDelays {
   }
 
   // Resumes once no map of `request` is delayed.
-  Task<> wait_until_allowed(const proto::CommitRequest& request) {
+  Task<> wait_until_allowed(const CommitView& request) {
     std::erase_if(deadlines_, [](const auto& entry) { return entry.second <= get_time(); });
     for (Instant deadline; (deadline = find_deadline(request)) > get_time();) {
       co_await delay_ended_.wait_until(deadline);
@@ -31,14 +30,13 @@ class CommitDelays {
   }
 
  private:
-  Instant find_deadline(const proto::CommitRequest& request) const {
+  Instant find_deadline(const CommitView& request) const {
     Instant deadline = Instant::min();
-    for (const proto::MapCommit& commit : request.commits()) {
-      if (const auto position = deadlines_.find(MapId(commit.map()));
-          position != deadlines_.end()) {
+    request.visit_maps([&](const MapCommit& commit) {
+      if (const auto position = deadlines_.find(commit.map); position != deadlines_.end()) {
         deadline = std::max(deadline, position->second);
       }
-    }
+    });
     return deadline;
   }
 

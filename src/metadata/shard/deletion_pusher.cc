@@ -19,6 +19,9 @@ constexpr Duration kNodeStepInterval = 50ms;
 constexpr Duration kBacklogStepInterval = 2ms;
 constexpr size_t kBacklogFragmentCount = 250'000;
 
+// A busy shard frees a few objects with each destage. This pause merges their requests.
+constexpr int kIntervalsBetweenSmallBatches = 3;
+
 // A new leader has no connections. Hundreds of TLS handshakes at once would delay its heartbeats
 // beyond the election timeout, and its successor would repeat them.
 constexpr Duration kNewConnectionInterval = 10ms;
@@ -56,6 +59,9 @@ Task<> DeletionPusher::run_dispatch_loop() {
                                                                    : kBacklogStepInterval);
       }
       tasks_.spawn(send_deletions(idle_nodes[index]));
+    }
+    if (!idle_nodes.empty() && fragment_count_ < kMaxBatchSize) {
+      co_await sleep_for(kIntervalsBetweenSmallBatches * options_.deletion_interval);
     }
   }
 }

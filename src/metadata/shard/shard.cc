@@ -32,6 +32,11 @@ std::unexpected<Error> make_redirect(const proto::OpenAttachmentRequest& request
                                member_address});
 }
 
+void send_command_result(rpc::Responder& responder, const Result<std::string>& result) {
+  const Result<ByteSpan> body = result ? get_result_body(*result) : std::unexpected(result.error());
+  body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
+}
+
 }  // namespace
 
 Shard::Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options)
@@ -97,7 +102,12 @@ Task<Status> Shard::confirm_renewal(const proto::RenewSessionRequest& request) {
                          "session {} belongs to another history of shard {}", id,
                          get_state().shard);
   }
-  CO_RETURN_IF_ERROR(get_state().get_session(id));
+  CO_ASSIGN_OR_RETURN(const SessionState* const current, get_state().get_session(id));
+  if (!request.omits_lease()) {
+    const auto& unreachable = request.unreachable_replicas();
+    gateway_links_.record_renewal(id, current->owner, {unreachable.begin(), unreachable.end()},
+                                  get_time() + options_.lease_duration);
+  }
   CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
   co_return leader->get_leases().record_renewal(id, request.process());
 }
@@ -172,15 +182,34 @@ Task<Result<proto::LoadRangeResponse>> Shard::load_range(proto::LoadRangeRequest
                                                 kChunksPerItem * options_.page_size);
 }
 
-Task<Result<proto::CommitResponse>> Shard::commit_entries(proto::CommitRequest request) {
-  return commit_delays_.empty() ? replica_.propose(commands::kCommit, request)
-                                : commit_after_delay(std::move(request));
+void Shard::commit_entries(const CommitView& commit, rpc::Responder responder) {
+  if (commit_delays_.empty()) {
+    propose_commit(commit, std::move(responder));
+  } else {
+    tasks_.spawn(commit_after_delay(Buffer::copy_from(commit.get_bytes()), std::move(responder)));
+  }
 }
 
-Task<Result<proto::CommitResponse>> Shard::commit_after_delay(proto::CommitRequest request) {
-  co_await commit_delays_.wait_until_allowed(request);
-  CO_RETURN_IF_ERROR(check_serving(/*needs_current_history=*/true));
-  co_return co_await replica_.propose(commands::kCommit, request);
+Task<> Shard::commit_after_delay(Buffer request, rpc::Responder responder) {
+  const CommitView commit = CommitView::parse(request.get_bytes()).value();
+  co_await commit_delays_.wait_until_allowed(commit);
+  propose_commit(commit, std::move(responder));
+}
+
+void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
+  if (const Status status = check_serving(/*needs_current_history=*/true); !status) {
+    responder.send_error(status.error());
+    return;
+  }
+  const std::string old_entry =
+      get_state().format_version < kFormatVersion2
+          ? encode_command(commands::kVersion1CommitType, to_proto(commit))
+          : "";
+  replica_.get_group().start_proposal(
+      old_entry.empty() ? to_string_view(commit.get_bytes()) : old_entry,
+      [responder = std::move(responder)](const Result<std::string>& result) mutable {
+        send_command_result(responder, result);
+      });
 }
 
 Task<Result<proto::BatchResponse>> Shard::prepare_snapshots(

@@ -3,8 +3,10 @@
 #include <optional>
 
 #include "metadata/shard/commit_delays.h"
+#include "metadata/shard/gateway_links.h"
 #include "metadata/shard/shard_leader.h"
 #include "metadata/shard/shard_view.h"
+#include "rpc/responder.h"
 #include "runtime/semaphore.h"
 
 namespace caldera {
@@ -19,6 +21,7 @@ class Shard final : public ShardView {
   Status start_replica(raft::Host& host, std::vector<Address> members);
 
   ShardReplica& get_replica() { return replica_; }
+  GatewayLinks& get_gateway_links() { return gateway_links_; }
 
   const ShardState& get_state() const override { return replica_.get_state(); }
   uint64_t get_leader_term() const override;
@@ -31,7 +34,7 @@ class Shard final : public ShardView {
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
   Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
   Task<Result<proto::LoadRangeResponse>> load_range(proto::LoadRangeRequest request);
-  Task<Result<proto::CommitResponse>> commit_entries(proto::CommitRequest request);
+  void commit_entries(const CommitView& commit, rpc::Responder responder);
   Task<Result<proto::BatchResponse>> prepare_snapshots(proto::PrepareSnapshotsRequest request);
   Task<Result<proto::BatchResponse>> confirm_snapshots(proto::ConfirmSnapshotsRequest request);
   Task<Result<proto::DestageResponse>> destage_tail(proto::DestageRequest request);
@@ -61,7 +64,8 @@ class Shard final : public ShardView {
   // replica stops leading first.
   Task<Status> wait_until_drained(AttachmentTarget target);
 
-  Task<Result<proto::CommitResponse>> commit_after_delay(proto::CommitRequest request);
+  Task<> commit_after_delay(Buffer request, rpc::Responder responder);
+  void propose_commit(const CommitView& commit, rpc::Responder responder);
   Task<> follow_leadership();
 
   ClusterClient& cluster_;
@@ -70,6 +74,7 @@ class Shard final : public ShardView {
   WaitQueue leases_changed_;  // Also notified when leadership changes.
   FailureDomainMap domains_;
   CommitDelays commit_delays_;
+  GatewayLinks gateway_links_;
   Semaphore reference_scans_{1};
   std::optional<ShardLeader> leader_;
   TaskScope tasks_;

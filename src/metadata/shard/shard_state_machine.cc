@@ -48,6 +48,17 @@ std::string encode_result(const Result<Response>& response) {
   return result;
 }
 
+std::string apply_commit(ShardState& state, std::string_view command) {
+  std::string result(1, '\0');
+  const Result<CommitView> commit = CommitView::parse(to_bytes(command));
+  const Status status =
+      commit ? commands::commit_entries(state, *commit, result) : std::unexpected(commit.error());
+  if (!status) {
+    return encode_error(status.error());
+  }
+  return result;
+}
+
 // Returns the cached result of `request_id`, or calls `apply_command` and caches its result.
 std::string apply_once(ShardState& state, std::string request_id,
                        const std::function<std::string()>& apply_command) {
@@ -73,6 +84,11 @@ std::string apply_once(ShardState& state, std::string request_id,
 
 ShardStateMachine::ShardStateMachine(ShardId shard) : state_(shard) {
   std::apply([this](auto... command) { (add_handler(command), ...); }, commands::kAllCommands);
+  handlers_[commands::kVersion1CommitType] = [this](std::string_view body) {
+    const auto request = parse_message<proto::CommitRequest>(to_bytes(body));
+    return request ? apply_commit(state_, encode_commit(*request)) : encode_error(request.error());
+  };
+  CALDERA_ASSERT(handlers_[kCommitCommandType] == nullptr);
 }
 
 template <typename Request, typename Response>
@@ -114,6 +130,9 @@ std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
 }
 
 std::string ShardStateMachine::call_handler(std::string_view command) {
+  if (command[1] == kCommitCommandType) {
+    return apply_commit(state_, command);
+  }
   Handler& handler = handlers_[static_cast<uint8_t>(command.at(1))];
   CALDERA_ASSERT(handler != nullptr);
   return handler(command.substr(kCommandHeaderSize));
@@ -143,13 +162,18 @@ std::string encode_command(uint8_t type, const google::protobuf::MessageLite& re
   return encode_entry(kWrapperType, wrapper, version);
 }
 
-Status decode_result(std::string_view result, google::protobuf::MessageLite& response) {
+Result<ByteSpan> get_result_body(std::string_view result) {
   CALDERA_ASSERT(!result.empty());
   const std::string_view body = result.substr(1);
   if (result[0] != '\0') {
     return std::unexpected(Error{static_cast<ErrorCode>(result[0]), std::string(body)});
   }
-  CALDERA_ASSERT(parse_message(to_bytes(body), response));
+  return to_bytes(body);
+}
+
+Status decode_result(std::string_view result, google::protobuf::MessageLite& response) {
+  ASSIGN_OR_RETURN(const ByteSpan body, get_result_body(result));
+  CALDERA_ASSERT(parse_message(body, response));
   return {};
 }
 

@@ -44,7 +44,8 @@ class ShardStateMachine final : public raft::StateMachine {
 std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request,
                            FormatVersion version = kFormatVersion1);
 
-// Parses the result of ShardStateMachine::apply() into `response`, or returns its error.
+// Both take a result of ShardStateMachine::apply(), and return its error if it has one.
+Result<ByteSpan> get_result_body(std::string_view result);
 Status decode_result(std::string_view result, google::protobuf::MessageLite& response);
 
 }  // namespace caldera

@@ -1,6 +1,8 @@
 #include "runtime/uring/socket_stream.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -161,6 +163,13 @@ void SocketStream::send_output() {
 bool SocketStream::is_output_acknowledged() const {
   int byte_count = 0;
   return ::ioctl(get_descriptor(), SIOCOUTQ, &byte_count) == 0 && byte_count == 0;
+}
+
+uint32_t SocketStream::count_lost_packets() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return subtract_saturating(info.tcpi_total_retrans, info.tcpi_dsack_dups);
 }
 
 void SocketStream::enable_abortive_close() {

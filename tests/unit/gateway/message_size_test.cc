@@ -1,6 +1,7 @@
 #include "chunk/object_io.h"
 #include "management/snapshots.h"
 #include "management/volumes.h"
+#include "protocol/commit_message.h"
 #include "protocol/export_name.h"
 #include "protocol/map_types.h"
 #include "protocol/shard_methods.h"
@@ -49,6 +50,7 @@ class MessageSizeTest : public GatewayFixture {
     const proto::MapHeader header = call_shard(methods::kLoadMapHeader, load);
 
     proto::CommitRequest request;
+    request.set_shard(1);
     request.set_session(open.session());
     proto::MapCommit& commit = *request.add_commits();
     commit.set_map(header.map());
@@ -58,7 +60,8 @@ class MessageSizeTest : public GatewayFixture {
     }
     for (size_t count = 0; count < entry_count; count += kEntriesPerCommit) {
       commit.set_base_version(header.version() + count);
-      ASSERT_EQ(call_shard(methods::kCommit, request).outcomes(0), proto::CommitResponse::APPLIED);
+      const auto results = run(cluster->make_context().cluster.commit(encode_commit(request)));
+      ASSERT_EQ(results.value().at(0).outcome, proto::CommitResponse::APPLIED);
     }
   }
 };

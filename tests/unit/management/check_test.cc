@@ -7,6 +7,7 @@
 #include "management/rebalance.h"
 #include "management/status.h"
 #include "management/volumes.h"
+#include "protocol/commit_message.h"
 #include "protocol/export_name.h"
 #include "protocol/history_methods.h"
 #include "protocol/shard_methods.h"
@@ -70,15 +71,11 @@ class CheckTest : public ClusterFixture {
     CO_ASSIGN_OR_RETURN(const auto hold, co_await session->call(methods::kOpenAttachment, open));
 
     CO_ASSIGN_OR_RETURN(const WrittenChunk written, co_await write_chunk());
-    proto::CommitRequest request;
-    proto::MapCommit& commit = *request.add_commits();
-    commit.set_map(hold.map());
-    commit.set_epoch(hold.epoch());
-    append_record(*commit.mutable_entries(),
-                  CommitEntry{.block_count = kChunkBlockCount, .kind = EntryKind::kChunk});
-    *commit.add_chunks() = to_proto(written.chunk);
-    CO_ASSIGN_OR_RETURN(const auto response, co_await session->call(methods::kCommit, request));
-    EXPECT_EQ(response.outcomes(0), proto::CommitResponse::APPLIED);
+    CommitBuilder commit(session->get_shard(), session->get_id());
+    commit.add_map({MapId(hold.map()), Epoch(hold.epoch())}, nullptr, {&written.chunk, 1});
+    commit.add_entry({.block_count = kChunkBlockCount, .kind = EntryKind::kChunk});
+    CO_ASSIGN_OR_RETURN(const auto results, co_await io_->cluster.commit(commit.finish(0)));
+    EXPECT_EQ(results.at(0).outcome, proto::CommitResponse::APPLIED);
 
     proto::ReleaseLeaseRequest release;
     release.mutable_lease()->set_attachment(open.attachment());

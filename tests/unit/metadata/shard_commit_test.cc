@@ -3,9 +3,20 @@
 namespace caldera::shard_test {
 namespace {
 
-using ShardCommitTest = ShardMachineTest;
+// Each format version has its own log entry for a commit.
+class ShardCommitTest : public ShardMachineTest, public testing::WithParamInterface<FormatVersion> {
+ protected:
+  ShardCommitTest() {
+    if (GetParam() == kNewestFormatVersion) {
+      activate_newest_format();
+    }
+  }
+};
 
-TEST_F(ShardCommitTest, AppendsEntriesAndReferencesTheirObjects) {
+INSTANTIATE_TEST_SUITE_P(Versions, ShardCommitTest,
+                         testing::Values(kFormatVersion1, kNewestFormatVersion));
+
+TEST_P(ShardCommitTest, AppendsEntriesAndReferencesTheirObjects) {
   Writer writer = open_volume(1);
   const Chunk chunk = make_chunk({writer.session, 2});
   ASSERT_EQ(commit_entries(writer, 1,
@@ -27,22 +38,21 @@ TEST_F(ShardCommitTest, AppendsEntriesAndReferencesTheirObjects) {
   EXPECT_TRUE(is_garbage({writer.session, 3}));
 }
 
-TEST_F(ShardCommitTest, AppliesOnceAndInOrder) {
+TEST_P(ShardCommitTest, AppliesOnceAndInOrder) {
   Writer writer = open_volume(1);
   const auto first = make_commit_request(writer, 1, {make_journal_entry(0, 0)});
   writer.version = Version(1);
   const auto second = make_commit_request(writer, 1, {make_journal_entry(1, 1)});
-  EXPECT_EQ(apply_command(commands::kCommit, second)->outcomes(0),
-            proto::CommitResponse::OUT_OF_ORDER);
+  EXPECT_EQ(apply_commit(second)->outcomes(0), proto::CommitResponse::OUT_OF_ORDER);
   for (const auto& request : {first, second, first, second}) {
-    EXPECT_EQ(apply_command(commands::kCommit, request)->outcomes(0), kApplied);
+    EXPECT_EQ(apply_commit(request)->outcomes(0), kApplied);
   }
   EXPECT_EQ(get_map(writer).tail.size(), 2);
   EXPECT_EQ(commit_entries(writer, 1, {make_journal_entry(1, 1), make_journal_entry(2, 2)}),
             kRejected);
 }
 
-TEST_F(ShardCommitTest, FailedCommitDoesNotAffectTheRestOfItsBatch) {
+TEST_P(ShardCommitTest, FailedCommitDoesNotAffectTheRestOfItsBatch) {
   const Writer writer = open_volume(1);
   const auto valid = make_commit_request(writer, 1, {make_journal_entry(0, 0)});
   auto request = make_commit_request(
@@ -51,12 +61,12 @@ TEST_F(ShardCommitTest, FailedCommitDoesNotAffectTheRestOfItsBatch) {
   request.mutable_commits(1)->set_epoch(writer.lease.epoch.value + 1);
   request.add_commits()->set_map(999);
   *request.add_commits() = valid.commits(0);
-  EXPECT_THAT(apply_command(commands::kCommit, request)->outcomes(),
+  EXPECT_THAT(apply_commit(request)->outcomes(),
               testing::ElementsAre(kRejected, kFenced, kFenced, kApplied));
   EXPECT_EQ(get_map(writer).version, Version(1));
 }
 
-TEST_F(ShardCommitTest, RejectsInvalidEntries) {
+TEST_P(ShardCommitTest, RejectsInvalidEntries) {
   Writer writer = open_volume(1);
   const std::vector<Chunk> chunks{make_chunk({writer.session, 2})};
   const auto make_chunk_entry = [](uint64_t block, uint32_t offset) {
@@ -80,19 +90,19 @@ TEST_F(ShardCommitTest, RejectsInvalidEntries) {
   EXPECT_TRUE(get_state().references.get_fragment_counts().empty());
 }
 
-TEST_F(ShardCommitTest, RejectsPlacementWithARepeatedHost) {
+TEST_P(ShardCommitTest, RejectsPlacementWithARepeatedHost) {
   auto request = make_commit_request(open_volume(1), 1, {make_journal_entry(0, 0)});
   request.mutable_placements(0)->set_nodes(1, make_node_id(HostId(1), 2).value);
-  EXPECT_EQ(apply_command(commands::kCommit, request)->outcomes(0), kRejected);
+  EXPECT_EQ(apply_commit(request)->outcomes(0), kRejected);
   request.clear_placements();
-  EXPECT_EQ(apply_command(commands::kCommit, request)->outcomes(0), kRejected);
+  EXPECT_EQ(apply_commit(request)->outcomes(0), kRejected);
 }
 
-TEST_F(ShardCommitTest, RejectsGarbageAndExtendsAReferencedSegmentBelowTheWatermark) {
+TEST_P(ShardCommitTest, RejectsGarbageAndExtendsAReferencedSegmentBelowTheWatermark) {
   Writer writer = open_volume(1);
   auto request = make_commit_request(writer, 1, {make_journal_entry(0, 0)});
   request.set_watermark(3);
-  ASSERT_EQ(apply_command(commands::kCommit, request)->outcomes(0), kApplied);
+  ASSERT_EQ(apply_commit(request)->outcomes(0), kApplied);
   writer.version = Version(1);
   EXPECT_TRUE(is_garbage({writer.session, 2}));
   EXPECT_FALSE(is_garbage({writer.session, 3}));
@@ -100,14 +110,14 @@ TEST_F(ShardCommitTest, RejectsGarbageAndExtendsAReferencedSegmentBelowTheWaterm
   EXPECT_EQ(commit_entries(writer, 1, {make_journal_entry(0, 1)}), kApplied);
 }
 
-TEST_F(ShardCommitTest, WatermarkNeverDecreases) {
+TEST_P(ShardCommitTest, WatermarkNeverDecreases) {
   const SessionId session = open_session();
   advance_watermark(session, 5);
   advance_watermark(session, 2);
   EXPECT_TRUE(is_garbage({session, 4}));
 }
 
-TEST_F(ShardCommitTest, FutureSessionAndOtherShardAreNotGarbage) {
+TEST_P(ShardCommitTest, FutureSessionAndOtherShardAreNotGarbage) {
   const SessionId session = open_session();
   close_session(session);
   EXPECT_TRUE(is_garbage({session, 1}));
@@ -115,14 +125,14 @@ TEST_F(ShardCommitTest, FutureSessionAndOtherShardAreNotGarbage) {
   EXPECT_FALSE(get_state().is_garbage({{session, 1}, ShardId(2), 0}));
 }
 
-TEST_F(ShardCommitTest, ClosedSessionCannotCommit) {
+TEST_P(ShardCommitTest, ClosedSessionCannotCommit) {
   const Writer writer = open_volume(1);
   close_session(writer.session);
   const auto request = make_commit_request(writer, 1, {make_journal_entry(0, 0)});
-  EXPECT_TRUE(has_error(apply_command(commands::kCommit, request), ErrorCode::kSessionClosed));
+  EXPECT_TRUE(has_error(apply_commit(request), ErrorCode::kSessionClosed));
 }
 
-TEST_F(ShardCommitTest, RejectsRetiredNodes) {
+TEST_P(ShardCommitTest, RejectsRetiredNodes) {
   Writer writer = open_volume(1);
   ASSERT_EQ(commit_entries(writer, 1, {make_journal_entry(0, 0)}), kApplied);
   EXPECT_EQ(retire_node(3, true), ErrorCode::kConflict);
@@ -133,12 +143,11 @@ TEST_F(ShardCommitTest, RejectsRetiredNodes) {
   EXPECT_EQ(commit_entries(writer, 2, {make_journal_entry(0, 0)}), kRejected);
 }
 
-TEST_F(ShardCommitTest, ResponseReportsSnapshotsAndEdits) {
+TEST_P(ShardCommitTest, ResponseReportsSnapshotsAndEdits) {
   Writer writer = open_volume(1);
   write_run(writer, 1);
   create_snapshot(1, "daily");
-  const auto response =
-      apply_command(commands::kCommit, make_commit_request(writer, 3, {make_journal_entry(0, 0)}));
+  const auto response = apply_commit(make_commit_request(writer, 3, {make_journal_entry(0, 0)}));
   EXPECT_EQ(response->last_snapshot_versions(0), 1);
   EXPECT_EQ(response->edit_counts(0), 1);
 }

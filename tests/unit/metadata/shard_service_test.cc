@@ -137,6 +137,11 @@ class ShardServiceTest : public testing::TestWithParam<uint64_t> {
     return user.run(client->call_shard(shard, method, std::move(request))).value();
   }
 
+  proto::CommitResponse::Outcome send_commit(proto::CommitRequest request) {
+    request.set_shard(kShard.value);
+    return user.run(client->commit(encode_commit(request))).value().at(0).outcome;
+  }
+
   void open_holder() {
     holder.process = &simulator.add_process("gateway");
     const auto record_renewal = [this](const Result<proto::RenewSessionResponse>& response) {
@@ -158,7 +163,7 @@ class ShardServiceTest : public testing::TestWithParam<uint64_t> {
   void commit_blocks(uint64_t segment_sequence, size_t block_count) {
     const auto request = make_commit_request(holder.writer, segment_sequence,
                                              std::vector(block_count, make_journal_entry(0, 0)));
-    ASSERT_EQ(call_shard(methods::kCommit, request).outcomes(0), kApplied);
+    ASSERT_EQ(send_commit(request), kApplied);
     holder.writer.version = holder.writer.version + block_count;
   }
 
@@ -315,7 +320,7 @@ TEST_P(ShardServiceTest, DeletionsConnectToOneNodeAtATime) {
     info.set_id(node = get_node(++host).value);
     info.set_address(format_address(address));
   }
-  ASSERT_EQ(call_shard(methods::kCommit, request).outcomes(0), kApplied);
+  ASSERT_EQ(send_commit(request), kApplied);
   holder.writer.version = holder.writer.version + 1;
   simulator.run_for(2s);
   call_shard(methods::kDestage, make_destage_request(holder.writer, 0, {}));
@@ -342,7 +347,7 @@ TEST_P(ShardServiceTest, DeletionRequestsHaveABoundedRate) {
       request.mutable_placements(0)->set_nodes(
           index, get_node(segment * kFragmentCount + index + 1).value);
     }
-    ASSERT_EQ(call_shard(methods::kCommit, request).outcomes(0), kApplied);
+    ASSERT_EQ(send_commit(request), kApplied);
     holder.writer.version = holder.writer.version + 1;
   }
   simulator.run_for(3s);

@@ -1,6 +1,7 @@
 #include "shard_test_support.h"
 
 #include "protocol/export_name.h"
+#include "support/commit_messages.h"
 
 namespace caldera::shard_test {
 
@@ -179,11 +180,20 @@ Writer ShardMachineTest::open_volume(uint64_t volume) {
   return writer;
 }
 
+Result<proto::CommitResponse> ShardMachineTest::apply_commit(const proto::CommitRequest& request) {
+  const std::string result =
+      apply_entry(get_state().format_version < kFormatVersion2
+                      ? encode_command(commands::kVersion1CommitType, request)
+                      : encode_commit(request));
+  ASSIGN_OR_RETURN(const ByteSpan body, get_result_body(result));
+  return parse_commit_response(to_string_view(body));
+}
+
 proto::CommitResponse::Outcome ShardMachineTest::commit_entries(
     Writer& writer, uint64_t segment_sequence, const std::vector<CommitEntry>& entries,
     const std::vector<Chunk>& chunks) {
   const auto request = make_commit_request(writer, segment_sequence, entries, chunks);
-  const auto outcome = apply_command(commands::kCommit, request).value().outcomes(0);
+  const auto outcome = apply_commit(request).value().outcomes(0);
   if (outcome == kApplied) {
     writer.version = writer.version + entries.size();
   }

@@ -72,6 +72,9 @@ class ShardMachineTest : public testing::Test {
     return response;
   }
 
+  // Uses the log entry of the shard's format version.
+  Result<proto::CommitResponse> apply_commit(const proto::CommitRequest& request);
+
   virtual std::string apply_entry(const std::string& entry) {
     return machine.apply(++last_index, entry);
   }

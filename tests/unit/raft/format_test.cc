@@ -49,5 +49,25 @@ TEST(RaftFormat, UnknownVersionIsNotTreatedAsDamage) {
   EXPECT_TRUE(has_error(parse_write_record(to_bytes(record)), ErrorCode::kUnsupported));
 }
 
+TEST(RaftFormat, TruncatedMessagesAreRejected) {
+  const Entry entry(3, EntryType::kCommand, "abc");
+  std::string encoded;
+  encode_message(
+      2, {.header = {.term = 3}, .body = AppendRequest{.is_admitted = 1}, .entries = {entry}},
+      encoded);
+  Message message;
+  const auto decode = [&](ByteSpan bytes, ByteSpan entry_bytes) {
+    return decode_message(bytes, entry_bytes, message);
+  };
+  const ByteSpan entry_bytes = entry.get_encoded().get_bytes();
+  EXPECT_FALSE(decode(to_bytes(encoded).first(encoded.size() - 1), entry_bytes));
+  EXPECT_FALSE(decode(to_bytes(encoded), entry_bytes.first(entry_bytes.size() - 1)));
+  EXPECT_FALSE(decode(to_bytes(std::string(encoded.size(), '\xff')), entry_bytes));
+  ASSERT_EQ(decode(to_bytes(encoded), entry_bytes).value(), 2);
+  EXPECT_EQ(message.header.term, 3);
+  EXPECT_EQ(std::get<AppendRequest>(message.body).is_admitted, 1);
+  EXPECT_EQ(message.entries.at(0).get_data(), "abc");
+}
+
 }  // namespace
 }  // namespace caldera::raft

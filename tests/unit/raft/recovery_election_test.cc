@@ -222,7 +222,7 @@ TEST_F(RaftRecoveryElection, VoterIsNotVacatedWhileACommitDependsOnItsCopy) {
   cluster.expect_commit(0s);
   crash_nodes({0});
   cluster.set_filter(
-      [](const Packet& packet) { return packet.envelope.entries.empty() || packet.recipient > 3; });
+      [](const Packet& packet) { return packet.message.entries.empty() || packet.recipient > 3; });
   cluster.run_for(2 * kVacancyTimeout);
   EXPECT_EQ(get_voter_count(), 7);
 }

@@ -6,9 +6,7 @@
 namespace caldera::raft {
 namespace {
 
-bool is_vote(const Packet& packet) {
-  return packet.envelope.message.has_vote_request() || packet.envelope.message.has_vote_response();
-}
+bool is_vote(const Packet& packet) { return packet.message.has_body<VoteRequest, VoteResponse>(); }
 
 bool excludes_node(const Packet& packet, size_t node) {
   return packet.sender != node && packet.recipient != node;
@@ -81,9 +79,9 @@ TEST(RaftRegression, TruncationInsideABatchRestoresTheVoterSet) {
     cluster.elect_leader(0);
     cluster.crash_node(4);
     const Log& log = cluster.get_state(0).log;
-    Envelope batch = cluster.get_state(0).make_envelope("0");
-    batch.message.mutable_append_request()->set_previous_index(log.get_last_index());
-    batch.message.mutable_append_request()->set_previous_term(log.get_last_term());
+    Message batch =
+        cluster.get_state(0).make_message("0", AppendRequest{.previous_index = log.get_last_index(),
+                                                             .previous_term = log.get_last_term()});
     batch.entries.emplace_back(log.get_last_term(), EntryType::kCommand, "common");
     proto::Configuration configuration = log.get_configuration();
     for (size_t count = 0; count < 2; ++count) {
@@ -95,9 +93,9 @@ TEST(RaftRegression, TruncationInsideABatchRestoresTheVoterSet) {
     ASSERT_EQ(get_voter_count(cluster, 1), 3);
 
     batch.peer = "2";
-    batch.message.set_term(batch.message.term() + 1);
+    ++batch.header.term;
     batch.entries.erase(batch.entries.end() - truncated_count, batch.entries.end());
-    batch.entries.emplace_back(batch.message.term(), EntryType::kNoOp, "");
+    batch.entries.emplace_back(batch.header.term, EntryType::kNoOp, "");
     cluster.deliver_packet({2, 1, batch});
     cluster.process_output(1);
     EXPECT_EQ(get_voter_count(cluster, 1), 3 + truncated_count);
@@ -108,8 +106,8 @@ TEST(RaftRegression, LateAppendAtIndexZeroIsHarmlessAfterCompaction) {
   ReplicaCluster cluster(3, 3);
   std::vector<Packet> first_appends;
   cluster.set_filter([&](const Packet& packet) {
-    if (!packet.envelope.entries.empty() &&
-        packet.envelope.message.append_request().previous_index() == 0) {
+    if (!packet.message.entries.empty() &&
+        std::get<AppendRequest>(packet.message.body).previous_index == 0) {
       first_appends.push_back(packet);
     }
     return true;
@@ -144,7 +142,7 @@ TEST(RaftRegression, MatchIndexDropsWhenAFollowerReturnsWithAnOldOrEmptyDisk) {
     cluster.get_node(1).disk = old_disk;
     cluster.start_node(1);
     cluster.set_filter([](const Packet& packet) {
-      return packet.sender + packet.recipient == 1 && packet.envelope.entries.empty();
+      return packet.sender + packet.recipient == 1 && packet.message.entries.empty();
     });
     cluster.run_for(200ms);
     EXPECT_LT(get_match_index(cluster, 0, 1), command_index);

@@ -86,16 +86,16 @@ void ReplicaCluster::process_output(size_t node) {
   if (!source.replica || source.is_paused) {
     return;
   }
-  for (Envelope& envelope : std::exchange(source.queued_messages, {})) {
-    deliver_packet({.recipient = node, .envelope = std::move(envelope)});
+  for (Message& message : std::exchange(source.queued_messages, {})) {
+    deliver_packet({.recipient = node, .message = std::move(message)});
   }
   Output output = source.replica->take_output(now_);
   if (output.write) {
     source.pending_writes.push_back(*std::move(output.write));
   }
-  for (Envelope& envelope : output.messages) {
-    const size_t recipient = std::stoul(std::exchange(envelope.peer, get_address(node)));
-    packets_.push_back({node, recipient, std::move(envelope)});
+  for (Message& message : output.messages) {
+    const size_t recipient = std::stoul(std::exchange(message.peer, get_address(node)));
+    packets_.push_back({node, recipient, std::move(message)});
   }
   EXPECT_GT(source.replica->get_deadline(), now_);
   // After a violation, `committed_` no longer covers every applied index.
@@ -109,9 +109,9 @@ void ReplicaCluster::process_output(size_t node) {
 
 void ReplicaCluster::deliver_packet(const Packet& packet) {
   if (nodes_[packet.recipient].is_paused) {
-    nodes_[packet.recipient].queued_messages.push_back(packet.envelope);
+    nodes_[packet.recipient].queued_messages.push_back(packet.message);
   } else if (const auto& replica = nodes_[packet.recipient].replica) {
-    replica->receive_message(packet.envelope, now_);
+    replica->receive_message(packet.message, now_);
     EXPECT_TRUE(!checks_invariants_ || replica->get_state().conflict.empty());
     check_leader(packet.recipient);
   }
@@ -256,7 +256,7 @@ void ReplicaCluster::expect_commit(Duration timeout) {
 void ReplicaCluster::elect_leader(size_t node) {
   const PacketFilter filter = filter_;
   set_filter([&](const Packet& packet) {
-    return (packet.sender == node || !packet.envelope.message.has_vote_request()) &&
+    return (packet.sender == node || !packet.message.has_body<VoteRequest>()) &&
            (!filter || filter(packet));
   });
   EXPECT_TRUE(run_until([&] { return get_leadership(node) != nullptr; })) << "node " << node;

@@ -14,7 +14,7 @@ namespace caldera::raft {
 struct Packet {
   size_t sender;
   size_t recipient;
-  Envelope envelope;  // As the recipient sees it.
+  Message message;  // As the recipient sees it.
 };
 
 using PacketFilter = std::function<bool(const Packet&)>;
@@ -29,7 +29,7 @@ class ReplicaCluster {
     DurableState disk;
     std::deque<Write> pending_writes;
     uint64_t applied_index = 0;
-    std::vector<Envelope> queued_messages;
+    std::vector<Message> queued_messages;
     bool is_paused = false;  // Its timers and writes wait, and so do the packets for it.
   };
 

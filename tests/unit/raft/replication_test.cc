@@ -99,6 +99,44 @@ TEST_F(RaftReplication, LeaderWithoutAQuorumConfirmsNoReadAndStepsDown) {
   EXPECT_EQ(cluster.get_leadership(0), nullptr);
 }
 
+TEST_F(RaftReplication, ElectionWithoutAWinnerIsRepeatedSoon) {
+  const uint64_t term = cluster.get_state(0).hard_state.term();
+  cluster.set_filter([&](const Packet& packet) {
+    const auto* vote = std::get_if<VoteResponse>(&packet.message.body);
+    return vote == nullptr || vote->is_pre_vote || packet.message.header.term != term + 1;
+  });
+  cluster.crash_node(0);
+  for (size_t node = 1; node < 7; ++node) {
+    cluster.get_node(node).replica->report_unreachable("0", cluster.get_time());
+  }
+  ASSERT_TRUE(cluster.wait_for_leader(100ms));
+  EXPECT_EQ(cluster.get_state(1).hard_state.term(), term + 2);
+}
+
+TEST_F(RaftReplication, SuspicionDoesNotDisturbAnIdleLeader) {
+  const uint64_t term = cluster.get_state(0).hard_state.term();
+  cluster.set_filter([](const Packet& packet) {
+    EXPECT_FALSE(packet.message.has_body<VoteRequest>());
+    return true;
+  });
+  for (int count = 0; count < 200; ++count) {
+    cluster.get_node(count % 7).replica->suspect_leader(cluster.get_time());
+    cluster.run_for(10ms);
+  }
+  EXPECT_EQ(cluster.get_state(0).hard_state.term(), term);
+}
+
+TEST_F(RaftReplication, IdleGroupSendsFewerHeartbeats) {
+  cluster.run_for(5s);
+  size_t packet_count = 0;
+  cluster.set_filter([&](const Packet&) { return ++packet_count > 0; });
+  cluster.run_for(3s);
+  EXPECT_EQ(std::exchange(packet_count, 0), 10 * 12);
+  get_leadership().request_read_round();
+  cluster.run_for(1s);
+  EXPECT_GE(packet_count, 10 * 12);
+}
+
 TEST_F(RaftReplication, ProposalsAreBounded) {
   EXPECT_TRUE(has_error(get_leadership().propose(std::string(8 * kMiB + 1, 'x')),
                         ErrorCode::kInvalidArgument));

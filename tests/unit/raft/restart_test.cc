@@ -144,7 +144,7 @@ TEST(RaftRestart, PromotedReplicaCommitsNothingBeforeItHoldsItsPromotion) {
   ASSERT_TRUE(cluster.get_leadership(0)->propose("a"));
   ASSERT_TRUE(cluster.get_leadership(0)->promote_learner("6", cluster.get_time()));
   cluster.set_filter([](const Packet& packet) {
-    const std::vector<Entry>& entries = packet.envelope.entries;
+    const std::vector<Entry>& entries = packet.message.entries;
     const bool has_promotion =
         !entries.empty() && entries.back().get_type() == EntryType::kConfiguration;
     return packet.recipient < 3 || (packet.recipient == 6 && !has_promotion);
@@ -171,7 +171,7 @@ TEST(RaftRestart, LearnerWithTheNewestLogVotesForTheHolderOfItsUncommittedPromot
   ASSERT_TRUE(cluster.get_leadership(0)->promote_learner("3", cluster.get_time()));
   cluster.set_filter([](const Packet& packet) {
     return packet.sender != 0 && packet.recipient != 0 &&
-           (packet.recipient != 2 || !packet.envelope.message.has_append_request());
+           (packet.recipient != 2 || !packet.message.has_body<AppendRequest>());
   });
   cluster.elect_leader(1);
   cluster.run_for(200ms);

@@ -12,13 +12,13 @@ namespace {
 
 // Returns "ID NAME" for each Method constant in the source tree.
 std::vector<std::string> list_declared_methods() {
-  const std::regex declaration(R"(Method<[^{]*>\s*k(\w+)\s*\{\s*(\d+)\s*\})");
+  const std::regex declaration(R"((?:RawMethod|Method<[^{]*>)\s*k(\w+)\s*\{\s*(\d+)\s*\})");
   std::vector<std::string> methods;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(SOURCE_DIRECTORY)) {
     std::ifstream file(entry.path());
     for (std::string statement; entry.is_regular_file() && std::getline(file, statement, ';');) {
       std::smatch match;
-      if (statement.contains("Method<") && std::regex_search(statement, match, declaration)) {
+      if (statement.contains("Method") && std::regex_search(statement, match, declaration)) {
         methods.push_back(match.format("$2 $1"));
       }
     }

@@ -1,0 +1,54 @@
+# A failed leader costs under a quarter of a second
+
+## Problem
+
+Writes stalled for most of a second when a shard's leader fell silent, and for as long as the fault lasted
+when it was slow, or cut from one gateway. `tests/unit/gateway/leader_faults_test.cc` reproduces each case
+with 7 replicas and default settings. These are its longest requests before the change, with seed 1 and a
+round trip of 2.5 ms, and the bounds that it now enforces.
+
+| The leader | Before | Bound |
+|---|---|---|
+| Is paused | 695 and 869 ms, in the last two of six pauses | 250 ms |
+| Loses power, with two followers | 871 ms | 250 ms |
+| Is cut from its followers | 803 ms | 250 ms |
+| Sends, but receives nothing from them | 1,786 ms | 250 ms |
+| Is cut from one gateway for 12 s | 12,065 ms, health `ok` | 125 ms, and no election |
+| Has 50 ms of delay | 112 ms, and never replaced | 40 ms after 3 s |
+| Loses 2% of its packets | 223 ms, and never replaced | 40 ms after 3 s |
+| Is paused with every other process | An election | No election |
+
+## Silent leaders
+
+| Option | Verdict |
+|---|---|
+| An election timeout of 150 ms | Rejected on paper. An idle leader that is 50 ms late would be replaced, or else every group would need more heartbeats. |
+| Followers probe a suspected leader | Rejected on paper. It needs new messages, and the missing heartbeat is the same evidence. |
+| Voters use the short timeout. A candidate uses it only while a client waits. | Kept |
+
+The client's complaint is its hedged request, which a follower forwards. So one mechanism also covers the
+gateway that alone is cut off. A pre-vote spreads the suspicion to the followers with newer logs. A follower
+never repeats a forwarded request: the client would not learn of the attempt whose outcome is unknown.
+
+Each batch of Raft messages echoes a timestamp. That gives the round trip without disk time, and shows a
+follower that its leader no longer hears it. Each node also announces how late its timers have fired in the
+last 5 to 10 s. The timeouts grow with both. A delay of 600 ms or more is ignored: a node that was paused once would
+otherwise vote late in the next failure.
+
+A term without a winner now costs 25 ms plus three round trips, and each further one four times as much.
+
+**The limit:** the first stall of over 150 ms, on a machine that has had no shorter ones, looks like a pause.
+
+## Slow and lossy leaders
+
+A leader cannot tell its own bad network from a busy cluster by latency alone. So latency only triggers a
+comparison: the node and one peer ping the same nodes for 0.8 s, with one ping in flight. The minimum shows
+delay without noise. The mean that is weighted by duration shows loss, because a lost ping takes 200 ms.
+
+Wrong guess: that late Raft messages would reveal loss. They did in the simulator, where each loss costs 200 ms.
+With real TCP, on a loaded machine, detection took 4.2 s, probably because a busy connection repairs a loss
+within the scheduling noise. With the kernel's retransmission count as a second trigger it took 1.6 s. Both
+are single runs of `test_leader_links.py`.
+
+A leader that lacks CPU is not moved. Its own pauses are subtracted from its result, because the load would
+follow the role to the next node.

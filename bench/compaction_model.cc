@@ -1,261 +1,186 @@
-// An offline model of reclamation under the main job, for comparing policies. It prints the blocks
-// relocated for each block destaged. journal/compaction-policy.md has the results.
+// An offline model of cleaning with exact live counts, and with jobs that take no time or space.
+// For each case of bench/production-ratios and each score, it prints the disk bytes for each user
+// byte.
 //
 //   clang++-19 -std=c++23 -O2 bench/compaction_model.cc -o compaction_model
-//   ./compaction_model SCORE SEPARATION CAPACITY_GIB AMPLE_FREE_FRACTION SCAN_FRACTION
-//   ZIPF_EXPONENT
+//   ./compaction_model [RESERVED_FRACTION [GENERATION_COUNT]]
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdio>
 #include <map>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
 namespace {
 
-constexpr int kVolumeCount = 40;
-constexpr int kVolumeBlockCount = 65536;
-constexpr int kChunkBlockCount = 2048;
-constexpr int kTicksPerSecond = 10;
-constexpr int kSnapshotTickCount = 30 * kTicksPerSecond;
-constexpr int kWarmUpTickCount = 8 * kSnapshotTickCount;
-constexpr int kTickCount = 12 * kSnapshotTickCount;
-constexpr int kWritesPerTick = 10000;
-constexpr double kLowFreeWatermark = 0.03;
+constexpr int kBlockCount = 1 << 18;
+constexpr size_t kChunkBlockCount = 512;
+constexpr size_t kBufferBlockCount = kBlockCount / 200;
+constexpr int kDailyWriteCount = kBlockCount * 15 / 100;
+constexpr int kDayCount = 30;  // The second half is measured.
+constexpr double kCodingFactor = 11.0 / 8;
+constexpr double kOverheadBytes = 0.25;  // Maps, Raft and padding.
 
-struct Policy {
-  std::string score;       // greedy, generation, version_age[_root] or time_age[_root].
-  std::string separation;  // none, snapshot, or a digit: snapshot and that many generations.
-  double capacity_block_count;
-  double high_free_watermark;
-  double scan_fraction;
+struct Case {
+  const char* name;
+  double live_fraction;
+  double zipf_exponent;
+  int retained_night_count = 0;
 };
 
-struct Chunk {
-  int block_count = 0;
-  int live_block_count = 0;
-  int generation = 0;
-  int tick = 0;
-  long version = 0;
+constexpr std::array kCases{Case{"zipf-70", 0.7, 0.99}, Case{"uniform-70", 0.7, 0},
+                            Case{"zipf-85", 0.85, 0.99}, Case{"uniform-85", 0.85, 0},
+                            Case{"month", 0.55, 0.99, 7}};
+
+struct Score {
+  const char* name;
+  double (*compute)(double gain, double age);
 };
 
-struct Volume {
-  std::map<int, Chunk> chunks;
-  // The chunk of each block: as the head shows it, and, if that differs, as the snapshot does.
-  std::vector<int> head = std::vector<int>(kVolumeBlockCount);
-  std::vector<int> snapshot = std::vector<int>(kVolumeBlockCount, -1);
-  std::vector<bool> is_dirty = std::vector<bool>(kVolumeBlockCount);
-  std::vector<int> dirty_blocks;
-  long version = 0;
-  long overwritten_block_count = 0;
-};
-
-std::discrete_distribution<int> make_zipf(int count, double exponent) {
-  std::vector<double> weights;
-  for (int rank = 1; rank <= count; ++rank) {
-    weights.push_back(std::pow(rank, -exponent));
-  }
-  return {weights.begin(), weights.end()};
-}
+constexpr std::array kScores{
+    Score{"greedy", [](double gain, double) { return gain; }},
+    Score{"cost_benefit", [](double gain, double age) { return gain * age; }},
+    Score{"decay", [](double gain, double age) { return (gain / std::log1p(gain) - 1) * age; }}};
 
 class Model {
  public:
-  explicit Model(Policy policy) : policy_(std::move(policy)), volumes_(kVolumeCount) {
-    for (Volume& volume : volumes_) {
-      for (int block = 0; block < kVolumeBlockCount; block += kChunkBlockCount) {
-        std::fill_n(&volume.head[block], kChunkBlockCount, add_chunk(volume, kChunkBlockCount, 0));
-      }
-    }
+  Model(Case workload, Score score, double reserved_fraction, int generation_count)
+      : workload_(workload),
+        score_(score),
+        capacity_(kBlockCount / workload.live_fraction * (1 - reserved_fraction)),
+        generation_count_(generation_count) {
+    std::ranges::generate(head_, [&] { return store_new_block(); });
   }
 
-  void run(double zipf_exponent) {
+  double measure_amplification() {
+    std::vector<double> weights;
+    for (int rank = 1; rank <= kBlockCount; ++rank) {
+      weights.push_back(std::pow(rank, -workload_.zipf_exponent));
+    }
+    std::discrete_distribution<unsigned> ranks(weights.begin(), weights.end());
     std::mt19937_64 random(1);
-    auto volume_ranks = make_zipf(kVolumeCount, 0.8);
-    auto block_ranks = make_zipf(kVolumeBlockCount, zipf_exponent);
-    for (; tick_ < kTickCount; ++tick_) {
-      if (tick_ == kWarmUpTickCount) {
-        counts_ = {};
-      }
-      if (tick_ % kSnapshotTickCount == 0 && zipf_exponent > 0) {
-        std::ranges::for_each(volumes_, [&](Volume& volume) { replace_snapshot(volume); });
-      }
-      if (get_free_fraction() <= 0) {
-        ++counts_.stalled_ticks;
-      }
-      for (int count = 0; count < kWritesPerTick && get_free_fraction() > 0; ++count) {
-        write_block(volume_ranks(random), block_ranks(random) * 40503U % kVolumeBlockCount);
-      }
-      compact_volumes();
-    }
-    const double seconds = double{kTickCount - kWarmUpTickCount} / kTicksPerSecond;
-    std::printf("relocated_per_destaged=%.2f destaged_mb_s=%.0f scans_s=%.1f stalled_ticks=%ld\n",
-                counts_.relocated / counts_.destaged, counts_.destaged * 4096e-6 / seconds,
-                counts_.scans / seconds, counts_.stalled_ticks);
-  }
-
- private:
-  double get_free_fraction() const {
-    return 1 - stored_block_count_ / policy_.capacity_block_count;
-  }
-
-  int add_chunk(Volume& volume, int block_count, int generation) {
-    volume.chunks[++last_chunk_] = {block_count, block_count, generation, tick_, volume.version};
-    stored_block_count_ += block_count;
-    return last_chunk_;
-  }
-
-  void write_block(int rank, int block) {
-    Volume& volume = volumes_[rank];
-    ++volume.version;
-    if (!volume.is_dirty[block]) {
-      volume.is_dirty[block] = true;
-      volume.dirty_blocks.push_back(block);
-    }
-    if (static_cast<double>(volume.dirty_blocks.size()) >= 4096 * std::pow(rank + 1, -0.56)) {
-      destage(volume);
-    }
-  }
-
-  void destage(Volume& volume) {
-    const int chunk = add_chunk(volume, volume.dirty_blocks.size(), 0);
-    for (const int block : volume.dirty_blocks) {
-      volume.head[block] = chunk;
-      volume.is_dirty[block] = false;
-      if (volume.snapshot[block] < -1) {
-        volume.snapshot[block] = -volume.snapshot[block] - 2;
-      }
-    }
-    volume.overwritten_block_count += volume.dirty_blocks.size();
-    counts_.destaged += volume.dirty_blocks.size();
-    volume.dirty_blocks.clear();
-  }
-
-  // A value of -2 - CHUNK marks a block that the snapshot still shares with the head.
-  static void replace_snapshot(Volume& volume) {
-    std::ranges::transform(volume.head, volume.snapshot.begin(), [](int id) { return -2 - id; });
-    volume.overwritten_block_count += kVolumeBlockCount;
-  }
-
-  double get_score(const Volume& volume, const Chunk& chunk) const {
-    const double gain =
-        (chunk.block_count - chunk.live_block_count) / (chunk.live_block_count + 1e-9);
-    const double version_age = (volume.version - chunk.version + 1.0) / kVolumeBlockCount;
-    if (policy_.score == "version_age") {
-      return gain * version_age;
-    }
-    if (policy_.score == "version_age_root") {
-      return gain * std::sqrt(version_age);
-    }
-    const double time_age = (tick_ - chunk.tick + 1.0) / kSnapshotTickCount;
-    if (policy_.score.starts_with("time_age")) {
-      return gain * (policy_.score == "time_age" ? time_age : std::sqrt(time_age));
-    }
-    return policy_.score == "generation" ? gain * (1 + std::min(chunk.generation, 3)) / 2 : gain;
-  }
-
-  double get_min_score() const {
-    const double slack = std::clamp((get_free_fraction() - kLowFreeWatermark) /
-                                        (policy_.high_free_watermark - kLowFreeWatermark),
-                                    0.0, 1.0);
-    return 0.02 + 4 * slack * slack;
-  }
-
-  void compact_volumes() {
-    for (Volume& volume : volumes_) {
-      const double min_score = get_min_score();
-      double gain = volume.overwritten_block_count;
-      for (const auto& [id, chunk] : volume.chunks) {
-        gain +=
-            get_score(volume, chunk) >= min_score ? chunk.block_count - chunk.live_block_count : 0;
-      }
-      if (gain >= policy_.scan_fraction * kVolumeBlockCount * (get_free_fraction() > 0 ? 1 : 0.1)) {
-        count_live_blocks(volume);
-        relocate_victims(volume, min_score);
-      }
-    }
-  }
-
-  void count_live_blocks(Volume& volume) {
-    std::vector<int> counts(last_chunk_ + 1);
-    for (int block = 0; block < kVolumeBlockCount; ++block) {
-      ++counts[volume.head[block]];
-      ++counts[std::max(volume.snapshot[block], 0)];
-    }
-    for (auto& [id, chunk] : volume.chunks) {
-      chunk.live_block_count = counts[id];
-    }
-    volume.overwritten_block_count = 0;
-    ++counts_.scans;
-  }
-
-  int choose_stream(bool is_in_head, int generation) const {
-    if (policy_.separation == "none" || (policy_.separation == "snapshot" && is_in_head)) {
-      return 1;
-    }
-    return is_in_head ? std::min(generation + 1, std::stoi(policy_.separation)) : 0;
-  }
-
-  void relocate_victims(Volume& volume, double min_score) {
-    std::vector<int> generations(last_chunk_ + 1, -1);  // Of the victims.
-    std::erase_if(volume.chunks, [&](const auto& element) {
-      const auto& [id, chunk] = element;
-      const bool is_victim = chunk.live_block_count == 0 || get_score(volume, chunk) >= min_score;
-      generations[id] = is_victim ? chunk.generation : -1;
-      stored_block_count_ -= is_victim ? chunk.block_count : 0;
-      return is_victim;
-    });
-    std::map<int, std::vector<int*>> streams;
-    for (int block = 0; block < kVolumeBlockCount; ++block) {
-      for (int* const id : {&volume.head[block], &volume.snapshot[block]}) {
-        if (*id > 0 && generations[*id] >= 0) {
-          streams[choose_stream(id == &volume.head[block], generations[*id])].push_back(id);
+    for (day_ = 1; day_ <= kDayCount; ++day_) {
+      appended_count_ = day_ == kDayCount / 2 + 1 ? 0 : appended_count_;
+      std::ranges::for_each(expiring_blocks_[day_], [&](int id) { release_block(id); });
+      for (int count = 0; count < kDailyWriteCount; ++count) {
+        buffer_.insert(ranks(random) * 324'019 % kBlockCount);
+        if (buffer_.size() == kBufferBlockCount) {
+          destage_buffer();
         }
       }
     }
-    for (const auto& [stream, blocks] : streams) {
-      write_stream(volume, stream, blocks);
-    }
-    for (int block = 0; block < kVolumeBlockCount; ++block) {
-      volume.snapshot[block] =
-          volume.snapshot[block] < -1 ? -2 - volume.head[block] : volume.snapshot[block];
-    }
+    return kCodingFactor * (1 + appended_count_ / (kDayCount / 2.0 * kDailyWriteCount)) +
+           kOverheadBytes;
   }
 
-  void write_stream(Volume& volume, int stream, const std::vector<int*>& blocks) {
-    int chunk = 0;
-    for (size_t index = 0; index < blocks.size(); ++index) {
-      if (index % kChunkBlockCount == 0) {
-        chunk = add_chunk(volume, std::min<int>(kChunkBlockCount, blocks.size() - index), stream);
-      }
-      *blocks[index] = chunk;
-    }
-    counts_.relocated += blocks.size();
-  }
+ private:
+  static constexpr int kSnapshotOnly = -1;  // Other streams are generations, from 0.
 
-  struct Counts {
-    double destaged = 0;
-    double relocated = 0;
-    double scans = 0;
-    long stalled_ticks = 0;
+  struct Block {
+    int chunk = 0;  // -1: dead.
+    int day = 0;
+    bool is_snapshot_only = false;
   };
 
-  Policy policy_;
-  std::vector<Volume> volumes_;
-  int tick_ = 0;
+  struct Chunk {
+    std::vector<int> blocks;
+    int live_count = 0;
+    int stream = 0;
+    size_t clock = 0;  // The size of `blocks_` when it was last extended.
+  };
+
+  int store_new_block() {
+    blocks_.push_back({.day = day_});
+    append_block(blocks_.size() - 1, 0);
+    return blocks_.size() - 1;
+  }
+
+  void append_block(int id, int stream) {
+    int& open_chunk = open_chunks_[stream];
+    if (!chunks_.contains(open_chunk) || chunks_[open_chunk].blocks.size() == kChunkBlockCount) {
+      chunks_[open_chunk = ++last_chunk_].stream = stream;
+    }
+    Chunk& chunk = chunks_[blocks_[id].chunk = open_chunk];
+    chunk.blocks.push_back(id);
+    chunk.clock = blocks_.size();
+    ++chunk.live_count;
+    ++stored_count_;
+    ++appended_count_;
+  }
+
+  void release_block(int id) {
+    --chunks_[blocks_[id].chunk].live_count;
+    blocks_[id].chunk = -1;
+  }
+
+  void destage_buffer() {
+    for (const unsigned address : buffer_) {
+      if (const int id = head_[address];
+          workload_.retained_night_count > 0 && blocks_[id].day < day_) {
+        blocks_[id].is_snapshot_only = true;
+        expiring_blocks_[day_ + workload_.retained_night_count].push_back(id);
+      } else {
+        release_block(id);
+      }
+      head_[address] = store_new_block();
+      while (stored_count_ > capacity_) {
+        clean_best_chunk();
+      }
+    }
+    buffer_.clear();
+  }
+
+  void clean_best_chunk() {
+    const auto best = std::ranges::max_element(chunks_, {}, [&](const auto& entry) {
+      const Chunk& chunk = entry.second;
+      const double gain = (chunk.blocks.size() - chunk.live_count) / (chunk.live_count + 1e-9);
+      return gain > 0 ? score_.compute(gain, blocks_.size() - chunk.clock) : 0;
+    });
+    const Chunk victim = std::move(chunks_.extract(best).mapped());
+    stored_count_ -= victim.blocks.size();
+    const int generation = std::clamp(victim.stream + 1, 1, generation_count_);
+    for (const int id : victim.blocks) {
+      if (blocks_[id].chunk >= 0) {
+        append_block(id, blocks_[id].is_snapshot_only ? kSnapshotOnly : generation);
+      }
+    }
+  }
+
+  Case workload_;
+  Score score_;
+  double capacity_;
+  int generation_count_;
+  int day_ = 0;
   int last_chunk_ = 0;
-  double stored_block_count_ = 0;
-  Counts counts_;
+  double stored_count_ = 0;
+  double appended_count_ = 0;
+  std::vector<Block> blocks_;  // Every version that was destaged.
+  std::vector<int> head_ = std::vector<int>(kBlockCount);
+  std::set<unsigned> buffer_;
+  std::map<int, Chunk> chunks_;
+  std::map<int, int> open_chunks_;                   // By stream.
+  std::map<int, std::vector<int>> expiring_blocks_;  // By day.
 };
 
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 7) {
-    std::fputs("expected 6 arguments: see the top of compaction_model.cc\n", stderr);
+  const double reserved_fraction = argument_count > 1 ? std::stod(arguments[1]) : 0.04;
+  const int generation_count = argument_count > 2 ? std::stoi(arguments[2]) : 2;
+  if (reserved_fraction < 0 || reserved_fraction > 0.12 || generation_count < 1) {
+    std::fputs("RESERVED_FRACTION must be in [0, 0.12], and GENERATION_COUNT positive\n", stderr);
     return 2;
   }
-  Model model({arguments[1], arguments[2], std::stod(arguments[3]) * 262144,
-               std::stod(arguments[4]), std::stod(arguments[5])});
-  model.run(std::stod(arguments[6]));
+  for (const Case& workload : kCases) {
+    std::printf("%s:", workload.name);
+    for (const Score& score : kScores) {
+      std::printf(
+          " %s=%.2f", score.name,
+          Model(workload, score, reserved_fraction, generation_count).measure_amplification());
+    }
+    std::puts("");
+  }
 }

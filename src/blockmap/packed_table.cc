@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/units.h"
 
@@ -42,13 +43,17 @@ size_t get_column_size(uint8_t encoding, size_t row_count) {
 
 }  // namespace
 
-void PackedTableBuilder::ColumnStatistics::add_value(uint64_t value) {
+bool PackedTableBuilder::ColumnStatistics::add_value(uint64_t value) {
+  const auto previous_bit_width = std::bit_width(maximum - minimum);
   minimum = std::min(minimum, value);
   maximum = std::max(maximum, value);
+  // Unlike a search, a count has no unpredictable branch.
   if (distinct_values.size() <= kMaxDictionarySize &&
-      std::ranges::find(distinct_values, value) == distinct_values.end()) {
+      std::ranges::count(distinct_values, value) == 0) {
     distinct_values.push_back(value);
+    return true;
   }
+  return std::bit_width(maximum - minimum) != previous_bit_width;
 }
 
 uint8_t PackedTableBuilder::ColumnStatistics::choose_encoding(size_t row_count) const {
@@ -63,24 +68,42 @@ uint8_t PackedTableBuilder::ColumnStatistics::choose_encoding(size_t row_count) 
 }
 
 bool PackedTableBuilder::try_add_row(std::span<const uint64_t> row) {
-  const size_t row_count = get_row_count() + 1;
-  size_t size = sizeof(RowCount) + columns_.size() + kPaddingSize;
-  for (size_t column = 0; column < columns_.size(); ++column) {
-    columns_[column].add_value(row[column]);
-    size += get_column_size(columns_[column].choose_encoding(row_count), row_count);
+  std::array<std::array<uint64_t, 3>, kMaxColumnCount> previous;
+  bool is_wider = false;
+  for (size_t index = 0; ColumnStatistics & column : columns_) {
+    previous[index] = {column.minimum, column.maximum, column.distinct_values.size()};
+    is_wider |= column.add_value(row[index++]);
   }
-  if (size > max_size_bytes_ || row_count > std::numeric_limits<RowCount>::max()) {
-    // Takes `row` out of the statistics again.
-    std::ranges::fill(columns_, ColumnStatistics());
-    for (size_t index = 0; index < cells_.size(); index += columns_.size()) {
-      for (size_t column = 0; column < columns_.size(); ++column) {
-        columns_[column].add_value(cells_[index + column]);
-      }
+  if ((is_wider || cells_.size() >= fitting_row_count_ * row.size()) &&
+      !check_size(get_row_count() + 1)) {
+    for (size_t index = 0; ColumnStatistics & column : columns_) {
+      const auto [minimum, maximum, distinct_count] = previous[index++];
+      column.minimum = minimum;
+      column.maximum = maximum;
+      column.distinct_values.resize(distinct_count);
     }
     return false;
   }
   cells_.insert(cells_.end(), row.begin(), row.end());
   return true;
+}
+
+// Returns whether `row_count` rows fit, and updates `fitting_row_count_`.
+bool PackedTableBuilder::check_size(size_t row_count) {
+  constexpr size_t kMaxRowCount = std::numeric_limits<RowCount>::max();
+  size_t size = sizeof(RowCount) + columns_.size() + kPaddingSize;
+  size_t row_bit_count = 1;
+  for (const ColumnStatistics& column : columns_) {
+    const uint8_t encoding = column.choose_encoding(row_count);
+    size += get_column_size(encoding, row_count);
+    row_bit_count += get_bit_width(encoding);
+  }
+  // Each column's codes are rounded up to a byte.
+  const size_t spare_bit_count = 8 * subtract_saturating(max_size_bytes_, size + columns_.size());
+  const bool fits = size <= max_size_bytes_ && row_count <= kMaxRowCount;
+  fitting_row_count_ =
+      fits ? std::min(row_count + spare_bit_count / row_bit_count, kMaxRowCount) : 0;
+  return fits;
 }
 
 void PackedTableBuilder::finish(std::string& output) {
@@ -106,22 +129,24 @@ void PackedTableBuilder::append_column(size_t column, std::string& output) const
                               ? dictionary[std::min(index, dictionary.size() - 1)]
                               : statistics.minimum);
   }
+  const size_t bit_width = get_bit_width(encoding);
+  const size_t end_offset = output.size() + get_codes_size(encoding, get_row_count());
+  size_t offset = output.size();
+  output.resize(end_offset + sizeof(uint64_t));
   uint64_t pending_bits = 0;
   size_t pending_bit_count = 0;
-  for (size_t index = column; index < cells_.size(); index += columns_.size()) {
+  for (size_t index = column; bit_width > 0 && index < cells_.size(); index += columns_.size()) {
     const uint64_t code = has_dictionary(encoding)
                               ? std::ranges::find(dictionary, cells_[index]) - dictionary.begin()
                               : cells_[index] - statistics.minimum;
     pending_bits |= code << pending_bit_count;
-    for (pending_bit_count += get_bit_width(encoding); pending_bit_count >= 8;
-         pending_bit_count -= 8) {
-      output.push_back(static_cast<char>(pending_bits));
-      pending_bits >>= 8;
-    }
+    std::memcpy(&output[offset], &pending_bits, sizeof(pending_bits));
+    const size_t byte_count = (pending_bit_count + bit_width) / 8;
+    offset += byte_count;
+    pending_bit_count = (pending_bit_count + bit_width) % 8;
+    pending_bits = byte_count == sizeof(pending_bits) ? 0 : pending_bits >> 8 * byte_count;
   }
-  if (pending_bit_count > 0) {
-    output.push_back(static_cast<char>(pending_bits));
-  }
+  output.resize(end_offset);
 }
 
 Result<PackedTable> PackedTable::parse(ByteSpan bytes, size_t column_count) {

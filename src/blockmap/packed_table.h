@@ -40,16 +40,19 @@ class PackedTableBuilder {
     // One element above kMaxDictionarySize means that there are too many for a dictionary.
     boost::container::static_vector<uint64_t, kMaxDictionarySize + 1> distinct_values;
 
-    void add_value(uint64_t value);
+    // Returns whether the width of either encoding may have grown.
+    bool add_value(uint64_t value);
     uint8_t choose_encoding(size_t row_count) const;
   };
 
   size_t get_row_count() const { return cells_.size() / columns_.size(); }
+  bool check_size(size_t row_count);
   void append_column(size_t column, std::string& output) const;
 
   std::vector<ColumnStatistics> columns_;
   size_t max_size_bytes_;
-  std::vector<uint64_t> cells_;  // Row by row.
+  size_t fitting_row_count_ = 0;  // So many rows fit, unless a column gets wider.
+  std::vector<uint64_t> cells_;   // Row by row.
 };
 
 // A view of an encoded table.

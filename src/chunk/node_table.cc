@@ -67,6 +67,7 @@ void NodeTable::update(const ClusterClient& cluster) {
   surplus_bytes_ = hosts.get_host_count() < kFragmentCount
                        ? 0
                        : available_bytes_ - hosts.measure_space().available_bytes;
+  update_space(cluster, hosts.compute_balanced_capacity());
   if (has_new_members || active_count != nodes_.size()) {
     update_members(cluster);
   }
@@ -109,8 +110,24 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
   }
 }
 
+void NodeTable::update_space(const ClusterClient& cluster, uint64_t balanced_capacity_bytes) {
+  space_ = {.live_bytes = to_raw_bytes(cluster.get_live_bytes())};
+  if (has_working_space(space_.live_bytes, balanced_capacity_bytes) || !has_outage(cluster)) {
+    conservation_start_time_.reset();
+    peak_available_bytes_ = 0;
+    return;
+  }
+  space_ = get_space();
+  conservation_start_time_ = conservation_start_time_.value_or(get_time());
+  peak_available_bytes_ = std::max(peak_available_bytes_, space_.available_bytes);
+  conserve_space(space_, peak_available_bytes_, get_time() - *conservation_start_time_);
+}
+
 ClusterSpace NodeTable::get_space() const {
-  return {used_bytes_, subtract_saturating(available_bytes_, surplus_bytes_)};
+  ClusterSpace space = space_;
+  space.used_bytes = used_bytes_;
+  space.available_bytes = subtract_saturating(available_bytes_, surplus_bytes_);
+  return space;
 }
 
 bool NodeTable::has_outage(const ClusterClient& cluster) {

@@ -48,6 +48,8 @@ class NodeTable {
   // Removes the nodes that are no longer active, and derives the copysets.
   void update_members(const ClusterClient& cluster);
 
+  void update_space(const ClusterClient& cluster, uint64_t balanced_capacity_bytes);
+
   // Adds the space of `node` to the totals if `sign` is 1, or removes it if `sign` is -1.
   void adjust_totals(const Node& node, int sign);
 
@@ -57,6 +59,10 @@ class NodeTable {
   uint64_t available_bytes_ = 0;  // Totals of the nodes that are up.
   uint64_t used_bytes_ = 0;
   uint64_t surplus_bytes_ = 0;  // The available bytes that no stripe can fill, as of the last view.
+  ClusterSpace space_;          // As of the last view.
+  // Both are from the start of an outage without working space.
+  std::optional<Instant> conservation_start_time_;
+  uint64_t peak_available_bytes_ = 0;
   std::optional<bool> has_outage_;  // Computed on demand, once for each view.
   std::vector<Copyset> copysets_;
 };

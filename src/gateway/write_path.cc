@@ -12,6 +12,7 @@ using Outcome = BlockWrite::Outcome;
 const StageHistogram kBackpressureStage("write_backpressure");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
+constexpr int kGarbageTimeoutFactor = 6;
 constexpr Duration kMinThrottleDelay = 2ms;  // Shorter delays accumulate.
 
 bool is_within_one_range(const BlockWrite& write) {
@@ -112,8 +113,10 @@ Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
     write.min_used_bytes = used_bytes;
     write.reclamation_time = now;
   }
-  if (now <
-      std::max(write.reclamation_time, destager_.get_last_success_time()) + no_space_timeout_) {
+  // Running compactions may hide their progress behind their own copies.
+  const Duration timeout =
+      no_space_timeout_ * (has_much_garbage(nodes_.get_space()) ? kGarbageTimeoutFactor : 1);
+  if (now < std::max(write.reclamation_time, destager_.get_last_success_time()) + timeout) {
     co_return true;
   }
   fail_fast_end_time_ = now + no_space_timeout_ / 10;

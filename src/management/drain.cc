@@ -7,6 +7,7 @@
 #include "chunk/failure_domain_map.h"
 #include "management/membership.h"
 #include "management/requests.h"
+#include "management/status.h"
 #include "management/usage_guards.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_space.h"
@@ -28,7 +29,8 @@ int64_t get_stop_poll_count(const ClusterClient& cluster) {
 }
 
 // The cluster group checks the hosts and racks of the active nodes. This adds what is volatile.
-Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names) {
+Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names,
+                             uint64_t dead_bytes) {
   const std::set<std::string> names(drained_names.begin(), drained_names.end());
   std::set<HostDomain> usable_hosts;
   HostSpaces spaces;
@@ -50,6 +52,7 @@ Status check_remaining_nodes(const proto::Membership& membership, const Names& d
       required_bytes += info.space().used_bytes();
     }
   }
+  required_bytes = subtract_saturating(required_bytes, to_raw_bytes(dead_bytes));
   // Draining a node that is down removes no usable host and no usable space.
   if (drains_usable_node && usable_hosts.size() < kFragmentCount) {
     return make_error(ErrorCode::kConflict,
@@ -107,7 +110,11 @@ Task<Result<Names>> start_drain(Context context, NodeSelection selection) {
   const std::vector<NodeInfo> all_nodes = make_node_list(membership, {});
   CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
   const Names names = list_node_names(nodes);
-  CO_RETURN_IF_ERROR(check_remaining_nodes(membership, names));
+  // A cluster under load keeps most of its spare space as garbage.
+  if (!check_remaining_nodes(membership, names, /*dead_bytes=*/0)) {
+    const ClusterStatus status = co_await get_status(context);
+    CO_RETURN_IF_ERROR(check_remaining_nodes(membership, names, status.dead_bytes));
+  }
   CO_RETURN_IF_ERROR(check_remaining_racks(all_nodes, names));
   co_return co_await change_nodes(context, methods::kDrainNodes, names);
 }

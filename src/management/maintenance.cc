@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <set>
 
+#include "chunk/failure_domain_map.h"
 #include "management/membership.h"
 #include "management/requests.h"
 #include "management/status.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/cluster_space.h"
 #include "rpc/builtin_methods.h"
 
 namespace caldera::management {
@@ -41,6 +43,12 @@ class StopForecast {
         }
       }
     }
+    for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+      if (const proto::StorageNodeInfo& info = node.info();
+          is_in_service(info) && std::ranges::count(request.down_nodes(), info.id()) == 0) {
+        remaining_hosts_.add_node(get_host_domain(NodeId(info.id()), info), info.space());
+      }
+    }
     co_return co_await run_for_each_shard(
         context, [&](ShardId shard) { return load_shard(context, shard, request); });
   }
@@ -52,6 +60,7 @@ class StopForecast {
     StopAssessment assessment{.names = list_node_names(selected_)};
     if (stops_role(NodeRole::kStorage)) {
       assess_storage(assessment);
+      assess_space(assessment);
     }
     if (stops_role(NodeRole::kMetadata)) {
       assess_metadata(assessment);
@@ -75,6 +84,7 @@ class StopForecast {
     CO_ASSIGN_OR_RETURN(const proto::ShardStatistics statistics,
                         co_await call_shard(context, shard, methods::kGetShardStatistics, request));
     max_lost_count_ = std::max(max_lost_count_, statistics.max_lost_fragment_count());
+    live_bytes_ += statistics.stored_bytes() - statistics.dead_bytes();
     CO_ASSIGN_OR_RETURN(proto::GroupHealth group, co_await load_group_health(context, shard));
     groups_.push_back(std::move(group));
     co_return Status();
@@ -109,6 +119,24 @@ class StopForecast {
     }
   }
 
+  // One host may always stop, or a full cluster could not be restarted or upgraded.
+  void assess_space(StopAssessment& assessment) const {
+    const size_t host_count = remaining_hosts_.get_host_count();
+    if (host_count < kFragmentCount ||
+        has_working_space(to_raw_bytes(live_bytes_),
+                          remaining_hosts_.compute_balanced_capacity())) {
+      return;
+    }
+    const ClusterSpace space = remaining_hosts_.measure_space();
+    const bool is_paced_at_once = space.get_free_fraction() < kMaxConservedFraction;
+    const bool stops_one_host = host_count + 1 >= make_active_spread(nodes_).get_host_count();
+    (is_paced_at_once && !stops_one_host ? assessment.problems : assessment.warnings)
+        .push_back(fmt::format(
+            "The other storage hosts lack the space for all data, so writes would slow down, and "
+            "stall after about {} MiB.",
+            space.get_writable_bytes() / kMiB));
+  }
+
   void assess_metadata(StopAssessment& assessment) const {
     const auto remains_in_quorum = [&](const proto::GroupHealth::Voter& voter) {
       return is_counted_in_quorums(voter) &&
@@ -137,6 +165,8 @@ class StopForecast {
   std::vector<NodeInfo> selected_;
   std::vector<proto::GroupHealth> groups_;
   uint32_t max_lost_count_ = 0;
+  HostSpaces remaining_hosts_;
+  uint64_t live_bytes_ = 0;
 };
 
 Task<Status> wait_until_answering(Context context, NodeInfo node) {

@@ -6,6 +6,10 @@
 namespace caldera {
 namespace {
 
+bool is_present(const proto::StorageNodeInfo& info) {
+  return info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
+}
+
 // Returns how many of `host_bytes` stripes can fill.
 uint64_t compute_stripe_capacity(std::vector<uint64_t> host_bytes) {
   if (host_bytes.size() < kFragmentCount) {
@@ -56,10 +60,17 @@ uint64_t HostSpaces::compute_balanced_capacity() const {
   return compute_stripe_capacity(std::move(total_bytes));
 }
 
+ClusterSpace measure_cluster_space(const HashMap<NodeId, StorageNode>& nodes) {
+  HostSpaces hosts;
+  for (const auto& [id, node] : nodes) {
+    if (is_present(node.info)) {
+      hosts.add_node(get_host_domain(id, node.info), node.info.space());
+    }
+  }
+  return hosts.get_host_count() < kFragmentCount ? ClusterSpace() : hosts.measure_space();
+}
+
 AbsentNodes find_absent_nodes(const HashMap<NodeId, StorageNode>& nodes) {
-  const auto is_present = [](const proto::StorageNodeInfo& info) {
-    return info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
-  };
   HashSet<std::string_view> present_names;
   for (const auto& [id, node] : nodes) {
     if (is_present(node.info)) {

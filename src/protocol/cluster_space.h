@@ -28,6 +28,9 @@ class HostSpaces {
   HashMap<HostDomain, ClusterSpace> hosts_;
 };
 
+// Of the nodes that are active and up. It is unknown if they have fewer than 11 hosts.
+ClusterSpace measure_cluster_space(const HashMap<NodeId, StorageNode>& nodes);
+
 // The nodes whose fragments need space on other nodes: those that are not both active and up,
 // unless a disk that is both has replaced them.
 struct AbsentNodes {

@@ -9,22 +9,28 @@ namespace {
 constexpr double kLowFreeFraction = 0.2;
 constexpr double kFullPauseFreeFraction = 0.1;
 constexpr double kWorkingFreeFraction = 0.05;
-constexpr double kNoPauseFreeFraction = 0.03;
-constexpr double kMoveFreeFraction = kLowFreeWatermark / 2;  // Writes cannot starve repair.
-constexpr double kMinThrottleFreeFraction = 0.002;           // A full cluster reaches ENOSPC.
+constexpr double kOutageFraction = 0.02;
+constexpr double kFullRateFreeFraction = 2 * kLowFreeWatermark;
+constexpr double kMoveFreeFraction = kLowFreeWatermark / 2;          // Writes cannot starve repair.
+constexpr double kMinThrottleFreeFraction = kLowFreeWatermark / 10;  // Lets writes reach ENOSPC.
 
-// A reserve unit holds a fragment of a usual chunk on all but tiny disks, and 8 of the largest
-// fragments on disks of 4 GiB or more.
+// Free space holds no garbage, which makes victims fuller. The policy keeps as much of it as costs
+// this many relocated blocks for each destaged block.
+constexpr double kFreeSpaceCost = 0.1;
+
+constexpr double kMinJournalFraction = 0.005;
+
+// Two reserve units hold the map pages of a full disk, and a fragment of a relocated chunk.
 constexpr uint64_t kBaseReserveUnit = 1 * kMiB;
 constexpr uint64_t kMaxReserveUnit = 32 * kMiB;
 
 constexpr Duration kDelayPerBlock = 100us;  // At half of kLowFreeWatermark.
-// The time constant with which conserved space decays.
-constexpr Duration kConservationTime = 2min;
+constexpr Duration kConservationHalfTime = 30s;
 constexpr Duration kMaxWriteDelay = 1s;
 
 uint64_t get_reserve_unit(uint64_t capacity_bytes) {
-  return std::min({kMaxReserveUnit, kBaseReserveUnit + capacity_bytes / 128, capacity_bytes / 28});
+  return std::min({kMaxReserveUnit, 2 * kBaseReserveUnit + capacity_bytes / 1024,
+                   kBaseReserveUnit + capacity_bytes / 128, capacity_bytes / 28});
 }
 
 uint64_t scale_bytes(uint64_t byte_count, double factor) {
@@ -40,19 +46,20 @@ double normalize_fraction(double fraction, double low, double high) {
 
 uint64_t get_reserved_bytes(proto::SpaceClass space_class, uint64_t capacity_bytes) {
   const uint64_t unit = get_reserve_unit(capacity_bytes);
+  const uint64_t step = std::min(unit, capacity_bytes / 80);
   switch (space_class) {
     case proto::SPACE_CLASS_RECLAIM:
       return 0;
     case proto::SPACE_CLASS_DESTAGE:
       return 2 * unit;
     case proto::SPACE_CLASS_REPAIR:
-      return 3 * unit;
+      return 2 * unit + step;
     case proto::SPACE_CLASS_USER:
-      return 4 * unit;
+      return 2 * (unit + step);
     case proto::SPACE_CLASS_MOVE:
-      return 4 * unit + scale_bytes(capacity_bytes, kMoveFreeFraction);
+      return 2 * (unit + step) + scale_bytes(capacity_bytes, kMoveFreeFraction);
     default:
-      return 4 * unit + scale_bytes(capacity_bytes, kLowFreeWatermark);
+      return 2 * (unit + step) + scale_bytes(capacity_bytes, kOutageFraction);
   }
 }
 
@@ -63,64 +70,90 @@ bool has_space_for(proto::SpaceClass space_class, const proto::NodeSpace& space)
              get_reserved_bytes(proto::SPACE_CLASS_USER, space.capacity_bytes());
 }
 
-double compute_victim_selectivity(const ClusterSpace& space) {
-  return normalize_fraction(space.get_free_fraction(), kLowFreeWatermark, kHighFreeWatermark);
+double compute_min_victim_score(double free_fraction) {
+  return (std::clamp(free_fraction, kFullRateFreeFraction, kHighFreeWatermark) -
+          kFullRateFreeFraction) /
+         kFreeSpaceCost;
+}
+
+double compute_min_scan_yield(double free_fraction) {
+  return std::clamp(4 * free_fraction, 0.03, 0.5);
 }
 
 double compute_pause_weight(double free_fraction) {
-  return normalize_fraction(free_fraction, kNoPauseFreeFraction, kFullPauseFreeFraction);
+  return normalize_fraction(free_fraction, kFullRateFreeFraction, kFullPauseFreeFraction);
 }
 
-// Half of the reserve for compaction, and a part of the free space that writes do not miss.
-uint64_t compute_relocation_budget(const ClusterSpace& space, size_t node_count) {
-  return node_count * get_reserve_unit(space.get_total_bytes() / node_count) +
-         space.available_bytes / 8;
+// Most of the reserve for compaction, or half of the free space.
+RelocationBudget compute_relocation_budget(const ClusterSpace& space, size_t node_count) {
+  const uint64_t capacity_bytes = space.get_total_bytes() / node_count;
+  const uint64_t node_bytes =
+      std::min(get_reserve_unit(capacity_bytes) * 3 / 2, capacity_bytes / 24);
+  const uint64_t raw_bytes = std::max(node_count * node_bytes, space.available_bytes / 2);
+  return {.block_count = to_data_bytes(raw_bytes) / kBlockSize,
+          .chunk_block_count = static_cast<uint32_t>(std::min<uint64_t>(
+              (node_bytes / kRowSize + 1) * kDataFragmentCount, kMaxChunkBlockCount))};
 }
 
-bool is_outage(double absent_fraction) { return absent_fraction >= kLowFreeWatermark; }
+bool is_outage(double absent_fraction) { return absent_fraction >= kOutageFraction; }
 
 bool has_working_space(uint64_t data_bytes, uint64_t capacity_bytes) {
   return data_bytes <= scale_bytes(capacity_bytes, 1 - kWorkingFreeFraction);
 }
 
-// The target shrinks first, so that writes do not wait when the free space drops suddenly. The
-// minimum keeps the chunks of a full cluster large, and its destages within their reserve.
+void conserve_space(ClusterSpace& space, uint64_t peak_available_bytes, Duration elapsed) {
+  space.conservation_time = kConservationHalfTime + elapsed;
+  space.conserved_bytes = scale_bytes(
+      std::min(peak_available_bytes, scale_bytes(space.get_total_bytes(), kMaxConservedFraction)),
+      1.0 * kConservationHalfTime / space.conservation_time);
+}
+
+bool has_much_garbage(const ClusterSpace& space) {
+  return space.live_bytes != 0 &&
+         space.live_bytes < scale_bytes(space.used_bytes, 1 - 2 * kWorkingFreeFraction);
+}
+
+// A journal absorbs overwrites, but takes space from garbage, at a cost that falls with the square
+// of the spare space. The limit is well above the target, so that writes do not wait when that
+// drops.
 JournalBudget compute_journal_budget(const ClusterSpace& space, uint64_t configured_block_count) {
   const auto configured_count = static_cast<double>(configured_block_count);
   if (space.get_total_bytes() == 0) {
     return {configured_count, configured_count};
   }
-  const double writable_count = static_cast<double>(space.get_writable_bytes()) / kBlockSize;
   const double total_count =
       static_cast<double>(to_data_bytes(space.get_total_bytes())) / kBlockSize;
-  const double min_count = std::min(configured_count / 20, 1 + total_count / 128);
-  return {std::clamp(writable_count / 4, min_count, configured_count),
-          std::clamp(writable_count * 3 / 4, min_count, configured_count)};
+  const double live_fraction =
+      static_cast<double>(space.live_bytes) / static_cast<double>(space.get_total_bytes());
+  const double spare_fraction = space.live_bytes == 0 ? 0 : std::max(1 - live_fraction, 0.0);
+  const double fraction =
+      std::max({space.get_free_fraction() / 2, kMinJournalFraction,
+                std::min(spare_fraction * spare_fraction * 3 / 4, kHighFreeWatermark / 2)});
+  return {std::min(1 + total_count * fraction, configured_count),
+          std::min(1 + total_count * fraction * 7 / 4, configured_count)};
 }
 
 Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count,
                              bool conserves_space) {
   using Seconds = std::chrono::duration<double>;
-  const auto compute_scarcity = [&](double min_free_fraction) {
-    return std::max(kLowFreeWatermark / std::max(space.get_free_fraction(), min_free_fraction) - 1,
-                    0.0);
-  };
-  Seconds block_delay = kDelayPerBlock * compute_scarcity(kMinThrottleFreeFraction);
-  if (conserves_space) {
-    const double block_fraction =
-        1.0 / (to_data_bytes(space.get_total_bytes()) / double{kBlockSize} + 1);
-    block_delay =
-        std::max<Seconds>(block_delay, kConservationTime * (block_fraction / kLowFreeWatermark) *
-                                           compute_scarcity(block_fraction));
+  const double free_fraction = std::max(space.get_free_fraction(), kMinThrottleFreeFraction);
+  Seconds block_delay = kDelayPerBlock * std::max(kLowFreeWatermark / free_fraction - 1, 0.0);
+  if (conserves_space && space.available_bytes < space.conserved_bytes) {
+    const auto conserved_bytes = static_cast<double>(space.conserved_bytes);
+    const double scarcity = conserved_bytes / static_cast<double>(space.available_bytes + 1);
+    const double block_fraction = static_cast<double>(to_raw_bytes(kBlockSize)) / conserved_bytes;
+    block_delay = std::max<Seconds>(
+        block_delay, space.conservation_time * block_fraction * (scarcity * scarcity - 1));
   }
   return std::chrono::duration_cast<Duration>(
       std::min<Seconds>(block_delay * block_count, kMaxWriteDelay));
 }
 
 // With little free space, a small surplus already fills a node. The lower bound is above the
-// resolution of the cluster view.
-uint64_t compute_imbalance_limit(uint64_t capacity_bytes, double free_fraction) {
-  return scale_bytes(capacity_bytes, std::clamp(free_fraction / 2, 0.01, 0.05));
+// resolution of the cluster view. Cleaning evens out such a surplus by itself, and moves would take
+// the space that it frees.
+uint64_t compute_imbalance_limit(uint64_t capacity_bytes, double free_fraction, bool is_cleaning) {
+  return scale_bytes(capacity_bytes, std::clamp(is_cleaning ? 1 : free_fraction / 2, 0.01, 0.05));
 }
 
 bool is_low(const ClusterSpace& space, uint64_t dead_bytes) {

@@ -23,6 +23,11 @@ constexpr uint64_t to_data_bytes(uint64_t raw_bytes) {
 struct ClusterSpace {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;  // What the stripes of client writes can fill.
+  // While the present nodes cannot hold all data, overwrites are paced below this many available
+  // bytes. Otherwise 0.
+  uint64_t conserved_bytes = 0;
+  Duration conservation_time{};  // For how long they should last.
+  uint64_t live_bytes = 0;  // The used bytes that are no known garbage, or 0 if that is unknown.
 
   // 0 while no space is known.
   uint64_t get_total_bytes() const { return used_bytes + available_bytes; }
@@ -46,26 +51,35 @@ bool has_space_for(proto::SpaceClass space_class, const proto::NodeSpace& space)
 // --- Reclamation ---
 
 // Above the high watermark of free space, reclamation takes only cheap victims. Below the low one,
-// it takes any, and writes slow down until their rate equals its own.
+// writes slow down until their rate equals its own.
 inline constexpr double kHighFreeWatermark = 0.15;
-inline constexpr double kLowFreeWatermark = 0.02;
+inline constexpr double kLowFreeWatermark = 0.0075;
 
 inline bool is_above_high_watermark(const ClusterSpace& space) {
   return space.get_free_fraction() >= kHighFreeWatermark;
 }
 
 inline bool is_critical(const ClusterSpace& space) {
-  return space.get_free_fraction() < kLowFreeWatermark;
+  return space.get_free_fraction() < kLowFreeWatermark ||
+         space.available_bytes < space.conserved_bytes;
 }
 
-// Rises from 0 at the low watermark to 1 at the high watermark.
-double compute_victim_selectivity(const ClusterSpace& space);
+// Returns the score that a victim needs, in the unit of compute_victim_score(). It reaches 0 above
+// the low watermark, so that reclamation runs at its full rate before writes slow down.
+double compute_min_victim_score(double free_fraction);
+
+// Returns the overwritten blocks for each map entry that justify a count of a range's live blocks.
+double compute_min_scan_yield(double free_fraction);
 
 // Scales the pauses of destaging and compaction on a disk. In [0, 1].
 double compute_pause_weight(double free_fraction);
 
-// Returns the raw bytes that running compactions may write before they free their victims.
-uint64_t compute_relocation_budget(const ClusterSpace& space, size_t node_count);
+struct RelocationBudget {
+  uint64_t block_count = 0;  // What running compactions may write before they free their victims.
+  uint32_t chunk_block_count = kMaxChunkBlockCount;  // Their largest output.
+};
+
+RelocationBudget compute_relocation_budget(const ClusterSpace& space, size_t node_count);
 
 // --- Outages ---
 
@@ -76,25 +90,35 @@ bool is_outage(double absent_fraction);
 // Whether `data_bytes` leave enough of `capacity_bytes` to sustain overwrites. Both are raw.
 bool has_working_space(uint64_t data_bytes, uint64_t capacity_bytes);
 
+inline constexpr double kMaxConservedFraction = 0.08;
+
+// Sets the conserved bytes of `space`, after an outage without working space has lasted for
+// `elapsed`. They fall in inverse proportion to that. So a load that consumes space gets ever
+// slower instead of stopping, and a load that does not is paced only at first.
+void conserve_space(ClusterSpace& space, uint64_t peak_available_bytes, Duration elapsed);
+
 // --- Client writes ---
+
+// Whether so much of the used space is not live that reclamation should soon admit writes.
+bool has_much_garbage(const ClusterSpace& space);
 
 struct JournalBudget {
   double target_block_count = 0;  // Destaging keeps the journal below this.
   double max_block_count = 0;     // Writes wait at this.
 };
 
-// For one gateway thread.
+// For one gateway.
 JournalBudget compute_journal_budget(const ClusterSpace& space, uint64_t configured_block_count);
 
 // Returns how long a gateway thread admits no other write after one of `block_count` blocks.
-// `conserves_space` spreads the remaining space over minutes, for when reclamation cannot renew it.
+// `conserves_space` also applies ClusterSpace::conserved_bytes.
 Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count, bool conserves_space);
 
 // --- Rebalancing and reporting ---
 
 // Returns by how much a node's used bytes may differ from its share before fragments move without
 // a command. `free_fraction` is what the nodes would have if they were balanced.
-uint64_t compute_imbalance_limit(uint64_t capacity_bytes, double free_fraction);
+uint64_t compute_imbalance_limit(uint64_t capacity_bytes, double free_fraction, bool is_cleaning);
 
 // Whether operators should add space. Compaction can free the raw `dead_bytes`.
 bool is_low(const ClusterSpace& space, uint64_t dead_bytes);

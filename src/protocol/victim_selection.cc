@@ -2,15 +2,16 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <cmath>
 #include <utility>
 
 namespace caldera {
 namespace {
 
-// The age at which a chunk's score equals its gain, and the ages that make a difference.
-constexpr double kReferenceAgeSeconds = 30;
-constexpr double kMinAgeSeconds = 0.5;
-constexpr double kMaxAgeSeconds = 4 * kReferenceAgeSeconds;
+// The minimum orders chunks by their gain while nothing is written. A relocation must pay for
+// itself within the maximum.
+constexpr double kMinAge = 0.001;
+constexpr double kMaxAge = 4;
 
 // Bounds the concurrent reads and the edit of one job.
 constexpr size_t kMaxVictimCount = 1024;
@@ -18,15 +19,15 @@ constexpr size_t kMaxVictimCount = 1024;
 struct Candidate {
   const Chunk* chunk;
   double score;
+
+  std::pair<double, ObjectId> get_rank() const { return {-score, chunk->id}; }
 };
 
-// A young chunk will soon lose more blocks by itself, so copying it now reclaims less.
-double compute_age_weight(const Chunk& chunk, const proto::RelocationPolicy& policy) {
-  const auto version_count = static_cast<double>(
-      policy.newest_version() - std::min(policy.newest_version(), chunk.version.value));
-  const double age_seconds =
-      policy.newest_age_seconds() + version_count * policy.seconds_per_version();
-  return std::clamp(age_seconds, kMinAgeSeconds, kMaxAgeSeconds) / kReferenceAgeSeconds;
+double estimate_age(const Chunk& chunk, const proto::RelocationPolicy& policy) {
+  const auto version_count =
+      static_cast<double>(subtract_saturating(policy.newest_version(), chunk.version.value));
+  return std::clamp(policy.newest_age() + version_count * policy.age_per_version(), kMinAge,
+                    kMaxAge);
 }
 
 // Returns the blocks by which relocating `chunk` lowers the used space of the present nodes. It is
@@ -40,6 +41,13 @@ int64_t count_freed_blocks(const Chunk& chunk, const proto::RelocationPolicy& po
 
 }  // namespace
 
+// The chunk has lost blocks at the rate log(1 + gain) / age, and is assumed to continue so.
+double compute_victim_score(const Chunk& chunk, const proto::RelocationPolicy& policy) {
+  const double gain =
+      static_cast<double>(count_freed_blocks(chunk, policy)) / chunk.live_block_count;
+  return gain > 0 ? estimate_age(chunk, policy) * (gain / std::log1p(gain) - 1) : 0;
+}
+
 VictimSelection select_victims(std::span<const Chunk> chunks, const proto::CompactionJob& job) {
   const proto::RelocationPolicy& policy = job.relocation();
   VictimSelection selection;
@@ -47,7 +55,7 @@ VictimSelection select_victims(std::span<const Chunk> chunks, const proto::Compa
     return selection;
   }
   std::vector<Candidate> candidates;
-  std::vector<const Chunk*> small_chunks;
+  std::vector<Candidate> small_chunks;
   for (const Chunk& chunk : chunks) {
     if (chunk.version.value <= job.base_version() || chunk.version.value > job.last_version() ||
         chunk.live_block_count == 0 || chunk.has_lost_rows != (policy.salvage_round() != 0)) {
@@ -62,17 +70,16 @@ VictimSelection select_victims(std::span<const Chunk> chunks, const proto::Compa
     }
     const int64_t freed_count = count_freed_blocks(chunk, policy);
     const double gain = static_cast<double>(freed_count) / chunk.live_block_count;
-    const double score = gain * compute_age_weight(chunk, policy);
+    const double score = compute_victim_score(chunk, policy);
     if (freed_count > 0 && gain >= policy.min_gain() && score >= policy.min_score()) {
       candidates.push_back({&chunk, score});
       selection.reclaimable_block_count += freed_count;
     } else if (freed_count >= 0 && chunk.block_count < policy.small_chunk_block_count()) {
-      small_chunks.push_back(&chunk);
+      small_chunks.push_back({&chunk, score});
     }
   }
-  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
-    return std::pair(-candidate.score, candidate.chunk->id);
-  });
+  std::ranges::sort(candidates, {}, &Candidate::get_rank);
+  std::ranges::sort(small_chunks, {}, &Candidate::get_rank);
 
   uint64_t block_count = 0;
   const auto add_if_within_limits = [&](const Chunk* chunk) {
@@ -85,10 +92,13 @@ VictimSelection select_victims(std::span<const Chunk> chunks, const proto::Compa
   };
   std::ranges::for_each(candidates, add_if_within_limits, &Candidate::chunk);
   const size_t scored_count = selection.victims.size();
-  std::ranges::for_each(small_chunks, add_if_within_limits);
+  selection.live_block_count = block_count;
+  std::ranges::for_each(small_chunks, add_if_within_limits, &Candidate::chunk);
   selection.coalesces_small_chunks =
       selection.victims.size() - scored_count >= kMinCoalescedChunkCount;
-  if (!selection.coalesces_small_chunks) {
+  if (selection.coalesces_small_chunks) {
+    selection.live_block_count = block_count;
+  } else {
     selection.victims.resize(scored_count);
   }
   return selection;

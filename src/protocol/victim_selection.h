@@ -15,10 +15,15 @@ inline constexpr size_t kMinCoalescedChunkCount = 8;
 
 struct VictimSelection {
   std::vector<const Chunk*> victims;
+  uint64_t live_block_count = 0;  // Of the victims.
   // The blocks freed by all chunks that qualify, including those beyond the policy's block limit.
   uint64_t reclaimable_block_count = 0;
   bool coalesces_small_chunks = false;
 };
+
+// Returns the garbage that `chunk` holds, times the age for which it must be held to save the copy
+// of one block. Relocating the highest scores first minimizes the copies.
+double compute_victim_score(const Chunk& chunk, const proto::RelocationPolicy& policy);
 
 // Selects among the `chunks` that have live blocks and a version within the interval of `job`:
 // first by descending score, then the small ones. Only the first victim may exceed the block limit.

@@ -9,8 +9,11 @@
 namespace caldera::storage {
 namespace {
 
-constexpr uint64_t kZonesPerDisk = 256;
+// The log keeps about 14 zones from other uses. They should not exceed 1.5% of a disk.
+constexpr uint64_t kZonesPerDisk = 1024;
+constexpr uint64_t kZonesPerSmallDisk = 256;
 constexpr uint64_t kMinZoneSize = 32 * kKiB;
+constexpr uint64_t kMaxSmallDiskZoneSize = 256 * kKiB;
 constexpr uint64_t kMaxZoneSize = 4 * kMiB;
 
 // The log takes whole zones, so a class may exceed its limit by one.
@@ -20,7 +23,10 @@ constexpr uint64_t kCleanerReserveZones = 4;
 }  // namespace
 
 uint32_t choose_zone_size(uint64_t capacity_bytes) {
-  return std::clamp(std::bit_floor(capacity_bytes / kZonesPerDisk), kMinZoneSize, kMaxZoneSize);
+  const uint64_t size =
+      std::max(capacity_bytes / kZonesPerDisk,
+               std::min(capacity_bytes / kZonesPerSmallDisk, kMaxSmallDiskZoneSize));
+  return std::clamp(std::bit_floor(size), kMinZoneSize, kMaxZoneSize);
 }
 
 uint64_t SpaceState::get_available_bytes(proto::SpaceClass space_class) const {

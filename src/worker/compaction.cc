@@ -116,8 +116,9 @@ class Compaction {
     }
     // An output that counts as small would be coalesced again, without end.
     const uint32_t small_block_count = job_.relocation().small_chunk_block_count();
-    const uint32_t max_block_count =
-        std::max(options_.output_chunk_block_count, 2 * small_block_count);
+    const uint32_t max_block_count = std::max(
+        std::min(options_.output_chunk_block_count, job_.relocation().max_chunk_block_count()),
+        std::max(2 * small_block_count, 1U));
     relocator_.emplace(io_, session_, range_, counts_, selection.victims,
                        RelocatorOptions{.is_writable = header_.is_writable(),
                                         .max_chunk_block_count = max_block_count,

@@ -8,14 +8,14 @@
 namespace caldera {
 
 struct CompactionOptions {
-  // The largest chunk that relocation writes, and the number of blocks that it reads at once. It
-  // is raised to twice the job's `small_chunk_block_count`.
-  uint32_t output_chunk_block_count = 8 * kMiB / kBlockSize;
+  // The largest chunk that relocation and flattening write. A compaction raises it to twice the
+  // job's `small_chunk_block_count`.
+  uint32_t output_chunk_block_count = kMaxChunkBlockCount;
   uint32_t pages_per_chunk = RunWriter::kDefaultPagesPerChunk;
   // The entries that are buffered for each input run, and merged between two polls for I/O.
   size_t window_entry_count = 2048;
   // A job passes over the merged entries up to three times. Up to this many are merged only once.
-  size_t max_cached_entry_count = 1 << 19;
+  size_t max_cached_entry_count = 1 << 20;
   // The dead chunks and live counts in one edit, which must fit in a log entry.
   int max_edit_chunk_count = 16384;
 };

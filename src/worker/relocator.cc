@@ -1,18 +1,40 @@
 #include "worker/relocator.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "chunk/source_list.h"
 
 namespace caldera {
+namespace {
+
+// The blocks of this many output chunks are read together, so that a victim needs few requests.
+constexpr size_t kBatchChunkCount = 2;
+constexpr uint64_t kMaxReadingBlockCount = 16 * kMiB / kBlockSize;
+
+constexpr double kHotGainFactor = 1.5;
+
+double compute_mean_gain(std::span<const Chunk* const> victims) {
+  double block_count = 1;
+  double live_block_count = 1;
+  for (const Chunk* const victim : victims) {
+    block_count += victim->block_count;
+    live_block_count += victim->live_block_count;
+  }
+  return block_count / live_block_count - 1;
+}
+
+}  // namespace
 
 Relocator::Relocator(ObjectIo& io, Session& session, const Range& range, const LiveCounts& counts,
                      std::span<const Chunk* const> victims, RelocatorOptions options)
-    : io_(io), session_(session), range_(range), options_(options) {
-  outputs_[kFirstSurvival].total_block_count =
-      options.is_salvage ? counts.get_journal_block_count() : 0;
+    : io_(io),
+      session_(session),
+      range_(range),
+      options_(options),
+      mean_gain_(compute_mean_gain(victims)),
+      read_window_(kMaxReadingBlockCount) {
+  outputs_[kCold].total_block_count = options.is_salvage ? counts.get_journal_block_count() : 0;
   for (const Chunk* const victim : victims) {
     victims_[victim->id] = victim;
     const uint32_t snapshot_only_count = counts.get_snapshot_only_count(victim->id);
@@ -20,15 +42,11 @@ Relocator::Relocator(ObjectIo& io, Session& session, const Range& range, const L
     outputs_[classify_blocks(*victim, false)].total_block_count +=
         victim->live_block_count - snapshot_only_count;
   }
-  Output& largest = *std::ranges::max_element(outputs_, {}, &Output::total_block_count);
-  for (size_t lifetime = 0; lifetime < kLifetimeCount; ++lifetime) {
-    Output& output = outputs_[lifetime];
-    lifetime_outputs_[lifetime] = &output;
-    if (&output != &largest && output.total_block_count < options.min_chunk_block_count) {
-      largest.total_block_count += std::exchange(output.total_block_count, 0);
-      lifetime_outputs_[lifetime] = &largest;
-    }
-  }
+  std::ranges::transform(outputs_, lifetime_outputs_.begin(),
+                         [](Output& output) { return &output; });
+  join_small_output(kHot, kCold,
+                    std::max(options.min_chunk_block_count, options.max_chunk_block_count / 32));
+  join_small_output(kSnapshotOnly, kCold, options.min_chunk_block_count);
   for (Output& output : outputs_) {
     if (output.total_block_count > 0) {
       const uint64_t chunk_count =
@@ -38,18 +56,29 @@ Relocator::Relocator(ObjectIo& io, Session& session, const Range& range, const L
   }
 }
 
-Relocator::Lifetime Relocator::classify_blocks(const Chunk& chunk, bool is_snapshot_only) {
+void Relocator::join_small_output(Lifetime first, Lifetime second, uint64_t min_block_count) {
+  const auto [smaller, larger] = std::ranges::minmax(
+      {lifetime_outputs_[first], lifetime_outputs_[second]}, {}, &Output::total_block_count);
+  if (smaller->total_block_count < min_block_count) {
+    larger->total_block_count += std::exchange(smaller->total_block_count, 0);
+    std::ranges::replace(lifetime_outputs_, smaller, larger);
+  }
+}
+
+Relocator::Lifetime Relocator::classify_blocks(const Chunk& chunk, bool is_snapshot_only) const {
   if (is_snapshot_only) {
     return kSnapshotOnly;
   }
-  return chunk.relocation_count == 0 ? kFirstSurvival : kRepeatedSurvival;
+  // Victims have similar scores, so a high gain means a low age.
+  const uint32_t dead_block_count = chunk.block_count - chunk.live_block_count;
+  return dead_block_count > kHotGainFactor * mean_gain_ * chunk.live_block_count ? kHot : kCold;
 }
 
 std::optional<Relocator::Extent> Relocator::find_extent(std::span<const MapEntry> entries,
                                                         size_t index) {
   const MapEntry& entry = entries[index];
   if (entry.kind == EntryKind::kJournal && options_.is_salvage) {
-    return Extent{entry, lifetime_outputs_[kFirstSurvival]};
+    return Extent{entry, lifetime_outputs_[kCold]};
   }
   const auto victim =
       entry.kind == EntryKind::kChunk ? victims_.find(entry.object) : victims_.end();
@@ -64,10 +93,12 @@ std::optional<Relocator::Extent> Relocator::find_extent(std::span<const MapEntry
 Task<Status> Relocator::copy_blocks(std::span<const MapEntry> entries) {
   for (size_t index = 0; index < entries.size(); ++index) {
     if (std::optional<Extent> extent = find_extent(entries, index)) {
-      pending_block_count_ += extent->entry.block_count;
-      pending_extents_.push_back(*std::move(extent));
-      if (pending_block_count_ >= options_.max_chunk_block_count) {
+      extent->first_block_index = pending_blocks_.size();
+      pending_blocks_.resize(pending_blocks_.size() + extent->entry.block_count);
+      pending_extents_.push_back(*extent);
+      if (pending_blocks_.size() > kBatchChunkCount * options_.max_chunk_block_count) {
         CO_RETURN_IF_ERROR(co_await copy_pending_extents());
+        std::ranges::for_each(outputs_, detach_blocks);
       }
     }
   }
@@ -77,10 +108,8 @@ Task<Status> Relocator::copy_blocks(std::span<const MapEntry> entries) {
 Task<Status> Relocator::finish_copying() {
   CO_RETURN_IF_ERROR(co_await copy_pending_extents());
   for (Output& output : outputs_) {
-    // Skipped blocks leave the last chunk shorter than planned.
-    if (!output.unwritten_chunk.empty()) {
-      CO_RETURN_IF_ERROR(co_await write_chunk(
-          output, output.copied_block_count % output.chunk_block_count * kBlockSize));
+    if (!output.unwritten_blocks.empty()) {
+      CO_RETURN_IF_ERROR(co_await write_chunk(output));
     }
   }
   co_return Status();
@@ -94,38 +123,63 @@ uint32_t Relocator::get_remaining_block_count(const Chunk& chunk) const {
 }
 
 Task<Status> Relocator::copy_pending_extents() {
-  std::map<ObjectId, std::vector<Extent*>> extents_by_chunk;
-  for (Extent& extent : pending_extents_) {
-    extents_by_chunk[extent.entry.object].push_back(&extent);
+  HashMap<ObjectId, std::vector<const Extent*>> extents_by_object;
+  for (const Extent& extent : pending_extents_) {
+    extents_by_object[extent.entry.object].push_back(&extent);
   }
   std::vector<Task<Status>> reads;
-  reads.reserve(extents_by_chunk.size());
-  for (auto& [id, extents] : extents_by_chunk) {
-    reads.push_back(read_extents(std::move(extents)));
+  reads.reserve(extents_by_object.size());
+  for (auto& [id, extents] : extents_by_object) {
+    std::ranges::sort(extents, {},
+                      [](const Extent* extent) { return extent->entry.object_offset; });
+    reads.push_back(read_extents(extents));
   }
-  for (const Status& status : co_await wait_for_all(std::move(reads))) {
-    CO_RETURN_IF_ERROR(status);
-  }
-  for (const Extent& extent : pending_extents_) {
-    CO_RETURN_IF_ERROR(co_await append_extent(extent));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(reads)));
+  for (const auto& [entry, output, first_block_index] : pending_extents_) {
+    for (uint32_t index = 0; index < entry.block_count; ++index) {
+      Buffer& block = pending_blocks_[first_block_index + index];
+      if (block.empty()) {
+        skipped_offsets_[entry.object].insert(entry.object_offset + index);
+        continue;
+      }
+      const uint64_t address = entry.first_block + index;
+      output->unwritten_entries.push_back(entry.get_overlap(address, address + 1));
+      output->unwritten_blocks.push_back(std::move(block));
+      if (output->unwritten_blocks.size() == output->chunk_block_count) {
+        CO_RETURN_IF_ERROR(co_await write_chunk(*output));
+      }
+    }
   }
   pending_extents_.clear();
-  pending_block_count_ = 0;
+  pending_blocks_.clear();
   co_return Status();
 }
 
-// `extents` are in one object.
-Task<Status> Relocator::read_extents(std::vector<Extent*> extents) {
-  std::ranges::sort(extents, {}, [](const Extent* extent) { return extent->entry.object_offset; });
-  CO_ASSIGN_OR_RETURN(const std::vector<Buffer> blocks, co_await read_blocks(extents));
-  for (auto block = blocks.begin(); Extent* const extent : extents) {
-    extent->blocks.assign(block, block + extent->entry.block_count);
-    block += extent->entry.block_count;
+// Copies the blocks that outlive their batch, because a slice keeps its whole response in memory.
+void Relocator::detach_blocks(Output& output) {
+  for (Buffer& block : std::span(output.unwritten_blocks).subspan(output.detached_block_count)) {
+    block = Buffer::copy_from(block.get_bytes());
+  }
+  output.detached_block_count = output.unwritten_blocks.size();
+}
+
+// `extents` are in one object, in the order of their offsets.
+Task<Status> Relocator::read_extents(std::span<const Extent* const> extents) {
+  uint64_t block_count = 0;
+  for (const Extent* const extent : extents) {
+    block_count += extent->entry.block_count;
+  }
+  const Semaphore::Permit permit = co_await read_window_.acquire(block_count);
+  CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks, co_await read_blocks(extents));
+  for (auto block = blocks.begin(); const Extent* const extent : extents) {
+    block = std::ranges::move(block, block + extent->entry.block_count,
+                              &pending_blocks_[extent->first_block_index])
+                .in;
   }
   co_return Status();
 }
 
-Task<Result<std::vector<Buffer>>> Relocator::read_blocks(std::span<Extent* const> extents) {
+Task<Result<std::vector<Buffer>>> Relocator::read_blocks(std::span<const Extent* const> extents) {
   const ObjectId object = extents.front()->entry.object;
   const SkippedBlocks skipped_blocks =
       options_.is_salvage ? SkippedBlocks::kLostOrUnavailable : SkippedBlocks::kLost;
@@ -157,34 +211,9 @@ Task<Result<std::vector<Buffer>>> Relocator::read_blocks(std::span<Extent* const
                                            ReadPriority::kBackground, skipped_blocks);
 }
 
-// Copies the blocks, because a slice would keep its whole response in memory.
-Task<Status> Relocator::append_extent(const Extent& extent) {
-  Output& output = *extent.output;
-  for (uint32_t index = 0; index < extent.blocks.size(); ++index) {
-    const Buffer& block = extent.blocks[index];
-    if (block.empty()) {
-      skipped_offsets_[extent.entry.object].insert(extent.entry.object_offset + index);
-      continue;
-    }
-    const size_t offset = output.copied_block_count % output.chunk_block_count * kBlockSize;
-    if (offset == 0) {
-      const uint64_t remaining_count = output.total_block_count - output.copied_block_count;
-      output.unwritten_chunk = Buffer::allocate(
-          std::min<uint64_t>(output.chunk_block_count, remaining_count) * kBlockSize);
-    }
-    copy_bytes(block.get_bytes(), output.unwritten_chunk.get_bytes().subspan(offset));
-    ++output.copied_block_count;
-    const uint64_t address = extent.entry.first_block + index;
-    output.unwritten_entries.push_back(extent.entry.get_overlap(address, address + 1));
-    if (offset + kBlockSize == output.unwritten_chunk.size()) {
-      CO_RETURN_IF_ERROR(co_await write_chunk(output, offset + kBlockSize));
-    }
-  }
-  co_return Status();
-}
-
-Task<Status> Relocator::write_chunk(Output& output, size_t size) {
-  std::vector blocks{std::exchange(output.unwritten_chunk, {}).get_slice(0, size)};
+Task<Status> Relocator::write_chunk(Output& output) {
+  std::vector<Buffer> blocks = std::exchange(output.unwritten_blocks, {});
+  output.detached_block_count = 0;
   // A salvage frees no space.
   const proto::SpaceClass space_class =
       options_.is_salvage ? proto::SPACE_CLASS_MOVE : proto::SPACE_CLASS_RECLAIM;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "chunk/object_io.h"
+#include "runtime/semaphore.h"
 #include "worker/live_counts.h"
 
 namespace caldera {
@@ -47,8 +48,8 @@ class Relocator {
   // The value is also the `relocation_count` of the class's chunks.
   enum Lifetime : uint8_t {
     kSnapshotOnly,  // These blocks become garbage together, with their snapshot.
-    kFirstSurvival,
-    kRepeatedSurvival,
+    kHot,           // From victims that lost their other blocks much faster than the rest.
+    kCold,
     kLifetimeCount,
   };
 
@@ -56,10 +57,10 @@ class Relocator {
   struct Output {
     uint64_t total_block_count = 0;
     uint32_t chunk_block_count = 0;
-    uint64_t copied_block_count = 0;
     uint64_t redirected_block_count = 0;
-    Buffer unwritten_chunk;
-    std::vector<MapEntry> unwritten_entries;  // The previous location of each of its blocks.
+    std::vector<Buffer> unwritten_blocks;
+    std::vector<MapEntry> unwritten_entries;  // The previous location of each of them.
+    size_t detached_block_count = 0;          // The other unwritten blocks are slices of responses.
     std::vector<WrittenChunk> chunks;
   };
 
@@ -67,16 +68,17 @@ class Relocator {
   struct Extent {
     MapEntry entry;
     Output* output = nullptr;
-    std::vector<Buffer> blocks;
+    size_t first_block_index = 0;  // In `pending_blocks_`.
   };
 
-  static Lifetime classify_blocks(const Chunk& chunk, bool is_snapshot_only);
+  Lifetime classify_blocks(const Chunk& chunk, bool is_snapshot_only) const;
+  static void detach_blocks(Output& output);
+  void join_small_output(Lifetime first, Lifetime second, uint64_t min_block_count);
   std::optional<Extent> find_extent(std::span<const MapEntry> entries, size_t index);
   Task<Status> copy_pending_extents();
-  Task<Status> read_extents(std::vector<Extent*> extents);
-  Task<Result<std::vector<Buffer>>> read_blocks(std::span<Extent* const> extents);
-  Task<Status> append_extent(const Extent& extent);
-  Task<Status> write_chunk(Output& output, size_t size);
+  Task<Status> read_extents(std::span<const Extent* const> extents);
+  Task<Result<std::vector<Buffer>>> read_blocks(std::span<const Extent* const> extents);
+  Task<Status> write_chunk(Output& output);
   bool is_skipped(const MapEntry& entry, uint64_t block) const;
 
   ObjectIo& io_;
@@ -84,11 +86,13 @@ class Relocator {
   const Range& range_;
   RelocatorOptions options_;
   HashMap<ObjectId, const Chunk*> victims_;
+  double mean_gain_ = 0;  // The victims' dead blocks for each live block.
   HashMap<ObjectId, HashSet<uint32_t>> skipped_offsets_;
   std::array<Output, kLifetimeCount> outputs_;
   std::array<Output*, kLifetimeCount> lifetime_outputs_ = {};  // Small classes share an output.
   std::vector<Extent> pending_extents_;
-  uint64_t pending_block_count_ = 0;
+  std::vector<Buffer> pending_blocks_;
+  Semaphore read_window_;  // In blocks.
 };
 
 }  // namespace caldera

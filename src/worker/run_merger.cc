@@ -72,8 +72,7 @@ RunMerger::RunMerger(BlockReader& reader, const Range& range, std::span<const Ru
   for (const Run& run : runs) {
     entry_count += run.entry_count;
   }
-  // Overlaps split entries, and the pieces of one entry may be repeated for each version.
-  keeps_windows_ = entry_count * retention.versions.size() <= options.max_cached_entry_count;
+  keeps_windows_ = entry_count <= options.max_cached_entry_count;
 }
 
 void RunMerger::start_pass() {
@@ -91,6 +90,8 @@ void RunMerger::start_pass() {
 
 Task<Result<std::span<const MapEntry>>> RunMerger::read_window() {
   co_await yield_to_loop();
+  // Overlaps split entries, so the first pass may yield more than the runs hold.
+  keeps_windows_ &= merged_entry_count_ <= options_.max_cached_entry_count;
   if (!keeps_windows_) {
     windows_.clear();
     next_window_index_ = 0;
@@ -102,6 +103,7 @@ Task<Result<std::span<const MapEntry>>> RunMerger::read_window() {
     }
     if (auto window = apply_retention(take_window()); !window.empty()) {
       CO_RETURN_IF_ERROR(verify_window(window));
+      merged_entry_count_ += window.size();
       windows_.push_back(std::move(window));
     } else {
       co_await yield_to_loop();
@@ -122,7 +124,7 @@ Task<Status> RunMerger::fill_inputs() {
 }
 
 Status RunMerger::verify_window(std::span<const MapEntry> window) {
-  const uint32_t checksum = keeps_windows_ ? 0 : compute_checksum(std::as_bytes(window));
+  const uint32_t checksum = compute_checksum(std::as_bytes(window));
   if (verified_window_count_ == window_checksums_.size()) {
     window_checksums_.push_back(checksum);
   }

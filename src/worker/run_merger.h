@@ -55,6 +55,7 @@ class RunMerger {
   const Retention& retention_;
   const CompactionOptions& options_;
   bool keeps_windows_ = false;
+  uint64_t merged_entry_count_ = 0;
   std::vector<Input> inputs_;
   std::vector<std::vector<MapEntry>> windows_;  // Only the newest, unless `keeps_windows_`.
   size_t next_window_index_ = 0;

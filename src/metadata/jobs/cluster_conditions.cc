@@ -4,7 +4,7 @@
 
 namespace caldera {
 
-void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
+void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
                                       uint64_t live_bytes) {
   domains_.update(nodes);
   absent_ = find_absent_nodes(nodes);
@@ -39,12 +39,11 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
       has_working_space(to_raw_bytes(live_bytes), hosts.compute_balanced_capacity());
   if (hosts.get_host_count() < kFragmentCount) {
     space_ = {};
-    relocation_capacity_ = 0;
+    relocation_budget_ = {};
     return;
   }
   space_ = hosts.measure_space();
-  relocation_capacity_ = to_data_bytes(compute_relocation_budget(space_, healthy_count)) /
-                         kBlockSize / std::max<size_t>(shard_count, 1);
+  relocation_budget_ = compute_relocation_budget(space_, healthy_count);
 }
 
 ClusterConditions::Node ClusterConditions::get_node(NodeId node) const {

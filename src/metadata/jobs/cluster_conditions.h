@@ -21,8 +21,7 @@ class ClusterConditions {
     bool is_healthy() const { return state == proto::NODE_STATE_ACTIVE && !down_time; }
   };
 
-  void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
-                     uint64_t live_bytes);
+  void record_sample(const HashMap<NodeId, StorageNode>& nodes, uint64_t live_bytes);
 
   // A node that is newer than the view counts as healthy.
   Node get_node(NodeId node) const;
@@ -41,8 +40,8 @@ class ClusterConditions {
   // Whether overwrites can continue after all fragments of the absent nodes have been rebuilt.
   bool can_hold_all_data() const { return can_hold_all_data_; }
 
-  // The blocks that one shard's compactions may write at once, reserves included.
-  uint64_t get_relocation_capacity() const { return relocation_capacity_; }
+  // For all shards together. It is 0 while too few hosts are healthy.
+  const RelocationBudget& get_relocation_budget() const { return relocation_budget_; }
 
  private:
   HashMap<NodeId, Node> nodes_;
@@ -51,7 +50,7 @@ class ClusterConditions {
   AbsentNodes absent_;
   ClusterSpace space_;
   bool can_hold_all_data_ = true;
-  uint64_t relocation_capacity_ = 0;
+  RelocationBudget relocation_budget_;
 };
 
 }  // namespace caldera

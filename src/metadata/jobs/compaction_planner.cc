@@ -1,7 +1,11 @@
 #include "metadata/jobs/compaction_planner.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <utility>
+
+#include "metadata/jobs/merge_policy.h"
 
 namespace caldera {
 namespace {
@@ -11,7 +15,24 @@ constexpr size_t kRangeWorkCount = 32;
 
 // A job relocates up to one block for this many entries, which amortizes the merge of a large
 // range.
-constexpr uint64_t kEntriesPerRelocatedBlock = 4;
+constexpr uint64_t kEntriesPerRelocatedBlock = 16;
+
+// The dead blocks for each live block that a victim needs: for cleaning, and for returning space
+// that is not needed yet. Users expect more space back from deletions than from overwrites.
+constexpr double kMinCleaningGain = 0.02;
+constexpr double kMinDeletionGain = 0.25;
+constexpr double kMinIdleGain = 0.5;
+
+// The worker's counts are exact, so it gets some latitude to fill its output chunks.
+constexpr double kMinVictimScoreShare = 0.75;
+// While the best range is claimed, others are cleaned only if they have this share of its score.
+constexpr double kMinConcurrentScoreShare = 0.25;
+
+constexpr double kUnreachableScore = std::numeric_limits<double>::infinity();
+
+bool is_cleaning(const proto::CompactionJob& job) {
+  return job.relocation().min_gain() == kMinCleaningGain;
+}
 
 // Returns the element of the non-empty `keys` that follows `last_key` cyclically.
 auto find_next(const auto& keys, const auto& last_key) {
@@ -28,17 +49,21 @@ void CompactionPlanner::record_map_change(MapId id) {
     change_counts_.erase(id);
     return;
   }
-  activity_.record_version(id, map->version);
-  const uint64_t change_count = map->edit_count + map->release_count;
-  const auto [position, is_new] = change_counts_.try_emplace(id, change_count);
-  if (std::exchange(position->second, change_count) == change_count && !is_new) {
+  activity_.record_map(*map);
+  const auto [position, is_new] = change_counts_.try_emplace(id);
+  const ChangeCounts seen = std::exchange(position->second, {map->edit_count, map->release_count});
+  const bool affects_all_ranges = is_new || seen.release_count != map->release_count;
+  if (!affects_all_ranges && seen.edit_count == map->edit_count) {
     return;
   }
   for (const auto& [index, range] : map->ranges) {
-    if (may_need_compaction(*map, *range)) {
-      ranges_.try_emplace({id, index});
+    if ((affects_all_ranges || range->edit_count > seen.edit_count) &&
+        may_need_compaction(*map, *range)) {
+      const bool has_released_versions = map->has_released_versions(*range);
+      ranges_[{id, index}].has_deletions |=
+          has_released_versions || range->get_overwrite_counts().zeroed_block_count > 0;
       // A released version alone is left to the sweep, which is paced.
-      if (!map->has_released_versions(*range) || range->runs.size() > options_.max_run_count) {
+      if (!has_released_versions || range->runs.size() > options_.max_run_count) {
         changed_ranges_.insert({id, index});
       }
     }
@@ -46,10 +71,12 @@ void CompactionPlanner::record_map_change(MapId id) {
 }
 
 std::optional<proto::CompactionJob> CompactionPlanner::claim_job() {
-  // The sweep is rate-limited while it finds nothing. It goes first so that busy ranges cannot
-  // starve it.
-  std::optional<proto::CompactionJob> job = sweep_ranges();
-  return job ? job : examine_changed_ranges();
+  // The sweep is rate-limited while it finds nothing. It precedes the changed ranges so that busy
+  // ones cannot starve it.
+  return examine_best_ranges()
+      .or_else([&] { return sweep_ranges(); })
+      .or_else([&] { return examine_changed_ranges(); })
+      .or_else([&] { return examine_best_ranges(); });
 }
 
 void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_failed) {
@@ -58,10 +85,30 @@ void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_fa
   tracked.claims.erase(tracked.claims.find(Version(job.last_version())));
   if (has_failed) {
     tracked.retry_time = get_time() + options_.retry_delay;
+    set_score(key, 0);
   }
   claimed_block_count_ -= job.relocation().max_block_count();
+  if (is_cleaning(job)) {
+    --cleaning_job_count_;
+    last_cleaning_time_ = get_time();
+  }
   changed_ranges_.insert(key);
   next_sweep_time_ = Instant::min();  // Another range may have waited for the job's space.
+}
+
+// An examination may lower an outdated score, which makes another range the best.
+std::optional<proto::CompactionJob> CompactionPlanner::examine_best_ranges() {
+  size_t work_count = 0;
+  for (std::optional<RangeKey> previous_key; work_count < options_.max_examined_chunk_count;) {
+    const std::optional<RangeKey> key = find_best_range();
+    if (!key || std::exchange(previous_key, key) == key) {
+      break;
+    }
+    if (auto job = examine_range(*key, work_count)) {
+      return job;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<proto::CompactionJob> CompactionPlanner::examine_changed_ranges() {
@@ -93,7 +140,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
 }
 
 void CompactionPlanner::pace_sweep() {
-  if (!is_idle() && is_above_high_watermark(cluster_.get_space()) &&
+  if (!is_idle() && !is_critical(cluster_.get_space()) &&
       ++deferrable_job_count_ % options_.max_deferrable_job_count == 0) {
     sweep_resume_time_ = get_time() + options_.refresh_interval;
   }
@@ -107,6 +154,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::examine_range(RangeKey ke
   const MapState* const map = state_.maps.find(key.map);
   const RangeState* const range = map == nullptr ? nullptr : map->ranges.find(key.index);
   if (range == nullptr || !may_need_compaction(*map, *range)) {
+    set_score(key, 0);
     if (tracked.claims.empty()) {
       ranges_.erase(key);
     }
@@ -116,88 +164,174 @@ std::optional<proto::CompactionJob> CompactionPlanner::examine_range(RangeKey ke
     return std::nullopt;
   }
   work_count += range->chunks.size();
-  std::optional<proto::CompactionJob> job = plan_job(key, *map, *range, tracked);
-  if (job) {
+  const Subject subject{key, *map, *range, tracked, {range->chunks.begin(), range->chunks.end()}};
+  OptionalJob job;
+  if (tracked.claims.empty()) {
+    job = plan_salvage(subject)
+              .or_else([&] { return plan_cleaning(subject); })
+              .or_else([&] { return plan_scan(subject); })
+              .or_else([&] { return plan_coalescing(subject); });
+  }
+  if (job = job ? job : plan_merge(subject); job) {
     tracked.claims.insert(Version(job->last_version()));
     claimed_block_count_ += job->relocation().max_block_count();
-    if (job->relocation().salvage_round() != 0) {
-      ++tracked.salvage_count;
-      tracked.next_salvage_time = get_time() + options_.salvage_interval +
-                                  options_.salvage_interval_per_entry * count_entries(*range);
-    }
+    cleaning_job_count_ += is_cleaning(*job) ? 1 : 0;
   }
   return job;
 }
 
-std::optional<proto::CompactionJob> CompactionPlanner::plan_job(RangeKey key, const MapState& map,
-                                                                const RangeState& range,
-                                                                const TrackedRange& tracked) const {
-  // Thorough reclamation would take half of the disks' bandwidth from the repairs.
-  const ClusterSpace& space = cluster_.get_space();
-  const bool yields_to_repairs = repairs_.has_jobs() && !is_critical(space);
-  const ReclaimThresholds thresholds =
-      compute_reclaim_thresholds(space, is_idle() && !yields_to_repairs);
-  proto::CompactionJob job;
-  job.set_map(key.map.value);
-  job.set_range_index(key.index);
-  job.set_map_block_count(map.block_count);
-  job.set_base_version(range.runs.front().run.base_version.value);
-  job.set_last_version(range.runs.back().run.last_version.value);
-  proto::RelocationPolicy& policy = *job.mutable_relocation();
-  policy.set_max_block_count(compute_relocation_limit(range));
-  policy.set_min_gain(thresholds.min_gain);
-  policy.set_min_score(thresholds.min_score);
-  policy.set_small_chunk_block_count(options_.small_chunk_block_count);
-  for (const NodeId node : cluster_.get_absent_nodes()) {
-    policy.add_absent_nodes(node.value);
+void CompactionPlanner::set_score(RangeKey key, double score) {
+  ranking_.erase({std::exchange(ranges_.at(key).score, score), key});
+  if (score > 0) {
+    ranking_.emplace(score, key);
   }
-  activity_.set_age_estimate(key.map, policy);
+}
 
-  // While other jobs hold the space for relocation, a scan waits for them.
-  const bool is_waiting = policy.max_block_count() == 0 && claimed_block_count_ > 0;
-  if (tracked.claims.empty() && !is_waiting && range.has_lost_data() &&
-      get_time() >= tracked.next_salvage_time) {
-    policy.set_salvage_round(tracked.salvage_count + 1);
-    // Salvaging frees no space, because a chunk stays referenced for its lost blocks.
-    if (is_critical(space)) {
-      policy.set_max_block_count(0);
+// Each further concurrent job needs a higher score, which keeps the pace even.
+std::optional<CompactionPlanner::RangeKey> CompactionPlanner::find_best_range() const {
+  const double min_score = compute_min_victim_score(activity_.estimate_free_fraction()) *
+                           static_cast<double>(1 + 2 * cleaning_job_count_);
+  for (const auto& [score, key] : ranking_) {
+    if (score < std::max(min_score, kMinConcurrentScoreShare * ranking_.begin()->first)) {
+      break;
     }
-    return job;
-  }
-  if (tracked.claims.empty() && !is_waiting && is_scan_worthwhile(map, range, job, thresholds)) {
-    return job;
-  }
-  if (tracked.claims.empty() && range.chunks.size() > options_.max_range_chunk_count) {
-    proto::CompactionJob coalescing = job;
-    coalescing.mutable_relocation()->set_small_chunk_block_count(options_.large_chunk_block_count);
-    if (is_coalescing_worthwhile(range, coalescing)) {
-      return coalescing;
+    if (ranges_.at(key).claims.empty()) {
+      return key;
     }
   }
-  const Version claimed_version = tracked.claims.empty() ? Version() : *tracked.claims.rbegin();
-  const size_t claimed_count = std::ranges::count_if(range.runs, [&](const StoredRun& stored) {
-    return stored.run.base_version < claimed_version;
-  });
+  return std::nullopt;
+}
+
+std::optional<proto::CompactionJob> CompactionPlanner::plan_salvage(const Subject& subject) const {
+  TrackedRange& tracked = subject.tracked;
+  if (!subject.range.has_lost_data() || get_time() < tracked.next_salvage_time) {
+    return std::nullopt;
+  }
+  proto::CompactionJob job = make_job(subject);
+  job.mutable_relocation()->set_salvage_round(tracked.salvage_count + 1);
+  // Salvaging frees no space, because a chunk stays referenced for its lost blocks.
+  OptionalJob limited_job = limit_relocation(
+      job, is_critical(cluster_.get_space()) ? 0 : job.relocation().max_block_count());
+  if (limited_job) {
+    ++tracked.salvage_count;
+    tracked.next_salvage_time = get_time() + options_.salvage_interval +
+                                options_.salvage_interval_per_entry * count_entries(subject.range);
+  }
+  return limited_job;
+}
+
+std::optional<proto::CompactionJob> CompactionPlanner::plan_cleaning(const Subject& subject) {
+  proto::CompactionJob job = make_job(subject);
+  proto::RelocationPolicy& policy = *job.mutable_relocation();
+  policy.set_min_gain(kMinCleaningGain);
+  policy.set_min_score(0);
+  const CleaningBatch batch =
+      find_cleaning_batch(subject.range, select_victims(subject.chunks, job), policy);
+  set_score(subject.key, batch.score);
+  if (find_best_range() != subject.key) {
+    return std::nullopt;
+  }
+  policy.set_min_score(kMinVictimScoreShare * batch.score);
+  const uint64_t block_count =
+      std::min(round_up(batch.live_block_count, uint64_t{policy.max_chunk_block_count()}),
+               std::max(batch.live_block_count, policy.max_block_count()));
+  return limit_relocation(job, block_count);
+}
+
+std::optional<proto::CompactionJob> CompactionPlanner::plan_scan(const Subject& subject) const {
+  // Returning unneeded space would take half of the disks' bandwidth from the repairs. In an outage
+  // without working space, the free space sets the pace of writes.
+  const bool is_thorough = (is_idle() && !repairs_.has_jobs()) || !cluster_.can_hold_all_data();
+  proto::CompactionJob job = make_job(subject);
+  if (is_thorough) {
+    job.mutable_relocation()->set_min_score(0);
+    job.mutable_relocation()->set_min_gain(subject.tracked.has_deletions ? kMinDeletionGain
+                                                                         : kMinIdleGain);
+  }
+  const VictimSelection selection = select_victims(subject.chunks, job);
+  // What a released version frees is unknown until the runs are merged.
+  if (subject.map.has_released_versions(subject.range) ||
+      is_scan_worthwhile(subject.range, selection,
+                         is_thorough ? 0 : activity_.estimate_free_fraction(), is_idle())) {
+    return limit_relocation(job, selection.live_block_count);
+  }
+  subject.tracked.has_deletions &= !is_thorough;
+  return std::nullopt;
+}
+
+std::optional<proto::CompactionJob> CompactionPlanner::plan_coalescing(
+    const Subject& subject) const {
+  if (!has_too_many_chunks(
+          subject.range, options_.max_range_chunk_count,
+          state_.references.get_chunk_count() > options_.small_shard_chunk_count)) {
+    return std::nullopt;
+  }
+  proto::CompactionJob job = make_job(subject);
+  job.mutable_relocation()->set_small_chunk_block_count(
+      std::min(options_.large_chunk_block_count, job.relocation().max_chunk_block_count() / 2));
+  const VictimSelection selection = select_victims(subject.chunks, job);
+  return is_coalescing_worthwhile(subject.range, selection, job.relocation())
+             ? limit_relocation(job, selection.live_block_count)
+             : std::nullopt;
+}
+
+std::optional<proto::CompactionJob> CompactionPlanner::plan_merge(const Subject& subject) const {
+  const std::multiset<Version>& claims = subject.tracked.claims;
+  const Version claimed_version = claims.empty() ? Version() : *claims.rbegin();
+  const size_t claimed_count = std::ranges::count_if(
+      subject.range.runs,
+      [&](const StoredRun& stored) { return stored.run.base_version < claimed_version; });
   const std::optional<size_t> start =
-      choose_merge_start(range, claimed_count, options_.max_run_count);
+      choose_merge_start(subject.range, claimed_count, options_.max_run_count);
   if (!start) {
     return std::nullopt;
   }
-  job.set_base_version(range.runs[*start].run.base_version.value);
+  proto::CompactionJob job = make_job(subject);
+  job.set_base_version(subject.range.runs[*start].run.base_version.value);
+  return limit_relocation(job, select_victims(subject.chunks, job).live_block_count).or_else([&] {
+    return limit_relocation(job, 0);
+  });
+}
+
+proto::CompactionJob CompactionPlanner::make_job(const Subject& subject) const {
+  const RangeState& range = subject.range;
+  proto::CompactionJob job;
+  job.set_map(subject.key.map.value);
+  job.set_range_index(subject.key.index);
+  job.set_map_block_count(subject.map.block_count);
+  job.set_base_version(range.runs.front().run.base_version.value);
+  job.set_last_version(range.runs.back().run.last_version.value);
+  // Half of the capacity lets two jobs run, unless the merge needs more blocks to amortize it.
+  const uint64_t capacity = get_relocation_capacity();
+  const uint64_t block_count = std::max(std::min(options_.max_relocated_block_count, capacity / 2),
+                                        count_entries(range) / kEntriesPerRelocatedBlock);
+  proto::RelocationPolicy& policy = *job.mutable_relocation();
+  policy.set_max_block_count(
+      std::min({block_count, capacity, range.chunks.get_live_block_count()}));
+  policy.set_min_score(kUnreachableScore);
+  policy.set_small_chunk_block_count(options_.small_chunk_block_count);
+  policy.set_max_chunk_block_count(cluster_.get_relocation_budget().chunk_block_count);
+  for (const NodeId node : cluster_.get_absent_nodes()) {
+    policy.add_absent_nodes(node.value);
+  }
+  activity_.set_age_estimate(subject.key.map, policy);
   return job;
 }
 
-// Takes half of the unclaimed capacity, so that several jobs can run. A job's first victim may
-// exceed its limit, so a small limit goes to one job at a time.
-uint64_t CompactionPlanner::compute_relocation_limit(const RangeState& range) const {
-  const uint64_t capacity = cluster_.get_relocation_capacity();
-  const uint64_t available_count = (capacity - std::min(claimed_block_count_, capacity)) / 2;
-  if (claimed_block_count_ > 0 && available_count < kMaxChunkBlockCount / 2) {
-    return 0;
+uint64_t CompactionPlanner::get_relocation_capacity() const {
+  return std::ceil(static_cast<double>(cluster_.get_relocation_budget().block_count) *
+                   activity_.get_space_share());
+}
+
+// A job's first victim may exceed the capacity, so a lone job always fits.
+std::optional<proto::CompactionJob> CompactionPlanner::limit_relocation(
+    proto::CompactionJob job, uint64_t block_count) const {
+  if (block_count > 0 && claimed_block_count_ > 0 &&
+      claimed_block_count_ + block_count > get_relocation_capacity()) {
+    return std::nullopt;
   }
-  const uint64_t job_limit = std::max(options_.max_relocated_block_count,
-                                      count_entries(range) / kEntriesPerRelocatedBlock);
-  return std::min({available_count, job_limit, range.chunks.get_live_block_count()});
+  job.mutable_relocation()->set_max_block_count(block_count);
+  return job;
 }
 
 }  // namespace caldera

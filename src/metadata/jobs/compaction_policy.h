@@ -1,40 +1,39 @@
-// Decides whether one range needs a compaction. See journal/compaction-policy.md.
+// Weighs what a compaction of all runs of one range frees against its cost. See
+// journal/compaction-policy.md.
 #pragma once
 
-#include <optional>
-
 #include "metadata/shard/map_state.h"
-#include "protocol/job.pb.h"
-#include "protocol/space_policy.h"
+#include "protocol/victim_selection.h"
 
 namespace caldera {
 
-// How much a job must reclaim for what it costs. All ranges of a shard get the same thresholds.
-struct ReclaimThresholds {
-  double min_gain = 0;  // As in proto::RelocationPolicy.
-  double min_score = 0;
-  // The blocks that a merge of all runs must be expected to free, for each entry that it reads.
-  double min_scan_yield = 0;
-  uint64_t scan_overhead_entry_count = 0;  // The fixed cost of a job.
+// The victims with the highest scores, as many as best amortize the merge of the range's runs.
+struct CleaningBatch {
+  double score = 0;  // Their mean score, after that cost. 0 without victims.
+  uint64_t live_block_count = 0;
 };
 
-ReclaimThresholds compute_reclaim_thresholds(const ClusterSpace& space, bool is_idle);
+CleaningBatch find_cleaning_batch(const RangeState& range, const VictimSelection& selection,
+                                  const proto::RelocationPolicy& policy);
 
-// Whether any thresholds could lead to a job for `range` while it does not change.
+// Whether any conditions could lead to a job for `range` while it does not change.
 bool may_need_compaction(const MapState& map, const RangeState& range);
 
-// Whether a merge of all runs, as `job` describes it, is worth its cost.
-bool is_scan_worthwhile(const MapState& map, const RangeState& range,
-                        const proto::CompactionJob& job, const ReclaimThresholds& thresholds);
+// Whether so many blocks may have died since the last merge of all runs that they should be
+// counted, or `selection` frees as many.
+bool is_scan_worthwhile(const RangeState& range, const VictimSelection& selection,
+                        double free_fraction, bool is_idle);
 
-// Whether `job`, which covers all runs, would coalesce enough chunks even if it reclaimed nothing.
-bool is_coalescing_worthwhile(const RangeState& range, const proto::CompactionJob& job);
+// In a large shard, a range may have a tenth of `max_chunk_count` beyond what its data needs.
+bool has_too_many_chunks(const RangeState& range, size_t max_chunk_count, bool is_large_shard);
 
-// Returns the index from which the runs of `range` should be merged to bound their number, if they
-// should. It is at least `first_unclaimed_index`.
-std::optional<size_t> choose_merge_start(const RangeState& range, size_t first_unclaimed_index,
-                                         size_t max_run_count);
+// Whether `selection` coalesces enough chunks for a merge of all runs, even if it frees nothing.
+bool is_coalescing_worthwhile(const RangeState& range, const VictimSelection& selection,
+                              const proto::RelocationPolicy& policy);
 
 uint64_t count_entries(const RangeState& range);
+
+// An upper bound of the blocks that have died since the last merge of all runs.
+uint64_t count_overwritten_blocks(const RangeState& range);
 
 }  // namespace caldera

@@ -19,20 +19,22 @@ struct JobOptions {
   Duration refresh_interval = 100ms;
   Duration claim_timeout = 5s;               // Since the last poll of the claim's session.
   Duration retry_delay = 2s;                 // After a failed job.
-  size_t max_examined_chunk_count = 50'000;  // In one step of a sweep over the shard.
+  size_t max_examined_chunk_count = 10'000;  // In one step of a sweep over the shard.
 
   size_t max_run_count = 8;
-  // Reclamation is thorough once the shard has had no commit for this long.
+  // Once the shard has had no commit for this long, it also returns space that is not needed yet.
   Duration idle_delay = 5s;
-  // Before that, and above kHighFreeWatermark, this many jobs in `refresh_interval` start for
+  // Before that, and unless space is critical, this many jobs in `refresh_interval` start for
   // ranges that are not urgent. Deleting a snapshot of all volumes makes every range due at once.
   size_t max_deferrable_job_count = 16;
-  // For one job. A range with more than 4 times as many entries gets a proportional limit.
+  // For one job. A range with more than 16 times as many entries gets a proportional limit.
   uint64_t max_relocated_block_count = 256 * kMiB / kBlockSize;
-  uint32_t small_chunk_block_count = 512 * kKiB / kBlockSize;
-  // A range with more chunks has those below the second size coalesced. This bounds a shard's
-  // memory and the size of a LoadRange response. See journal/chunk-table.md.
+  uint32_t small_chunk_block_count = 256 * kKiB / kBlockSize;
+  // A range with more chunks has those below `large_chunk_block_count` coalesced. This bounds a
+  // shard's memory and a LoadRange response. In a shard with more than `small_shard_chunk_count`
+  // chunks, the limit is lower for a range that is not full. See journal/chunk-table.md.
   size_t max_range_chunk_count = 2560;
+  size_t small_shard_chunk_count = 65'536;
   uint32_t large_chunk_block_count = kMaxChunkBlockCount / 2;
 
   // Between the jobs that salvage a range with lost data: the first duration, plus the second for

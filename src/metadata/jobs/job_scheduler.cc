@@ -13,13 +13,15 @@ bool needs_destage(const MapState& map) { return map.holder == SessionId() && !m
 
 bool needs_flattening(const MapState& map) { return map.flattening.has_value(); }
 
-proto::FlattenJob make_flatten_job(const MapState& map, const ClusterConditions& cluster) {
+proto::FlattenJob make_flatten_job(const MapState& map, const ClusterConditions& cluster,
+                                   uint64_t dead_block_count) {
   proto::FlattenJob job;
   job.set_map(map.id.value);
   job.set_version(map.flattening.value().version.value);
   job.set_first_range_index(map.flattening.value().next_range_index);
   job.set_map_block_count(map.block_count);
-  job.set_available_block_count(cluster.get_space().get_writable_bytes() / kBlockSize);
+  job.set_available_block_count(cluster.get_space().get_writable_bytes() / kBlockSize +
+                                dead_block_count);
   return job;
 }
 
@@ -51,11 +53,12 @@ void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
     return;
   }
   next_refresh_time_ = get_time() + options_.refresh_interval;
-  cluster_.record_sample(nodes, shard_count, live_bytes);
+  cluster_.record_sample(nodes, live_bytes);
+  compactions_.record_space_sample(shard_count);
   remove_silent_workers();
   repairs_.advance_sweep();
   spreads_.advance_sweep(nodes);
-  moves_.record_sample(nodes, shard_count);
+  moves_.record_sample(nodes, shard_count, compactions_.has_recent_cleaning());
 }
 
 void JobScheduler::record_poll(const proto::PollJobRequest& request) {
@@ -121,7 +124,8 @@ std::optional<proto::Job> JobScheduler::find_map_job() {
   if (const MapState* const detached = destages_.claim_map()) {
     job.mutable_destage()->set_map(detached->id.value);
   } else if (const MapState* const child = may_flatten ? flattenings_.claim_map() : nullptr) {
-    *job.mutable_flatten() = make_flatten_job(*child, cluster_);
+    *job.mutable_flatten() =
+        make_flatten_job(*child, cluster_, compactions_.get_dead_block_count());
   } else if (auto measure = measurements_.claim_job()) {
     *job.mutable_measure() = *std::move(measure);
   } else if (auto compaction = may_compact ? compactions_.claim_job() : std::nullopt) {

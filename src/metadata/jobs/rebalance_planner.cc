@@ -22,11 +22,11 @@ int64_t get_fragment_size(const Chunk& chunk) {
 
 }  // namespace
 
-void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes,
-                                     size_t shard_count) {
+void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
+                                     bool is_cleaning) {
   shard_count_ = std::max<size_t>(shard_count, 1);
   std::erase_if(recent_moves_, [now = get_time()](const Move& move) { return move.expiry <= now; });
-  load_nodes(nodes);
+  load_nodes(nodes, is_cleaning);
   for (const Move& move : recent_moves_) {
     apply_move(move);
   }
@@ -50,7 +50,7 @@ void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   }
 }
 
-void RebalancePlanner::load_nodes(const HashMap<NodeId, StorageNode>& nodes) {
+void RebalancePlanner::load_nodes(const HashMap<NodeId, StorageNode>& nodes, bool is_cleaning) {
   nodes_.clear();
   is_requested_ = std::ranges::any_of(
       nodes, [](const auto& entry) { return entry.second.info.is_rebalancing(); });
@@ -76,7 +76,8 @@ void RebalancePlanner::load_nodes(const HashMap<NodeId, StorageNode>& nodes) {
     // Half of the tolerance, so that concurrent writes do not prolong a requested rebalance.
     const int64_t tolerance_bytes =
         is_requested_ ? SpaceBalance::get_tolerance_bytes(space) / 2
-                      : compute_imbalance_limit(space.capacity_bytes(), total.get_free_fraction());
+                      : compute_imbalance_limit(space.capacity_bytes(), total.get_free_fraction(),
+                                                is_cleaning);
     const int64_t free_bytes = space.capacity_bytes() - space.used_bytes();
     nodes_[id] = {.surplus_bytes = surplus_bytes,
                   .tolerance_bytes = tolerance_bytes,

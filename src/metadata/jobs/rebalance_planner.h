@@ -20,7 +20,8 @@ class RebalancePlanner {
       : state_(state), domains_(domains), options_(options) {}
 
   // Adopts the nodes' space, and finds more chunks to examine.
-  void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count);
+  void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
+                     bool is_cleaning);
   bool is_active() const { return is_requested_ || !recent_moves_.empty(); }
 
   // The job has a destination. Its chunk stays claimed until release_job().
@@ -46,7 +47,7 @@ class RebalancePlanner {
     Instant expiry;
   };
 
-  void load_nodes(const HashMap<NodeId, StorageNode>& nodes);
+  void load_nodes(const HashMap<NodeId, StorageNode>& nodes, bool is_cleaning);
   void apply_move(const Move& move);
   std::optional<proto::RepairJob> plan_move(const Chunk& chunk);
   std::optional<uint32_t> choose_source(const Chunk& chunk, NodeId destination_id) const;

@@ -1,18 +1,28 @@
 #pragma once
 
+#include <deque>
+
 #include "base/hash_map.h"
+#include "metadata/jobs/cluster_conditions.h"
+#include "metadata/shard/map_state.h"
 #include "protocol/job.pb.h"
-#include "protocol/map_types.h"
 #include "runtime/scheduler.h"
 
 namespace caldera {
 
-// When, and how fast, the maps of a shard were written. Chunks have versions and no times, and this
-// converts between the two.
+// What the maps of a shard store, and how fast they are written.
+//
+// Ages are measured on a write clock, which advances by 1 when the shard has destaged as much as
+// its share of the cluster holds. So they mean the same at any size and at any rate.
 class WriteActivity {
  public:
-  void record_version(MapId map, Version version);
-  void remove_map(MapId map) { maps_.erase(map); }
+  explicit WriteActivity(const ClusterConditions& cluster) : cluster_(cluster) {}
+
+  void record_map(const MapState& map);
+  void remove_map(MapId map);
+
+  // Call this after each sample of the cluster's conditions.
+  void record_space_sample(size_t shard_count);
 
   // The time since the last commit to any map, or since construction.
   Duration get_idle_time() const { return get_time() - last_commit_time_; }
@@ -20,21 +30,46 @@ class WriteActivity {
   // Sets the fields of `policy` that give the ages of the chunks of `map`, which must be recorded.
   void set_age_estimate(MapId map, proto::RelocationPolicy& policy) const;
 
+  // The shard's share of the cluster's used space, or an equal share if that is more.
+  double get_space_share() const;
+
+  // The recent mean of the cluster's free fraction, less what the shard has added since. The view
+  // alone is so late that compaction would alternate between bursts and pauses.
+  double estimate_free_fraction() const;
+
+  uint64_t get_dead_block_count() const { return dead_block_count_; }
+
  private:
   struct Sample {
-    Version version;
-    Instant time;
+    Version destaged_version;
+    double clock = 0;
   };
 
-  // The rate is measured from `window_start`, which advances in steps through `next_window_start`.
   struct History {
+    // The rate is measured from `window_start`, which advances through `next_window_start`.
     Sample window_start;
     Sample next_window_start;
-    Sample last_commit;
+    Sample last_destage;
+    Version version;
+    uint64_t stored_block_count = 0;
+    uint64_t dead_block_count = 0;
+    uint64_t overwritten_block_count = 0;  // Since the last scans of the ranges.
   };
 
+  void record_destage(History& history, Version destaged_version, uint64_t block_count);
+  void record_size(History& history, uint64_t stored_block_count, uint64_t dead_block_count);
+  double get_capacity_block_count() const;
+
+  const ClusterConditions& cluster_;
   HashMap<MapId, History> maps_;
   Instant last_commit_time_ = get_time();
+  size_t shard_count_ = 1;
+  double clock_ = 0;
+  uint64_t stored_block_count_ = 0;
+  uint64_t dead_block_count_ = 0;
+  std::deque<std::pair<Instant, uint64_t>> size_samples_;  // The first is what the view shows.
+  double mean_free_fraction_ = 1;
+  double mean_reported_block_count_ = 0;
 };
 
 }  // namespace caldera

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "metadata/jobs/cluster_conditions.h"
 #include "metadata/shard/map_usage.h"
+#include "protocol/cluster_space.h"
 #include "protocol/usage_methods.h"
 
 namespace caldera {
@@ -16,9 +16,7 @@ constexpr Duration kQueryTimeout = 5s;
 constexpr uint64_t kMaxCopiedBlocksPerSavedBlock = 16;
 
 uint64_t count_writable_blocks(const ClusterClient& cluster) {
-  ClusterConditions conditions;
-  conditions.record_sample(cluster.get_storage_nodes(), 1, cluster.get_live_bytes());
-  return conditions.get_space().get_writable_bytes() / kBlockSize;
+  return measure_cluster_space(cluster.get_storage_nodes()).get_writable_bytes() / kBlockSize;
 }
 
 bool has_lost_data(const MapState& map) {

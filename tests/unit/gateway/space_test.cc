@@ -77,7 +77,8 @@ class SpaceTest : public GatewayFixture {
   Task<> send_overwrites(Load& load) {
     while (load.remaining_bytes >= kOverwriteSize && get_time() < load.end_time) {
       load.remaining_bytes -= kOverwriteSize;
-      const uint64_t offset = random.draw_below(filled_size / kOverwriteSize) * kOverwriteSize;
+      const uint64_t offset =
+          random.draw_below(filled_size / working_set_divisor / kOverwriteSize) * kOverwriteSize;
       if (!co_await client->call(nbd::Command::kWrite, offset, kOverwriteSize,
                                  Buffer::allocate_zeroed(kOverwriteSize))) {
         ++load.error_count;
@@ -130,6 +131,7 @@ class SpaceTest : public GatewayFixture {
   nbd::Client* client = nullptr;
   uint32_t fill_write_size = 0;
   uint64_t filled_size = 0;
+  uint64_t working_set_divisor = 1;  // Overwrites go to this part of the filled size.
   SeededRandom random{1};
 };
 
@@ -174,6 +176,90 @@ TEST_F(SpaceTest, OverwritesOutlastTheLossOfThreeDisksUntilTheyAreReplaced) {
   EXPECT_EQ(load.value().error_count, 0);
   run_for(30s);
   EXPECT_THAT(get_status().problems, testing::IsEmpty());
+}
+
+TEST_F(SpaceTest, AWorkingSetIsOverwrittenWithoutLimitOnElevenOfFourteenNodes) {
+  start_nodes(14, 64 * kMiB);
+  fill_usable_capacity(78);
+  apply_to_nodes(3, &Process::crash);
+  run_for(45s);
+  working_set_divisor = 64;
+  const Load load = run(run_load(4 * get_status().writable_bytes, 5min));
+  EXPECT_LT(load.remaining_bytes, kOverwriteSize);
+  EXPECT_EQ(load.error_count, 0);
+}
+
+TEST_F(SpaceTest, UniformOverwritesContinueForMinutesOnElevenOfFourteenNodes) {
+  start_nodes(14, 64 * kMiB);
+  fill_usable_capacity(78);
+  apply_to_nodes(3, &Process::crash);
+  run_for(10s);
+  std::optional<Load> load;
+  cluster->get_client().spawn(store_result(run_load(filled_size, 3min), load));
+  ASSERT_TRUE(cluster->run_until([&] { return load.has_value(); }, 4min));
+  EXPECT_EQ(load.value().error_count, 0);
+  EXPECT_LT(load.value().max_stall, 2s);
+}
+
+TEST_F(SpaceTest, DeletingASnapshotFreesAFullClusterThatLacksThreeNodes) {
+  start_nodes(14, 32 * kMiB);
+  fill_usable_capacity(50);
+  const management::SnapshotName snapshot{kLargeVolume, "old"};
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {snapshot})));
+  // No chunk dies as a whole, so the space returns only through relocation.
+  constexpr uint32_t kExtentSize = 64 * kKiB;
+  for (uint64_t offset = 0; offset < filled_size; offset += uint64_t{2} * kExtentSize) {
+    ASSERT_TRUE(run(client->call(nbd::Command::kWrite, offset, kExtentSize,
+                                 Buffer::allocate_zeroed(kExtentSize))));
+  }
+  fill_until_refused();
+  apply_to_nodes(3, &Process::pause);
+  run_for(45s);
+  ASSERT_TRUE(run(management::delete_snapshots(cluster->make_context(), {snapshot})));
+  run_for(1min);
+  for (const uint64_t end = filled_size + filled_size / 16; filled_size < end;) {
+    ASSERT_TRUE(append_data());
+  }
+}
+
+TEST_F(SpaceTest, StoppingSeveralHostsIsUnsafeIfWritesWouldSlowDownAtOnce) {
+  const auto assess_stop = [&](std::vector<std::string> names) {
+    return run(management::assess_stop(cluster->make_context(), {.names = std::move(names)}))
+        .value();
+  };
+  const std::vector<std::string> names = {"storage-0", "storage-1", "storage-2"};
+  start_nodes(14, 32 * kMiB);
+  fill_usable_capacity(72);
+  EXPECT_TRUE(assess_stop(names).is_safe());
+  EXPECT_THAT(assess_stop(names).warnings, Contains(HasSubstr("lack the space")));
+  fill_usable_capacity(81);
+  EXPECT_THAT(assess_stop(names).problems, Contains(HasSubstr("lack the space")));
+  EXPECT_TRUE(assess_stop({"storage-0"}).is_safe());
+}
+
+TEST_F(SpaceTest, DrainIsAcceptedIfOnlyGarbageOccupiesItsSpace) {
+  start_nodes(14, 32 * kMiB);
+  fill_usable_capacity(45);
+  expect_overwrites_to_succeed(filled_size);
+  EXPECT_TRUE(drain_three_nodes());
+}
+
+TEST_F(SpaceTest, WritesWaitForWorkersWhileGarbageFillsTheDisks) {
+  start_nodes(14, 16 * kMiB);
+  fill_usable_capacity(50);
+  expect_overwrites_to_succeed(filled_size);  // Only workers can count garbage.
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kWorker)) {
+    node->process.pause();
+  }
+  std::optional<Load> load;
+  cluster->get_client().spawn(store_result(run_load(filled_size, 1h), load));
+  run_for(40s);
+  ASSERT_FALSE(load);
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kWorker)) {
+    node->process.resume();
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return load.has_value(); }, 5min));
+  EXPECT_EQ(load.value().error_count, 0);
 }
 
 TEST_F(SpaceTest, RepairCompletesIfOnlyGarbageOccupiesItsSpace) {
@@ -234,13 +320,17 @@ TEST_F(SpaceTest, DrainIsRefusedIfOnlyOneHostHasSpaceForIt) {
   EXPECT_TRUE(has_error(drain_three_nodes(), ErrorCode::kConflict));
 }
 
-TEST_F(SpaceTest, WritesSucceedAfterTheRestartOfAGatewayWithALargeJournal) {
+class SlowDiskSpaceTest : public SpaceTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowDiskSpaceTest, testing::Values(10, 40));
+
+TEST_P(SlowDiskSpaceTest, WritesSucceedAfterTheRestartOfAGatewayWithALargeJournal) {
   start_nodes(14, 16 * kMiB);
   fill_usable_capacity(70);
   expect_overwrites_to_succeed(40 * kMiB);  // A quarter of the usable capacity.
   // The new process must read the journal to destage it.
   for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
-    node->disk->set_latency(10ms, 20ms);
+    node->disk->set_latency(GetParam() * 1ms, GetParam() * 2ms);
   }
   get_process(NodeRole::kGateway).crash();
   get_process(NodeRole::kGateway).restart();

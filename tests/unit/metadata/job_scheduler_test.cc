@@ -18,6 +18,7 @@ class ManualClock final : public Clock {
 class JobSchedulerTest : public testing::Test {
  protected:
   static constexpr MapId kMap{1};
+  static constexpr double kCriticalPercent = 100 * kLowFreeWatermark / 2;
 
   JobSchedulerTest() {
     state.maps.insert(kMap, {.id = kMap}).ranges.insert(0, {});
@@ -33,26 +34,29 @@ class JobSchedulerTest : public testing::Test {
   MapState& get_map() { return state.maps.get_mutable(kMap); }
   proto::StorageNodeInfo& get_info(uint32_t host) { return nodes.at(get_node(host)).info; }
 
-  void set_free_percent(uint64_t percent) {
+  void set_free_percent(double percent, uint64_t percent_bytes = kGiB) {
     for (auto& [id, node] : nodes) {
-      node.info.mutable_space()->set_capacity_bytes(110 * kGiB);
-      node.info.mutable_space()->set_used_bytes((100 - percent) * kGiB);
-      node.info.mutable_space()->set_user_available_bytes(percent * kGiB);
+      node.info.mutable_space()->set_capacity_bytes(110 * percent_bytes);
+      node.info.mutable_space()->set_used_bytes((100 - percent) * percent_bytes);
+      node.info.mutable_space()->set_user_available_bytes(percent * percent_bytes);
     }
   }
 
   // Adds a run with one chunk of 8000 blocks on hosts 1 to 11.
-  void add_run(uint64_t entry_count, uint32_t live_block_count = 8000, FragmentMask missing = 0) {
+  void add_run(uint64_t entry_count, uint32_t live_block_count = 8000, FragmentMask missing = 0,
+               uint64_t range_index = 0) {
     MapState& map = get_map();
-    map.ranges.get_mutable(0).runs.push_back({{map.version, map.version + 1, entry_count}});
+    RangeState& range = map.ranges.contains(range_index) ? map.ranges.get_mutable(range_index)
+                                                         : map.ranges.insert(range_index, {});
+    range.runs.push_back({{map.version, map.version + 1, entry_count}});
     map.version = map.version + 1;
-    ++map.edit_count;
+    range.edit_count = ++map.edit_count;
     Chunk chunk = make_chunk({SessionId(1), map.version.value});
     chunk.version = map.version;
     chunk.block_count = 8000;
     chunk.live_block_count = live_block_count;
     chunk.missing_fragments = missing;
-    add_chunk(state, map, 0, chunk);
+    add_chunk(state, map, range_index, chunk);
   }
 
   // Polls after `delay`, and reports the jobs of earlier polls as running.
@@ -110,7 +114,7 @@ TEST_F(JobSchedulerTest, FurtherWorkersPauseOnlyWhileNoJobIsClaimed) {
   EXPECT_FALSE(scheduler.is_standby(SessionId(2)));
 }
 
-TEST_F(JobSchedulerTest, PacesScansForReleasedVersionsOnlyAboveTheHighWatermark) {
+TEST_F(JobSchedulerTest, PacesScansForReleasedVersionsUnlessSpaceIsCritical) {
   options.max_deferrable_job_count = 1;
   add_run(100);
   for (const uint64_t index : {1, 2}) {
@@ -119,7 +123,7 @@ TEST_F(JobSchedulerTest, PacesScansForReleasedVersionsOnlyAboveTheHighWatermark)
   ++get_map().release_count;
   EXPECT_TRUE(poll_job());
   EXPECT_FALSE(poll_job(0s));
-  set_free_percent(10);
+  set_free_percent(kCriticalPercent);
   EXPECT_TRUE(poll_job());
   EXPECT_TRUE(poll_job(0s));
 }
@@ -151,26 +155,57 @@ TEST_F(JobSchedulerTest, ClaimEndsWhenItsWorkerIsSilentClosedOrFails) {
 TEST_F(JobSchedulerTest, ReclaimsWhenSpaceIsScarce) {
   add_run(7000, 7000);
   EXPECT_FALSE(poll_job());
-  set_free_percent(2);
-  EXPECT_TRUE(poll_job());
+  set_free_percent(1);
+  EXPECT_TRUE(poll_job(1min));
+}
+
+TEST_F(JobSchedulerTest, CleansTheEmptiestRangeFirstAndNoNearlyFullOneBesideIt) {
+  for (uint64_t index = 0; const uint32_t live_block_count : {7800, 5500, 6000}) {
+    add_run(1000, live_block_count, 0, index++);
+  }
+  EXPECT_FALSE(poll_job());
+  set_free_percent(1.4);
+  EXPECT_EQ(poll_job(1min).value().compaction().range_index(), 1);
+  EXPECT_EQ(poll_job().value().compaction().range_index(), 2);
+  EXPECT_FALSE(poll_job());
+}
+
+TEST_F(JobSchedulerTest, WritesAgeAChunkAndTimeDoesNot) {
+  set_free_percent(1.6, 64 * kKiB);
+  add_run(100'000, 6000);
+  for (int hour = 0; hour < 3; ++hour) {
+    EXPECT_FALSE(poll_job(1h));
+  }
+  add_run(6000);
+  get_map().ranges.get_mutable(0).runs.back().overwrites.written_block_count = 6000;
+  get_map().destaged_version = get_map().version = get_map().version + 6000;
+  EXPECT_GT(poll_job().value().compaction().relocation().max_block_count(), 0);
+}
+
+TEST_F(JobSchedulerTest, IdleShardReturnsMoreSpaceAfterADeletionThanAfterOverwrites) {
+  add_run(6000, 6000);
+  EXPECT_FALSE(poll_job(options.idle_delay));
+  ++get_map().release_count;
+  EXPECT_EQ(poll_job().value().compaction().relocation().max_block_count(), 6000);
 }
 
 TEST_F(JobSchedulerTest, RelocationFitsTheReserveOfAFullCluster) {
   set_free_percent(0);
   ClusterConditions conditions;
-  conditions.record_sample(nodes, 1, live_bytes);
+  conditions.record_sample(nodes, live_bytes);
   const uint64_t reserve_bytes =
       nodes.size() *
       get_reserved_bytes(proto::SPACE_CLASS_DESTAGE, get_info(1).space().capacity_bytes());
-  EXPECT_GT(conditions.get_relocation_capacity(), 0);
-  EXPECT_LT(conditions.get_relocation_capacity() * kCellSize * kFragmentCount, reserve_bytes);
+  EXPECT_GT(conditions.get_relocation_budget().block_count, 0);
+  EXPECT_LT(conditions.get_relocation_budget().block_count * kCellSize * kFragmentCount,
+            reserve_bytes);
 }
 
 TEST_F(JobSchedulerTest, ReclaimsWhenIdleButLeavesNearlyFullChunks) {
-  add_run(7990, 7990);
+  add_run(7000, 7000);
   EXPECT_FALSE(poll_job());
   EXPECT_FALSE(poll_job(options.idle_delay));
-  add_run(7000, 7000);
+  add_run(5000, 5000);
   EXPECT_FALSE(poll_job());
   const proto::CompactionJob job = poll_job(options.idle_delay).value().compaction();
   const ChunkTable& chunks = get_map().ranges.get(0).chunks;
@@ -195,6 +230,12 @@ TEST_F(JobSchedulerTest, CoalescesFullyLiveChunksOnlyAboveTheChunkLimit) {
   EXPECT_EQ(poll_job().value().compaction().relocation().small_chunk_block_count(),
             options.large_chunk_block_count);
   EXPECT_FALSE(poll_job(200ms, 2));
+
+  requests[1].clear_running_jobs();
+  options.max_range_chunk_count = 100;
+  EXPECT_FALSE(poll_job());
+  options.small_shard_chunk_count = 20;
+  EXPECT_TRUE(poll_job());
 }
 
 TEST_F(JobSchedulerTest, DestagesOnlyMapsWithoutAHolder) {
@@ -232,7 +273,7 @@ TEST_F(JobSchedulerTest, RequeuesTheRepairOfAnAbandonedPoll) {
 }
 
 TEST_F(JobSchedulerTest, SerializesTheRepairOfSingleFragmentsWhileWritesLackSpace) {
-  set_free_percent(1);
+  set_free_percent(kCriticalPercent);
   add_run(1, 8000, 0b001);
   add_run(1, 8000, 0b010);
   EXPECT_EQ(poll_job().value().repair().fragments(), 0b001);
@@ -244,7 +285,7 @@ TEST_F(JobSchedulerTest, SerializesTheRepairOfSingleFragmentsWhileWritesLackSpac
 }
 
 TEST_F(JobSchedulerTest, IdleReclamationWaitsForRepairs) {
-  add_run(7000, 7000, 0b001);
+  add_run(5000, 5000, 0b001);
   EXPECT_TRUE(poll_job().value().has_repair());
   EXPECT_FALSE(poll_job(options.idle_delay / 2));
   EXPECT_FALSE(poll_job(options.idle_delay / 2));
@@ -252,12 +293,11 @@ TEST_F(JobSchedulerTest, IdleReclamationWaitsForRepairs) {
   EXPECT_TRUE(poll_job().value().has_compaction());
 }
 
-TEST_F(JobSchedulerTest, IdleReclamationRunsBesideRepairsThatLackSpace) {
-  set_free_percent(1);
+TEST_F(JobSchedulerTest, ReclamationRunsBesideRepairsThatLackSpace) {
+  set_free_percent(kCriticalPercent);
   add_run(7800, 7800, 0b001);
   EXPECT_TRUE(poll_job().value().has_repair());
-  EXPECT_FALSE(poll_job(options.idle_delay / 2));
-  EXPECT_TRUE(poll_job(options.idle_delay / 2).value().has_compaction());
+  EXPECT_TRUE(poll_job().value().has_compaction());
 }
 
 TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {
@@ -341,7 +381,7 @@ TEST_F(OutageTest, DamagedFragmentUsesTheReserve) {
 }
 
 TEST_F(OutageTest, CompactsOnlyChunksThatFreeSpaceOnTheRemainingNodes) {
-  set_free_percent(1);
+  set_free_percent(kCriticalPercent);
   stop_hosts(2, false);
   add_run(1, 6600);  // Over 9/11 of its blocks.
   EXPECT_FALSE(poll_job());

@@ -35,9 +35,10 @@ TEST(SpacePolicyTest, EachClassHasSpaceThatEarlierClassesCannotTake) {
 }
 
 TEST(SpacePolicyTest, ReservesHoldTheLargestVictimAndDoNotGrowWithLargeDisks) {
+  EXPECT_LT(get_reserved_bytes(proto::SPACE_CLASS_USER, kGiB), kGiB / 64);
   EXPECT_GT(get_reserved_bytes(proto::SPACE_CLASS_DESTAGE, 256 * kMiB),
             get_row_count(kMaxChunkBlockCount) * kRowSize);
-  EXPECT_EQ(get_reserved_bytes(proto::SPACE_CLASS_USER, 4 * kGiB), 128 * kMiB);
+  EXPECT_EQ(get_reserved_bytes(proto::SPACE_CLASS_USER, 32 * kGiB), 128 * kMiB);
   EXPECT_EQ(get_reserved_bytes(proto::SPACE_CLASS_USER, 16 * kTiB), 128 * kMiB);
 }
 
@@ -53,11 +54,20 @@ TEST(SpacePolicyTest, JournalShrinksWithTheFreeBytesAndNotWithTheirFraction) {
   EXPECT_GE(compute_journal_budget({.used_bytes = 1}, kConfiguredCount).max_block_count, 1);
 }
 
+TEST(SpacePolicyTest, JournalGrowsWithTheGarbage) {
+  const auto compute_target = [](uint64_t live_percent) {
+    ClusterSpace space = make_space(1);
+    space.live_bytes = live_percent * kGiB;
+    return compute_journal_budget(space, kTotalBytes / kBlockSize).target_block_count;
+  };
+  EXPECT_GT(compute_target(75), 4 * compute_target(90));
+}
+
 TEST(SpacePolicyTest, WritesSlowDownOnlyWithCriticalSpace) {
   for (const bool conserves_space : {false, true}) {
     EXPECT_EQ(compute_write_delay(make_space(3), 1, conserves_space), 0s);
     Duration previous_delay{};
-    for (const double free_percent : {1.5, 1.0, 0.5, 0.0}) {
+    for (const double free_percent : {0.6, 0.4, 0.2, 0.0}) {
       const Duration delay = compute_write_delay(make_space(free_percent), 1, conserves_space);
       EXPECT_GT(delay, std::exchange(previous_delay, delay));
     }
@@ -69,6 +79,7 @@ TEST(SpacePolicyTest, ConservedSpaceLastsForMinutesAtAnyClusterSize) {
   for (const uint64_t total_bytes : {kGiB, kTotalBytes}) {
     ClusterSpace space{total_bytes - total_bytes / 50, total_bytes / 50};
     for (Duration elapsed{}; elapsed < 5min; elapsed += compute_write_delay(space, 1, true)) {
+      conserve_space(space, total_bytes / 50, elapsed);
       ASSERT_GE(space.get_writable_bytes(), kBlockSize);
       space.available_bytes -= to_raw_bytes(kBlockSize);
       space.used_bytes += to_raw_bytes(kBlockSize);

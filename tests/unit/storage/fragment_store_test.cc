@@ -283,7 +283,8 @@ TEST(FragmentStoreSpaceTest, ReservesKeepAFullDiskWorking) {
     }
     EXPECT_TRUE(has_error(status, ErrorCode::kNoSpace));
     EXPECT_GT(harness.store->get_space().used_bytes(), expected_minimum);
-    expected_minimum = harness.store->get_space().used_bytes() + 2 * kMiB;
+    expected_minimum = harness.store->get_space().used_bytes() +
+                       (space_class == proto::SPACE_CLASS_MOVE ? kMiB / 2 : 2 * kMiB);
   }
   EXPECT_TRUE(has_error(harness.append_data(fragments.back(), 0, rows), ErrorCode::kNoSpace));
   EXPECT_TRUE(harness.process.run(harness.store->store_identity({NodeId(1), "cluster"})));

@@ -70,6 +70,7 @@ class CompactionTest : public testing::TestWithParam<uint64_t> {
     job.set_last_version(range.runs[end_index - 1].last_version.value);
     job.mutable_relocation()->set_max_block_count(max_block_count);
     job.mutable_relocation()->set_small_chunk_block_count(4);
+    job.mutable_relocation()->set_max_chunk_block_count(kMaxChunkBlockCount);
     proto::LoadRangeResponse loaded;
     *loaded.mutable_header() = header;
     for (const auto& [snapshot_version, image] : snapshots) {
@@ -218,10 +219,19 @@ TEST_F(CompactionTest, SeparatesSnapshotOnlyBlocksFromSurvivors) {
   snapshots[version] = head;
   write_blocks(30);
   ASSERT_TRUE(compact_runs(0, 2));
-  EXPECT_EQ(count_stored_blocks(), (std::map<int, uint32_t>{{0, 30}, {1, 100}}));
+  EXPECT_EQ(count_stored_blocks(), (std::map<int, uint32_t>{{0, 30}, {1, 30}, {2, 70}}));
   snapshots.clear();
   ASSERT_TRUE(compact_runs(0, 1));
-  EXPECT_EQ(count_stored_blocks(), (std::map<int, uint32_t>{{1, 100}}));
+  EXPECT_EQ(count_stored_blocks(), (std::map<int, uint32_t>{{1, 30}, {2, 70}}));
+  expect_retained_images();
+}
+
+TEST_F(CompactionTest, SeparatesTheSurvivorsOfQuicklyDyingChunks) {
+  write_blocks(150);
+  write_blocks(40);
+  write_blocks(30);
+  ASSERT_TRUE(compact_runs(0, 3));
+  EXPECT_EQ(count_stored_blocks(), (std::map<int, uint32_t>{{1, 10}, {2, 140}}));
   expect_retained_images();
 }
 

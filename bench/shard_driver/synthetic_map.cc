@@ -147,7 +147,7 @@ class MapFiller {
   void add_synthetic_chunk(uint32_t block_count) {
     constexpr uint32_t kGroupSize = kSyntheticHostCount / kFragmentCount * kDisksPerSyntheticHost;
     Random& random = io_.cluster.get_runtime().random;
-    auto& [chunk, reservations] = chunks_.emplace_back();
+    auto& [chunk, reservations, node_spaces] = chunks_.emplace_back();
     chunk.id = reservations.emplace_back(session_.reserve_object()).get_id();
     chunk.block_count = block_count;
     for (uint32_t index = 0; index < kFragmentCount; ++index) {

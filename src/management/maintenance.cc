@@ -172,8 +172,8 @@ class StopForecast {
 Task<Status> wait_until_answering(Context context, NodeInfo node) {
   CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
   while (true) {
-    const auto response = co_await context.cluster.get_rpc().call(address, rpc::kGetCounters, {},
-                                                                  {}, {.timeout = kProbeTimeout});
+    const auto response = co_await context.cluster.get_rpc().call(address, rpc::kPing, {}, {},
+                                                                  {.timeout = kProbeTimeout});
     if (response) {
       co_return Status();
     }

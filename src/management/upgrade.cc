@@ -14,7 +14,7 @@ Task<Status> check_node_answers(Context context, NodeInfo node, Semaphore& probe
   const Semaphore::Permit permit = co_await probes.acquire();
   CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
   const auto response =
-      co_await query_node(context.cluster.get_rpc(), address, rpc::kGetCounters, {},
+      co_await query_node(context.cluster.get_rpc(), address, rpc::kPing, {},
                           std::min(context.deadline, get_time() + kDefaultQueryTimeout));
   if (!response) {
     co_return make_error(ErrorCode::kConflict,

@@ -50,5 +50,7 @@ With real TCP, on a loaded machine, detection took 4.2 s, probably because a bus
 within the scheduling noise. With the kernel's retransmission count as a second trigger it took 1.6 s. Both
 are single runs of `test_leader_links.py`.
 
-A leader that lacks CPU is not moved. Its own pauses are subtracted from its result, because the load would
-follow the role to the next node.
+A node's longest pause is subtracted from its result, so that an overloaded machine moves no leader. A second
+wrong guess was that pings would show a leader that runs for 5 ms in every 50: on a fast link, each ping ends within
+such an interval. So both nodes also measure for how long they wait for a CPU, and a node is slow at 70% if its
+peer is below a third of that. Its own CPU time does not count, because that load would follow the role.

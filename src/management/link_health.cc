@@ -37,8 +37,8 @@ void assess_metadata_links(const ClusterReports& reports, ClusterStatus& status)
   }
   if (!slow_nodes.empty()) {
     add_problem(status, Health::kDegraded,
-                fmt::format("These metadata nodes lead no group, because their network is slow or "
-                            "loses packets: {}. Check their network.",
+                fmt::format("These metadata nodes lead no group, because they are slow or lose "
+                            "packets: {}. Check their network and CPU load.",
                             format_names(slow_nodes)));
   }
   if (!broken_links.empty()) {

@@ -1,7 +1,6 @@
 #include "raft/host.h"
 
 #include "raft/hosted_group.h"
-#include "raft/link_measurement.h"
 #include "raft/methods.h"
 #include "rpc/server.h"
 
@@ -25,14 +24,14 @@ class SharedLogHost final : public Host {
   SharedLogHost(Runtime runtime, std::unique_ptr<Store> store, rpc::Server& server,
                 const HostOptions& options)
       : store_(std::move(store)),
-        transport_(runtime, format_address(options.address), options.replica),
+        transport_(runtime, options),
         context_{options.replica, format_address(options.address), runtime.random, *store_,
                  transport_} {
     server.handle(kDeliverMessages, [this](const rpc::IncomingMessage& batch, rpc::Responder) {
       transport_.handle_batch(batch);
     });
     server.handle(kMeasureLinks, [this](proto::MeasureLinksRequest request) {
-      return measure_links(transport_.get_rpc(), std::move(request));
+      return transport_.get_link_monitor().measure_node(std::move(request));
     });
     server.handle(kSendCheckpointPiece, [this](proto::CheckpointPiece piece) {
       return transport_.handle_checkpoint_piece(std::move(piece));

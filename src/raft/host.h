@@ -24,6 +24,9 @@ struct HostOptions {
 
   StoreOptions store;
 
+  // Returns the CPU time of the calling thread. Simulated processes use none.
+  Duration (*get_cpu_time)() = [] { return Duration(); };
+
   // Called when the disk is damaged. Until it resumes, the disk is read-only, and its replicas only
   // answer candidates and operators. It must resume only once their groups work without this
   // process, because the disk is then rewritten. If it is absent, open() fails.

@@ -8,25 +8,34 @@
 namespace caldera::raft {
 namespace {
 
-constexpr Duration kCheckInterval = 250ms;
-constexpr Duration kRecoveryCheckInterval = 3s;
+constexpr Duration kCheckInterval = 200ms;
+constexpr Duration kRecoveryCheckInterval = 2s;
+constexpr Duration kPauseProbeInterval = 5ms;
 
-// A link counts as active, or as late, for this long after a message.
+// A link counts as active, late or lossy for this long after such a message.
 constexpr Duration kEvidenceDuration = 1500ms;
 
-// The limit for the mean. A single round trip may take kOutlierFactor times as long.
-constexpr Duration kMinToleratedRoundTrip = 3ms;
-constexpr int kOutlierFactor = 6;
+// The initial thresholds. One lost packet on a link is a symptom too.
+constexpr Duration kMaxMeanRoundTrip = 3ms;
+constexpr Duration kMaxRoundTrip = 18ms;
+constexpr Duration kMaxTimerDelay = 10ms;
+constexpr int64_t kMaxTolerance = 1024;
 
 constexpr Duration kDelayInterval = 5s;
 constexpr int kDelayIntervalsPerToleranceHalving = 6;
 
-constexpr Duration kPauseProbeInterval = 5ms;
+// One long pause does not make a node starved.
+constexpr Duration kMaxCountedPause = 100ms;
+constexpr uint32_t kStarvedWaitPercent = 70;
+
+// If all nodes lack CPU, the pauses follow the leadership. This limits how often that moves.
+constexpr Duration kMinIntervalBetweenStarvedNodes = 20s;
 
 const Counter kComparisons("raft_link_comparisons");
 
-bool is_much_worse(const proto::LinkMeasurement& own, const proto::LinkMeasurement& other,
-                   Duration own_pause) {
+bool has_much_worse_links(const proto::LinkMeasurement& own, const proto::LinkMeasurement& other,
+                          Duration scheduling_delay) {
+  const Duration own_pause = std::max<Duration>(scheduling_delay, own.longest_pause_us() * 1us);
   return own.min_round_trip_us() > 2 * other.min_round_trip_us() + 2ms / 1us ||
          own.weighted_round_trip_us() >
              4 * other.weighted_round_trip_us() + (25ms + own_pause) / 1us;
@@ -34,12 +43,12 @@ bool is_much_worse(const proto::LinkMeasurement& own, const proto::LinkMeasureme
 
 }  // namespace
 
-LinkMonitor::LinkMonitor(rpc::Client& rpc, Random& random, std::string address, Duration max_delay)
+LinkMonitor::LinkMonitor(rpc::Client& rpc, Random& random, const HostOptions& options)
     : rpc_(rpc),
       random_(random),
-      address_(std::move(address)),
-      max_delay_(max_delay),
-      tolerated_round_trip_(kMinToleratedRoundTrip) {
+      address_(format_address(options.address)),
+      max_delay_(options.replica.election_timeout),
+      get_cpu_time_(options.get_cpu_time) {
   tasks_.spawn(monitor_links());
   tasks_.spawn(age_measurements());
 }
@@ -63,9 +72,12 @@ LinkConditions LinkMonitor::record_header(MonitoredLink& link, const LinkHeader&
   const Duration round_trip = link.record_receipt(header, max_delay_, now);
   LinkConditions conditions = link.get_conditions(now);
   conditions.scheduling_delay = std::max(conditions.scheduling_delay, get_scheduling_delay());
-  if (conditions.round_trip > tolerated_round_trip_ ||
-      round_trip > kOutlierFactor * tolerated_round_trip_ + conditions.scheduling_delay) {
+  if (conditions.round_trip > tolerances_[kLateMessages] * kMaxMeanRoundTrip ||
+      round_trip > tolerances_[kLateMessages] * kMaxRoundTrip + conditions.scheduling_delay) {
     link.late_time = now;
+  }
+  if (link.is_peer_slow()) {
+    link.slow_time = now;
   }
   return conditions;
 }
@@ -81,47 +93,50 @@ bool LinkMonitor::is_slow(const std::string& address) const {
   return address == address_ ? is_slow_ : link != links_.end() && link->second.is_peer_slow();
 }
 
-Task<> LinkMonitor::monitor_links() {
-  for (Instant comparison_time = Instant::min();;) {
-    const Instant check_time = get_time() + (is_slow_ ? kRecoveryCheckInterval : kCheckInterval);
-    co_await sleep_until(check_time);
-    record_scheduling_delay(get_time() - check_time);
-    std::vector<std::string> peers = list_active_peers();
-    bool has_losses = false;
-    for (const std::string& peer : peers) {
-      has_losses |= check_for_losses(links_.at(peer));
-    }
-    const size_t late_count = std::ranges::count_if(peers, [&](const std::string& peer) {
-      return links_.at(peer).late_time > std::max(comparison_time, check_time - kEvidenceDuration);
-    });
-    if (is_slow_ || late_count >= std::max<size_t>(2, peers.size() / 2)) {
-      co_await compare_with_peer(std::move(peers), has_losses);
-      comparison_time = get_time();
-    }
+Task<Duration> LinkMonitor::sleep_and_measure_delay(Duration duration) {
+  const Instant wake_time = get_time() + duration;
+  co_await sleep_until(wake_time);
+  const Duration delay = get_time() - wake_time;
+  record_scheduling_delay(delay);
+  co_return delay;
+}
+
+Task<proto::LinkMeasurement> LinkMonitor::measure_pauses(Duration duration) {
+  const Instant start_time = get_time();
+  const Duration start_cpu_time = get_cpu_time_();
+  Duration longest_pause{};
+  Duration total_delay{};
+  while (get_time() < start_time + duration) {
+    const Duration delay = co_await sleep_and_measure_delay(kPauseProbeInterval);
+    longest_pause = std::max(longest_pause, delay + kPauseProbeInterval);
+    total_delay += std::min(delay, kMaxCountedPause);
   }
+  const Duration wait_duration =
+      total_delay - std::min(total_delay, get_cpu_time_() - start_cpu_time);
+  proto::LinkMeasurement result;
+  result.set_longest_pause_us(longest_pause / 1us);
+  result.set_cpu_wait_percent(100 * wait_duration / (get_time() - start_time));
+  co_return result;
+}
+
+Task<Result<proto::LinkMeasurement>> LinkMonitor::measure_node(proto::MeasureLinksRequest request) {
+  std::optional<proto::LinkMeasurement> pauses;
+  TaskScope probe;
+  probe.spawn(store_result(measure_pauses(kLinkMeasurementDuration * 9 / 8), pauses));
+  CO_ASSIGN_OR_RETURN(auto result, co_await measure_links(rpc_, std::move(request)));
+  co_await probe.join();
+  result.MergeFrom(pauses.value());
+  co_return result;
 }
 
 // On a busy link, TCP repairs a loss sooner than a loaded machine schedules a process.
-bool LinkMonitor::check_for_losses(MonitoredLink& link) {
+void LinkMonitor::check_for_losses(MonitoredLink& link) {
   link.set_lost_packet_count(rpc_.count_lost_packets(link.address, rpc::Lane::kForeground));
   const uint64_t count = link.count_lost_packets();
-  if (count <= link.known_lost_packet_count + tolerated_lost_packet_count_) {
-    link.known_lost_packet_count = std::min(link.known_lost_packet_count, count);
-    return false;
-  }
-  link.known_lost_packet_count = count;
-  link.late_time = get_time();
-  return true;
-}
-
-Task<> LinkMonitor::age_measurements() {
-  while (true) {
-    for (int count = 0; count < kDelayIntervalsPerToleranceHalving; ++count) {
-      co_await sleep_for(kDelayInterval);
-      scheduling_delays_ = {Duration(), scheduling_delays_[0]};
-    }
-    tolerated_round_trip_ = std::max(tolerated_round_trip_ / 2, kMinToleratedRoundTrip);
-    tolerated_lost_packet_count_ /= 2;
+  link.known_lost_packet_count = std::min(link.known_lost_packet_count, count);  // After a restart.
+  if (count >= link.known_lost_packet_count + tolerances_[kLostPackets]) {
+    link.known_lost_packet_count = count;
+    link.loss_time = get_time();
   }
 }
 
@@ -137,7 +152,41 @@ std::vector<std::string> LinkMonitor::list_active_peers() const {
   return peers;
 }
 
-Task<> LinkMonitor::compare_with_peer(std::vector<std::string> peers, bool has_losses) {
+bool LinkMonitor::has_recent_slow_peer() const {
+  return std::ranges::any_of(links_, [](const auto& link) {
+    return link.second.slow_time > get_cached_time() - kMinIntervalBetweenStarvedNodes;
+  });
+}
+
+Task<> LinkMonitor::monitor_links() {
+  while (true) {
+    // A fixed interval could coincide with the period of a CPU quota.
+    const Duration interval = is_slow_ ? kRecoveryCheckInterval : kCheckInterval;
+    const Duration delay =
+        co_await sleep_and_measure_delay(random_.draw_duration(interval, interval * 3 / 2));
+    const std::vector<std::string> peers = list_active_peers();
+    for (const std::string& peer : peers) {
+      check_for_losses(links_.at(peer));
+    }
+    const auto affects_most_links = [&](Instant MonitoredLink::* time) {
+      const Instant start_time = std::max(comparison_time_, get_cached_time() - kEvidenceDuration);
+      const size_t count = std::ranges::count_if(
+          peers, [&](const std::string& peer) { return links_.at(peer).*time > start_time; });
+      return count >= std::max<size_t>(2, peers.size() / 2);
+    };
+    if (is_slow_ || affects_most_links(&MonitoredLink::late_time)) {
+      co_await compare_with_peer(peers, kLateMessages);
+    } else if (affects_most_links(&MonitoredLink::loss_time)) {
+      co_await compare_with_peer(peers, kLostPackets);
+    } else if (delay > tolerances_[kPauses] * kMaxTimerDelay &&
+               (co_await measure_pauses(kCheckInterval)).cpu_wait_percent() >=
+                   kStarvedWaitPercent) {
+      co_await compare_with_peer(peers, kPauses);
+    }
+  }
+}
+
+Task<> LinkMonitor::compare_with_peer(std::vector<std::string> peers, Symptom symptom) {
   if (peers.empty()) {
     is_slow_ = false;
     co_return;
@@ -146,44 +195,50 @@ Task<> LinkMonitor::compare_with_peer(std::vector<std::string> peers, bool has_l
   std::ranges::rotate(peers, peers.begin() + random_.draw_below(peers.size()));
   proto::MeasureLinksRequest request;
   request.mutable_addresses()->Add(peers.begin(), peers.end());
-  Duration longest_pause = get_scheduling_delay();
   std::optional<Result<proto::LinkMeasurement>> own;
   TaskScope measurement;
-  measurement.spawn(store_result(measure_links(rpc_, request), own));
-  TaskScope pause_probe;
-  pause_probe.spawn(measure_longest_pause(longest_pause));
+  measurement.spawn(store_result(measure_node(request), own));
   request.set_addresses(0, address_);
   const auto other =
       co_await rpc_.call(links_.at(peers.front()).address, kMeasureLinks, request, {},
                          {.timeout = 3 * kLinkMeasurementDuration, .lane = rpc::Lane::kBulk});
   co_await measurement.join();
+  comparison_time_ = get_time();
   if (!other || !own.value()) {
     co_return;
   }
   const proto::LinkMeasurement& result = **own;
-  const bool is_slow = is_much_worse(result, other->body, longest_pause);
+  const bool is_starved = result.cpu_wait_percent() >= kStarvedWaitPercent &&
+                          other->body.cpu_wait_percent() < kStarvedWaitPercent / 3 &&
+                          (is_slow_ || !has_recent_slow_peer());
+  const bool is_slow =
+      is_starved || has_much_worse_links(result, other->body, get_scheduling_delay());
   if (std::exchange(is_slow_, is_slow) != is_slow) {
-    log_warning("raft_network_changed",
+    log_warning("raft_node_speed_changed",
                 {{"is_slow", is_slow},
+                 {"cpu_wait_percent", result.cpu_wait_percent()},
                  {"min_round_trip_us", result.min_round_trip_us()},
                  {"weighted_round_trip_us", result.weighted_round_trip_us()},
                  {"peer", peers.front()},
                  {"peer_min_round_trip_us", other->body.min_round_trip_us()},
                  {"peer_weighted_round_trip_us", other->body.weighted_round_trip_us()}});
-  } else if (!is_slow && has_losses) {
-    tolerated_lost_packet_count_ = 2 * tolerated_lost_packet_count_ + 1;
   } else if (!is_slow) {
-    tolerated_round_trip_ =
-        2 * std::max<Duration>(tolerated_round_trip_, result.min_round_trip_us() * 1us);
+    const int64_t min_tolerance =
+        symptom == kLateMessages ? result.min_round_trip_us() * 1us / kMaxMeanRoundTrip : 0;
+    tolerances_[symptom] =
+        std::min(2 * std::max(tolerances_[symptom], min_tolerance), kMaxTolerance);
   }
 }
 
-Task<> LinkMonitor::measure_longest_pause(Duration& longest_pause) {
+Task<> LinkMonitor::age_measurements() {
   while (true) {
-    const Instant start_time = get_time();
-    co_await sleep_for(kPauseProbeInterval);
-    longest_pause = std::max(longest_pause, get_time() - start_time);
-    record_scheduling_delay(get_time() - start_time - kPauseProbeInterval);
+    for (int count = 0; count < kDelayIntervalsPerToleranceHalving; ++count) {
+      co_await sleep_for(kDelayInterval);
+      scheduling_delays_ = {Duration(), scheduling_delays_[0]};
+    }
+    for (int64_t& tolerance : tolerances_) {
+      tolerance = (tolerance + 1) / 2;
+    }
   }
 }
 

@@ -18,10 +18,10 @@ constexpr Backoff kKeepAliveInterval{.min_delay = 1s, .max_delay = 10s};
 
 }  // namespace
 
-Transport::Transport(Runtime runtime, std::string address, const ReplicaOptions& options)
-    : address_(std::move(address)),
+Transport::Transport(Runtime runtime, const HostOptions& options)
+    : address_(format_address(options.address)),
       rpc_(runtime),
-      link_monitor_(rpc_, runtime.random, address_, options.election_timeout),
+      link_monitor_(rpc_, runtime.random, options),
       send_batches_([this] {
         for (Peer* peer : peers_with_batches_) {
           send_batch(*peer);

@@ -5,7 +5,6 @@
 
 #include "raft/group.h"
 #include "raft/link_monitor.h"
-#include "raft/options.h"
 #include "raft/replica_report.pb.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
@@ -27,10 +26,9 @@ class TransportClient {
 // Carries the messages of all groups of a Host: one batch for each peer and loop iteration.
 class Transport {
  public:
-  Transport(Runtime runtime, std::string address, const ReplicaOptions& options);
+  Transport(Runtime runtime, const HostOptions& options);
 
   LinkMonitor& get_link_monitor() { return link_monitor_; }
-  rpc::Client& get_rpc() { return rpc_; }
   const std::map<GroupId, TransportClient*>& get_clients() const { return clients_; }
   void attach_client(GroupId id, TransportClient& client) { clients_[id] = &client; }
   void detach_client(GroupId id) { clients_.erase(id); }

@@ -58,7 +58,7 @@ def test_leadership_leaves_a_node_that_loses_packets(cluster, record_property):
         start_time = time.monotonic()
         wait_until(lambda: "is_slow=true" in cluster.read_logs()[leader], "the leader notices")
         record_property("detection_seconds", time.monotonic() - start_time)
-        wait_for_problem(cluster, f"loses packets: {leader}")
+        wait_for_problem(cluster, f"lose packets: {leader}")
         wait_until(lambda: get_leader_name(cluster) != leader, "leadership moves")
     volume.verify()
     cluster.wait_until_healthy()

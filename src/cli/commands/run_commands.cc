@@ -1,5 +1,7 @@
 #include <unistd.h>
 
+#include <ctime>
+
 #include "base/format_version.h"
 #include "cli/api_server.h"
 #include "cli/commands/commands.h"
@@ -51,9 +53,16 @@ Task<> report_signal(EventLoop& loop, Future<Status> termination) {
   termination.set_value({});
 }
 
+Duration get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 // On SIGTERM or SIGINT, the node first hands its groups to other leaders.
 Task<Status> serve_metadata_until_signal(const rpc::TlsLoop& tls, Disk& disk,
                                          MetadataOptions options) {
+  options.raft.get_cpu_time = get_thread_cpu_time;
   const Future<Status> termination;
   TaskScope scope;
   scope.spawn(report_signal(*tls.loop, termination));

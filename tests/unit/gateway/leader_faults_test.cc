@@ -188,6 +188,17 @@ TEST_P(LastingLeaderFaultTest, LeadershipLeavesALossyNode) {
   expect_relocation();
 }
 
+TEST_P(LastingLeaderFaultTest, LeadershipLeavesANodeThatRarelyRuns) {
+  start_writes();
+  for (Duration elapsed{}; elapsed < kMaxRelocationTime; elapsed += 50ms) {
+    leader->pause();
+    run_for(45ms);
+    leader->resume();
+    run_for(5ms);
+  }
+  EXPECT_NE(&find_leader(), leader);
+}
+
 TEST_P(LastingLeaderFaultTest, SlowLinksStartNoElection) {
   start_writes(GetParam() * 50ms);
   const uint64_t term = get_term();

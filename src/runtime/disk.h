@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "runtime/disk_completion.h"
 #include "runtime/task.h"
 
 namespace caldera {
@@ -20,6 +21,8 @@ class Disk {
     kDurable,   // Durable on completion. Says nothing about other writes.
   };
 
+  enum class Command { kRead, kWrite, kDurableWrite, kSync };
+
   virtual ~Disk() = default;
 
   virtual uint64_t get_size() const = 0;
@@ -27,18 +30,28 @@ class Disk {
   // The alignment of a read's offset and length: 512 or 4096.
   virtual uint32_t get_sector_size() const = 0;
 
-  virtual Task<Result<Buffer>> read(uint64_t offset, uint32_t length) = 0;
+  // Transfers `buffers`, which are empty for kSync. For a write, `offset` and the address and size
+  // of each Buffer are multiples of kIoAlignment, and for a read, of the sector size. After a
+  // failed write or sync, every later one fails.
+  virtual void start_request(Command command, uint64_t offset, BufferChain buffers,
+                             DiskCompletion& completion) = 0;
 
-  // `offset`, and the address and size of each Buffer, are multiples of kIoAlignment. After a
-  // failed write() or sync(), every later one fails.
-  virtual Task<Status> write(uint64_t offset, BufferChain data, Durability durability) = 0;
-
-  // Makes every completed write durable.
-  virtual Task<Status> sync() = 0;
+  // These run one request each.
+  Task<Result<Buffer>> read(uint64_t offset, uint32_t length);
+  Task<Status> write(uint64_t offset, BufferChain data, Durability durability);
+  Task<Status> sync();  // Makes every completed write durable.
 
   // Durably extends a file with zeros to `size`. Fails with kNoSpace on a device or a full file
   // system.
   virtual Task<Status> grow(uint64_t size) = 0;
+
+ private:
+  Task<Status> run_request(Command command, uint64_t offset, BufferChain buffers);
 };
+
+constexpr Disk::Command get_write_command(Disk::Durability durability) {
+  return durability == Disk::Durability::kDurable ? Disk::Command::kDurableWrite
+                                                  : Disk::Command::kWrite;
+}
 
 }  // namespace caldera

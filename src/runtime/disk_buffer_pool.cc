@@ -1,5 +1,6 @@
 #include "runtime/disk_buffer_pool.h"
 
+#include <algorithm>
 #include <future>
 
 #include "runtime/wait.h"
@@ -20,18 +21,18 @@ DiskBufferPool::DiskBufferPool() {
 
 DiskBufferPool::~DiskBufferPool() { current_pool = nullptr; }
 
-Buffer DiskBufferPool::allocate_slice(size_t size) {
-  Slab* const slab = find_slab(size);
+Buffer DiskBufferPool::allocate_slice(size_t size, BufferLifetime lifetime) {
+  Slab* const slab = find_slab(size, lifetime);
   if (slab == nullptr) {
     const size_t slab_size = round_up(size, kHugePageSize);
     if (growth_.empty() && get_total_size() + slab_size <= kMaxTotalSize) {
-      growth_.spawn(add_slab(slab_size));
+      growth_.spawn(add_slab(slab_size, lifetime));
     }
     return {};
   }
   Buffer slice = slab->memory.get_slice(slab->used_size, size);
   slab->used_size += round_up(size, kIoAlignment);
-  slab->last_use_time = get_time();
+  slab->last_use_time = get_cached_time();
   return slice;
 }
 
@@ -44,12 +45,12 @@ size_t DiskBufferPool::get_total_size() const {
 }
 
 // First fit, so that the last slabs become idle when the load falls.
-DiskBufferPool::Slab* DiskBufferPool::find_slab(size_t size) {
+DiskBufferPool::Slab* DiskBufferPool::find_slab(size_t size, BufferLifetime lifetime) {
   for (Slab& slab : slabs_) {
     if (!slab.memory.is_shared()) {
       slab.used_size = 0;
     }
-    if (size <= slab.memory.size() - slab.used_size) {
+    if (slab.lifetime == lifetime && size <= slab.memory.size() - slab.used_size) {
       return &slab;
     }
   }
@@ -57,7 +58,7 @@ DiskBufferPool::Slab* DiskBufferPool::find_slab(size_t size) {
 }
 
 // The first access to a huge page can take 10 ms in a VM, so another thread makes it.
-Task<> DiskBufferPool::add_slab(size_t size) {
+Task<> DiskBufferPool::add_slab(size_t size, BufferLifetime lifetime) {
   Buffer memory = Buffer::map_huge_pages(size);
   std::future<void> page_faults = std::async([bytes = memory.get_bytes()] {
     for (size_t offset = 0; offset < bytes.size(); offset += kHugePageSize) {
@@ -67,7 +68,8 @@ Task<> DiskBufferPool::add_slab(size_t size) {
   while (page_faults.wait_for(0s) == std::future_status::timeout) {
     co_await sleep_for(kGrowthPollInterval);
   }
-  slabs_.push_back({.memory = std::move(memory), .last_use_time = get_time()});
+  slabs_.push_back(
+      {.memory = std::move(memory), .last_use_time = get_time(), .lifetime = lifetime});
   if (releaser_.empty()) {
     releaser_.spawn(release_idle_slabs());
   }
@@ -83,12 +85,18 @@ Task<> DiskBufferPool::release_idle_slabs() {
 }
 
 Buffer allocate_disk_buffer(size_t size) {
-  if (size >= DiskBufferPool::kMinBufferSize && current_pool != nullptr) {
-    if (Buffer slice = current_pool->allocate_slice(size); !slice.empty()) {
+  return size < DiskBufferPool::kMinBufferSize
+             ? Buffer::allocate(size)
+             : allocate_sector_buffer(size, BufferLifetime::kTransfer);
+}
+
+Buffer allocate_sector_buffer(size_t size, BufferLifetime lifetime) {
+  if (size > 0 && current_pool != nullptr) {
+    if (Buffer slice = current_pool->allocate_slice(size, lifetime); !slice.empty()) {
       return slice;
     }
   }
-  return Buffer::allocate(size);
+  return Buffer::allocate(std::max(size, kIoAlignment)).get_slice(0, size);
 }
 
 }  // namespace caldera

@@ -8,6 +8,13 @@
 
 namespace caldera {
 
+// Each lifetime has its own slabs. Those of kRequest are therefore idle between most requests,
+// which then reuse the same cache lines.
+enum class BufferLifetime {
+  kRequest,   // One disk request that waits in no queue.
+  kTransfer,  // Also a network transfer, or paced disk requests.
+};
+
 // Supplies allocate_disk_buffer() on its thread with slices of transparent huge pages. A disk
 // request for such a slice needs one scatter-gather descriptor instead of one for each 4 KiB. See
 // journal/large-writes.md.
@@ -26,7 +33,7 @@ class DiskBufferPool {
   ~DiskBufferPool();
 
   // Returns an empty Buffer if no slab has room. The pool then grows in the background.
-  Buffer allocate_slice(size_t size);
+  Buffer allocate_slice(size_t size, BufferLifetime lifetime = BufferLifetime::kTransfer);
 
   size_t get_total_size() const;
 
@@ -35,10 +42,11 @@ class DiskBufferPool {
     Buffer memory;
     size_t used_size = 0;
     Instant last_use_time;
+    BufferLifetime lifetime = BufferLifetime::kTransfer;  // Of its slices.
   };
 
-  Slab* find_slab(size_t size);
-  Task<> add_slab(size_t size);
+  Slab* find_slab(size_t size, BufferLifetime lifetime);
+  Task<> add_slab(size_t size, BufferLifetime lifetime);
   Task<> release_idle_slabs();
 
   std::vector<Slab> slabs_;
@@ -48,5 +56,8 @@ class DiskBufferPool {
 
 // As Buffer::allocate(), for bytes that a Disk may transfer. Uses the thread's pool, if it has one.
 Buffer allocate_disk_buffer(size_t size);
+
+// The same, but aligned to kIoAlignment and taken from the pool at any `size`.
+Buffer allocate_sector_buffer(size_t size, BufferLifetime lifetime);
 
 }  // namespace caldera

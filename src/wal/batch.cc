@@ -1,6 +1,7 @@
 #include "wal/batch.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/checksum.h"
 #include "base/units.h"
@@ -10,9 +11,15 @@
 namespace caldera::wal {
 namespace {
 
-// A batch is assembled in buffers, so that growth never copies. Each buffer doubles the last.
-constexpr size_t kFirstBufferSize = 16 * kKiB;
-constexpr size_t kMaxBufferSize = 4 * kMiB;
+// A batch is assembled in buffers, so that growth never copies.
+constexpr size_t kMinBufferSize = 16 * kKiB;
+constexpr size_t kMaxBufferSize = kMiB;
+
+// Powers of two are the sizes that the heap reuses soonest.
+Buffer allocate_batch_buffer(size_t size) {
+  return allocate_sector_buffer(std::clamp(std::bit_ceil(size), kMinBufferSize, kMaxBufferSize),
+                                BufferLifetime::kRequest);
+}
 
 uint32_t finish_checksum(const BatchHeader& header, uint32_t records_checksum) {
   return compute_checksum(get_record_bytes(header).first(offsetof(BatchHeader, checksum)),
@@ -21,10 +28,10 @@ uint32_t finish_checksum(const BatchHeader& header, uint32_t records_checksum) {
 
 }  // namespace
 
-BatchBuilder::BatchBuilder(LogPosition position)
+BatchBuilder::BatchBuilder(LogPosition position, uint64_t expected_length)
     : position_(position),
       length_(sizeof(BatchHeader)),
-      buffers_{allocate_disk_buffer(kFirstBufferSize)},
+      buffers_{allocate_batch_buffer(expected_length)},
       unused_(buffers_.back().get_bytes().subspan(length_)) {}
 
 LogPosition BatchBuilder::add_record(RecordType type, std::span<const ByteSpan> parts,
@@ -43,8 +50,7 @@ void BatchBuilder::append_bytes(ByteSpan bytes) {
   length_ += bytes.size();
   while (!bytes.empty()) {
     if (unused_.empty()) {
-      buffers_.push_back(
-          allocate_disk_buffer(std::min(2 * buffers_.back().size(), kMaxBufferSize)));
+      buffers_.push_back(allocate_batch_buffer(std::max(2 * buffers_.back().size(), bytes.size())));
       unused_ = buffers_.back().get_bytes();
     }
     const size_t count = std::min(bytes.size(), unused_.size());

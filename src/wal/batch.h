@@ -33,7 +33,8 @@ struct SealedBatch {
 
 class BatchBuilder {
  public:
-  explicit BatchBuilder(LogPosition position);
+  // The first `expected_length` bytes of the batch are contiguous in memory.
+  explicit BatchBuilder(LogPosition position, uint64_t expected_length = 0);
 
   // Returns the position of the payload, which is the concatenation of `parts` and `bulk_data`.
   LogPosition add_record(RecordType type, std::span<const ByteSpan> parts, ByteSpan bulk_data = {});

@@ -15,6 +15,12 @@ class BatchSummary {
   // Summarizes the batch at `position`.
   explicit BatchSummary(LogPosition position) : position_(position) {}
 
+  // Starts the summary of the batch at `position`, in the same memory.
+  void restart_at(LogPosition position) {
+    position_ = position;
+    entries_.clear();
+  }
+
   // Returns what a record adds to get_size(), if `copied_size` of its bytes are copied.
   static uint64_t get_entry_size(uint64_t copied_size);
 

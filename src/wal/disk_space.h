@@ -41,6 +41,7 @@ class DiskSpace {
 
   // Grows the disk until it holds every allocation. Waits only if the reserve was exhausted.
   Task<Status> apply_growth() { return grow_disk(allocatable_end_); }
+  bool is_growth_pending() const { return disk_.get_size() < allocatable_end_; }
 
   // Stores `data`, which is durable once a Checkpoint that lists the part is committed. Does not
   // copy page-aligned data. Safe to cancel: the extents are not reused while the write is in

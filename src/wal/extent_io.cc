@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "runtime/task_scope.h"
 
 namespace caldera::wal {
 namespace {
@@ -28,33 +27,46 @@ ExtentList slice_extents(const ExtentList& extents, uint64_t offset, uint64_t le
 
 }  // namespace
 
+Buffer start_extent_read(Disk& disk, const ExtentList& extents, uint64_t offset, uint32_t length,
+                         BufferLifetime lifetime, DiskCompletion& completion) {
+  const uint32_t sector_size = disk.get_sector_size();
+  const uint64_t start = round_down(offset, sector_size);
+  const Buffer sectors =
+      allocate_sector_buffer(round_up(offset + length, sector_size) - start, lifetime);
+  start_extent_requests(disk, Disk::Command::kRead, extents, start, {sectors}, completion);
+  return sectors.get_slice(offset - start, length);
+}
+
+void start_extent_requests(Disk& disk, Disk::Command command, const ExtentList& extents,
+                           uint64_t offset, BufferChain buffers, DiskCompletion& completion) {
+  const ExtentList ranges = slice_extents(extents, offset, get_total_size(buffers));
+  if (ranges.size() == 1) {
+    disk.start_request(command, ranges.front().offset, std::move(buffers), completion);
+    return;
+  }
+  uint64_t consumed = 0;
+  for (const Extent& range : ranges) {
+    disk.start_request(command, range.offset, slice_chain(buffers, consumed, range.length),
+                       completion);
+    consumed += range.length;
+  }
+}
+
 Task<Result<Buffer>> read_extents(Disk& disk, ExtentList extents, uint64_t offset,
                                   uint32_t length) {
-  const uint32_t sector_size = disk.get_sector_size();
-  BufferChain slices;
-  for (const Extent& range : slice_extents(extents, offset, length)) {
-    const uint64_t start = round_down(range.offset, sector_size);
-    CO_ASSIGN_OR_RETURN(const Buffer sectors,
-                        co_await disk.read(start, round_up(range.get_end(), sector_size) - start));
-    slices.push_back(sectors.get_slice(range.offset - start, range.length));
-  }
-  co_return flatten_chain(slices);
+  DiskAwaiter completion;
+  Buffer data =
+      start_extent_read(disk, extents, offset, length, BufferLifetime::kTransfer, completion);
+  CO_RETURN_IF_ERROR(co_await completion);
+  co_return data;
 }
 
 Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, BufferChain pages,
                            Disk::Durability durability) {
-  const ExtentList ranges = slice_extents(extents, offset, get_total_size(pages));
-  if (ranges.size() == 1) {
-    co_return co_await disk.write(ranges.front().offset, std::move(pages), durability);
-  }
-  std::vector<Task<Status>> writes;
-  uint64_t consumed = 0;
-  for (const Extent& range : ranges) {
-    writes.push_back(
-        disk.write(range.offset, slice_chain(pages, consumed, range.length), durability));
-    consumed += range.length;
-  }
-  co_return co_await run_all(std::move(writes));
+  DiskAwaiter completion;
+  start_extent_requests(disk, get_write_command(durability), extents, offset, std::move(pages),
+                        completion);
+  co_return co_await completion;
 }
 
 BufferChain pad_to_pages(Buffer data) {

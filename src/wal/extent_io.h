@@ -5,19 +5,26 @@
 #include <vector>
 
 #include "runtime/disk.h"
+#include "runtime/disk_buffer_pool.h"
 #include "wal/extent_allocator.h"
 
 namespace caldera::wal {
 
-// Reads `length` bytes at `offset`, with any alignment. A range within one extent costs one
-// sector-aligned read and no copy.
+// Starts to read `length` bytes at `offset`, with any alignment, into the returned Buffer. That
+// costs one sector-aligned request for each extent that they touch, and no copy.
+Buffer start_extent_read(Disk& disk, const ExtentList& extents, uint64_t offset, uint32_t length,
+                         BufferLifetime lifetime, DiskCompletion& completion);
+
+// Starts one request for each extent that the aligned `buffers` touch, from `offset` on.
+void start_extent_requests(Disk& disk, Disk::Command command, const ExtentList& extents,
+                           uint64_t offset, BufferChain buffers, DiskCompletion& completion);
+
+// The same two for coroutines.
 Task<Result<Buffer>> read_extents(Disk& disk, ExtentList extents, uint64_t offset, uint32_t length);
-
-using ReadExtentsFunction = decltype(&read_extents);
-
-// Writes the page-aligned `pages` at `offset`, in one write for each extent that they touch.
 Task<Status> write_extents(Disk& disk, ExtentList extents, uint64_t offset, BufferChain pages,
                            Disk::Durability durability);
+
+using ReadExtentsFunction = decltype(&read_extents);
 
 // Returns `data`, padded with zeros to whole pages. If `data` is aligned, only its last partial
 // page is copied.

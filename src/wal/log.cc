@@ -18,21 +18,12 @@ Log::Log(Disk& disk, Random& random, const LogOptions& options, Superblock super
       superblock_(std::move(superblock)),
       space_(disk, options.growth_reserve, options.salvages),
       zones_(superblock_.zone_size),
-      salvages_(options.salvages),
-      start_writer_([this] {
-        if (writer_.empty()) {
-          writer_.spawn(write_batches());
-        }
-      }),
-      flush_summary_([this] {
-        if (!open_batch_ && writer_.empty() && summary_ && summary_->has_records()) {
-          start_batch();
-        }
-      }) {
+      salvages_(options.salvages) {
   space_.start_checkpoint_generation(has_redundancy());
 }
 
-Result<LogPosition> Log::append(std::span<const ByteSpan> parts, ByteSpan bulk_data) {
+Result<LogPosition> Log::append(std::span<const ByteSpan> parts, ByteSpan bulk_data,
+                                Duration max_delay) {
   RETURN_IF_ERROR(status_);
   if (!is_writable_) {
     return make_error(ErrorCode::kConflict, "log needs a replay, or a checkpoint after damage");
@@ -42,12 +33,16 @@ Result<LogPosition> Log::append(std::span<const ByteSpan> parts, ByteSpan bulk_d
     return make_error(ErrorCode::kInvalidArgument, "record size {} is not below {}", size,
                       kMaxRecordSize);
   }
+  const Instant deadline = get_cached_time() + max_delay;
   // Stays a zone ahead, so that zones are normally announced long before a batch needs them.
   while (zones_.get_end() <
          end_ + size + get_summary_size_with(parts) + zones_.get_zone_size() + 2 * kPageSize) {
     RETURN_IF_ERROR(add_zone());
+    request_write(deadline);
   }
-  return add_record(RecordType::kPayload, parts, bulk_data);
+  const LogPosition position = add_record(RecordType::kPayload, parts, bulk_data);
+  request_write(deadline);
+  return position;
 }
 
 Status Log::add_zone() {
@@ -74,7 +69,7 @@ LogPosition Log::add_record(RecordType type, std::span<const ByteSpan> parts, By
     seal_batch();
   }
   if (!open_batch_) {
-    start_batch();
+    start_batch(sizeof(header) + header.length);
   }
   const LogPosition position = open_batch_.value().add_record(type, parts, bulk_data);
   if (summary_) {
@@ -85,58 +80,96 @@ LogPosition Log::add_record(RecordType type, std::span<const ByteSpan> parts, By
   return position;
 }
 
-void Log::start_batch() {
-  BatchBuilder& batch = open_batch_.emplace(end_);
+void Log::start_batch(uint64_t record_size) {
+  BatchBuilder& batch =
+      open_batch_.emplace(end_, sizeof(BatchHeader) + get_summary_size_with({}) + record_size);
   if (summary_) {
     summary_->write_to_batch(batch);
-  }
-  if (has_redundancy()) {
+    summary_->restart_at(end_);
+  } else if (has_redundancy()) {
     summary_.emplace(end_);
   }
   end_ = batch.get_end();
   batch_limit_ = zones_.get_end();
   CALDERA_ASSERT(end_ <= batch_limit_);
-  start_writer_.schedule_last();
 }
 
 void Log::seal_batch() {
   if (open_batch_) {
     sealed_batches_.push_back(std::move(*open_batch_).seal(superblock_.nonce));
     open_batch_.reset();
+    open_batch_deadline_ = Instant::max();
     end_ = round_up(end_, kPageSize);
   }
 }
 
-Task<> Log::write_batches() {
-  if (sealed_batches_.empty()) {
-    seal_batch();
-  }
-  while (status_ && !sealed_batches_.empty()) {
-    SealedBatch batch = std::move(sealed_batches_.front());
-    sealed_batches_.pop_front();
-    if (Status status = co_await write_batch(std::move(batch)); !status) {
-      fail_log(std::move(status.error()));
-    }
-  }
-  // The next batch also takes the records of the rest of this loop iteration.
-  if (status_ && open_batch_) {
-    start_writer_.schedule_last();
-  } else if (status_ && summary_ && summary_->has_records()) {
-    flush_summary_.schedule_at(get_time() + kSummaryDelay);
+void Log::request_write(Instant deadline) {
+  open_batch_deadline_ = std::min(open_batch_deadline_, deadline);
+  write_starter_.schedule_last();
+}
+
+void Log::write_idle_summary() {
+  if (end_ == durable_end_ && summary_ && summary_->has_records()) {
+    start_batch(0);
+    request_write(get_cached_time());
   }
 }
 
-Task<Status> Log::write_batch(SealedBatch batch) {
-  CO_RETURN_IF_ERROR(co_await space_.apply_growth());
+void Log::start_next_write() {
+  if (is_writing_ || !status_ || end_ == durable_end_) {
+    return;
+  }
+  if (sealed_batches_.empty()) {
+    if (get_cached_time() < open_batch_deadline_) {
+      write_starter_.schedule_at(open_batch_deadline_);
+      return;
+    }
+    seal_batch();
+  }
+  is_writing_ = true;
+  if (space_.is_growth_pending()) {
+    growth_.spawn(submit_after_growth());
+  } else {
+    submit_batch();
+  }
+}
+
+Task<> Log::submit_after_growth() {
+  if (Status status = co_await space_.apply_growth()) {
+    submit_batch();
+  } else {
+    finish_write(std::move(status));
+  }
+}
+
+// No checkpoint releases the zones of a batch before it is durable.
+void Log::submit_batch() {
+  SealedBatch& batch = sealed_batches_.front();
+  CALDERA_ASSERT(batch.position == durable_end_);
   const uint64_t size = get_total_size(batch.pages);
   const ZoneTable::Mapping mapping = zones_.map_range(batch.position, size);
-  const Instant start_time = get_time();
-  CO_RETURN_IF_ERROR(co_await write_extents(space_.get_disk(), mapping.extents, mapping.offset,
-                                            std::move(batch.pages), Disk::Durability::kDurable));
-  kWriteStage.add(get_time() - start_time);
-  durable_end_ = batch.position + size;
+  submitted_end_ = batch.position + size;
+  write_start_time_ = get_cached_time();
+  start_extent_requests(space_.get_disk(), Disk::Command::kDurableWrite, mapping.extents,
+                        mapping.offset, std::move(batch.pages), write_completion_);
+  sealed_batches_.pop_front();
+}
+
+void Log::finish_write(Status status) {
+  is_writing_ = false;
+  if (!status) {
+    fail_log(std::move(status).error());
+    return;
+  }
+  kWriteStage.add(get_cached_time() - write_start_time_);
+  durable_end_ = submitted_end_;
   durable_end_changed_.notify_all();
-  co_return Status();
+  if (end_ != durable_end_) {
+    // The next batch also takes the records of the rest of this loop iteration.
+    write_starter_.schedule_last();
+  } else if (summary_ && summary_->has_records()) {
+    summary_timer_.set_deadline(get_cached_time() + kSummaryDelay);
+  }
 }
 
 Task<Status> Log::wait_until_durable(LogPosition position) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "runtime/lazy_timer.h"
 #include "runtime/random.h"
 #include "wal/batch_summary.h"
 #include "wal/disk_space.h"
@@ -88,14 +89,25 @@ class Log {
   // only with all earlier records. From format version 2, `parts` also survive damage to their
   // batch. The caller bounds get_end() - get_durable_end(). Fails with kNoSpace, or with the error
   // that failed the log.
-  Result<LogPosition> append(std::span<const ByteSpan> parts, ByteSpan bulk_data = {});
-  Result<LogPosition> append(ByteSpan payload) { return append(std::span(&payload, 1)); }
+  //
+  // The record waits up to `max_delay` for another one to start the group commit.
+  Result<LogPosition> append(std::span<const ByteSpan> parts, ByteSpan bulk_data = {},
+                             Duration max_delay = {});
+  Result<LogPosition> append(ByteSpan payload, Duration max_delay = {}) {
+    return append(std::span(&payload, 1), {}, max_delay);
+  }
 
   LogPosition get_end() const { return end_; }
   LogPosition get_durable_end() const { return durable_end_; }
 
   // Resumes once everything before `position` is durable, or the log has failed.
   Task<Status> wait_until_durable(LogPosition position);
+
+  // Schedules `waiter` once, when get_durable_end() next advances or the log fails.
+  void notify_when_durable(Runnable& waiter) { durable_end_changed_.add_waiter(waiter); }
+
+  // Holds the error that failed the log, if any.
+  const Status& get_status() const { return status_; }
 
   // Resumes once a write of the log or of a checkpoint has failed. The failure is permanent.
   Task<Error> wait_for_failure();
@@ -148,10 +160,14 @@ class Log {
   Status add_zone();
   uint64_t get_summary_size_with(std::span<const ByteSpan> parts) const;
   LogPosition add_record(RecordType type, std::span<const ByteSpan> parts, ByteSpan bulk_data = {});
-  void start_batch();
+  void start_batch(uint64_t record_size);
   void seal_batch();
-  Task<> write_batches();
-  Task<Status> write_batch(SealedBatch batch);
+  void request_write(Instant deadline);
+  void write_idle_summary();
+  void start_next_write();
+  Task<> submit_after_growth();
+  void submit_batch();
+  void finish_write(Status status);
   Task<Result<std::optional<ParsedBatch>>> read_next_batch(LogReader& reader);
   Task<Result<std::optional<ParsedBatch>>> recover_batch(LogReader& reader, LogPosition position);
   Task<Result<bool>> recover_next_zone(const LogReader& reader);
@@ -181,12 +197,17 @@ class Log {
   Status status_;
   std::optional<BatchBuilder> open_batch_;
   std::optional<BatchSummary> summary_;  // Of the open batch, or else of the last one.
+  Instant open_batch_deadline_ = Instant::max();
   std::deque<SealedBatch> sealed_batches_;
+  LogPosition submitted_end_ = 0;
+  Instant write_start_time_;
+  bool is_writing_ = false;
   WaitQueue durable_end_changed_;
   WaitQueue failed_;
-  Callback start_writer_;
-  Callback flush_summary_;
-  TaskScope writer_;
+  Callback write_starter_{[this] { start_next_write(); }};
+  DiskCallback write_completion_{[this](Status status) { finish_write(std::move(status)); }};
+  LazyTimer summary_timer_{[this] { write_idle_summary(); }};
+  TaskScope growth_;
 };
 
 }  // namespace caldera::wal

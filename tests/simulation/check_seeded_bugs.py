@@ -30,7 +30,7 @@ BUGS = [
         "durable_fragments_ |= 1U << fragment_index;",
         "durable_fragments_ |= 1U << fragment_index | 1U << 10;"),
     Bug("no-log-sync", "wal/log.cc",
-        "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
+        "Disk::Command::kDurableWrite", "Disk::Command::kWrite"),
     Bug("no-chunk-sync", "storage/fragment_store.cc",
         "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
     Bug("no-sync-after-chunk-pieces", "storage/fragment_store.cc",

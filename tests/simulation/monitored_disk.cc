@@ -2,8 +2,16 @@
 
 namespace caldera::simulation {
 
-Task<Status> MonitoredDisk::write(uint64_t offset, BufferChain data, Durability durability) {
-  const size_t length = get_total_size(data);
+void MonitoredDisk::start_request(Command command, uint64_t offset, BufferChain buffers,
+                                  DiskCompletion& completion) {
+  if (command == Command::kWrite || command == Command::kDurableWrite) {
+    record_write(offset, get_total_size(buffers),
+                 command == Command::kWrite ? Durability::kVolatile : Durability::kDurable);
+  }
+  disk_.start_request(command, offset, std::move(buffers), completion);
+}
+
+void MonitoredDisk::record_write(uint64_t offset, size_t length, Durability durability) {
   std::shared_ptr<Batch> batch;
   if (durability == Durability::kDurable) {
     if (!last_batch_ || last_batch_->time != simulator_.get_time()) {
@@ -16,7 +24,6 @@ Task<Status> MonitoredDisk::write(uint64_t offset, BufferChain data, Durability 
     batches_[page] = batch;
   }
   last_write_ends_[durability] = offset + length;
-  return disk_.write(offset, std::move(data), durability);
 }
 
 std::string MonitoredDisk::read_batch(uint64_t offset) const {

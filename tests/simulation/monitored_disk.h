@@ -18,11 +18,8 @@ class MonitoredDisk final : public Disk {
 
   uint64_t get_size() const override { return disk_.get_size(); }
   uint32_t get_sector_size() const override { return disk_.get_sector_size(); }
-  Task<Result<Buffer>> read(uint64_t offset, uint32_t length) override {
-    return disk_.read(offset, length);
-  }
-  Task<Status> write(uint64_t offset, BufferChain data, Durability durability) override;
-  Task<Status> sync() override { return disk_.sync(); }
+  void start_request(Command command, uint64_t offset, BufferChain buffers,
+                     DiskCompletion& completion) override;
   Task<Status> grow(uint64_t size) override { return disk_.grow(size); }
 
   bool is_written(uint64_t offset) const { return batches_.contains(offset / kIoAlignment); }
@@ -47,6 +44,8 @@ class MonitoredDisk final : public Disk {
   };
 
   using BatchMap = HashMap<uint64_t, std::shared_ptr<Batch>>;  // By page index. Null: volatile.
+
+  void record_write(uint64_t offset, size_t length, Durability durability);
 
   SimulatedDisk& disk_;
   const Simulator& simulator_;

@@ -1,8 +1,7 @@
 #include "support/simulated_disk.h"
 
 #include <array>
-
-#include "runtime/future.h"
+#include <memory>
 
 namespace caldera {
 namespace {
@@ -14,32 +13,56 @@ constexpr size_t kPageSize = kIoAlignment;
 SimulatedDisk::SimulatedDisk(EventQueue& events, uint64_t seed, SimulatedDiskOptions options)
     : events_(events), random_(seed), options_(options), image_{.size = options.size} {}
 
-Task<Result<Buffer>> SimulatedDisk::read(uint64_t offset, uint32_t length) {
-  CALDERA_ASSERT(offset % options_.sector_size == 0 && length % options_.sector_size == 0);
-  ++counters_.read_count;
-  counters_.read_bytes += length;
-  CO_RETURN_IF_ERROR(co_await run_operation([] { return Status(); }));
-  if (are_reads_failing_ || offset > image_.size || length > image_.size - offset ||
-      image_.unreadable_sectors.lower_bound(offset) !=
-          image_.unreadable_sectors.lower_bound(offset + length)) {
-    co_return make_error(ErrorCode::kIo, "read failed: offset={} length={} disk_size={}", offset,
-                         length, image_.size);
+void SimulatedDisk::start_request(Command command, uint64_t offset, BufferChain buffers,
+                                  DiskCompletion& completion) {
+  const size_t alignment = command == Command::kRead ? options_.sector_size : kIoAlignment;
+  CALDERA_ASSERT(offset % alignment == 0);
+  for (const Buffer& buffer : buffers) {
+    CALDERA_ASSERT((buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % alignment == 0);
   }
-  co_return read_directly(offset, length);
+  if (command == Command::kRead) {
+    start_read(offset, std::move(buffers), completion);
+  } else if (command == Command::kSync) {
+    start_sync(completion);
+  } else {
+    start_write({offset, std::move(buffers)},
+                command == Command::kWrite ? Durability::kVolatile : Durability::kDurable,
+                completion);
+  }
 }
 
-Task<Status> SimulatedDisk::write(uint64_t offset, BufferChain data, Durability durability) {
-  const size_t length = get_total_size(data);
-  CALDERA_ASSERT(offset % kIoAlignment == 0 && offset + length <= image_.size);
-  for (const Buffer& buffer : data) {
-    CALDERA_ASSERT(reinterpret_cast<uintptr_t>(buffer.data()) % kIoAlignment == 0);
-    CALDERA_ASSERT(buffer.size() % kIoAlignment == 0);
+void SimulatedDisk::start_read(uint64_t offset, BufferChain buffers, DiskCompletion& completion) {
+  const size_t length = get_total_size(buffers);
+  ++counters_.read_count;
+  counters_.read_bytes += length;
+  start_operation(completion, [this, offset, length, buffers = std::move(buffers)]() -> Status {
+    if (are_reads_failing_ || offset > image_.size || length > image_.size - offset ||
+        image_.unreadable_sectors.lower_bound(offset) !=
+            image_.unreadable_sectors.lower_bound(offset + length)) {
+      return make_error(ErrorCode::kIo, "read failed: offset={} length={} disk_size={}", offset,
+                        length, image_.size);
+    }
+    uint64_t buffer_offset = offset;
+    for (const Buffer& buffer : buffers) {
+      copy_content(buffer_offset, buffer.get_bytes());
+      buffer_offset += buffer.size();
+    }
+    return {};
+  });
+}
+
+void SimulatedDisk::start_write(PendingWrite write, Durability durability,
+                                DiskCompletion& completion) {
+  const size_t length = get_total_size(write.data);
+  CALDERA_ASSERT(write.offset + length <= image_.size);
+  if (has_failed_) {
+    completion.complete_request(check_writable());
+    return;
   }
-  CO_RETURN_IF_ERROR(has_failed_ ? check_writable() : Status());
   counters_.written_bytes += length;
   const uint64_t write_id = ++counters_.write_count;
-  pending_writes_.emplace(write_id, PendingWrite{offset, std::move(data)});
-  co_return co_await run_operation([this, write_id, durability] {
+  pending_writes_.emplace(write_id, std::move(write));
+  start_operation(completion, [this, write_id, durability] {
     Status status = check_writable();
     apply_write(pending_writes_.extract(write_id).mapped(),
                 status ? durability : Durability::kVolatile);
@@ -47,9 +70,9 @@ Task<Status> SimulatedDisk::write(uint64_t offset, BufferChain data, Durability 
   });
 }
 
-Task<Status> SimulatedDisk::sync() {
+void SimulatedDisk::start_sync(DiskCompletion& completion) {
   ++counters_.sync_count;
-  co_return co_await run_operation([this, last_sequence = applied_write_count_]() -> Status {
+  start_operation(completion, [this, last_sequence = applied_write_count_]() -> Status {
     RETURN_IF_ERROR(check_writable());
     for (auto& [page_index, versions] : volatile_pages_) {
       std::erase_if(versions, [&](const PageVersion& version) {
@@ -62,7 +85,8 @@ Task<Status> SimulatedDisk::sync() {
 }
 
 Task<Status> SimulatedDisk::grow(uint64_t size) {
-  return run_operation([this, size]() -> Status {
+  DiskAwaiter completion;
+  start_operation(completion, [this, size]() -> Status {
     if (size > std::max(image_.size, options_.max_size)) {
       return make_error(ErrorCode::kNoSpace, "cannot grow the disk: size={} max_size={}", size,
                         options_.max_size);
@@ -70,6 +94,7 @@ Task<Status> SimulatedDisk::grow(uint64_t size) {
     image_.size = std::max(image_.size, size);
     return {};
   });
+  co_return co_await completion;
 }
 
 void SimulatedDisk::close() {
@@ -121,13 +146,17 @@ void SimulatedDisk::make_sector_unreadable(uint64_t offset) {
 
 Buffer SimulatedDisk::read_directly(uint64_t offset, size_t length) const {
   Buffer result = Buffer::allocate(length);
-  for (MutableByteSpan output = result.get_bytes(); !output.empty();) {
+  copy_content(offset, result.get_bytes());
+  return result;
+}
+
+void SimulatedDisk::copy_content(uint64_t offset, MutableByteSpan output) const {
+  while (!output.empty()) {
     const size_t step = std::min(output.size(), kPageSize - offset % kPageSize);
     copy_bytes(get_page(offset / kPageSize).get_bytes().subspan(offset % kPageSize, step), output);
     output = output.subspan(step);
     offset += step;
   }
-  return result;
 }
 
 void SimulatedDisk::write_directly(uint64_t offset, ByteSpan bytes) {
@@ -143,15 +172,17 @@ void SimulatedDisk::restore_image(Image image) {
   image_ = std::move(image);
 }
 
-Task<Status> SimulatedDisk::run_operation(std::move_only_function<Status()> action) {
-  const Future<Status> completion;
+void SimulatedDisk::start_operation(DiskCompletion& completion,
+                                    std::move_only_function<Status()> action) {
+  auto link = std::make_unique<DiskCompletion::Link>();
+  link->attach_completion(completion);
   const Duration latency = random_.draw_duration(options_.min_latency, options_.max_latency);
-  events_.schedule_at(events_.get_time() + latency, [this, completion, close_count = close_count_,
+  events_.schedule_at(events_.get_time() + latency, [this, link = std::move(link),
+                                                     close_count = close_count_,
                                                      action = std::move(action)]() mutable {
-    completion.set_value(
+    link->finish_request(
         close_count == close_count_ ? action() : make_error(ErrorCode::kIo, "the disk was closed"));
   });
-  return completion.wait();
 }
 
 Status SimulatedDisk::check_writable() {

@@ -42,9 +42,8 @@ class SimulatedDisk final : public Disk {
 
   uint64_t get_size() const override { return image_.size; }
   uint32_t get_sector_size() const override { return options_.sector_size; }
-  Task<Result<Buffer>> read(uint64_t offset, uint32_t length) override;
-  Task<Status> write(uint64_t offset, BufferChain data, Durability durability) override;
-  Task<Status> sync() override;
+  void start_request(Command command, uint64_t offset, BufferChain buffers,
+                     DiskCompletion& completion) override;
   Task<Status> grow(uint64_t size) override;
 
   // Ends the operations in flight, as the exit of the process does: their writes become volatile
@@ -94,8 +93,13 @@ class SimulatedDisk final : public Disk {
     Buffer content;
   };
 
-  // Runs `action` after a random latency, even if the Task is cancelled, but not after close().
-  Task<Status> run_operation(std::move_only_function<Status()> action);
+  void start_read(uint64_t offset, BufferChain buffers, DiskCompletion& completion);
+  void start_write(PendingWrite write, Durability durability, DiskCompletion& completion);
+  void start_sync(DiskCompletion& completion);
+
+  // Runs `action` after a random latency, even if `completion` is destroyed, but not after close().
+  void start_operation(DiskCompletion& completion, std::move_only_function<Status()> action);
+  void copy_content(uint64_t offset, MutableByteSpan output) const;
   Status check_writable();
   void apply_write(const PendingWrite& write, Durability durability);
   Buffer get_page(uint64_t page_index) const;

@@ -17,9 +17,8 @@ class DirectDisk final : public Disk {
 
   uint64_t get_size() const override;
   uint32_t get_sector_size() const override;
-  Task<Result<Buffer>> read(uint64_t offset, uint32_t length) override;
-  Task<Status> write(uint64_t offset, BufferChain data, Durability durability) override;
-  Task<Status> sync() override;
+  void start_request(Command command, uint64_t offset, BufferChain buffers,
+                     DiskCompletion& completion) override;
   Task<Status> grow(uint64_t size) override;
 
  private:

@@ -52,6 +52,8 @@ Result<std::shared_ptr<DiskFile>> DiskFile::open_locked(const std::filesystem::p
     }
     return make_file_error("open disk for direct I/O:", path);
   }
+  // Otherwise each read after a write updates the inode. It fails unless the user owns the file.
+  ::fcntl(descriptor.get_value(), F_SETFL, O_DIRECT | O_NOATIME);
   std::shared_ptr<DiskFile> file(new DiskFile(path, std::move(descriptor)));
   RETURN_IF_ERROR(file->read_geometry());
   return file;

@@ -165,7 +165,10 @@ class ChunkWriter::Upload {
     const rpc::Lane lane = is_foreground() ? rpc::Lane::kForeground : rpc::Lane::kBulk;
     const PutResult result = co_await writer_.cluster_.call_node(
         node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});
-    nodes_.record_write(node, result, space_class_);
+    nodes_.record_write(
+        node,
+        result ? Result<proto::NodeSpace>(result->body.space()) : std::unexpected(result.error()),
+        space_class_);
     possible_old_copies_ |= result && result->body.may_be_old_copy() ? to_fragment_mask(index) : 0;
     status = result ? Status() : std::unexpected(result.error());
     if (result) {

@@ -100,12 +100,11 @@ bool NodeSelector::has_outage() const {
   return table_.has_outage(cluster_);
 }
 
-void NodeSelector::record_write(NodeId node,
-                                const Result<rpc::Received<proto::WriteResponse>>& result,
+void NodeSelector::record_write(NodeId node, const Result<proto::NodeSpace>& result,
                                 proto::SpaceClass space_class) {
   table_.update(cluster_);
   if (result) {
-    table_.record_space(node, result->body.space());
+    table_.record_space(node, *result);
   } else if (result.error().code == ErrorCode::kNoSpace) {
     table_.record_rejection(node, space_class);
   } else {

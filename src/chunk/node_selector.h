@@ -53,7 +53,7 @@ class NodeSelector {
   }
 
   // Records the result of an append or a put: the node's space, kNoSpace, or a failure.
-  void record_write(NodeId node, const Result<rpc::Received<proto::WriteResponse>>& result,
+  void record_write(NodeId node, const Result<proto::NodeSpace>& result,
                     proto::SpaceClass space_class = proto::SPACE_CLASS_USER);
 
  private:

@@ -15,15 +15,17 @@ Duration get_transfer_allowance(const StripeRequest& request) {
   return 10ns * std::max<int64_t>(request.length, request.concurrent_bytes);
 }
 
-proto::ReadRequest make_read_message(const StripeRequest& request, uint32_t index,
-                                     bool is_salvage) {
-  proto::ReadRequest message;
-  append_record(*message.mutable_fragment(), request.get_fragment_id(index));
-  message.set_ranges(request.ranges.data(), request.ranges.size() * sizeof(ByteRange));
-  message.set_is_background(request.priority != ReadPriority::kForeground);
-  message.set_is_repair(request.priority == ReadPriority::kRepair);
-  message.set_is_salvage(is_salvage);
-  return message;
+ReadClass get_read_class(ReadPriority priority) {
+  if (priority == ReadPriority::kForeground) {
+    return ReadClass::kForeground;
+  }
+  return priority == ReadPriority::kRepair ? ReadClass::kRepair : ReadClass::kBackground;
+}
+
+ReadMessage make_read_message(const StripeRequest& request, uint32_t index, bool is_salvage) {
+  return {{request.get_fragment_id(index), request.get_node(index),
+           get_read_class(request.priority), static_cast<uint16_t>(is_salvage)},
+          {request.ranges.begin(), request.ranges.end()}};
 }
 
 rpc::CallOptions get_call_options(ReadPriority priority) {
@@ -125,11 +127,11 @@ void StripeReader::record_late_fragment(const StripeRequest& request, uint32_t i
 }
 
 // A node that does not answer at all becomes suspect, so that writes avoid it too.
-Task<bool> StripeReader::is_read_late(NodeId node, proto::ReadRequest message,
-                                      ReadPriority priority, Duration transfer_allowance) {
+Task<bool> StripeReader::is_read_late(NodeId node, ReadMessage message, ReadPriority priority,
+                                      Duration transfer_allowance) {
   const Instant start_time = get_time();
-  const auto response = co_await cluster_.call_node(node, methods::kRead, std::move(message), {},
-                                                    get_call_options(priority));
+  const auto response =
+      co_await cluster_.read_from_node(std::move(message), get_call_options(priority));
   if (!response && indicates_node_failure(response.error().code)) {
     nodes_.record_failure(node);
     co_return false;
@@ -182,14 +184,13 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
     co_return;
   }
   const Instant start_time = get_time();
-  auto response = co_await cluster_.call_node(node, methods::kRead,
-                                              make_read_message(request, index, is_salvage), {},
-                                              get_call_options(request.priority));
+  auto response = co_await cluster_.read_from_node(make_read_message(request, index, is_salvage),
+                                                   get_call_options(request.priority));
   if (response) {
     const Duration latency = get_time() - start_time;
     data.max_latency = std::max(data.max_latency, latency);
     get_policy(request.priority).latency.record_latency(latency - get_transfer_allowance(request));
-    Buffer& payload = response->payload;
+    Buffer& payload = *response;
     const bool is_intact = is_payload_intact(request, index, payload.get_bytes());
     if (!is_intact) {
       start_corruption_report(request, index);

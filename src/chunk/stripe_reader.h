@@ -39,7 +39,7 @@ class StripeReader {
   uint32_t choose_next_fragment(const StripeRequest& request, FragmentMask unread,
                                 FragmentMask required);
   void record_late_fragment(const StripeRequest& request, uint32_t index);
-  Task<bool> is_read_late(NodeId node, proto::ReadRequest message, ReadPriority priority,
+  Task<bool> is_read_late(NodeId node, ReadMessage message, ReadPriority priority,
                           Duration transfer_allowance);
   Task<> salvage_fragments(const StripeRequest& request, FragmentMask required, StripeData& data);
   Task<> read_fragment(const StripeRequest& request, uint32_t index, bool is_salvage,

@@ -1,7 +1,6 @@
 #include "gateway/append_attempt.h"
 
 #include "base/log.h"
-#include "base/protobuf.h"
 #include "gateway/shard_session.h"
 #include "protocol/storage_methods.h"
 
@@ -14,7 +13,8 @@ constexpr Duration kMaxReplyCoalescingDelay = 150us;
 }  // namespace
 
 void AppendAttempt::send_batch(const JournalBatch& batch, uint32_t max_segment_block_count) {
-  std::vector<AppendExtent> extents;
+  AppendMessage message;
+  std::vector<AppendExtent>& extents = message.extents;
   extents.reserve(batch.groups.size());
   positions_.reserve(batch.groups.size());
   for (const WriteGroup& group : batch.groups) {
@@ -28,7 +28,6 @@ void AppendAttempt::send_batch(const JournalBatch& batch, uint32_t max_segment_b
                        .length = group.entry_count * kCellSize});
     positions_.push_back({std::move(segment), block_offset});
   }
-  proto::AppendRequest request;
   std::string body;
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
     for (size_t group = 0; group < extents.size(); ++group) {
@@ -36,13 +35,12 @@ void AppendAttempt::send_batch(const JournalBatch& batch, uint32_t max_segment_b
       extents[group].checksum = batch.cell_checksums[group][index];
     }
     const NodeId node = (*placement_)[index];
-    request.set_node(node.value);
-    request.mutable_extents()->assign(to_string_view(std::as_bytes(std::span(extents))));
-    request.SerializeToString(&body);
+    message.node = node;
+    encode_append_message(message, body);
     const Buffer cells = batch.get_cells(index);
     calls_[index].attempt = this;
     rpc::Channel(io_.cluster.get_rpc(), io_.cluster.find_storage_node(node)->address)
-        .start_call(calls_[index], {methods::kAppend.id},
+        .start_call(calls_[index], methods::kAppend,
                     {.body = to_bytes(body), .payload = {&cells, 1}, .flushes = true});
   }
 }
@@ -50,11 +48,8 @@ void AppendAttempt::send_batch(const JournalBatch& batch, uint32_t max_segment_b
 void AppendAttempt::handle_reply(uint32_t fragment_index,
                                  const Result<rpc::IncomingMessage>& reply) {
   const NodeId node = (*placement_)[fragment_index];
-  const auto result = [&]() -> Result<rpc::Received<proto::WriteResponse>> {
-    RETURN_IF_ERROR(reply);
-    ASSIGN_OR_RETURN(auto response, parse_message<proto::WriteResponse>(reply->body));
-    return rpc::Received<proto::WriteResponse>{std::move(response)};
-  }();
+  const Result<proto::NodeSpace> result =
+      reply ? parse_space_report(reply->body) : std::unexpected(reply.error());
   // A conflict only shows that an earlier append to the segment was lost.
   if (!has_error(result, ErrorCode::kConflict)) {
     io_.nodes.record_write(node, result);

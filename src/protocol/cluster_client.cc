@@ -8,6 +8,7 @@
 #include "protocol/geometry.h"
 #include "protocol/group_layout.h"
 #include "protocol/shard_methods.h"
+#include "protocol/storage_methods.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/revocation_list.h"
 
@@ -127,6 +128,18 @@ std::vector<std::string> ClusterClient::list_unreachable_replicas(ShardId shard)
   const auto position = shards_.find(shard);
   return position == shards_.end() ? std::vector<std::string>()
                                    : position->second.list_unreachable_replicas();
+}
+
+Task<Result<Buffer>> ClusterClient::read_from_node(ReadMessage message, rpc::CallOptions options) {
+  const NodeId node = message.header.node;
+  if (!storage_nodes_.contains(node)) {
+    CO_RETURN_IF_ERROR(co_await discover_node(node, get_time() + options.timeout));
+  }
+  CO_ASSIGN_OR_RETURN(
+      auto response,
+      co_await rpc_.call(storage_nodes_.at(node).address, methods::kRead,
+                         encode_read_message(message.header, message.ranges), {}, options));
+  co_return std::move(response.payload);
 }
 
 Task<Status> ClusterClient::discover_node(NodeId node, Instant deadline) {

@@ -9,6 +9,7 @@
 #include "protocol/cluster.pb.h"
 #include "protocol/group_client.h"
 #include "protocol/identifiers.h"
+#include "protocol/storage_messages.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
@@ -123,6 +124,9 @@ class ClusterClient {
     co_return co_await rpc_.call(storage_nodes_.at(node).address, method, request,
                                  std::move(payload), options);
   }
+
+  // Calls methods::kRead on `message.header.node` once, and returns the data.
+  Task<Result<Buffer>> read_from_node(ReadMessage message, rpc::CallOptions options = {});
 
  private:
   Task<Result<GroupClient*>> find_shard(ShardId shard, Instant deadline);

@@ -11,9 +11,10 @@ namespace caldera::rpc {
 namespace {
 
 // Parses the response, and resumes the coroutine that awaits it.
-class ProtobufCall final : public Call {
+template <typename Body>
+class AwaitedCall final : public Call {
  public:
-  explicit ProtobufCall(google::protobuf::MessageLite& response) : response_(response) {}
+  explicit AwaitedCall(Body& response) : response_(response) {}
 
   WaitQueue::Awaiter wait_for_reply() { return finished_.wait(); }
   Result<Buffer> take_payload() { return std::move(payload_); }
@@ -28,11 +29,15 @@ class ProtobufCall final : public Call {
 
   Result<Buffer> parse_reply(const Result<IncomingMessage>& reply) {
     RETURN_IF_ERROR(reply);
-    RETURN_IF_ERROR(parse_message(reply->body, response_));
+    if constexpr (std::is_same_v<Body, std::string>) {
+      response_ = to_string_view(reply->body);
+    } else {
+      RETURN_IF_ERROR(parse_message(reply->body, response_));
+    }
     return reply->payload_buffer;
   }
 
-  google::protobuf::MessageLite& response_;
+  Body& response_;
   Result<Buffer> payload_;
   WaitQueue finished_;
 };
@@ -97,11 +102,26 @@ uint32_t Client::count_lost_packets(const Address& address, Lane lane) const {
   return connection == nullptr ? 0 : connection->count_lost_packets();
 }
 
+Task<Result<Received<std::string>>> Client::call(const Address& address, RawMethod method,
+                                                 std::string body, BufferChain payload,
+                                                 CallOptions options) {
+  Received<std::string> response;
+  AwaitedCall call(response.body);
+  Scheduler::get_current().read_clock();
+  pool_->get_connection(address, options.lane)
+      ->start_call(call, method, {.body = to_bytes(body), .payload = to_span(payload)},
+                   options.timeout);
+  payload.clear();
+  co_await call.wait_for_reply();
+  CO_ASSIGN_OR_RETURN(response.payload, call.take_payload());
+  co_return response;
+}
+
 Task<Result<Buffer>> Client::call_untyped(const Address& address, uint16_t method_id,
                                           const google::protobuf::MessageLite& request,
                                           BufferChain payload, CallOptions options,
                                           google::protobuf::MessageLite& response) {
-  ProtobufCall call(response);
+  AwaitedCall call(response);
   Scheduler::get_current().read_clock();  // The caller may have blocked since the last reading.
   pool_->get_connection(address, options.lane)
       ->start_call(call, {method_id},

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "rpc/call.h"
 #include "rpc/method.h"
@@ -39,6 +40,11 @@ class Client {
                                               options, response.body));
     co_return response;
   }
+
+  // The same for a method with its own layout.
+  Task<Result<Received<std::string>>> call(const Address& address, RawMethod method,
+                                           std::string body, BufferChain payload = {},
+                                           CallOptions options = {});
 
   // Sends a request that has no response. It is dropped if the connection fails or is congested.
   template <typename Request>

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kGrowthPollInterval = 1ms;
 
+// The few log records of an idle node do not cost it a slab.
+constexpr uint64_t kRequestMissesPerGrowth = 64;
+
 thread_local DiskBufferPool* current_pool = nullptr;
 
 }  // namespace
@@ -25,7 +28,9 @@ Buffer DiskBufferPool::allocate_slice(size_t size, BufferLifetime lifetime) {
   Slab* const slab = find_slab(size, lifetime);
   if (slab == nullptr) {
     const size_t slab_size = round_up(size, kHugePageSize);
-    if (growth_.empty() && get_total_size() + slab_size <= kMaxTotalSize) {
+    const bool needs_slab = lifetime == BufferLifetime::kTransfer ||
+                            ++request_miss_count_ % kRequestMissesPerGrowth == 0;
+    if (needs_slab && growth_.empty() && get_total_size() + slab_size <= kMaxTotalSize) {
       growth_.spawn(add_slab(slab_size, lifetime));
     }
     return {};

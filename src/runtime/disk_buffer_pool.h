@@ -50,6 +50,7 @@ class DiskBufferPool {
   Task<> release_idle_slabs();
 
   std::vector<Slab> slabs_;
+  uint64_t request_miss_count_ = 0;
   TaskScope releaser_;
   TaskScope growth_;
 };

@@ -16,15 +16,15 @@ std::string encode_cluster_records(const StoreState& state, FormatVersion versio
 
 // The first part starts with `records`.
 template <typename Fragment>
-Task<Status> write_fragment_records(StoreState& state,
-                                    const FragmentIndex::Map<Fragment>& fragments, wal::Blob& blob,
-                                    std::string records = {}) {
+Task<Status> write_fragment_records(StoreState& state, const FragmentTable<Fragment>& fragments,
+                                    wal::Blob& blob, std::string records = {}) {
   for (std::optional<FragmentId> cursor;; records.clear()) {
-    for (auto position = seek_after(fragments, cursor);
-         position != fragments.end() && records.size() < state.options.checkpoint_part_size;
-         ++position) {
-      append_fragment_record(records, position->first, position->second);
-      cursor = position->first;
+    for (const auto& [id, fragment] : fragments.list_after(cursor)) {
+      if (records.size() >= state.options.checkpoint_part_size) {
+        break;
+      }
+      append_fragment_record(records, id, fragment);
+      cursor = id;
     }
     if (records.empty()) {
       co_return Status();

@@ -15,27 +15,6 @@ size_t find_extent_index(const SegmentFragment& segment, uint32_t offset) {
          segment.begin();
 }
 
-const ChunkFragment* FragmentIndex::find_chunk(const FragmentId& id) const {
-  const auto position = chunks_.find(id);
-  return position == chunks_.end() ? nullptr : &position->second;
-}
-
-const SegmentFragment* FragmentIndex::find_segment(const FragmentId& id) const {
-  if (const auto cached = segment_cache_.find(id); cached != segment_cache_.end()) {
-    return cached->second;
-  }
-  const auto position = segments_.find(id);
-  if (position == segments_.end()) {
-    return nullptr;
-  }
-  constexpr size_t kMaxCacheSize = 4096;
-  if (segment_cache_.size() >= kMaxCacheSize) {
-    segment_cache_.clear();
-  }
-  segment_cache_.emplace(id, &position->second);
-  return &position->second;
-}
-
 uint32_t FragmentIndex::get_length(const FragmentId& id) const {
   if (const SegmentFragment* segment = find_segment(id)) {
     return segment->back().end_offset;
@@ -47,15 +26,17 @@ uint32_t FragmentIndex::get_length(const FragmentId& id) const {
 std::vector<FragmentLength> FragmentIndex::list_fragments(std::optional<FragmentId> start_after,
                                                           size_t limit) const {
   std::vector<FragmentLength> page;
-  auto chunk = seek_after(chunks_, start_after);
-  auto segment = seek_after(segments_, start_after);
-  while (page.size() < limit && (chunk != chunks_.end() || segment != segments_.end())) {
-    if (segment == segments_.end() || (chunk != chunks_.end() && chunk->first < segment->first)) {
-      page.push_back({chunk->first, chunk->second.length});
-      ++chunk;
+  const auto chunks = chunks_.list_after(start_after);
+  const auto segments = segments_.list_after(start_after);
+  auto chunk = chunks.begin();
+  auto segment = segments.begin();
+  while (page.size() < limit && (chunk != chunks.end() || segment != segments.end())) {
+    if (segment == segments.end() || (chunk != chunks.end() && *chunk.base() < *segment.base())) {
+      const auto& [id, fragment] = *chunk++;
+      page.push_back({id, fragment.length});
     } else {
-      page.push_back({segment->first, segment->second.back().end_offset});
-      ++segment;
+      const auto& [id, fragment] = *segment++;
+      page.push_back({id, fragment.back().end_offset});
     }
   }
   return page;
@@ -66,20 +47,19 @@ void FragmentIndex::insert_chunk(const FragmentId& id, ChunkFragment chunk) {
   erase_fragment(id);
   used_bytes_ += wal::get_total_length(chunk.extents);
   extent_count_ += chunk.extents.size();
-  chunks_.emplace(id, std::move(chunk));
+  chunks_.insert_fragment(id, std::move(chunk));
 }
 
 void FragmentIndex::apply_extent(const LocatedExtent& located) {
   const AppendExtent& extent = located.extent;
   const SegmentExtent entry{located.position, extent.offset + extent.length, extent.checksum};
   CALDERA_ASSERT(entry.end_offset > extent.offset);
-  auto* const found = const_cast<SegmentFragment*>(find_segment(extent.fragment));
+  SegmentFragment* const found = segments_.find_fragment(extent.fragment);
   if (found == nullptr) {
-    if (extent.offset != 0 || chunks_.contains(extent.fragment)) {
+    if (extent.offset != 0 || find_chunk(extent.fragment) != nullptr) {
       return;
     }
-    segments_.emplace(extent.fragment, SegmentFragment{entry});
-    segment_cache_.clear();
+    segments_.insert_fragment(extent.fragment, SegmentFragment{entry});
   } else if (SegmentFragment& segment = *found; extent.offset == segment.back().end_offset) {
     segment.push_back(entry);
   } else {
@@ -98,15 +78,14 @@ void FragmentIndex::apply_extent(const LocatedExtent& located) {
 }
 
 wal::ExtentList FragmentIndex::erase_fragment(const FragmentId& id) {
-  if (const auto segment = segments_.extract(id)) {
-    segment_cache_.clear();
-    for (size_t index = 0; index < segment.mapped().size(); ++index) {
-      account_extent(locate_extent(id, segment.mapped(), index), -1);
+  if (const auto segment = segments_.extract_fragment(id)) {
+    for (size_t index = 0; index < segment->size(); ++index) {
+      account_extent(locate_extent(id, *segment, index), -1);
     }
-  } else if (const auto chunk = chunks_.extract(id)) {
-    used_bytes_ -= wal::get_total_length(chunk.mapped().extents);
-    extent_count_ -= chunk.mapped().extents.size();
-    return std::move(chunk.mapped().extents);
+  } else if (auto chunk = chunks_.extract_fragment(id)) {
+    used_bytes_ -= wal::get_total_length(chunk->extents);
+    extent_count_ -= chunk->extents.size();
+    return std::move(chunk->extents);
   }
   return {};
 }
@@ -122,7 +101,7 @@ void FragmentIndex::raise_history_position(ShardId group, uint64_t position) {
 
 void FragmentIndex::infer_history_positions() {
   const auto infer_positions = [this, stored = history_positions_](const auto& fragments) {
-    for (const auto& [id, fragment] : fragments) {
+    for (const auto& [id, fragment] : fragments.list_after()) {
       if (!stored.contains(id.shard)) {
         raise_history_position(id.shard, id.object.session.value);
       }

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "base/hash_map.h"
 #include "protocol/storage_methods.h"
+#include "storage/fragment_table.h"
 #include "wal/zone_table.h"
 
 namespace caldera::storage {
@@ -44,15 +43,20 @@ size_t find_extent_index(const SegmentFragment& segment, uint32_t offset);
 // checkpoint that already reflects a part of it. Pointers are valid until the next change.
 class FragmentIndex {
  public:
-  template <typename Fragment>
-  using Map = absl::btree_map<FragmentId, Fragment>;
-
   explicit FragmentIndex(uint32_t zone_size) : zone_size_(zone_size) {}
 
-  const Map<ChunkFragment>& get_chunks() const { return chunks_; }
-  const Map<SegmentFragment>& get_segments() const { return segments_; }
-  const ChunkFragment* find_chunk(const FragmentId& id) const;
-  const SegmentFragment* find_segment(const FragmentId& id) const;
+  const FragmentTable<ChunkFragment>& get_chunks() const { return chunks_; }
+  const FragmentTable<SegmentFragment>& get_segments() const { return segments_; }
+  const ChunkFragment* find_chunk(const FragmentId& id) const { return chunks_.find_fragment(id); }
+  const SegmentFragment* find_segment(const FragmentId& id) const {
+    return segments_.find_fragment(id);
+  }
+
+  // Whether the chunk still owns `extents`. After its deletion they may hold other data.
+  bool is_chunk_at(const FragmentId& id, const wal::ExtentList& extents) const {
+    const ChunkFragment* const chunk = find_chunk(id);
+    return chunk != nullptr && chunk->extents == extents;
+  }
 
   // Returns 0 for an absent fragment.
   uint32_t get_length(const FragmentId& id) const;
@@ -96,20 +100,12 @@ class FragmentIndex {
   void account_extent(const LocatedExtent& located, int sign);
 
   uint32_t zone_size_;
-  Map<ChunkFragment> chunks_;
-  Map<SegmentFragment> segments_;
-  // The results of find_segment() since the last insertion into or removal from `segments_`.
-  mutable HashMap<FragmentId, const SegmentFragment*> segment_cache_;
+  FragmentTable<ChunkFragment> chunks_;
+  FragmentTable<SegmentFragment> segments_;
   HashMap<uint64_t, uint64_t> live_bytes_by_zone_;
   std::map<ShardId, uint64_t> history_positions_;
   uint64_t used_bytes_ = 0;
   uint64_t extent_count_ = 0;
 };
-
-// Returns the position in `fragments` after `cursor`, or the first one if there is no cursor.
-template <typename Fragment>
-auto seek_after(const FragmentIndex::Map<Fragment>& fragments, std::optional<FragmentId> cursor) {
-  return cursor ? fragments.upper_bound(*cursor) : fragments.begin();
-}
 
 }  // namespace caldera::storage

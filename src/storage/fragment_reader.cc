@@ -14,30 +14,6 @@ constexpr size_t kMaxConcurrentTransfers = 16;
 // A segment read is repeated if the log cleaner has moved its data meanwhile.
 constexpr int kMaxSegmentReadAttempts = 4;
 
-Status validate_ranges(const FragmentId& id, uint32_t fragment_length,
-                       std::span<const ByteRange> ranges) {
-  if (fragment_length == 0) {
-    return make_error(ErrorCode::kNotFound, "fragment {} is absent", id);
-  }
-  uint64_t total_length = 0;
-  uint32_t previous_offset = 0;
-  for (const auto [offset, length] : ranges) {
-    total_length += length;
-    if (length == 0 || offset < previous_offset || total_length > rpc::kMaxPayloadSize) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "range is invalid: offset={} length={} previous_offset={} total_length={}",
-                        offset, length, previous_offset, total_length);
-    }
-    if (uint64_t{offset} + length > fragment_length) {
-      return make_error(ErrorCode::kNotFound,
-                        "fragment {} is too short: fragment_length={} offset={} length={}", id,
-                        fragment_length, offset, length);
-    }
-    previous_offset = offset;
-  }
-  return {};
-}
-
 // The extents that hold some ranges of a segment.
 struct SegmentSelection {
   std::vector<LocatedExtent> extents;
@@ -73,6 +49,30 @@ Status verify_extents(std::span<const LocatedExtent> extents, ByteSpan data) {
 }
 
 }  // namespace
+
+Status validate_ranges(const FragmentId& id, uint32_t fragment_length,
+                       std::span<const ByteRange> ranges) {
+  if (fragment_length == 0) {
+    return make_error(ErrorCode::kNotFound, "fragment {} is absent", id);
+  }
+  uint64_t total_length = 0;
+  uint32_t previous_offset = 0;
+  for (const auto [offset, length] : ranges) {
+    total_length += length;
+    if (length == 0 || offset < previous_offset || total_length > rpc::kMaxPayloadSize) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "range is invalid: offset={} length={} previous_offset={} total_length={}",
+                        offset, length, previous_offset, total_length);
+    }
+    if (uint64_t{offset} + length > fragment_length) {
+      return make_error(ErrorCode::kNotFound,
+                        "fragment {} is too short: fragment_length={} offset={} length={}", id,
+                        fragment_length, offset, length);
+    }
+    previous_offset = offset;
+  }
+  return {};
+}
 
 Status verify_rows(const FragmentId& id, ByteSpan rows, uint32_t seed, uint32_t first_row_index) {
   for (uint32_t index = 0; index < rows.size() / kRowSize; ++index) {
@@ -125,22 +125,14 @@ Task<Result<BufferChain>> FragmentReader::read_chunk(FragmentId id, ChunkFragmen
   CO_RETURN_IF_ERROR(validate_ranges(id, chunk.length, ranges));
   Disk& disk = state_.log->get_space().get_disk();
   BufferChain output;
-  if (ranges.size() == 1 && priority == IoPriority::kForeground && !is_salvaging_) {
-    CO_ASSIGN_OR_RETURN(
-        output.emplace_back(),
-        co_await get_read_function()(disk, chunk.extents, ranges[0].offset, ranges[0].length));
-  } else {
-    const std::vector<Range> pieces = split_ranges(ranges);
-    CO_RETURN_IF_ERROR(co_await read_ranges(
-        pieces, priority,
-        [&](Range range) {
-          return get_read_function()(disk, chunk.extents, range.offset, range.length);
-        },
-        [&](Buffer data) { output.push_back(std::move(data)); }));
-  }
-  // After a deletion, the extents may already hold other data.
-  const ChunkFragment* current = state_.index.find_chunk(id);
-  if (current == nullptr || current->extents != chunk.extents) {
+  const std::vector<Range> pieces = split_ranges(ranges);
+  CO_RETURN_IF_ERROR(co_await read_ranges(
+      pieces, priority,
+      [&](Range range) {
+        return get_read_function()(disk, chunk.extents, range.offset, range.length);
+      },
+      [&](Buffer data) { output.push_back(std::move(data)); }));
+  if (!state_.index.is_chunk_at(id, chunk.extents)) {
     co_return make_error(ErrorCode::kNotFound, "fragment {} was deleted during the read", id);
   }
   co_return output;

@@ -7,6 +7,11 @@
 
 namespace caldera::storage {
 
+// Checks `ranges` against `fragment_length`, which is 0 for an absent fragment. Fails with
+// kInvalidArgument or kNotFound.
+Status validate_ranges(const FragmentId& id, uint32_t fragment_length,
+                       std::span<const ByteRange> ranges);
+
 // Checks whole rows of a chunk fragment. Fails with kCorrupt.
 Status verify_rows(const FragmentId& id, ByteSpan rows, uint32_t seed, uint32_t first_row_index);
 

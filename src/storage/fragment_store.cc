@@ -47,13 +47,8 @@ FragmentStore::FragmentStore(std::unique_ptr<StoreState> state)
   state_->index.infer_history_positions();
 }
 
-Task<Status> FragmentStore::append_extents(std::span<const AppendExtent> extents, Buffer data) {
-  CO_RETURN_IF_ERROR(accept_extents(extents, data.get_bytes()));
-  data = Buffer();  // The log holds the only copy from here on.
-  co_return co_await state_->log->wait_until_durable(state_->log->get_end());
-}
-
-Status FragmentStore::accept_extents(std::span<const AppendExtent> extents, ByteSpan data) {
+Result<wal::LogPosition> FragmentStore::append_extents(std::span<const AppendExtent> extents,
+                                                       ByteSpan data) {
   const uint64_t backlog_bytes = state_->log->get_end() - state_->log->get_durable_end();
   if (backlog_bytes > state_->options.max_log_backlog_bytes) {
     return make_error(ErrorCode::kBusy, "log backlog of {} bytes exceeds {}", backlog_bytes,
@@ -61,14 +56,20 @@ Status FragmentStore::accept_extents(std::span<const AppendExtent> extents, Byte
   }
   RETURN_IF_ERROR(validate_extents(extents, data));
   RETURN_IF_ERROR(check_space(proto::SPACE_CLASS_USER, extents.size_bytes() + data.size()));
-  RETURN_IF_ERROR(state_->log_extents(extents, data));
-  state_->pacer.record_foreground_io();
+  const uint64_t used_bytes = state_->index.get_used_bytes();
+  const wal::LogPosition zones_end = state_->log->get_zones().get_end();
+  RETURN_IF_ERROR(state_->log_extents(extents, data, Duration::zero()));
+  CALDERA_ASSERT(state_->index.get_used_bytes() == used_bytes + data.size());
+  if (state_->log->get_zones().get_end() != zones_end) {
+    cleaner_.notify_change();
+  }
+  state_->pacer.record_append();
   for (const AppendExtent& extent : extents) {
     if (extent.offset == 0) {
       observers_.on_created(extent.fragment);
     }
   }
-  return {};
+  return state_->log->get_end();
 }
 
 Status FragmentStore::validate_extents(std::span<const AppendExtent> extents, ByteSpan data) {
@@ -105,7 +106,6 @@ Status FragmentStore::validate_extents(std::span<const AppendExtent> extents, By
 }
 
 Status FragmentStore::check_space(proto::SpaceClass space_class, uint64_t size) {
-  cleaner_.notify_change();
   const SpaceState space = state_->get_space_state();
   state_->pacer.record_free_space(
       static_cast<double>(space.get_available_bytes(proto::SPACE_CLASS_USER)) /
@@ -115,6 +115,7 @@ Status FragmentStore::check_space(proto::SpaceClass space_class, uint64_t size) 
     rejected_write_size_ = size > available_bytes ? size : 0;
   }
   if (size > available_bytes) {
+    cleaner_.notify_change();
     return make_error(ErrorCode::kNoSpace,
                       "node {} is full: space_class={} requested_bytes={} available_bytes={}",
                       state_->identity.node, proto::SpaceClass_Name(space_class), size,
@@ -130,7 +131,7 @@ Task<Status> FragmentStore::put_chunk(FragmentId id, uint32_t seed, proto::Space
                          "put is invalid: fragment={} length={} row_size={} space_class={}", id,
                          rows.size(), kRowSize, static_cast<int>(space_class));
   }
-  CO_RETURN_IF_ERROR(verify_rows(id, rows.get_bytes(), seed, 0));
+  CO_RETURN_IF_ERROR(co_await verify_put(id, seed, rows.get_bytes()));
   const uint32_t length = rows.size();
   if (state_->index.get_length(id) == 0) {
     CO_RETURN_IF_ERROR(co_await run_to_completion(
@@ -139,12 +140,26 @@ Task<Status> FragmentStore::put_chunk(FragmentId id, uint32_t seed, proto::Space
   co_return co_await confirm_chunk(id, seed, length);
 }
 
+// Proceeds in slices, between which the loop serves small requests.
+Task<Status> FragmentStore::verify_put(FragmentId id, uint32_t seed, ByteSpan rows) const {
+  constexpr size_t kSliceSize = 256 * kRowSize;
+  for (size_t offset = 0; offset < rows.size(); offset += kSliceSize) {
+    if (offset > 0 && state_->pacer.is_contended()) {
+      co_await yield_to_loop();
+    }
+    const ByteSpan slice = rows.subspan(offset, std::min(kSliceSize, rows.size() - offset));
+    CO_RETURN_IF_ERROR(verify_rows(id, slice, seed, offset / kRowSize));
+  }
+  co_return Status();
+}
+
 // Makes the rows durable, and only then logs their location.
 Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
                                         Buffer rows) {
   const uint32_t length = rows.size();
   CO_RETURN_IF_ERROR(check_space(space_class, round_up(length, wal::kPageSize)));
   CO_ASSIGN_OR_RETURN(const auto allocation, state_->log->get_space().allocate(length));
+  cleaner_.notify_change();
   if (Status status = co_await write_rows(allocation->get_extents(), std::move(rows),
                                           get_write_priority(space_class, state_->pacer));
       !status) {
@@ -156,7 +171,9 @@ Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::Spa
   }
   std::string record;
   append_fragment_record(record, id, ChunkFragment{allocation->get_extents(), length, seed});
-  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(record)));
+  const Duration max_delay =
+      space_class == proto::SPACE_CLASS_USER ? Duration::zero() : state_->pacer.get_record_delay();
+  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(record), max_delay));
   state_->index.insert_chunk(id, {allocation->release_extents(), length, seed});
   observers_.on_created(id);
   co_return Status();
@@ -213,6 +230,14 @@ Task<Result<BufferChain>> FragmentStore::read_fragment(FragmentId id,
   co_return data;
 }
 
+Buffer FragmentStore::start_chunk_read(const ChunkFragment& chunk, ByteRange range,
+                                       DiskCompletion& completion) {
+  CALDERA_ASSERT(range.length > 0 && uint64_t{range.offset} + range.length <= chunk.length);
+  state_->pacer.record_foreground_io();
+  return wal::start_extent_read(state_->log->get_space().get_disk(), chunk.extents, range.offset,
+                                range.length, BufferLifetime::kRequest, completion);
+}
+
 Task<bool> FragmentStore::check_for_damage(FragmentId id) {
   // The second attempt keeps a transient read error from causing a repair.
   Status status = co_await reader_.verify_fragment(id);
@@ -243,7 +268,8 @@ Task<Status> FragmentStore::erase_fragments(std::vector<FragmentId> fragments) {
     const auto batch = remaining.first(std::min(batch_size, remaining.size()));
     remaining = remaining.subspan(batch.size());
     if (!batch.empty()) {
-      CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_delete_record(batch))));
+      CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_delete_record(batch)),
+                                             state_->pacer.get_record_delay()));
     }
     std::vector<wal::Extent> extents;
     for (const FragmentId& id : batch) {
@@ -270,7 +296,8 @@ proto::NodeSpace FragmentStore::get_space() const {
 }
 
 Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position) {
-  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_history_record(group, position))));
+  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_history_record(group, position)),
+                                         state_->pacer.get_record_delay()));
   cleaner_.notify_change();
   state_->index.raise_history_position(group, position);
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());
@@ -282,6 +309,15 @@ Task<Status> FragmentStore::store_identity(NodeIdentity identity) {
   }
   state_->identity = std::move(identity);
   return run_to_completion(operations_, write_checkpoint(*state_));
+}
+
+Status FragmentStore::check_node(NodeId requested_node) const {
+  const NodeId node = state_->identity.node;
+  if (node == NodeId() || node != requested_node) {
+    return make_error(ErrorCode::kUnavailable, "request for node {} reached node {}",
+                      requested_node, node);
+  }
+  return {};
 }
 
 Task<Status> FragmentStore::store_revocations(Revocations revocations) {
@@ -307,7 +343,8 @@ void FragmentStore::store_scrub_progress(const ScrubProgress& progress) {
     return;
   }
   if (const std::string record = state_->encode_scrub_progress(); !record.empty()) {
-    (void)state_->log->append(to_bytes(record));  // After a failure, the next checkpoint stores it.
+    // After a failure, the next checkpoint stores it.
+    (void)state_->log->append(to_bytes(record), state_->pacer.get_record_delay());
     cleaner_.notify_change();
   }
 }

@@ -26,10 +26,10 @@ class FragmentStore {
 
   explicit FragmentStore(std::unique_ptr<StoreState> state);
 
-  // Appends all `extents` or none, and resumes once they and all earlier appends are durable. They
-  // are accepted before the first suspension, so appends to one fragment can be pipelined. Fails
-  // with kInvalidArgument, kCorrupt, kConflict, kNoSpace or kBusy.
-  Task<Status> append_extents(std::span<const AppendExtent> extents, Buffer data);
+  // Appends all `extents` or none. They and all earlier appends are durable once get_log() is
+  // durable up to the returned position. Fails with kInvalidArgument, kCorrupt, kConflict, kNoSpace
+  // or kBusy.
+  Result<wal::LogPosition> append_extents(std::span<const AppendExtent> extents, ByteSpan data);
 
   // Durably stores a chunk fragment. Succeeds if it is already stored. Fails with kInvalidArgument,
   // kCorrupt, kConflict or kNoSpace.
@@ -38,6 +38,10 @@ class FragmentStore {
   // As FragmentReader::read_fragment(). Reports the fragment if it turns out to be damaged.
   Task<Result<BufferChain>> read_fragment(FragmentId id, std::span<const ByteRange> ranges,
                                           IoPriority priority);
+
+  // Starts a foreground read of `range`, which lies within `chunk`. The returned bytes are valid if
+  // FragmentIndex::is_chunk_at() still holds when `completion` runs without an error.
+  Buffer start_chunk_read(const ChunkFragment& chunk, ByteRange range, DiskCompletion& completion);
 
   // As FragmentReader::salvage_fragment().
   Task<Result<BufferChain>> salvage_fragment(FragmentId id, std::span<const ByteRange> ranges,
@@ -70,12 +74,16 @@ class FragmentStore {
   }
 
   const FragmentIndex& get_index() const { return state_->index; }
+  wal::Log& get_log() { return *state_->log; }
   proto::NodeSpace get_space() const;
 
   const wal::Uuid& get_disk_uuid() const { return state_->log->get_uuid(); }
   bool is_new() const { return state_->log->is_new(); }  // Whether open() formatted the disk.
   const NodeIdentity& get_identity() const { return state_->identity; }
   Task<Status> store_identity(NodeIdentity identity);
+
+  // Fails with kUnavailable unless the disk is registered as `requested_node`.
+  Status check_node(NodeId requested_node) const;
 
   // Durably raises the disk to the cluster's active `version`, unless it has that version already.
   Task<Status> raise_format_version(FormatVersion version);
@@ -92,9 +100,9 @@ class FragmentStore {
   Task<Error> wait_for_failure() { return state_->log->wait_for_failure(); }
 
  private:
-  Status accept_extents(std::span<const AppendExtent> extents, ByteSpan data);
   Status validate_extents(std::span<const AppendExtent> extents, ByteSpan data);
   Status check_space(proto::SpaceClass space_class, uint64_t size);
+  Task<Status> verify_put(FragmentId id, uint32_t seed, ByteSpan rows) const;
   Task<Status> store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
                            Buffer rows);
   Task<Status> write_rows(const wal::ExtentList& extents, Buffer rows, IoPriority priority);

@@ -30,8 +30,18 @@ class IoPacer {
                  {Semaphore(window_bytes), kBackgroundPauseFactor},
                  {Semaphore(window_bytes), kBackgroundPauseFactor}}} {}
 
-  void record_foreground_io() { last_foreground_time_ = get_time(); }
-  bool is_contended() const { return get_time() < last_foreground_time_ + kContentionPeriod; }
+  void record_foreground_io() { last_foreground_time_ = get_cached_time(); }
+  void record_append() { last_append_time_ = last_foreground_time_ = get_cached_time(); }
+  bool is_contended() const {
+    return get_cached_time() < last_foreground_time_ + kContentionPeriod;
+  }
+
+  // Returns how long a log record that no client awaits should wait for the next append. By itself
+  // it would cost a flush, during which that append could not start.
+  Duration get_record_delay() const {
+    return std::max<Instant>(last_append_time_ + kMaxAppendInterval, get_cached_time()) -
+           get_cached_time();
+  }
 
   // The pauses vanish as the share of free space falls, because reclamation is then urgent.
   // The cluster's share counts too: an empty disk among full ones is part of every new stripe.
@@ -82,6 +92,7 @@ class IoPacer {
   };
 
   static constexpr Duration kContentionPeriod = 100ms;
+  static constexpr Duration kMaxAppendInterval = 10ms;
   static constexpr double kDestagePauseFactor = 3;
   static constexpr double kBackgroundPauseFactor = 11;
   static constexpr Duration kDestageDelayHighWatermark = 100ms;
@@ -108,6 +119,7 @@ class IoPacer {
   double disk_free_fraction_ = 1;
   double cluster_free_fraction_ = 1;
   Instant last_foreground_time_ = Instant::min();
+  Instant last_append_time_ = Instant::min();
 };
 
 }  // namespace caldera::storage

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "storage/checkpoint.h"
 
 namespace caldera::storage {
 namespace {
+
+const Counter kRelocatedBytes("log_relocated_bytes");
+const Counter kCheckpoints("log_checkpoints");
 
 // Garbage in sparse zones, in zones: below the minimum it is always tolerated, and above the
 // maximum never.
@@ -86,6 +90,7 @@ Task<Status> LogCleaner::clean_log() {
   if (std::exchange(is_checkpoint_requested_, false) || state_.log->needs_checkpoint() ||
       should_checkpoint(usage)) {
     CO_RETURN_IF_ERROR(co_await write_checkpoint(state_));
+    kCheckpoints.add();
     has_changes_ = true;
   }
   co_return Status();
@@ -152,19 +157,18 @@ Task<std::vector<LocatedExtent>> LogCleaner::find_extents(HashSet<uint64_t> zone
   const auto& segments = state_.index.get_segments();
   std::vector<LocatedExtent> extents;
   size_t visited_count = 0;
-  for (auto position = segments.begin(); position != segments.end();) {
-    const auto& [id, segment] = *position++;
+  for (std::optional<FragmentId> cursor; !segments.list_after(cursor).empty();) {
+    const auto& [id, segment] = segments.list_after(cursor).front();
     for (size_t index = 0; index < segment.size(); ++index) {
       const LocatedExtent located = locate_extent(id, segment, index);
       if (touches_zones(state_.log->get_zones(), located, zones)) {
         extents.push_back(located);
       }
     }
+    cursor = id;
     visited_count += segment.size();
     if (visited_count >= kExtentsPerYield) {
-      const FragmentId cursor = id;
       co_await yield_to_loop();
-      position = segments.upper_bound(cursor);
       visited_count = 0;
     }
   }
@@ -212,7 +216,9 @@ Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents
     }
     remaining = remaining.subspan(located.extent.length);
   }
-  CO_RETURN_IF_ERROR(state_.log_extents(survivors, to_bytes(surviving_data)));
+  CO_RETURN_IF_ERROR(
+      state_.log_extents(survivors, to_bytes(surviving_data), state_.pacer.get_record_delay()));
+  kRelocatedBytes.add(surviving_data.size());
   co_return co_await state_.log->wait_until_durable(state_.log->get_end());
 }
 

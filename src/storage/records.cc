@@ -15,7 +15,8 @@ enum class RecordType : uint32_t {
   kChunk = 3,
   kSegment = 4,
   kScrub = 5,
-  kRevocation = 7
+  kRevocation = 7,
+  kPackedAppend = 8,  // Its array is the bytes of pack_extents().
 };
 
 // A history record is the deletion of a name with this index, which release 0.1.0 ignores.
@@ -77,14 +78,26 @@ void fill_gap_before(FragmentIndex& index, const LocatedExtent& next, uint64_t m
   }
 }
 
+Result<std::vector<AppendExtent>> consume_extents(ByteSpan& input, RecordHeader header) {
+  if (header.type == RecordType::kAppend) {
+    return consume_array<AppendExtent>(input, header.count);
+  }
+  ASSIGN_OR_RETURN(const auto packed, consume_array<std::byte>(input, header.count));
+  std::vector<AppendExtent> extents;
+  RETURN_IF_ERROR(unpack_extents(packed, extents));
+  return extents;
+}
+
 // An append record extends to the end of `input`, which lies before `end_position`.
-Status apply_append(ReplayState& state, ByteSpan& input, uint32_t count,
+Status apply_append(ReplayState& state, ByteSpan& input, RecordHeader header,
                     wal::LogPosition end_position) {
-  ASSIGN_OR_RETURN(const auto extents, consume_array<AppendExtent>(input, count));
-  if (const Status status = validate_extent_lengths(extents, input.size()); !status) {
+  const auto extents = consume_extents(input, header);
+  const Status status =
+      extents ? validate_extent_lengths(*extents, input.size()) : std::unexpected(extents.error());
+  if (!status) {
     return make_error(ErrorCode::kCorrupt, "append record is invalid: {}", status.error());
   }
-  apply_extents(state.index, extents, end_position - input.size(), state.max_gap_size);
+  apply_extents(state.index, *extents, end_position - input.size(), state.max_gap_size);
   input = {};
   return {};
 }
@@ -160,7 +173,8 @@ Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_po
   ASSIGN_OR_RETURN(const auto header, consume_record<RecordHeader>(input));
   switch (header.type) {
     case RecordType::kAppend:
-      return apply_append(state, input, header.count, end_position);
+    case RecordType::kPackedAppend:
+      return apply_append(state, input, header, end_position);
     case RecordType::kDelete:
       return apply_delete(state.index, input, header.count);
     case RecordType::kChunk:
@@ -199,8 +213,17 @@ std::string encode_scrub_record(const ScrubProgress& progress) {
   return output;
 }
 
-std::string encode_append_prefix(std::span<const AppendExtent> extents) {
-  return encode_array_record(RecordType::kAppend, extents);
+void encode_append_prefix(std::span<const AppendExtent> extents, FormatVersion version,
+                          std::string& output) {
+  if (version < kFormatVersion2) {
+    output = encode_array_record(RecordType::kAppend, extents);
+    return;
+  }
+  output.resize(sizeof(RecordHeader));
+  pack_extents(extents, output);
+  const RecordHeader header{RecordType::kPackedAppend,
+                            static_cast<uint32_t>(output.size() - sizeof(RecordHeader))};
+  copy_bytes(get_record_bytes(header), std::as_writable_bytes(std::span(output)));
 }
 
 std::string encode_delete_record(std::span<const FragmentId> fragments) {

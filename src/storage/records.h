@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "base/format_version.h"
 #include "runtime/clock.h"
 #include "runtime/identity.h"
 #include "storage/fragment_index.h"
@@ -20,8 +21,10 @@ struct ScrubProgress {
 
 std::string encode_scrub_record(const ScrubProgress& progress);
 
-// Returns the start of an append record, which continues with the concatenated data of `extents`.
-std::string encode_append_prefix(std::span<const AppendExtent> extents);
+// Replaces `output` with the start of an append record for a disk of `version`. The record
+// continues with the concatenated data of `extents`.
+void encode_append_prefix(std::span<const AppendExtent> extents, FormatVersion version,
+                          std::string& output);
 
 std::string encode_delete_record(std::span<const FragmentId> fragments);
 

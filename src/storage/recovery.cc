@@ -49,7 +49,7 @@ size_t claim_fragments(StoreState& state, std::span<const FragmentId> chunk_orde
     }
   }
   CALDERA_ASSERT(visited.size() == state.index.get_chunks().size());
-  for (const auto& [id, segment] : state.index.get_segments()) {
+  for (const auto& [id, segment] : state.index.get_segments().list_after()) {
     if (!is_in_log(*state.log, id, segment)) {
       dropped.push_back(id);
     }

@@ -19,7 +19,8 @@ ScrubProgress make_initial_progress(const FragmentIndex& index, Random& random, 
                          .verified_time = now};
   if (const uint64_t skipped_count = chunks.empty() ? 0 : random.draw_below(chunks.size());
       skipped_count > 0) {
-    progress.cursor = std::next(chunks.begin(), skipped_count - 1)->first;
+    const auto entries = chunks.list_after();
+    progress.cursor = (*std::ranges::next(entries.begin(), skipped_count - 1)).first;
   }
   return progress;
 }
@@ -77,10 +78,9 @@ Task<> Scrubber::finish_pass() {
 // Any of them may have had data in a damaged batch.
 Task<> Scrubber::verify_segments() {
   const auto& segments = store_.get_index().get_segments();
-  for (auto position = segments.begin(); position != segments.end();) {
-    const FragmentId id = position->first;
-    co_await store_.check_for_damage(id);
-    position = segments.upper_bound(id);
+  for (std::optional<FragmentId> cursor; !segments.list_after(cursor).empty();) {
+    cursor = segments.list_after(cursor).front().first;
+    co_await store_.check_for_damage(*cursor);
   }
 }
 

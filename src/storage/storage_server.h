@@ -2,7 +2,9 @@
 
 #include "rpc/server.h"
 #include "runtime/semaphore.h"
+#include "storage/append_handler.h"
 #include "storage/fragment_store.h"
+#include "storage/read_handler.h"
 
 namespace caldera::storage {
 
@@ -16,25 +18,20 @@ class StorageServer {
   void set_may_be_old_copy(bool may_be_old_copy) { may_be_old_copy_ = may_be_old_copy; }
 
  private:
-  template <typename Response>
-  using ReplyTask = Task<Result<rpc::Reply<Response>>>;
-
-  ReplyTask<proto::WriteResponse> handle_append(rpc::Received<proto::AppendRequest> request);
-  ReplyTask<proto::WriteResponse> handle_put(rpc::Received<proto::PutRequest> request);
-  ReplyTask<proto::Empty> handle_read(rpc::Received<proto::ReadRequest> request);
+  void handle_append(const rpc::IncomingMessage& request, rpc::Responder responder);
+  void coalesce_wakeups() const;
+  Task<Result<rpc::Reply<proto::WriteResponse>>> handle_put(
+      rpc::Received<proto::PutRequest> request);
   Task<Result<proto::ClaimResponse>> handle_delete(proto::DeleteRequest request);
   Task<Result<proto::ClaimResponse>> handle_claim(proto::ClaimHistoryRequest request);
   Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
   Task<Result<proto::ListFragmentsResponse>> handle_list(proto::ListFragmentsRequest request);
 
-  Status check_node(uint32_t requested_node) const;
-  bool is_for_former_identity(const proto::ReadRequest& request) const;
-  rpc::Reply<proto::WriteResponse> make_write_reply() const;
-
   FragmentStore& store_;
   bool may_be_old_copy_ = !store_.is_new();
-  Semaphore foreground_read_bytes_;
-  Semaphore background_read_bytes_;
+  AppendHandler appends_;
+  ReadHandler reads_;
+  Callback wakeup_coalescer_{[this] { coalesce_wakeups(); }};
   Semaphore format_lock_{1};  // Lets the claims of many groups share one checkpoint.
   rpc::Server server_;
 };

@@ -21,10 +21,12 @@ SpaceState StoreState::get_space_state() const {
           .checkpoint_size = checkpoint_size + 2 * part_count * wal::kPageSize};
 }
 
-Status StoreState::log_extents(std::span<const AppendExtent> extents, ByteSpan data) {
-  const std::string prefix = encode_append_prefix(extents);
-  ASSIGN_OR_RETURN(const wal::LogPosition position, log->append({{to_bytes(prefix)}}, data));
-  apply_extents(index, extents, position + prefix.size());
+Status StoreState::log_extents(std::span<const AppendExtent> extents, ByteSpan data,
+                               Duration max_delay) {
+  encode_append_prefix(extents, log->get_format_version(), append_prefix);
+  ASSIGN_OR_RETURN(const wal::LogPosition position,
+                   log->append({{to_bytes(append_prefix)}}, data, max_delay));
+  apply_extents(index, extents, position + append_prefix.size());
   return {};
 }
 

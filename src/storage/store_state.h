@@ -20,7 +20,8 @@ struct StoreState {
   SpaceState get_space_state() const;
 
   // Appends `extents` with their concatenated `data` to the log, and applies them to the index.
-  Status log_extents(std::span<const AppendExtent> extents, ByteSpan data);
+  // For `max_delay`, see wal::Log::append().
+  Status log_extents(std::span<const AppendExtent> extents, ByteSpan data, Duration max_delay);
 
   // Returns the record of `scrub_progress`, or nothing if the disk's format has none.
   std::string encode_scrub_progress() const;
@@ -34,6 +35,7 @@ struct StoreState {
   std::optional<ScrubProgress> scrub_progress;
   IoPacer pacer;
   Semaphore checkpoint_lock{1};
+  std::string append_prefix;  // Reused by log_extents().
 };
 
 }  // namespace caldera::storage

@@ -14,10 +14,10 @@ std::string encode_index(const FragmentIndex& index) {
   for (const auto& [group, position] : index.get_history_positions()) {
     records += encode_history_record(group, position);
   }
-  for (const auto& [id, chunk] : index.get_chunks()) {
+  for (const auto& [id, chunk] : index.get_chunks().list_after()) {
     append_fragment_record(records, id, chunk);
   }
-  for (const auto& [id, segment] : index.get_segments()) {
+  for (const auto& [id, segment] : index.get_segments().list_after()) {
     append_fragment_record(records, id, segment);
   }
   return records;

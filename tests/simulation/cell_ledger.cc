@@ -4,6 +4,8 @@
 #include <bit>
 #include <ranges>
 
+#include "protocol/storage_messages.h"
+
 namespace caldera::simulation {
 namespace {
 
@@ -20,6 +22,27 @@ bool lacks_data_cells(const CellList& row, const std::function<bool(const Cell&)
   return count_fragment_indexes(row, [&](const Cell& cell) {
            return is_live(cell) && is_absent(cell);
          }) > kParityFragmentCount;
+}
+
+// Whether `batch` holds `id`, whole or in a group of pack_extents().
+bool contains_name(std::string_view batch, const FragmentId& id) {
+  constexpr size_t kGroupHeaderSize = 32;
+  constexpr size_t kPackedExtentSize = 16;
+  std::string group_name;
+  pack_extents({{{id}}}, group_name);
+  group_name.resize(sizeof(id));
+  std::vector<AppendExtent> extents;
+  for (size_t offset = batch.find(group_name);
+       offset != std::string_view::npos && offset + kGroupHeaderSize <= batch.size();
+       offset = batch.find(group_name, offset + 1)) {
+    const auto extent_count = load_record<uint32_t>(to_bytes(batch.substr(offset + sizeof(id))));
+    const auto group = batch.substr(offset, kGroupHeaderSize + extent_count * kPackedExtentSize);
+    if (unpack_extents(to_bytes(group), extents) &&
+        std::ranges::count(extents, id, &AppendExtent::fragment) > 0) {
+      return true;
+    }
+  }
+  return batch.contains(to_string_view(get_record_bytes(id)));
 }
 
 }  // namespace
@@ -184,7 +207,7 @@ CellList CellLedger::find_page_cells(std::string_view host, std::string_view pag
 CellList CellLedger::find_batch_cells(std::string_view host, std::string_view batch) {
   CellList cells;
   for (auto& [id, fragment] : fragments_) {
-    if (!fragment.is_stored_on(host) || !batch.contains(to_string_view(get_record_bytes(id)))) {
+    if (!fragment.is_stored_on(host) || !contains_name(batch, id)) {
       continue;
     }
     for (Cell& cell : std::views::values(fragment.cells)) {

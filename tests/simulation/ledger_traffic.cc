@@ -24,11 +24,11 @@ ResponseObserver observe_write(CellLedger& ledger, CellLedger::CellList cells) {
 }
 
 ResponseObserver observe_append(CellLedger& ledger, const Request& request) {
-  const auto append = parse_message<proto::AppendRequest>(request.body);
-  const auto extents = parse_records<AppendExtent>(append.extents());
+  AppendMessage append;
+  parse_append_message(to_bytes(request.body), append).value();
   CellLedger::CellList cells;
   std::string_view data = request.payload;
-  for (const AppendExtent& extent : extents.value()) {
+  for (const AppendExtent& extent : append.extents) {
     std::ranges::copy(ledger.begin_append(request.host, extent.fragment, extent.offset,
                                           data.substr(0, extent.length)),
                       std::back_inserter(cells));

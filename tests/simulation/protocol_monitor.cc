@@ -126,10 +126,10 @@ void ProtocolMonitor::check_commit_response(const proto::CommitResponse& respons
 std::vector<ProtocolMonitor::FragmentEnd> ProtocolMonitor::check_request(const Request& request) {
   std::vector<FragmentEnd> ends;
   if (request.method_id == methods::kAppend.id) {
-    const auto append = parse_message<proto::AppendRequest>(request.body);
-    const auto extents = parse_records<AppendExtent>(append.extents());
-    for (const AppendExtent& extent : extents.value()) {
-      record_target(extent.fragment, NodeId(append.node()), request.host);
+    AppendMessage append;
+    parse_append_message(to_bytes(request.body), append).value();
+    for (const AppendExtent& extent : append.extents) {
+      record_target(extent.fragment, append.node, request.host);
       ends.push_back({extent.fragment, extent.offset + extent.length});
     }
   } else if (request.method_id == methods::kPut.id) {

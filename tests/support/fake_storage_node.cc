@@ -39,9 +39,17 @@ proto::NodeSpace FakeStorageNode::get_space() const {
 
 std::unique_ptr<rpc::Server> FakeStorageNode::create_server(Runtime runtime) {
   auto server = std::make_unique<rpc::Server>(runtime);
-  server->handle(methods::kAppend, std::bind_front(&FakeStorageNode::handle_append, this));
+  for (const auto& [method, handler] :
+       {std::pair(methods::kAppend, &FakeStorageNode::handle_append),
+        std::pair(methods::kRead, &FakeStorageNode::handle_read)}) {
+    server->handle(
+        method, [this, handler](const rpc::IncomingMessage& request, rpc::Responder responder) {
+          process.spawn(run_raw_handler(
+              handler, {std::string(to_string_view(request.body)), request.retain_payload()},
+              std::move(responder)));
+        });
+  }
   server->handle(methods::kPut, std::bind_front(&FakeStorageNode::handle_put, this));
-  server->handle(methods::kRead, std::bind_front(&FakeStorageNode::handle_read, this));
   server->handle(methods::kVerify, std::bind_front(&FakeStorageNode::handle_verify, this));
   CALDERA_ASSERT(server->listen(process.get_address()).has_value());
   return server;
@@ -54,21 +62,24 @@ Status FakeStorageNode::check_space(uint64_t length) const {
   return {};
 }
 
-rpc::Reply<proto::WriteResponse> FakeStorageNode::make_write_reply() const {
-  rpc::Reply<proto::WriteResponse> reply;
-  *reply.body.mutable_space() = get_space();
-  return reply;
+Task<> FakeStorageNode::run_raw_handler(RawHandler handler, rpc::Received<std::string> request,
+                                        rpc::Responder responder) {
+  if (const auto reply = co_await (this->*handler)(std::move(request))) {
+    responder.send_response({.body = to_bytes(reply->body), .payload = to_span(reply->payload)});
+  } else {
+    responder.send_error(reply.error());
+  }
 }
 
-Task<Result<rpc::Reply<proto::WriteResponse>>> FakeStorageNode::handle_append(
-    rpc::Received<proto::AppendRequest> request) {
+FakeStorageNode::RawReplyTask FakeStorageNode::handle_append(rpc::Received<std::string> request) {
   ++write_count;
   co_await sleep_for(delay);
   CO_RETURN_IF_ERROR(check_space(request.payload.size()));
-  CO_ASSIGN_OR_RETURN(const auto extents, parse_records<AppendExtent>(request.body.extents()));
+  AppendMessage message;
+  CO_RETURN_IF_ERROR(parse_append_message(to_bytes(request.body), message));
   std::map<FragmentId, std::string> additions;
   ByteSpan payload = request.payload.get_bytes();
-  for (const AppendExtent& extent : extents) {
+  for (const AppendExtent& extent : message.extents) {
     std::string& addition = additions[extent.fragment];
     const auto stored = fragments.find(extent.fragment);
     const size_t length = (stored == fragments.end() ? 0 : stored->second.size()) + addition.size();
@@ -84,7 +95,9 @@ Task<Result<rpc::Reply<proto::WriteResponse>>> FakeStorageNode::handle_append(
   for (const auto& [fragment, addition] : additions) {
     fragments[fragment] += addition;
   }
-  co_return make_write_reply();
+  rpc::Reply<std::string> reply;
+  append_record(reply.body, make_space_report(get_space()));
+  co_return reply;
 }
 
 Task<Result<rpc::Reply<proto::WriteResponse>>> FakeStorageNode::handle_put(
@@ -98,21 +111,22 @@ Task<Result<rpc::Reply<proto::WriteResponse>>> FakeStorageNode::handle_put(
   }
   fragments[fragment] = to_string_view(request.payload.get_bytes());
   fragment_seeds_[fragment] = request.body.fragment_seed();
-  co_return make_write_reply();
+  rpc::Reply<proto::WriteResponse> reply;
+  *reply.body.mutable_space() = get_space();
+  co_return reply;
 }
 
-Task<Result<rpc::Reply<proto::Empty>>> FakeStorageNode::handle_read(
-    rpc::Received<proto::ReadRequest> request) {
+FakeStorageNode::RawReplyTask FakeStorageNode::handle_read(rpc::Received<std::string> request) {
   ++read_count;
   last_read_end_time_ = std::max(last_read_end_time_, get_time()) + read_service_time;
   co_await sleep_until(last_read_end_time_ + delay);
-  const auto fragment = load_record<FragmentId>(to_bytes(request.body.fragment()));
-  CO_ASSIGN_OR_RETURN(const auto ranges, parse_records<ByteRange>(request.body.ranges()));
+  CO_ASSIGN_OR_RETURN(const ReadMessage message, parse_read_message(to_bytes(request.body)));
+  const FragmentId fragment = message.header.fragment;
   const auto stored = fragments.find(fragment);
-  rpc::Reply<proto::Empty> reply;
-  for (const ByteRange& range : ranges) {
+  rpc::Reply<std::string> reply;
+  for (const ByteRange& range : message.ranges) {
     if (stored == fragments.end() ||
-        (range.offset + range.length > stored->second.size() && !request.body.is_salvage())) {
+        (range.offset + range.length > stored->second.size() && message.header.is_salvage == 0)) {
       co_return make_error(ErrorCode::kNotFound, "fragment {} is absent or too short", fragment);
     }
     std::string data =

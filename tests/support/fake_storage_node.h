@@ -27,15 +27,18 @@ class FakeStorageNode {
   std::vector<FragmentId> verified_fragments;  // Every fragment that a Verify has named.
 
  private:
+  using RawReplyTask = Task<Result<rpc::Reply<std::string>>>;
+  using RawHandler = RawReplyTask (FakeStorageNode::*)(rpc::Received<std::string>);
+
   std::unique_ptr<rpc::Server> create_server(Runtime runtime);
   Status check_space(uint64_t length) const;
-  rpc::Reply<proto::WriteResponse> make_write_reply() const;
 
-  Task<Result<rpc::Reply<proto::WriteResponse>>> handle_append(
-      rpc::Received<proto::AppendRequest> request);
+  Task<> run_raw_handler(RawHandler handler, rpc::Received<std::string> request,
+                         rpc::Responder responder);
+  RawReplyTask handle_append(rpc::Received<std::string> request);
   Task<Result<rpc::Reply<proto::WriteResponse>>> handle_put(
       rpc::Received<proto::PutRequest> request);
-  Task<Result<rpc::Reply<proto::Empty>>> handle_read(rpc::Received<proto::ReadRequest> request);
+  RawReplyTask handle_read(rpc::Received<std::string> request);
   Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
 
   Instant last_read_end_time_ = Instant::min();

@@ -19,10 +19,10 @@ void record_failure(FakeCluster& cluster, NodeId node) {
 
 void record_space(FakeCluster& cluster, NodeId node, uint64_t used_bytes) {
   const uint64_t capacity_bytes = cluster.get_node(node).capacity_bytes;
-  rpc::Received<proto::WriteResponse> response;
-  response.body.mutable_space()->set_capacity_bytes(capacity_bytes);
-  response.body.mutable_space()->set_used_bytes(used_bytes);
-  response.body.mutable_space()->set_user_available_bytes(capacity_bytes - used_bytes);
+  proto::NodeSpace response;
+  response.set_capacity_bytes(capacity_bytes);
+  response.set_used_bytes(used_bytes);
+  response.set_user_available_bytes(capacity_bytes - used_bytes);
   cluster.client.execute([&] { cluster.io.nodes.record_write(node, response); });
 }
 
@@ -202,8 +202,8 @@ TEST(NodeSelectorTest, RetriesAFullNodeBeforeItsNextReport) {
   FakeCluster cluster({.node_count = kFragmentCount});
   cluster.refresh_view();
   const NodeId node = choose_placement(cluster).value().front();
-  rpc::Received<proto::WriteResponse> response;
-  response.body.mutable_space()->set_capacity_bytes(cluster.get_node(node).capacity_bytes);
+  proto::NodeSpace response;
+  response.set_capacity_bytes(cluster.get_node(node).capacity_bytes);
   cluster.client.execute([&] {
     cluster.io.nodes.record_write(node, response);
     cluster.io.nodes.record_write(node, make_error(ErrorCode::kNoSpace, "node is full"));

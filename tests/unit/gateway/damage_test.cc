@@ -243,12 +243,9 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
 
  private:
   std::string read_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
-    proto::ReadRequest request;
-    append_record(*request.mutable_fragment(), fragment);
-    append_record(*request.mutable_ranges(), ByteRange{offset, 64});
     const auto bytes =
-        run(cluster->make_context().cluster.call_node(node, methods::kRead, request));
-    return std::string(to_string_view(bytes.value().payload.get_bytes()));
+        run(cluster->make_context().cluster.read_from_node({{fragment, node}, {{offset, 64}}}));
+    return std::string(to_string_view(bytes.value().get_bytes()));
   }
 
   static size_t find_bytes(SimulatedDisk& disk, std::string_view bytes) {

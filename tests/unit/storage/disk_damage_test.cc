@@ -142,7 +142,7 @@ class PopulatedDisk : public StoreHarness {
           describe_extent(id, expected.content.size() + offset, data.get_slice(offset, kCellSize)));
     }
     image = disk.save_image();
-    EXPECT_TRUE(process.run(store->append_extents(extents, data)));
+    EXPECT_TRUE(process.run(append_durably(*store, extents, data)));
     for (const auto& [page_index, page] : disk.save_image().pages) {
       if (to_string_view(page.get_bytes()) != get_page(page_index)) {
         expected.batch_pages.insert(page_index);
@@ -257,7 +257,9 @@ TEST_P(LastBatchTest, UnreadableSectorCostsOnlyItsCells) {
 TEST_P(LastBatchTest, TornRecordThatPassesForABitFlipIsDropped) {
   // Adding the CRC32C polynomial changes the extent's length, and not the checksum of the batch.
   constexpr uint64_t kPolynomial = 0x105ec76f1;
-  const uint64_t offset = find_data(get_record_bytes(id)).at(0) + offsetof(AppendExtent, length);
+  const AppendExtent extent = describe_extent(id, 0, data);
+  const uint64_t offset =
+      find_data(get_record_bytes(std::array{extent.length, extent.checksum})).at(0);
   const auto fields = load_record<uint64_t>(disk.read_directly(offset, 8).get_bytes());
   disk.write_directly(offset, get_record_bytes(fields ^ kPolynomial));
   disk.corrupt_byte(disk_offset);

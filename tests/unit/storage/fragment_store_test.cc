@@ -10,7 +10,7 @@ class FragmentStoreTest : public testing::Test, public StoreHarness {
 };
 
 Task<> append_and_count(FragmentStore& store, AppendExtent extent, Buffer data, int& count) {
-  EXPECT_TRUE(co_await store.append_extents({&extent, 1}, data));
+  EXPECT_TRUE(co_await append_durably(store, {&extent, 1}, data));
   ++count;
 }
 
@@ -32,11 +32,28 @@ TEST_F(FragmentStoreTest, PipelinedAppendsShareOneWrite) {
             expected.substr(100, 500) + expected.substr(300, 10) + expected.substr(1600));
 }
 
+TEST_F(FragmentStoreTest, DeletionSharesTheWriteOfTheNextAppendAndDoesNotDependOnIt) {
+  const Buffer cell = random.draw_buffer(kCellSize);
+  ASSERT_TRUE(append_data(first_id, 0, cell));
+  const uint64_t write_count = disk.get_counters().write_count;
+  std::optional<Status> deletion;
+  process.spawn(store_result(store->delete_fragments({first_id}), deletion));
+  simulator.run_for(2ms);
+  EXPECT_FALSE(deletion.has_value());
+  ASSERT_TRUE(append_data(second_id, 0, cell));
+  ASSERT_TRUE(simulator.run_until([&] { return deletion.has_value(); }));
+  EXPECT_EQ(disk.get_counters().write_count, write_count + 1);
+  ASSERT_TRUE(process.run(store->delete_fragments({second_id})));
+  process.lose_power();
+  reopen_store();
+  EXPECT_EQ(store->get_index().get_fragment_count(), 0);
+}
+
 TEST_F(FragmentStoreTest, RejectedAppendStoresNothing) {
   const Buffer data = random.draw_buffer(2 * kCellSize);
   const auto append_pair = [&](AppendExtent second) {
     const std::array extents{describe_extent(first_id, 0, data.get_slice(0, kCellSize)), second};
-    return process.run(store->append_extents(extents, data));
+    return process.run(append_durably(*store, extents, data));
   };
   const AppendExtent valid =
       describe_extent(first_id, kCellSize, data.get_slice(kCellSize, kCellSize));

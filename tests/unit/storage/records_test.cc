@@ -19,8 +19,18 @@ std::string encode_fragment(const Fragment& fragment) {
   return record;
 }
 
+std::string encode_prefix(const std::vector<AppendExtent>& extents, FormatVersion version) {
+  std::string prefix = "former content";
+  encode_append_prefix(extents, version, prefix);
+  return prefix;
+}
+
 TEST(RecordsTest, MatchGoldenBytes) {
-  EXPECT_EQ(format_hex(encode_append_prefix({{{kId, 5, 6, 7}}})),
+  EXPECT_EQ(format_hex(encode_prefix({{kId, 5, 6, 7}}, kFormatVersion2)),
+            "0800000030000000"
+            "0100000000000000000000000000000003000000040000000100000000000000"
+            "02000000050000000600000007000000");
+  EXPECT_EQ(format_hex(encode_prefix({{kId, 5, 6, 7}}, kFormatVersion1)),
             fmt::format("0100000001000000{}05000000060000000700000000000000", kIdHex));
   EXPECT_EQ(format_hex(encode_delete_record({{kId}})), fmt::format("0200000001000000{}", kIdHex));
   EXPECT_EQ(
@@ -30,6 +40,42 @@ TEST(RecordsTest, MatchGoldenBytes) {
       format_hex(encode_fragment(SegmentFragment{{5, 6, 7}})),
       fmt::format("0400000001000000{}060000000000000005000000000000000600000007000000", kIdHex));
   EXPECT_EQ(format_hex(encode_identity({NodeId(5), "ab"})), "01000000050000006162");
+}
+
+TEST(RecordsTest, PackedExtentsKeepEveryPartOfTheirNames) {
+  std::vector<AppendExtent> extents(7, {kId, 5, 6, 7});
+  extents[1].fragment.object.sequence = UINT32_MAX;
+  extents[2].fragment.object.sequence = UINT64_MAX;
+  extents[3].fragment.object.session = SessionId(9);
+  extents[4].fragment.shard = ShardId(9);
+  extents[5].fragment.index = 9;
+  std::string packed;
+  pack_extents(extents, packed);
+  EXPECT_EQ(packed.size(), 6 * 32 + 7 * 16);
+  std::vector<AppendExtent> unpacked;
+  ASSERT_TRUE(unpack_extents(to_bytes(packed), unpacked));
+  EXPECT_EQ(unpacked, extents);
+}
+
+TEST(RecordsTest, RejectAPackedAppendThatIsTruncatedOrHasAZeroedSector) {
+  std::vector<AppendExtent> extents(100, {kId, 0, 1, 7});
+  for (uint32_t index = 0; index < extents.size(); ++index) {
+    extents[index].offset = index;
+  }
+  const std::string prefix = encode_prefix(extents, kFormatVersion2);
+  const std::string record = prefix + std::string(extents.size(), 'x');
+  FragmentIndex index(wal::kMinZoneSize);
+  ReplayState state{index};
+  // Zeros in only the last checksum and the data are found when the data is read.
+  for (size_t offset = 1; offset <= prefix.size() - 2 * sizeof(uint32_t); ++offset) {
+    std::string zeroed = record;
+    std::fill_n(&zeroed[offset], std::min<size_t>(512, record.size() - offset), '\0');
+    EXPECT_FALSE(apply_records(state, 0, to_bytes(zeroed))) << offset;
+    EXPECT_FALSE(apply_records(state, 0, to_bytes(record).first(offset))) << offset;
+  }
+  EXPECT_EQ(index.get_fragment_count(), 0);
+  EXPECT_TRUE(apply_records(state, 0, to_bytes(record)));
+  EXPECT_EQ(index.get_length(kId), extents.size());
 }
 
 TEST(RecordsTest, RejectAPositionThatOverflows) {

@@ -145,11 +145,27 @@ class StorageNodeTest : public testing::Test {
     return user.run(client.call(node.get_address(), method, request, std::move(payload)));
   }
 
-  auto append_cell(const FragmentId& id) {
+  auto call_node(rpc::RawMethod method, std::string body, BufferChain payload = {}) {
+    return user.run(client.call(node.get_address(), method, std::move(body), std::move(payload)));
+  }
+
+  auto append_cell(const FragmentId& id, uint32_t target_node = kNode) {
     const Buffer cell = simulator.get_random().draw_buffer(kCellSize);
-    proto::AppendRequest request;
-    append_record(*request.mutable_extents(), describe_extent(id, 0, cell));
-    return call_node(methods::kAppend, request, {cell});
+    std::string body;
+    encode_append_message({NodeId(target_node), {describe_extent(id, 0, cell)}}, body);
+    return call_node(methods::kAppend, body, {cell});
+  }
+
+  auto read_range(const FragmentId& id, ByteRange range, uint32_t target_node = kNode) {
+    return client.call(options.listen_address, methods::kRead,
+                       encode_read_message({id, NodeId(target_node)}, {&range, 1}));
+  }
+
+  auto delete_fragment(const FragmentId& id) {
+    proto::DeleteRequest request;
+    *request.mutable_claim() = make_claim(0, state.position);
+    append_record(*request.mutable_fragments(), id);
+    return call_node(methods::kDelete, request);
   }
 
   auto put_rows(const FragmentId& id, const Buffer& rows) {
@@ -195,37 +211,64 @@ TEST_F(StorageNodeTest, ServesWithItsStoredIdentityWhileMetadataIsDown) {
   restart_node();
   EXPECT_THAT(list_sequences(), ElementsAre(1, 2, 3));
 
-  proto::ReadRequest read;
-  append_record(*read.mutable_fragment(), make_fragment_id(2));
-  append_record(*read.mutable_ranges(), ByteRange{0, 2 * kRowSize});
-  EXPECT_EQ(copy_to_string(call_node(methods::kRead, read).value().payload), copy_to_string(rows));
-
-  proto::DeleteRequest deletion;
-  *deletion.mutable_claim() = make_claim(0, state.position);
-  append_record(*deletion.mutable_fragments(), make_fragment_id(2));
-  ASSERT_TRUE(call_node(methods::kDelete, deletion));
-  EXPECT_TRUE(has_error(call_node(methods::kRead, read), ErrorCode::kNotFound));
+  const ByteRange range{0, 2 * kRowSize};
+  EXPECT_EQ(copy_to_string(user.run(read_range(make_fragment_id(2), range)).value().payload),
+            copy_to_string(rows));
+  ASSERT_TRUE(delete_fragment(make_fragment_id(2)));
+  EXPECT_TRUE(has_error(user.run(read_range(make_fragment_id(2), range)), ErrorCode::kNotFound));
 }
 
 TEST_F(StorageNodeTest, RejectsAnotherNodeAndMalformedRequests) {
-  proto::ReadRequest request;
-  request.set_fragment("short");
-  EXPECT_TRUE(has_error(call_node(methods::kRead, request), ErrorCode::kInvalidArgument));
-  request.set_node(kNode + 1);
-  EXPECT_TRUE(has_error(call_node(methods::kRead, request), ErrorCode::kUnavailable));
+  const FragmentId id = make_fragment_id(1);
+  ASSERT_TRUE(put_rows(id, draw_rows(simulator.get_random(), 1)));
+  for (const rpc::RawMethod method : {methods::kAppend, methods::kRead}) {
+    for (const size_t size : {0, 3, 39, 40, 100}) {
+      EXPECT_TRUE(
+          has_error(call_node(method, std::string(size, 'x')), ErrorCode::kInvalidArgument));
+    }
+  }
+  EXPECT_TRUE(has_error(user.run(read_range(id, {0, 0})), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(user.run(read_range(id, {1, kRowSize})), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(user.run(read_range(id, {UINT32_MAX, 2})), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(user.run(read_range(id, {0, 1}, kNode + 1)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(append_cell(make_fragment_id(2), kNode + 1), ErrorCode::kUnavailable));
+}
+
+TEST_F(StorageNodeTest, ReadDoesNotReturnTheNextOwnerOfItsExtents) {
+  ASSERT_TRUE(put_rows(make_fragment_id(1), draw_rows(simulator.get_random(), 1)));
+  std::optional<Result<rpc::Received<std::string>>> response;
+  const uint64_t read_count = disk.get_counters().read_count;
+  disk.set_latency(1s, 1s);
+  user.spawn(store_result(read_range(make_fragment_id(1), {0, kRowSize}), response));
+  ASSERT_TRUE(simulator.run_until([&] { return disk.get_counters().read_count > read_count; }));
+  disk.set_latency(1ms, 1ms);
+  ASSERT_TRUE(delete_fragment(make_fragment_id(1)));
+  ASSERT_TRUE(put_rows(make_fragment_id(2), draw_rows(simulator.get_random(), 1)));
+  ASSERT_FALSE(response.has_value());
+  simulator.run_for(2s);
+  EXPECT_TRUE(has_error(response.value(), ErrorCode::kNotFound));
+}
+
+TEST_F(StorageNodeTest, DoesNotAcknowledgeAnAppendWhoseWriteFailed) {
+  simulator.run_for(1s);
+  disk.fail_next_write();
+  EXPECT_FALSE(append_cell(make_fragment_id(1)));
+  simulator.run_for(1s);
+  EXPECT_TRUE(has_error(exit_status.value(), ErrorCode::kIo));
 }
 
 TEST_F(StorageNodeTest, BoundsTheBytesBeingReadForEachPriority) {
   ASSERT_TRUE(put_rows(make_fragment_id(1), draw_rows(simulator.get_random(), 30)));
-  proto::ReadRequest request;
-  request.set_node(kNode);
-  append_record(*request.mutable_fragment(), make_fragment_id(1));
-  request.set_ranges(encode_records(std::vector(500, ByteRange{0, 30 * kRowSize})));  // 59 MiB.
+  ReadHeader header{make_fragment_id(1), NodeId(kNode)};
+  const std::vector ranges(500, ByteRange{0, 30 * kRowSize});  // 59 MiB.
   disk.set_latency(1min, 1min);
-  std::array<std::optional<Result<rpc::Received<proto::Empty>>>, 6> responses;
+  std::array<std::optional<Result<rpc::Received<std::string>>>, 6> responses;
   for (auto& response : responses) {
-    request.set_is_background(&response != &responses.back());
-    user.spawn(store_result(client.call(node.get_address(), methods::kRead, request), response));
+    header.read_class =
+        &response == &responses.back() ? ReadClass::kForeground : ReadClass::kBackground;
+    user.spawn(store_result(
+        client.call(node.get_address(), methods::kRead, encode_read_message(header, ranges)),
+        response));
   }
   simulator.run_for(6s);
   for (size_t index = 0; index < responses.size(); ++index) {

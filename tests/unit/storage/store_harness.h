@@ -31,6 +31,12 @@ inline std::string copy_to_string(const Buffer& buffer) {
   return std::string(to_string_view(buffer.get_bytes()));
 }
 
+inline Task<Status> append_durably(FragmentStore& store, std::span<const AppendExtent> extents,
+                                   Buffer data) {
+  CO_ASSIGN_OR_RETURN(const wal::LogPosition end, store.append_extents(extents, data.get_bytes()));
+  co_return co_await store.get_log().wait_until_durable(end);
+}
+
 // A FragmentStore in a simulated process, which tests restart.
 class StoreHarness {
  public:
@@ -60,7 +66,7 @@ class StoreHarness {
 
   Status append_data(const FragmentId& id, uint32_t offset, const Buffer& data) {
     const AppendExtent extent = describe_extent(id, offset, data);
-    return process.run(store->append_extents({&extent, 1}, data));
+    return process.run(append_durably(*store, {&extent, 1}, data));
   }
 
   Status put_rows(const FragmentId& id, const Buffer& rows,

@@ -137,7 +137,7 @@ class StoreModel {
       extents.push_back(describe_extent(make_fragment_id(sequence), content.size(), data.back()));
       content += copy_to_string(data.back());
     }
-    const Status status = co_await harness_.store->append_extents(extents, flatten_chain(data));
+    const Status status = co_await append_durably(*harness_.store, extents, flatten_chain(data));
     for (const AppendExtent& extent : extents) {
       ModelFragment& fragment = fragments_[extent.fragment.object.sequence];
       fragment.is_sealed |= !status;

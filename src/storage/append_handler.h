@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "rpc/responder.h"
+#include "storage/fragment_store.h"
+
+namespace caldera::storage {
+
+// Serves methods::kAppend: copies a request into the log, and replies once the log is durable.
+class AppendHandler final : private Runnable {
+ public:
+  explicit AppendHandler(FragmentStore& store) : store_(store) {}
+
+  void handle_request(const rpc::IncomingMessage& request, rpc::Responder responder);
+
+  size_t get_pending_count() const { return pending_.size(); }
+
+ private:
+  struct PendingAppend {
+    wal::LogPosition end = 0;
+    Instant start_time;
+    rpc::Responder responder;
+  };
+
+  Result<wal::LogPosition> accept_request(const rpc::IncomingMessage& request);
+
+  // Replies to the appends that have become durable, or to all if the log has failed.
+  void run() override;
+
+  FragmentStore& store_;
+  AppendMessage message_;               // Reused by accept_request().
+  std::vector<PendingAppend> pending_;  // In log order.
+};
+
+}  // namespace caldera::storage

@@ -3,11 +3,11 @@
 #include <map>
 #include <memory>
 
-#include "base/lru_cache.h"
 #include "blockmap/block_fetcher.h"
-#include "blockmap/run_reader.h"
+#include "blockmap/range_search.h"
 #include "blockmap/tail.h"
 #include "chunk/object_io.h"
+#include "chunk/row_reader.h"
 
 namespace caldera {
 
@@ -24,21 +24,40 @@ struct MapContext {
   };
 
   MapContext(ObjectIo& object_io, size_t map_cache_size, size_t block_cache_size)
-      : io(object_io), runs(io.reader, 0), blocks(io.reader, block_cache_size), ranges(0) {
+      : io(object_io), pages(io.reader, 0), blocks(io.reader), rows(io.cluster, io.reader) {
     set_map_cache_size(map_cache_size);
+    set_block_cache_size(block_cache_size);
   }
 
-  // Chunk tables get most of the cache: a miss costs a shard up to a millisecond, while a missing
-  // page costs one small read.
+  // Chunk tables take precedence over pages: a miss costs a shard up to a millisecond, while a
+  // missing page costs one small read.
   void set_map_cache_size(size_t size_bytes) {
-    runs.set_cache_size(size_bytes / 8);
+    map_cache_size_bytes = size_bytes;
     ranges.set_capacity(size_bytes - size_bytes / 8);
+    resize_page_cache();
+  }
+  void resize_page_cache() {
+    pages.set_size(map_cache_size_bytes - std::min(ranges.get_weight(), ranges.get_capacity()));
+  }
+
+  void set_block_cache_size(size_t size_bytes) {
+    block_cache.set_capacity(size_bytes / kBlockSize);
   }
 
   ObjectIo& io;
-  RunReader runs;
+  size_t map_cache_size_bytes = 0;
+  FifoCache<RangeKey, CachedRange> ranges;  // Weighted by bytes.
+  RunPageCache pages;
+  UnreadablePages unreadable_pages = UnreadablePages::kFail;
+
+  BlockCache block_cache;
   BlockFetcher blocks;
-  LruCache<RangeKey, CachedRange> ranges;
+  RowReader rows;
+  // The first missing block of each read of inherited data in progress. A read that misses the same
+  // block waits for that read, and then tries the cache again.
+  HashSet<BlockCache::Key> shared_reads;
+  WaitQueue shared_read_ended;
+
   uint64_t last_view_id = 0;
 
   std::map<MapReference, std::weak_ptr<MapView>> snapshot_views;

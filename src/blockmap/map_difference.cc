@@ -10,7 +10,7 @@ bool is_zero(const Location& location) { return location.entry.kind == EntryKind
 // Compaction may move a block and raise its version between two lookups, so neither identifies a
 // write. But it never raises a version past a retained one: two versions of one map show the same
 // write exactly if neither entry is newer than the older of them.
-bool is_same_write(const MapView& left_view, const Location& left, const MapView& right_view,
+bool is_same_write(MapView& left_view, const Location& left, MapView& right_view,
                    const Location& right) {
   const MapReference left_source = left_view.get_source(left);
   const MapReference right_source = right_view.get_source(right);

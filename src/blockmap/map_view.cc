@@ -4,10 +4,11 @@
 #include <limits>
 
 #include "base/scope_exit.h"
-#include "blockmap/overlay.h"
+#include "blockmap/map_read.h"
 #include "protocol/map_loader.h"
 #include "protocol/shard_methods.h"
 #include "runtime/backoff.h"
+#include "runtime/future.h"
 
 namespace caldera {
 namespace {
@@ -15,6 +16,14 @@ namespace {
 constexpr Version kHeadVersion(std::numeric_limits<uint64_t>::max());
 constexpr Backoff kRetryBackoff{.min_delay = 10ms, .max_delay = 250ms};
 constexpr ptrdiff_t kLossConfirmationCount = 4;
+
+struct AwaitedRead final : MapRead {
+  void handle_completion(Result<BufferChain> blocks) override {
+    result.set_value(std::move(blocks));
+  }
+
+  Future<Result<BufferChain>> result;
+};
 
 }  // namespace
 
@@ -43,7 +52,8 @@ MapView::MapView(MapContext& context, MapReference reference)
     : context_(context),
       id_(++context.last_view_id),
       reference_(reference),
-      tail_(reference.shard, is_head() ? context.head_usage : context.snapshot_usage) {}
+      tail_(reference.shard, is_head() ? context.head_usage : context.snapshot_usage,
+            context.block_cache, id_) {}
 
 MapView::~MapView() {
   for (const uint64_t index : range_indexes_) {
@@ -54,26 +64,22 @@ MapView::~MapView() {
 
 Task<Result<BufferChain>> MapView::read_blocks(uint64_t first_block, uint64_t end_block) {
   for (Attempts attempts;;) {
-    LocationList locations;
-    Status status = co_await resolve_blocks(first_block, end_block, locations);
-    if (status) {
-      auto blocks = co_await context_.blocks.fetch_blocks({locations.data(), locations.size()},
-                                                          ReadPriority::kForeground);
-      if (blocks) {
-        co_return blocks;
-      }
-      status = std::unexpected(std::move(blocks.error()));
+    AwaitedRead read;
+    read.start_read(shared_from_this(), {first_block, end_block});
+    Result<BufferChain> blocks = co_await read.result.wait();
+    if (blocks) {
+      co_return blocks;
     }
-    CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, std::move(status.error())));
+    CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, std::move(blocks.error())));
   }
 }
 
 Task<Result<LocationList>> MapView::find_locations(uint64_t first_block, uint64_t end_block) {
   for (Attempts attempts;;) {
-    LocationList locations;
-    Status status = co_await resolve_blocks(first_block, end_block, locations);
+    MapLookup lookup(*this, {first_block, end_block});
+    Status status = co_await lookup.finish_search();
     if (status) {
-      co_return locations;
+      co_return std::move(lookup.get_locations());
     }
     CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, std::move(status.error())));
   }
@@ -92,10 +98,11 @@ Status MapView::apply_destage(Version last_version, const proto::DestageResponse
   edit_count_ = std::max(edit_count_, response.header().edit_count());
   for (const proto::Range& range : response.ranges()) {
     range_indexes_.insert(range.index());
-    context_.ranges.erase({id_, range.index()});
     if (!range.runs().empty() && response.header().has_parent() == parent_reference_.has_value()) {
       ASSIGN_OR_RETURN(auto parsed, parse_shared_range(range));
       cache_range(range.index(), std::move(parsed));
+    } else {
+      context_.ranges.erase({id_, range.index()});
     }
   }
   tail_.remove_prefix(last_version);
@@ -107,14 +114,6 @@ Task<Result<proto::MapHeader>> MapView::load_header() const {
   request.set_map(reference_.map.value);
   return context_.io.cluster.call_shard(reference_.shard, methods::kLoadMapHeader, request,
                                         {.hedge_delay = kDataPathHedgeDelay});
-}
-
-MapReference MapView::get_source(const Location& location) const {
-  const MapView* view = this;
-  for (uint32_t depth = 0; depth < location.ancestor_depth; ++depth) {
-    view = view->parent_.get();
-  }
-  return view->reference_;
 }
 
 bool MapView::is_head() const { return reference_.version == kHeadVersion; }
@@ -162,84 +161,19 @@ Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
   co_return header;
 }
 
-Task<Status> MapView::resolve_blocks(uint64_t first_block, uint64_t end_block,
-                                     LocationList& locations) {
-  // The tail comes first: a destage only moves entries from it to the runs, so none is missed.
-  tail_.find_locations(first_block, end_block, locations);
-  BlockInterval gap = find_uncovered_interval({first_block, end_block}, locations);
-  if (!gap.empty()) {
-    LocationList older_locations;
-    const bool had_parent = parent_reference_.has_value();
-    CO_RETURN_IF_ERROR(co_await resolve_in_runs(gap.first_block, gap.end_block, older_locations));
-    if (had_parent && !parent_reference_) {
-      co_return make_error(ErrorCode::kUnavailable, "map {}.{} was flattened during a lookup",
-                           reference_.shard, reference_.map);
-    }
-    fill_gaps(locations, std::move(older_locations));
-    gap = find_uncovered_interval({first_block, end_block}, locations);
-  }
-  if (!gap.empty()) {
-    LocationList older_locations;
-    const bool is_severed = parent_reference_ && parent_reference_->is_severed();
-    if (is_severed && !context_.runs.skips_unreadable_pages()) {
-      co_return make_error(ErrorCode::kDataLost, "the parent of map {}.{} is lost",
-                           reference_.shard, reference_.map);
-    }
-    if (parent_reference_ && !is_severed) {
-      if (!parent_) {
-        CO_ASSIGN_OR_RETURN(parent_, co_await load_snapshot(context_, *parent_reference_));
-      }
-      CO_RETURN_IF_ERROR(
-          co_await parent_->resolve_blocks(gap.first_block, gap.end_block, older_locations));
-      for (Location& location : older_locations) {
-        ++location.ancestor_depth;
-      }
-    } else {
-      const auto block_count = static_cast<uint32_t>(gap.end_block - gap.first_block);
-      older_locations.push_back(
-          {.entry = {.first_block = gap.first_block,
-                     .block_count = block_count,
-                     .kind = is_severed ? EntryKind::kUnknown : EntryKind::kZero}});
-    }
-    fill_gaps(locations, std::move(older_locations));
-  }
-  co_return Status();
-}
-
-Task<Status> MapView::resolve_in_runs(uint64_t first_block, uint64_t end_block,
-                                      LocationList& locations) {
-  for (uint64_t index = first_block / range_block_count_; index * range_block_count_ < end_block;
-       ++index) {
-    if (!range_indexes_.contains(index)) {
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(const auto range, co_await load_range(index));
-    CO_ASSIGN_OR_RETURN(
-        const auto entries,
-        co_await context_.runs.find_entries(*range, reference_.version,
-                                            std::max(first_block, index * range_block_count_),
-                                            std::min(end_block, (index + 1) * range_block_count_)));
-    for (const MapEntry& entry : entries) {
-      locations.push_back({.entry = entry, .shard = reference_.shard});
-      if (entry.kind == EntryKind::kJournal) {
-        CO_ASSIGN_OR_RETURN(const Segment* const segment, range->get_segment(entry.object));
-        locations.back().segment = {range, segment};
-      } else if (entry.kind != EntryKind::kZero) {
-        CO_ASSIGN_OR_RETURN(const Chunk* const chunk, range->get_chunk(entry.object));
-        locations.back().chunk = {range, chunk};
-      }
-    }
-  }
-  co_return Status();
+// Returns null unless load_range() would return the range without a suspension.
+std::shared_ptr<const Range> MapView::find_current_range(uint64_t range_index) {
+  const MapContext::CachedRange* const cached = context_.ranges.find({id_, range_index});
+  return cached != nullptr && cached->generation == cache_generation_ ? cached->range : nullptr;
 }
 
 // Returns a state of the range that includes every entry that has left the tail.
 Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_index) {
   while (true) {
-    const MapContext::CachedRange* const cached = context_.ranges.find({id_, range_index});
-    if (cached != nullptr && cached->generation == cache_generation_) {
-      co_return cached->range;
+    if (std::shared_ptr<const Range> range = find_current_range(range_index)) {
+      co_return range;
     }
+    const MapContext::CachedRange* const cached = context_.ranges.find({id_, range_index});
     std::shared_ptr<const Range> range = cached == nullptr ? nullptr : cached->range;
     if (!loading_range_indexes_.insert(range_index).second) {
       co_await range_loaded_.wait();
@@ -277,13 +211,17 @@ Result<std::shared_ptr<const Range>> MapView::parse_shared_range(
 }
 
 void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> range) {
+  if (const MapContext::CachedRange* const previous = context_.ranges.find({id_, range_index})) {
+    context_.pages.erase_replaced_runs(*previous->range, *range);
+  }
   const size_t size_bytes = range->estimate_memory_bytes();
   context_.ranges.insert({id_, range_index}, {std::move(range), cache_generation_}, size_bytes);
+  context_.resize_page_cache();
 }
 
 // A location that an edit has replaced fails as lost data does. Data is only reported as lost if an
 // attempt fails while no edit changes this map or its ancestors, or, because a busy map always
-// changes, if several attempts on reloaded maps find the same fragments of one object lost.
+// changes, if several attempts on reloaded maps find one object lost at the same placement.
 Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   const size_t failure_count = attempts.failure_count++;
   if (failure_count == 0) {
@@ -309,8 +247,8 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   }
   if (error.code == ErrorCode::kDataLost && is_converged &&
       !attempts.converged_edit_counts.empty()) {
-    attempts.loss_messages.push_back(error.message);
-    if (std::ranges::count(attempts.loss_messages, error.message) == kLossConfirmationCount) {
+    attempts.losses.push_back(error.detail);
+    if (std::ranges::count(attempts.losses, error.detail) == kLossConfirmationCount) {
       co_return std::unexpected(std::move(error));
     }
   }

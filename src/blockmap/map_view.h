@@ -11,7 +11,7 @@ namespace caldera {
 
 // Reads one version of a map: a snapshot, or the newest version for the map's only writer. It holds
 // the tail, and loads ranges and the parent's view on first use.
-class MapView {
+class MapView : public std::enable_shared_from_this<MapView> {
  public:
   // The caller must hold the map's current epoch, and report its commits and destages to the view.
   static Task<Result<std::shared_ptr<MapView>>> load_head(MapContext& context, ShardId shard,
@@ -42,7 +42,14 @@ class MapView {
   Task<Result<proto::MapHeader>> load_header() const;
 
   // Returns the map and the version in which this view found `location`.
-  MapReference get_source(const Location& location) const;
+  MapReference get_source(const Location& location) {
+    return get_ancestor(location.ancestor_depth).reference_;
+  }
+
+  // `depth` is the Location::ancestor_depth of a lookup in this view.
+  MapView& get_ancestor(uint32_t depth) {
+    return depth == 0 ? *this : parent_->get_ancestor(depth - 1);
+  }
 
   MapContext& get_context() const { return context_; }
   MapId get_map() const { return reference_.map; }
@@ -51,19 +58,20 @@ class MapView {
   Tail& get_tail() { return tail_; }
 
  private:
+  friend class MapLookup;
+
   // Retry state of one read.
   struct Attempts {
     size_t failure_count = 0;
     std::vector<uint64_t> converged_edit_counts;  // Of the map and its ancestors.
-    std::vector<std::string> loss_messages;       // Each names an object and its lost fragments.
+    std::vector<std::string> losses;              // Each names an object and its placement.
   };
 
   bool is_head() const;
   MapView* get_loaded_parent() const { return parent_reference_ ? parent_.get() : nullptr; }
   Status check_version_retained(const proto::MapHeader& header) const;
   Task<Result<proto::MapHeader>> load_root(bool is_first_load);
-  Task<Status> resolve_blocks(uint64_t first_block, uint64_t end_block, LocationList& locations);
-  Task<Status> resolve_in_runs(uint64_t first_block, uint64_t end_block, LocationList& locations);
+  std::shared_ptr<const Range> find_current_range(uint64_t range_index);
   Task<Result<std::shared_ptr<const Range>>> load_range(uint64_t range_index);
   Result<std::shared_ptr<const Range>> parse_shared_range(const proto::Range& message) const;
   void cache_range(uint64_t range_index, std::shared_ptr<const Range> range);

@@ -134,7 +134,7 @@ class PrefixWriter {
     if (locations.empty()) {
       co_return BufferChain();
     }
-    BlockFetcher fetcher(io_.reader, 0);
+    BlockFetcher fetcher(io_.reader);
     CO_ASSIGN_OR_RETURN(
         BufferChain memory,
         co_await fetcher.fetch_blocks(locations, ReadPriority::kBackground, skipped_blocks_));

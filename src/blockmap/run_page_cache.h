@@ -3,56 +3,57 @@
 #include <memory>
 #include <vector>
 
-#include "base/lru_cache.h"
-#include "blockmap/run_page.h"
+#include "base/fifo_cache.h"
+#include "blockmap/leaf_filter.h"
 #include "chunk/block_reader.h"
 #include "runtime/future.h"
 
 namespace caldera {
 
-// A bounded cache of the pages of runs. Pages are immutable, so nothing invalidates it.
+// A bounded cache of the pages of runs, and of the filters of leaves, which take precedence. Pages
+// are immutable, so nothing invalidates it. Pointers to its contents are valid until the next call.
 class RunPageCache {
  public:
+  // The run's first page chunk, its shard, and the index of the page.
+  using Key = FragmentId;
+
   // A page and the bytes that it views.
   struct LoadedPage {
     Buffer bytes;
     RunPage page;
   };
 
-  RunPageCache(BlockReader& reader, size_t size_bytes);
+  RunPageCache(BlockReader& reader, size_t size_bytes) : reader_(reader) { set_size(size_bytes); }
 
-  void set_size(size_t size_bytes) {
-    cache_.set_capacity(std::max<size_t>(size_bytes / kBlockSize, 1));
-  }
+  void set_size(size_t size_bytes);
 
-  // Returns nullptr on a miss. The pointer is valid until the next suspension.
-  const RunPage* find_page(const Range& range, const Run& run, uint64_t page_index);
+  // Both return nullptr on a miss.
+  const RunPage* find_page(const Key& key);
+  const LeafFilter* find_filter(const Key& key) { return filters_.find(key); }
 
-  // Reads a page, in a small run with its neighbours. Concurrent calls share one read, which
-  // continues if they are cancelled. Fails as BlockReader and RunPage::parse() do.
-  Task<Result<LoadedPage>> load_page(const Range& range, const Run& run, uint64_t page_index);
+  void add_filter(const Key& key, const RunPage& leaf);
+
+  // Reads a page, with its neighbours while the cache has free space. Concurrent calls share one
+  // read, which continues if they are cancelled. Fails as BlockReader and RunPage::parse() do.
+  Task<Result<LoadedPage>> load_page(Key key, PageLocation location);
+
+  // Frees the pages and filters of the runs that `previous` has and `current` does not.
+  void erase_replaced_runs(const Range& previous, const Range& current);
 
  private:
-  struct Key {
-    ShardId shard;
-    ObjectId first_page_chunk;  // Identifies the run.
-    uint64_t page_index = 0;
-
-    friend bool operator==(const Key&, const Key&) = default;
-    friend size_t hash_value(const Key& key) {
-      size_t hash = hash_value(key.first_page_chunk);
-      boost::hash_combine(hash, key.page_index ^ uint64_t{key.shard.value} << 32);
-      return hash;
-    }
-  };
   using Pages = std::shared_ptr<const std::vector<LoadedPage>>;
 
-  Task<> run_read(Key first_key, Chunk chunk, BlockSpan span, Future<Result<Pages>> result);
+  Task<Result<LoadedPage>> load_from_group(Key key, PageLocation location, uint32_t group_size);
+  Task<> run_read(std::pair<Key, uint32_t> group, Chunk chunk, BlockSpan span,
+                  Future<Result<Pages>> result);
   Result<Pages> insert_pages(Key first_key, std::span<const Buffer> blocks);
 
   BlockReader& reader_;
-  LruCache<Key, LoadedPage> cache_;
-  HashMap<Key, Future<Result<Pages>>> reads_;  // By their first page.
+  size_t size_bytes_ = 0;
+  FifoCache<Key, LeafFilter> filters_;  // Weighted by bytes.
+  FifoCache<Key, LoadedPage> pages_;
+  // By their first page and group size.
+  HashMap<std::pair<Key, uint32_t>, Future<Result<Pages>>> reads_;
   TaskScope tasks_;
 };
 

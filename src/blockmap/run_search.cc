@@ -29,6 +29,17 @@ Status RunSearch::visit_page(const RunPage& page) {
   return {};
 }
 
+bool RunSearch::try_skip_leaf(const LeafFilter& filter) {
+  const std::optional<uint64_t> next_block = filter.find_next_block(position_);
+  if (next_block && *next_block < end_block_) {
+    return false;
+  }
+  if (next_block || ++next_page_index_.value() >= leaf_page_count_) {
+    next_page_index_.reset();
+  }
+  return true;
+}
+
 Status RunSearch::skip_page(const RunRoot& root, MapEntry unknown_entry) {
   // After several leaves, only a new descent finds the end of the next one.
   if (position_ < page_end_block_) {

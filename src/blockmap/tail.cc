@@ -16,7 +16,8 @@ Version find_last_snapshot_below(const proto::MapHeader& header, Version version
 
 }  // namespace
 
-Tail::Tail(ShardId shard, TailUsage& total_usage) : shard_(shard), total_usage_(total_usage) {}
+Tail::Tail(ShardId shard, TailUsage& total_usage, BlockCache& cache, uint64_t view_id)
+    : shard_(shard), total_usage_(total_usage), cache_(cache), view_id_(view_id) {}
 
 Tail::~Tail() {
   for (const Item& item : items_) {
@@ -83,11 +84,14 @@ void Tail::append(const MapEntry& entry, Buffer data, Version last_snapshot_vers
   add_usage(item, 1);
   if (entry.kind == EntryKind::kJournal) {
     CALDERA_ASSERT(entry.block_count == 1);
+    item.use_count = cache_.erase(get_cache_key(entry.first_block));
     if (Item* const previous = std::exchange(journal_index_[entry.first_block], &item)) {
+      item.use_count = BlockCache::increment_use_count(previous->use_count);
       mark_overwritten(*previous, last_snapshot_version);
     }
     return;
   }
+  evict_cached_blocks(entry.first_block, entry.get_end_block());
   for (Item* const covered : list_journal_items(entry.first_block, entry.get_end_block())) {
     journal_index_.erase(covered->entry.first_block);
     mark_overwritten(*covered, last_snapshot_version);
@@ -103,6 +107,11 @@ void Tail::remove_prefix(Version version) {
       remove_intervals(item.entry);
     } else if (!item.is_dead && find_journal_item(item.entry.first_block) == &item) {
       journal_index_.erase(item.entry.first_block);
+      if (!item.data.empty() && cache_.get_capacity() > 0) {
+        // The block's memory passes from the write buffer to the cache, so nothing is evicted.
+        cache_.set_capacity(cache_.get_capacity() + 1);
+        cache_.insert(get_cache_key(item.entry.first_block), item.data, 1, item.use_count);
+      }
     }
     add_usage(item, -1);
     items_.pop_front();
@@ -136,6 +145,40 @@ void Tail::adopt_buffered_items(std::vector<Item> items) {
       replace_data(item, std::move(source.data));
       item.append_time = source.append_time;
     }
+  }
+}
+
+Buffer Tail::find_block(uint64_t block) {
+  if (const auto position = journal_index_.find(block);
+      position != journal_index_.end() && !position->second->data.empty()) {
+    Item& item = *position->second;
+    item.use_count = BlockCache::increment_use_count(item.use_count);
+    return item.data;
+  }
+  const Buffer* const cached = cache_.find(get_cache_key(block));
+  return cached == nullptr ? Buffer() : *cached;
+}
+
+void Tail::cache_block(uint64_t block, Buffer data, Version read_version) {
+  LocationList newest;
+  find_locations(block, block + 1, newest);
+  if (cache_.get_capacity() > 0 &&
+      (newest.empty() ? base_version_ : newest.front().entry.version) <= read_version) {
+    cache_.insert(get_cache_key(block), std::move(data));
+  }
+}
+
+// By a lookup of each block or by a scan, whichever is cheaper.
+void Tail::evict_cached_blocks(uint64_t first_block, uint64_t end_block) {
+  constexpr size_t kScannedKeysPerLookup = 4;
+  if (end_block - first_block > cache_.size() / kScannedKeysPerLookup) {
+    cache_.erase_matching_keys([&](const BlockCache::Key& key) {
+      return get_cache_key(first_block) <= key && key < get_cache_key(end_block);
+    });
+    return;
+  }
+  for (uint64_t block = first_block; block < end_block; ++block) {
+    cache_.erase(get_cache_key(block));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash_map.h"
+#include "blockmap/block_cache.h"
 #include "blockmap/location.h"
 #include "protocol/map.pb.h"
 #include "runtime/clock.h"
@@ -21,7 +22,8 @@ struct TailUsage {
 };
 
 // A copy of a map's recent entries, indexed by block. The data that it keeps for journaled blocks
-// is the map's part of the write buffer.
+// is the map's part of the write buffer. It also keeps its view's part of the block cache current:
+// a new entry evicts the blocks that it covers, and destaged blocks move to the cache.
 class Tail {
  public:
   struct Item {
@@ -31,14 +33,16 @@ class Tail {
     // A later entry replaced this journal block, with no snapshot in between. Later snapshots
     // cannot be in between either, so no version will ever show it.
     bool is_dead = false;
+    uint8_t use_count = 0;  // Of the block, for the cache. An overwrite is a use too.
   };
 
   using ItemList =
       boost::container::deque<Item, void,
                               boost::container::deque_options_t<boost::container::block_size<32>>>;
 
-  // Changes of this tail's usage are also applied to `total_usage`, which must outlive it.
-  Tail(ShardId shard, TailUsage& total_usage);
+  // Changes of this tail's usage are also applied to `total_usage`. That and `cache` must outlive
+  // it.
+  Tail(ShardId shard, TailUsage& total_usage, BlockCache& cache, uint64_t view_id);
   Tail(const Tail&) = delete;
   Tail& operator=(const Tail&) = delete;
   ~Tail();
@@ -65,6 +69,15 @@ class Tail {
     const auto position = journal_index_.find(block);
     return position == journal_index_.end() ? nullptr : position->second;
   }
+
+  // Returns the current data of `block` if it is buffered or cached, and otherwise an empty Buffer.
+  Buffer find_block(uint64_t block);
+
+  // `data` is from a read that began when `read_version` was the last version. It is dropped if the
+  // block may have changed since then.
+  void cache_block(uint64_t block, Buffer data, Version read_version);
+
+  BlockCache::Key get_cache_key(uint64_t block) const { return {view_id_, block}; }
 
   // Appends the newest entries within [first_block, end_block) to `locations`, ascending.
   void find_locations(uint64_t first_block, uint64_t end_block, LocationList& locations) const;
@@ -106,6 +119,7 @@ class Tail {
   boost::container::small_vector<Item*, 16> list_journal_items(uint64_t first_block,
                                                                uint64_t end_block) const;
   void insert_interval(const MapEntry& entry);
+  void evict_cached_blocks(uint64_t first_block, uint64_t end_block);
   void split_interval(uint64_t block);
   void mark_overwritten(Item& item, Version last_snapshot_version);
   Buffer replace_data(Item& item, Buffer data);
@@ -121,6 +135,8 @@ class Tail {
   HashMap<ObjectId, Object> objects_;
   TailUsage usage_;
   TailUsage& total_usage_;
+  BlockCache& cache_;
+  uint64_t view_id_;
 };
 
 }  // namespace caldera

@@ -4,13 +4,10 @@
 #include <optional>
 
 #include "base/checksum.h"
-#include "base/duration_histogram.h"
 #include "base/log.h"
 
 namespace caldera {
 namespace {
-
-const StageHistogram kChunkReadStage("chunk_read");
 
 constexpr size_t kMaxCellsPerRead = 128;
 
@@ -182,11 +179,7 @@ Task<Result<std::vector<Buffer>>> BlockReader::read_segment(ShardId shard, const
 
 Task<Status> BlockReader::read_rows(const StripeRequest& request, FragmentMask required,
                                     std::span<Buffer> output) {
-  const Instant start_time = get_time();
   StripeData data = co_await stripes_.read_sufficient(request, required);
-  if (request.priority == ReadPriority::kForeground) {
-    kChunkReadStage.add(get_time() - start_time);
-  }
   std::vector<FragmentMask> cells;  // Stays empty if the required fragments are intact.
   if ((required & ~data.intact) != 0) {
     cells = salvage_rows(request, data, required);

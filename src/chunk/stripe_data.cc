@@ -56,18 +56,32 @@ std::unexpected<Error> StripeData::make_read_error(const StripeRequest& request,
                                                    FragmentMask usable,
                                                    FragmentMask required) const {
   const bool is_lost = unreachable == 0 || !is_sufficient(usable | unreachable, required);
-  return make_error(is_lost ? ErrorCode::kDataLost : ErrorCode::kUnavailable,
-                    "cannot read object {} of shard {}: {}_fragments=[{}] "
-                    "unreachable_fragments=[{}]",
-                    request.chunk != nullptr ? request.chunk->id : request.segment->id,
-                    request.shard, is_lost ? "lost" : "unusable",
-                    fmt::join(list_fragments(damaged), ","),
-                    fmt::join(list_fragments(unreachable), ","));
+  std::unexpected<Error> failure =
+      make_error(is_lost ? ErrorCode::kDataLost : ErrorCode::kUnavailable,
+                 "cannot read object {} of shard {}: {}_fragments=[{}] "
+                 "unreachable_fragments=[{}]",
+                 request.chunk != nullptr ? request.chunk->id : request.segment->id, request.shard,
+                 is_lost ? "lost" : "unusable", fmt::join(list_fragments(damaged), ","),
+                 fmt::join(list_fragments(unreachable), ","));
+  for (uint32_t index = 0; is_lost && index < kFragmentCount; ++index) {
+    failure.error().detail +=
+        fmt::format("{}@{} ", request.get_fragment_id(index), request.get_node(index));
+  }
+  return failure;
 }
 
 bool StripeData::is_lasting_error(const Error& error) const {
   return error.code == ErrorCode::kDataLost ||
          (unreachable == down && count_fragments(down) <= kParityFragmentCount);
+}
+
+void merge_read_error(Status& status, Error error) {
+  const auto get_rank = [](const Error& ranked) {
+    return std::pair(ranked.code != ErrorCode::kDataLost, std::string_view(ranked.detail));
+  };
+  if (status || get_rank(error) < get_rank(status.error())) {
+    status = std::unexpected(std::move(error));
+  }
 }
 
 bool is_payload_intact(const StripeRequest& request, uint32_t index, ByteSpan payload) {

@@ -48,7 +48,8 @@ struct StripeData {
   FragmentMask get_received_fragments() const;
 
   // Returns the error for a row or a block that has only the cells `usable`: kUnavailable if the
-  // unreachable fragments could complete the cells `required`, and otherwise kDataLost.
+  // unreachable fragments could complete the cells `required`, and otherwise kDataLost. The detail
+  // of kDataLost identifies the object and its placement, whichever fragments have answered.
   std::unexpected<Error> make_read_error(const StripeRequest& request, FragmentMask usable,
                                          FragmentMask required) const;
 
@@ -61,6 +62,10 @@ struct StripeData {
 constexpr bool is_sufficient(FragmentMask available, FragmentMask required) {
   return (required & ~available) == 0 || count_fragments(available) >= kDataFragmentCount;
 }
+
+// Adds the error of one of several concurrent reads to `status`. The same loss takes precedence in
+// any order of the calls.
+void merge_read_error(Status& status, Error error);
 
 // Whether `payload` has the requested length and, for a chunk, only intact rows.
 bool is_payload_intact(const StripeRequest& request, uint32_t index, ByteSpan payload);

@@ -5,7 +5,6 @@
 namespace caldera {
 namespace {
 
-constexpr Duration kForegroundTimeout = 5s;
 constexpr Duration kBackgroundTimeout = 15s;
 constexpr int kOutlierFactor = 2;
 constexpr size_t kMaxConcurrentReports = 16;
@@ -30,7 +29,7 @@ ReadMessage make_read_message(const StripeRequest& request, uint32_t index, bool
 
 rpc::CallOptions get_call_options(ReadPriority priority) {
   return priority == ReadPriority::kForeground
-             ? rpc::CallOptions{kForegroundTimeout, rpc::Lane::kForeground}
+             ? rpc::CallOptions{kForegroundReadTimeout, rpc::Lane::kForeground}
              : rpc::CallOptions{kBackgroundTimeout, rpc::Lane::kBulk};
 }
 
@@ -46,8 +45,7 @@ bool indicates_node_failure(ErrorCode code) {
 
 Task<StripeData> StripeReader::read_sufficient(const StripeRequest& request,
                                                FragmentMask required) {
-  HedgePolicy& policy = get_policy(request.priority);
-  policy.budget.record_request();
+  record_request(request);
   StripeData data;
   FragmentMask unread = kAllFragmentsMask;
   FragmentMask late = 0;
@@ -58,9 +56,7 @@ Task<StripeData> StripeReader::read_sufficient(const StripeRequest& request,
     return kAllFragmentsMask & ~(unread | data.intact | data.damaged | data.unreachable);
   };
   // It recedes while queues grow, because a hedge would only join them.
-  const auto get_hedge_time = [&] {
-    return wait_start_time + policy.latency.get_hedge_delay() + get_transfer_allowance(request);
-  };
+  const auto get_hedge_time = [&] { return wait_start_time + get_hedge_delay(request); };
 
   while (!is_sufficient(data.intact, required)) {
     while (unread != 0 && !is_sufficient(data.intact | (get_pending() & ~late), required)) {
@@ -77,17 +73,14 @@ Task<StripeData> StripeReader::read_sufficient(const StripeRequest& request,
     co_await reads.wait_for_next(unread != 0 ? get_hedge_time() : Instant::max());
     const FragmentMask timely = get_pending() & ~late;
     if (timely != 0 && unread != 0 && get_time() >= get_hedge_time()) {
-      if (find_avoided_fragments(request, timely) == timely || policy.budget.try_acquire()) {
+      if (try_hedge(request, timely)) {
         late |= timely;
       }
       wait_start_time = get_time();
     }
   }
   for (const uint32_t index : list_fragments(late & get_pending())) {
-    // Among equally congested nodes, some are always the last to answer.
-    if (get_time() - start_times[index] > kOutlierFactor * data.max_latency) {
-      record_late_fragment(request, index);
-    }
+    record_overtaken_read(request, index, get_time() - start_times[index], data.max_latency);
   }
   co_return data;
 }
@@ -117,7 +110,35 @@ Task<> StripeReader::salvage_fragments(const StripeRequest& request, FragmentMas
   }
 }
 
-void StripeReader::record_late_fragment(const StripeRequest& request, uint32_t index) {
+Duration StripeReader::get_hedge_delay(const StripeRequest& request) {
+  return get_policy(request.priority).latency.get_hedge_delay() + get_transfer_allowance(request);
+}
+
+bool StripeReader::try_hedge(const StripeRequest& request, FragmentMask late_fragments) {
+  return find_avoided_fragments(request, late_fragments) == late_fragments ||
+         get_policy(request.priority).budget.try_acquire();
+}
+
+void StripeReader::record_request(const StripeRequest& request) {
+  get_policy(request.priority).budget.record_request();
+}
+
+void StripeReader::record_latency(const StripeRequest& request, Duration latency) {
+  get_policy(request.priority).latency.record_latency(latency - get_transfer_allowance(request));
+}
+
+void StripeReader::record_error(NodeId node, const Error& error) {
+  if (indicates_node_failure(error.code)) {
+    nodes_.record_failure(node);
+  }
+}
+
+void StripeReader::record_overtaken_read(const StripeRequest& request, uint32_t index,
+                                         Duration pending_duration, Duration hedge_latency) {
+  // Among equally congested nodes, some are always the last to answer.
+  if (pending_duration <= kOutlierFactor * hedge_latency) {
+    return;
+  }
   const NodeId node = request.get_node(index);
   get_policy(request.priority)
       .late_nodes.add_node(node,
@@ -189,7 +210,7 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
   if (response) {
     const Duration latency = get_time() - start_time;
     data.max_latency = std::max(data.max_latency, latency);
-    get_policy(request.priority).latency.record_latency(latency - get_transfer_allowance(request));
+    record_latency(request, latency);
     Buffer& payload = *response;
     const bool is_intact = is_payload_intact(request, index, payload.get_bytes());
     if (!is_intact) {
@@ -203,14 +224,11 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
     }
     co_return;
   }
-  const ErrorCode code = response.error().code;
-  if (indicates_damage(code)) {
+  if (indicates_damage(response.error().code)) {
     data.damaged |= fragment;
     co_return;
   }
-  if (indicates_node_failure(code)) {
-    nodes_.record_failure(node);
-  }
+  record_error(node, response.error());
   const StorageNode* storage_node = cluster_.find_storage_node(node);
   const bool is_lost = storage_node != nullptr && storage_node->info.is_declared_lost();
   (is_lost ? data.damaged : data.unreachable) |= fragment;

@@ -7,6 +7,8 @@
 
 namespace caldera {
 
+inline constexpr Duration kForegroundReadTimeout = 5s;
+
 // Fetches fragments from storage nodes, and verifies the rows of chunks. A request must stay valid
 // until its Task ends.
 class StripeReader {
@@ -27,6 +29,18 @@ class StripeReader {
   // Counts the fragments that were unreachable although their node is up.
   uint64_t get_transient_failure_count() const { return transient_failure_count_; }
 
+  // The hedging policy, which RowReader shares. try_hedge() charges the budget unless all
+  // `late_fragments` are avoided. record_overtaken_read() makes the node of fragment `index` late
+  // if that read has been pending for much longer than its hedge took.
+  FragmentMask find_avoided_fragments(const StripeRequest& request, FragmentMask fragments);
+  Duration get_hedge_delay(const StripeRequest& request);
+  bool try_hedge(const StripeRequest& request, FragmentMask late_fragments);
+  void record_request(const StripeRequest& request);
+  void record_latency(const StripeRequest& request, Duration latency);
+  void record_error(NodeId node, const Error& error);
+  void record_overtaken_read(const StripeRequest& request, uint32_t index,
+                             Duration pending_duration, Duration hedge_latency);
+
  private:
   struct HedgePolicy {
     LatencyEstimator latency;
@@ -35,10 +49,8 @@ class StripeReader {
   };
 
   HedgePolicy& get_policy(ReadPriority priority);
-  FragmentMask find_avoided_fragments(const StripeRequest& request, FragmentMask fragments);
   uint32_t choose_next_fragment(const StripeRequest& request, FragmentMask unread,
                                 FragmentMask required);
-  void record_late_fragment(const StripeRequest& request, uint32_t index);
   Task<bool> is_read_late(NodeId node, ReadMessage message, ReadPriority priority,
                           Duration transfer_allowance);
   Task<> salvage_fragments(const StripeRequest& request, FragmentMask required, StripeData& data);

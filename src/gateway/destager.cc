@@ -277,9 +277,11 @@ void Destager::update_budgets() {
                      get_remaining_budget(gateway_journal_budget_.max_block_count,
                                           entry_count - usage.entry_count)};
   const uint64_t cache_size =
-      read_cache_size_ +
-      subtract_saturating(gateway_buffer_block_budget_, block_count) * kBlockSize;
-  context_.blocks.set_cache_size(
+      read_cache_size_ == 0
+          ? 0
+          : read_cache_size_ +
+                subtract_saturating(gateway_buffer_block_budget_, block_count) * kBlockSize;
+  context_.set_block_cache_size(
       static_cast<size_t>(cache_share_ * static_cast<double>(cache_size)));
 }
 

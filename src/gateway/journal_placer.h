@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -15,6 +16,10 @@ class JournalPlacer {
   // Returns the placement for a batch of `block_count` blocks. It is the same object for as long as
   // its segments may be appended to. Fails as NodeSelector::choose_placement() does.
   Result<std::shared_ptr<const Placement>> place_batch(uint32_t block_count);
+
+  bool uses_node(NodeId node) const {
+    return placement_ && std::ranges::count(*placement_, node) > 0;
+  }
 
   // Records that an append to `node` has failed, which seals the segments of `placement`.
   void record_failure(const Placement& placement, NodeId node);

@@ -18,6 +18,7 @@ const StageHistogram kAppendStage("journal_append");
 // few volumes get an interval below the duration of an append, so they never wait for it.
 constexpr Duration kBatchIntervalPerVolume = 150us;
 constexpr Duration kMaxBatchInterval = 2500us;
+constexpr Duration kBatchStartTolerance = 250us;
 // A smaller batch waits for the one in flight, because its fixed cost would dominate.
 constexpr uint64_t kMinOverlapBlockCount = 32;
 
@@ -55,6 +56,12 @@ JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions 
       options_(options),
       placer_(io),
       hedge_budget_(kHedgesPerBatch, kHedgeBurstSize) {}
+
+Instant JournalWriter::predict_next_append(NodeId node) const {
+  const bool is_due = queue_.get_block_count() > 0 && get_cached_time() < next_batch_time_ &&
+                      placer_.uses_node(node);
+  return is_due ? next_batch_time_ + kBatchStartTolerance : kEndOfIteration;
+}
 
 // See journal/batch-pacing.md.
 uint64_t JournalWriter::get_min_batch_size(Instant now) const {

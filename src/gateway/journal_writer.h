@@ -23,6 +23,10 @@ class JournalWriter {
     }
   }
 
+  // Returns a time by which the queued writes should have left for `node`, if they wait for the
+  // batch interval, and otherwise kEndOfIteration.
+  Instant predict_next_append(NodeId node) const;
+
  private:
   uint64_t get_min_batch_size(Instant now) const;
   void start_batch();

@@ -114,6 +114,10 @@ Task<Status> Volume::claim_attachment(ClientId client, std::set<ClientId> displa
   }
 }
 
+bool Volume::is_readable() const {
+  return !failure_ && lease_ && !lease_->is_ended && lease_->session->get_session().has_lease();
+}
+
 Task<Result<BufferChain>> Volume::read_blocks(uint64_t first_block, uint64_t end_block) {
   return read_view(&MapView::read_blocks, first_block, end_block);
 }
@@ -209,13 +213,12 @@ Task<Result<std::shared_ptr<AttachmentLease>>> Volume::wait_for_lease() {
   co_return lease_;
 }
 
-// A read lease that is valid after the request arrived shows that no other gateway has written yet.
 template <typename T>
 Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
                                   uint64_t first_block, uint64_t end_block) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<AttachmentLease> lease, co_await wait_for_lease());
-    if (!lease->session->get_session().has_lease()) {
+    if (!is_readable()) {
       co_await lease->session->wait_for_renewal();
       continue;
     }

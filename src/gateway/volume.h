@@ -5,6 +5,7 @@
 
 #include "gateway/rate_limiter.h"
 #include "gateway/shard_session.h"
+#include "gateway/volume_reader.h"
 #include "gateway/write_path.h"
 #include "protocol/export_name.h"
 
@@ -16,6 +17,7 @@ struct VolumeContext {
   MapContext& maps;
   SessionTable& sessions;
   WritePath& write_path;
+  VolumeReader::ReadList& free_reads;  // The most recently used first.
 };
 
 // An attached volume or snapshot, in units of whole blocks. It keeps an attachment lease on its
@@ -43,6 +45,7 @@ class Volume {
   RateLimiter& get_limiter() { return limiter_; }
   MapContext& get_map_context() const { return context_->maps; }
   WritePath& get_write_path() const { return context_->write_path; }
+  VolumeReader::ReadList& get_free_reads() const { return context_->free_reads; }
   ShardId get_shard() const { return export_name_.shard; }
 
   // Whether no other process has ever served the attachment. It may be false in error.
@@ -53,6 +56,10 @@ class Volume {
 
   // See proto::ClaimAttachmentRequest. Calls must not overlap.
   Task<Status> claim_attachment(ClientId client, std::set<ClientId> displaced_clients);
+
+  // Whether a request that has arrived may read the view of get_lease(). A read lease that is still
+  // valid shows that no other gateway has written yet.
+  bool is_readable() const;
 
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);

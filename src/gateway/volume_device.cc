@@ -50,18 +50,6 @@ Task<> VolumeDevice::wait_for_admission(uint32_t payload_size, Duration delay) {
   return open_volume_->volume.get_limiter().wait_for_admission(payload_size, delay);
 }
 
-void VolumeDevice::start_read(nbd::Operation operation) {
-  tasks_.spawn(run_read(std::move(operation)));
-}
-
-Task<> VolumeDevice::run_read(nbd::Operation operation) {
-  const uint64_t offset = operation.get_offset();
-  Result<BufferChain> blocks = co_await open_volume_->volume.read_blocks(
-      offset / kBlockSize, divide_round_up(offset + operation.get_length(), kBlockSize));
-  blocks ? operation.complete_read({blocks->data(), blocks->size()}, offset % kBlockSize)
-         : operation.fail(blocks.error());
-}
-
 Buffer VolumeDevice::allocate_payload(uint32_t size) {
   return size == kBlockSize ? allocate_block() : Buffer::allocate(size);
 }

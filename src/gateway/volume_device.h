@@ -48,7 +48,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
-  void start_read(nbd::Operation operation) override;
+  void start_read(nbd::Operation operation) override { reader_.start_read(std::move(operation)); }
   Buffer allocate_payload(uint32_t size) override;
   void start_write(nbd::Operation operation, Buffer data) override;
   Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t offset,
@@ -60,13 +60,13 @@ class VolumeDevice final : public nbd::BlockDevice {
  private:
   bool may_write() const;
   void publish_writer_presence();
-  Task<> run_read(nbd::Operation operation);
   Task<> elect_writer_and_write(nbd::Operation operation, Buffer data);
 
   std::shared_ptr<OpenVolume> open_volume_;
   nbd::DeviceInfo info_;
   WriterArbiter::Connection connection_;
   DirtyBitmap dirty_bitmap_;
+  VolumeReader reader_{open_volume_->volume};
   TaskScope tasks_;
 };
 

@@ -24,6 +24,10 @@ class WritePath {
   Task<std::optional<BlockWrite::Outcome>> submit_when_admitted(
       BlockWrite& write, BlockWrite::Outcome previous_outcome);
 
+  Instant predict_next_append(NodeId node) const {
+    return journal_writer_.predict_next_append(node);
+  }
+
   bool is_out_of_space() const { return destager_.is_out_of_space(); }
 
   // Finished writes, the most recent first, whose memory the VolumeWriters reuse.

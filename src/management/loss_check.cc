@@ -198,7 +198,7 @@ class LossCheck {
       co_return Status();
     }
     MapContext maps(io_, kMapCacheSize, 0);
-    maps.runs.skip_unreadable_pages();
+    maps.unreadable_pages = UnreadablePages::kSkip;
     CO_ASSIGN_OR_RETURN(
         const auto view,
         co_await (disk.snapshot ? MapView::load_snapshot(maps, disk.map)
@@ -293,7 +293,7 @@ class LossCheck {
   size_t remaining_range_count_;
   CheckReport& report_;
   ObjectIo io_;
-  BlockFetcher fetcher_{io_.reader, 0};
+  BlockFetcher fetcher_{io_.reader};
   HashSet<std::pair<ShardId, ObjectId>> suspect_objects_;
   std::set<MapKey> suspect_maps_;
   std::map<MapKey, std::optional<MapKey>> parents_;

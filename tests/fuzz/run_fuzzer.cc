@@ -13,6 +13,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     (void)page->get_entry(row);
   }
   const uint64_t first_block = page->get_first_block(page->get_row_count() / 2) & (UINT64_MAX >> 1);
+  if (const auto filter = LeafFilter::build_from_leaf(*page)) {
+    (void)filter->find_next_block(first_block);
+  }
   RunSearch search(Version(UINT64_MAX), first_block, first_block + 1000);
   if (search.visit_root({.leaf_page_count = 2, .page = *page})) {
     uint64_t position = first_block;

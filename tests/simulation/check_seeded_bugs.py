@@ -40,7 +40,7 @@ BUGS = [
     Bug("no-epoch-check", "metadata/shard/commit_command.cc",
         "map.epoch != commit.epoch || map.holder != request.get_header().session", "false"),
     Bug("no-lease-check", "gateway/volume.cc",
-        "if (!lease->session->get_session().has_lease()) {", "if (false) {"),
+        " && lease_->session->get_session().has_lease()", ""),
     Bug("delete-above-watermark", "metadata/shard/shard_state.cc",
         "!references.find_object(fragment) &&\n         is_past_watermark(fragment.object)",
         "!references.find_object(fragment)"),

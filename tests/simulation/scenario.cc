@@ -67,7 +67,7 @@ void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
 
 void draw_gateway_options(SeededRandom& random, GatewayOptions& options) {
   options.write_buffer_size = draw_one_of(random, {16, 64, 1024}) * kBlockSize;
-  options.read_cache_size = draw_one_of(random, {1, 16, 1024}) * kBlockSize;
+  options.read_cache_size = draw_one_of(random, {0, 16, 1024}) * kBlockSize;
   options.map_cache_size = draw_one_of(random, {kKiB, kMiB});
   options.direct_write_block_count = draw_one_of(random, {4, 12, 64});
   options.no_space_timeout = 2s;

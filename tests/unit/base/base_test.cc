@@ -2,7 +2,6 @@
 
 #include "base/buffer.h"
 #include "base/checksum.h"
-#include "base/lru_cache.h"
 
 namespace caldera {
 namespace {
@@ -23,16 +22,6 @@ TEST(BufferTest, LargeAllocationIsAlignedForDirectIo) {
 
 TEST(RecordTest, PartialRecordIsRejected) {
   EXPECT_TRUE(has_error(parse_records<uint32_t>("12345"), ErrorCode::kCorrupt));
-}
-
-TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {
-  LruCache<int, int> cache(2);
-  cache.insert(1, 10);
-  cache.insert(2, 20);
-  EXPECT_EQ(*cache.find(1), 10);
-  cache.insert(3, 30);
-  EXPECT_EQ(cache.find(2), nullptr);
-  EXPECT_EQ(cache.size(), 2);
 }
 
 }  // namespace

@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
 #include "blockmap/entry_flattener.h"
-#include "blockmap/run_reader.h"
 #include "blockmap/run_scanner.h"
 #include "blockmap/run_writer.h"
 #include "support/entry_model.h"
 #include "support/fake_cluster.h"
+#include "support/range_lookup.h"
 
 namespace caldera {
 namespace {
@@ -41,7 +41,7 @@ class RunTest : public testing::Test {
   }
 
   Result<Entries> find_entries(Version version, uint64_t first_block, uint64_t end_block) {
-    return cluster.run(reader.find_entries(range, version, first_block, end_block));
+    return cluster.run(find_range_entries(pages, range, version, {first_block, end_block}));
   }
 
   Result<Entries> scan_run(const caldera::Run& run) {
@@ -56,7 +56,7 @@ class RunTest : public testing::Test {
   FakeCluster cluster;
   SeededRandom random{1};
   Range range{.shard = FakeCluster::kShard};
-  RunReader& reader = cluster.client.create<RunReader>(cluster.io.reader, kMiB);
+  RunPageCache& pages = cluster.client.create<RunPageCache>(cluster.io.reader, kMiB);
 };
 
 TEST_F(RunTest, LookupsMatchTheModel) {
@@ -98,9 +98,10 @@ TEST_F(RunTest, LargeRunHasIndexPagesAndWorksWithAOnePageCache) {
   EXPECT_EQ(root.page.get_level(), 2);
   EXPECT_LT(root.leaf_page_count * kBlockSize, 6 * entries.size());
   EXPECT_EQ(scan_run(range.runs[0]).value(), entries);
-  auto& small_reader = cluster.client.create<RunReader>(cluster.io.reader, 0);
-  EXPECT_EQ(cluster.run(small_reader.find_entries(range, Version(1), 190'000, 200'000)).value(),
-            Entries(entries.end() - 5000, entries.end()));
+  auto& small_pages = cluster.client.create<RunPageCache>(cluster.io.reader, 0);
+  EXPECT_EQ(
+      cluster.run(find_range_entries(small_pages, range, Version(1), {190'000, 200'000})).value(),
+      Entries(entries.end() - 5000, entries.end()));
 }
 
 TEST_F(RunTest, VersionsOfOneBlockSpanSeveralPages) {
@@ -128,11 +129,70 @@ TEST_F(RunTest, ConcurrentMissesShareAReadThatSurvivesCancellation) {
   std::optional<Result<Entries>> cancelled;
   cluster.client.execute([&] {
     TaskScope scope;
-    scope.spawn(store_result(reader.find_entries(range, Version(1), 0, 1), cancelled));
+    scope.spawn(store_result(find_range_entries(pages, range, Version(1), {0, 1}), cancelled));
   });
   EXPECT_EQ(find_entries(Version(1), 0, 4000).value(), entries);
   EXPECT_FALSE(cancelled);
   EXPECT_EQ(cluster.get_read_count(), range.chunks.begin()->second.block_count);
+}
+
+TEST_F(RunTest, FiltersAvoidReadsOfRunsThatLackTheBlock) {
+  constexpr uint64_t kRunCount = 8;
+  constexpr uint64_t kBlockCount = 160'000;
+  constexpr uint64_t kLookupCount = 500;
+  std::array<Entries, kRunCount> runs;
+  Entries all_entries;
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    const uint64_t index = random.draw_below(kRunCount);
+    all_entries.push_back({.first_block = block,
+                           .version = Version(index + 1),
+                           .object = {SessionId(7), random.draw_below(UINT32_MAX)},
+                           .block_count = 1,
+                           .kind = EntryKind::kChunk});
+    runs[index].push_back(all_entries.back());
+  }
+  for (uint64_t index = 0; index < kRunCount; ++index) {
+    add_run(runs[index], Version(index), Version(index + 1));
+  }
+  cluster.client.execute([&] { pages.set_size(160 * kKiB); });  // A sixth of the leaves.
+  uint64_t read_count = 0;
+  for (int pass = 0; pass < 2; ++pass) {
+    read_count = cluster.get_read_count();
+    for (uint64_t lookup = 0; lookup < kLookupCount; ++lookup) {
+      const uint64_t block = random.draw_below(kBlockCount);
+      ASSERT_EQ(find_entries(Version(kRunCount), block, block + 1).value(),
+                Entries{all_entries[block]});
+    }
+  }
+  EXPECT_LE(cluster.get_read_count() - read_count, kLookupCount);
+}
+
+TEST_F(RunTest, FilterNeverSkipsAMappedBlock) {
+  for (const uint64_t max_gap : {1ULL, 3ULL, 100ULL, 1ULL << 50}) {
+    for (const uint32_t max_length : {1, 5, 1 << 20}) {
+      auto builder = RunPageBuilder::make_for_page(0);
+      Entries entries;
+      for (MapEntry entry;;) {
+        entry.first_block = entry.get_end_block() + random.draw_below(max_gap);
+        entry.block_count = 1 + random.draw_below(max_length);
+        if (!builder.try_add(entry)) {
+          break;
+        }
+        entries.push_back(entry);
+      }
+      const Buffer page = builder.finish_page();
+      const LeafFilter filter =
+          LeafFilter::build_from_leaf(RunPage::parse(page.get_bytes()).value()).value();
+      for (uint64_t previous_end = 0; const MapEntry& entry : entries) {
+        const uint64_t next_block = filter.find_next_block(previous_end).value();
+        ASSERT_TRUE(max_length == 1 ? next_block == entry.first_block
+                                    : next_block <= entry.first_block);
+        previous_end = entry.get_end_block();
+        ASSERT_LT(filter.find_next_block(previous_end - 1).value(), previous_end);
+      }
+      EXPECT_FALSE(filter.find_next_block(entries.back().get_end_block() + max_length - 1));
+    }
+  }
 }
 
 TEST_F(RunTest, RootHasGoldenBytes) {

@@ -68,8 +68,44 @@ class TailTest : public testing::Test, public Clock {
   Scheduler scheduler{*this};
   Scheduler::Activation activation{scheduler};
   TailUsage total_usage;
-  Tail tail{ShardId(1), total_usage};
+  BlockCache cache{1000};
+  Tail tail{ShardId(1), total_usage, cache, 1};
 };
+
+TEST_F(TailTest, ReadThatOverlapsAWriteIsNotCached) {
+  const Buffer stale_data = Buffer::allocate(kBlockSize);
+  append_extent(5, 2, 1);
+  tail.cache_block(5, stale_data, Version(0));
+  tail.cache_block(7, stale_data, Version(0));
+  tail.remove_prefix(Version(1));
+  tail.cache_block(6, stale_data, Version(0));
+  EXPECT_TRUE(tail.find_block(5).empty());
+  EXPECT_TRUE(tail.find_block(6).empty());
+  EXPECT_FALSE(tail.find_block(7).empty());
+}
+
+TEST_F(TailTest, DestageCachesOnlyCurrentBlocks) {
+  append_block(1);
+  append_block(2);
+  tail.append({.first_block = 2, .version = Version(3), .block_count = 1}, {}, Version(2));
+  tail.remove_prefix(Version(2));
+  EXPECT_FALSE(tail.find_block(1).empty());
+  EXPECT_TRUE(tail.find_block(2).empty());
+}
+
+TEST_F(TailTest, ExtentEvictsExactlyItsBlocks) {
+  Tail other_tail(ShardId(1), total_usage, cache, 2);
+  for (uint64_t block = 0; block < 400; ++block) {
+    tail.cache_block(block, Buffer::allocate(1), Version(0));
+    other_tail.cache_block(block, Buffer::allocate(1), Version(0));
+  }
+  append_extent(1, 2, 1);
+  append_extent(10, 300, 2);
+  for (uint64_t block = 0; block < 400; ++block) {
+    EXPECT_EQ(tail.find_block(block).empty(), !find_versions(block, block + 1).empty());
+    EXPECT_FALSE(other_tail.find_block(block).empty());
+  }
+}
 
 TEST_F(TailTest, LookupsMatchANaiveMap) {
   std::mt19937 random(1);

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "chunk/row_reader.h"
+#include "runtime/future.h"
 #include "support/fake_cluster.h"
 
 namespace caldera {
@@ -33,6 +35,24 @@ class ObjectIoFixture : public FakeCluster {
   }
 
   Status read_chunk(const Chunk& chunk) { return read_chunk(chunk, {{0, chunk.block_count}}); }
+
+  // Reads through the RowReader, with the check of read_chunk().
+  Task<Status> read_row(const Chunk& chunk, uint32_t block) {
+    struct AwaitedRead final : RowRead {
+      void handle_blocks(Result<std::span<Buffer>> buffers) override {
+        result.set_value(buffers ? Result<Buffer>(buffers->front())
+                                 : std::unexpected(buffers.error()));
+      }
+
+      Future<Result<Buffer>> result;
+    } read;
+    read.reset_request(kShard, std::make_shared<Chunk>(chunk), /*separates_blocks=*/true);
+    read.try_add_block(block);
+    rows.start_read(read, kEndOfIteration);
+    CO_ASSIGN_OR_RETURN(const Buffer actual, co_await read.result.wait());
+    EXPECT_TRUE(have_equal_content({actual}, {blocks.at(block)}));
+    co_return Status();
+  }
 
   // Reads every `step`th block, with the check of read_chunk().
   Status read_segment(const Segment& segment, uint32_t step = 1) {
@@ -66,6 +86,7 @@ class ObjectIoFixture : public FakeCluster {
   }
 
   std::vector<Buffer> blocks;
+  RowReader& rows = client.create<RowReader>(cluster_client, io.reader);
 
  private:
   static bool have_equal_content(const std::vector<Buffer>& left,

@@ -6,7 +6,8 @@ namespace {
 
 constexpr Duration kServiceTime = 400us;
 
-class ReadHedgingTest : public testing::Test, public ObjectIoFixture {
+// The parameter is whether the reads pass through the RowReader.
+class ReadHedgingTest : public testing::TestWithParam<bool>, public ObjectIoFixture {
  protected:
   ReadHedgingTest() : ObjectIoFixture(kDataFragmentCount) {
     for (FakeStorageNode& node : nodes) {
@@ -54,8 +55,12 @@ class ReadHedgingTest : public testing::Test, public ObjectIoFixture {
   Task<> read_block(uint32_t block) {
     const Instant start_time = get_time();
     const BlockSpan span{block, 1};
-    EXPECT_TRUE(
-        co_await io.reader.read_chunk(kShard, chunk_, {&span, 1}, ReadPriority::kForeground));
+    if (GetParam()) {
+      EXPECT_TRUE(co_await read_row(chunk_, block));
+    } else {
+      EXPECT_TRUE(
+          co_await io.reader.read_chunk(kShard, chunk_, {&span, 1}, ReadPriority::kForeground));
+    }
     max_latency = std::max(max_latency, get_time() - start_time);
     ++completed_count_;
   }
@@ -64,7 +69,9 @@ class ReadHedgingTest : public testing::Test, public ObjectIoFixture {
   uint64_t completed_count_ = 0;
 };
 
-TEST_F(ReadHedgingTest, ShortStallsDoNotCollapseABusyCluster) {
+INSTANTIATE_TEST_SUITE_P(, ReadHedgingTest, testing::Bool());
+
+TEST_P(ReadHedgingTest, ShortStallsDoNotCollapseABusyCluster) {
   for (uint32_t index = 0; index < 2 * kDataFragmentCount; ++index) {
     Process& process = get_holder(index % 4).process;
     process.pause();
@@ -76,28 +83,28 @@ TEST_F(ReadHedgingTest, ShortStallsDoNotCollapseABusyCluster) {
   EXPECT_LT(max_latency, 100ms);
 }
 
-TEST_F(ReadHedgingTest, OverloadedClusterServesItsPeakRate) {
+TEST_P(ReadHedgingTest, OverloadedClusterServesItsPeakRate) {
   get_holder(0).process.pause();
   run_load(0.8, 20ms);
   get_holder(0).process.resume();
   EXPECT_GT(run_load(3, 500ms), 0.85);
 }
 
-TEST_F(ReadHedgingTest, AvoidsAPausedNodeUntilItResumes) {
+TEST_P(ReadHedgingTest, AvoidsAPausedNodeUntilItResumes) {
   get_holder(0).process.pause();
   expect_fast_avoidance();
   get_holder(0).process.resume();
   expect_use_after_recovery();
 }
 
-TEST_F(ReadHedgingTest, AvoidsANodeWithASlowDiskUntilItRecovers) {
+TEST_P(ReadHedgingTest, AvoidsANodeWithASlowDiskUntilItRecovers) {
   get_holder(0).delay = 50ms;
   expect_fast_avoidance();
   get_holder(0).delay = {};
   expect_use_after_recovery();
 }
 
-TEST_F(ReadHedgingTest, KeepsAvoidingANodeThatStallsRepeatedly) {
+TEST_P(ReadHedgingTest, KeepsAvoidingANodeThatStallsRepeatedly) {
   int delayed_cycle_count = 0;
   for (int cycle = 0; cycle < 100; ++cycle) {
     get_holder(0).process.pause();

@@ -38,7 +38,6 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
   void SetUp() override { start_and_connect({}); }
 
   void start_and_connect(simulation::ClusterConfiguration configuration) {
-    configuration.gateway.read_cache_size = 0;
     configuration.metadata.raft.store.checkpoint_interval_bytes = 4 * kKiB;
     start_cluster(configuration);
     client_ = &connect(volume_uri);
@@ -467,21 +466,33 @@ class BusyMapDamageTest : public DamageTest {
     start_and_connect(configuration);
   }
 
+  nbd::Client& connect_to_snapshot_over_slow_links() {
+    const std::string gateway = get_process(NodeRole::kGateway, 1).get_name();
+    const auto attachments =
+        run(management::attach_snapshots(cluster->make_context(), {{kVolume, "old"}}, {gateway}));
+    nbd::Client& reader = connect(nbd::parse_uri(attachments.value().front().uri).value());
+    for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+      cluster->get_simulator().get_links().set_link_delay(gateway, node->get_name(), 100ms);
+    }
+    return reader;
+  }
+
   static Task<> write_repeatedly(nbd::Client& client, Buffer data) {
     while (co_await client.call(nbd::Command::kWrite, kMiB - data.size(), data.size(), data)) {
       co_await sleep_for(20ms);
     }
   }
 
-  Task<bool> is_read_failing_during_writes(nbd::Client& reader, nbd::Client& writer,
-                                           uint64_t block) {
+  Task<bool> is_read_failing_during_writes(nbd::Client& reader, nbd::Client& writer, uint64_t block,
+                                           uint32_t block_count = 1) {
     TaskScope writes;
     writes.spawn(write_repeatedly(writer, cluster->get_simulator().get_random().draw_buffer(
                                               kDestageBlockCount * kBlockSize)));
     co_await sleep_for(3s);
     EXPECT_FALSE(writes.empty());
     const auto result = co_await run_until_deadline(
-        reader.call(nbd::Command::kRead, block * kBlockSize, kBlockSize, {}), get_time() + 8s);
+        reader.call(nbd::Command::kRead, block * kBlockSize, block_count * kBlockSize, {}),
+        get_time() + 8s);
     co_return result&& has_error(*result, ErrorCode::kIo);
   }
 };
@@ -493,14 +504,30 @@ TEST_P(BusyMapDamageTest, ReadOfALostBlockFailsAlthoughEveryAttemptOverlapsAnEdi
   for (const uint32_t index : {0, 1, 2, 3}) {
     damage_cell(chunk, index, 3);
   }
-  const std::string gateway = get_process(NodeRole::kGateway, 1).get_name();
-  const auto attachments =
-      run(management::attach_snapshots(cluster->make_context(), {{kVolume, "old"}}, {gateway}));
-  nbd::Client& reader = connect(nbd::parse_uri(attachments.value().front().uri).value());
-  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
-    cluster->get_simulator().get_links().set_link_delay(gateway, node->get_name(), 100ms);
-  }
+  nbd::Client& reader = connect_to_snapshot_over_slow_links();
   EXPECT_TRUE(run(is_read_failing_during_writes(reader, connect(volume_uri), 3)));
+}
+
+// The failures and the fragments that they name arrive in another order in each attempt.
+TEST_P(BusyMapDamageTest, ReadOfSeveralLostChunksFailsAlthoughEveryAttemptOverlapsAnEdit) {
+  constexpr uint32_t kChunkBlockCount = kBlockCount / 4;
+  std::vector<SimulatedDisk::Image> old_images;
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    old_images.push_back(node->disk->save_image());
+  }
+  for (uint64_t block = 0; block < kBlockCount; block += kChunkBlockCount) {
+    write_blocks(block, kChunkBlockCount);
+  }
+  create_clone();
+  get_process(NodeRole::kWorker).crash();
+  for (size_t index = 0; index < old_images.size(); ++index) {
+    simulation::Node& node = cluster->get_node(NodeRole::kStorage, index);
+    node.process.crash();
+    node.disk->restore_image(old_images[index]);
+    node.process.restart();
+  }
+  nbd::Client& reader = connect_to_snapshot_over_slow_links();
+  EXPECT_TRUE(run(is_read_failing_during_writes(reader, connect(volume_uri), 0, kBlockCount)));
 }
 
 INSTANTIATE_TEST_SUITE_P(OneKind, BusyMapDamageTest, testing::Values(Damage::kBitFlip));

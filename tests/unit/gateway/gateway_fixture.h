@@ -52,6 +52,7 @@ class GatewayFixture : public testing::Test {
   }
   uint64_t get_counter(const std::string& name);
 
+  uint64_t read_cache_size = 0;  // Without a cache, reads verify what is stored.
   std::optional<simulation::Cluster> cluster;
   nbd::Uri volume_uri;
 };

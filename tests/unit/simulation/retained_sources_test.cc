@@ -156,6 +156,7 @@ class RetainedSourcesTest : public testing::TestWithParam<Substitution> {
                                 .provisional_period = kProvisionalPeriod,
                                 .unconfirmed_period = kUnconfirmedPeriod}},
        .gateway = {.write_buffer_size = kBufferBlockCount * kBlockSize,
+                   .read_cache_size = 0,
                    .idle_volume_timeout = 1h}}};
   Simulator& simulator = cluster.get_simulator();
   Process& client = cluster.get_client();

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "blockmap/entry_flattener.h"
-#include "blockmap/run_reader.h"
 #include "support/entry_model.h"
 #include "support/fake_cluster.h"
+#include "support/range_lookup.h"
 
 namespace caldera {
 namespace {
@@ -107,7 +107,7 @@ class CompactionTest : public testing::TestWithParam<uint64_t> {
   void expect_image(Version shown_version, Image expected) {
     Image image(kBlockCount);
     const auto entries =
-        cluster.run(reader.find_entries(range, shown_version, 0, kBlockCount)).value();
+        cluster.run(find_range_entries(pages, range, shown_version, {0, kBlockCount})).value();
     for (const MapEntry& entry : entries) {
       std::vector blocks(entry.block_count, Buffer::allocate_zeroed(sizeof(Tag)));
       if (entry.kind == EntryKind::kChunk) {
@@ -151,7 +151,7 @@ class CompactionTest : public testing::TestWithParam<uint64_t> {
   static constexpr proto::SpaceClass kSpace = proto::SPACE_CLASS_USER;
   FakeCluster cluster;
   CompactionOptions options{.output_chunk_block_count = 32, .window_entry_count = 1};
-  RunReader& reader = cluster.client.create<RunReader>(cluster.io.reader, kMiB);
+  RunPageCache& pages = cluster.client.create<RunPageCache>(cluster.io.reader, kMiB);
   proto::MapHeader header;
   Range range{.shard = FakeCluster::kShard};
   Version version;

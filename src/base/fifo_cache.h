@@ -1,0 +1,173 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "base/hash_map.h"
+
+namespace caldera {
+
+// Holds values up to a total weight of `capacity`, with S3-FIFO eviction: a new value passes
+// through a small queue, and enters the main queue if it is used there or soon after its eviction.
+// A hit touches only the hash table. The newest value stays even if it exceeds the capacity.
+template <typename KeyType, typename Value>
+class FifoCache {
+ public:
+  using Key = KeyType;
+
+  // A value survives one pass through a queue for each use, up to this count.
+  static constexpr uint8_t kMaxUseCount = 3;
+
+  explicit FifoCache(size_t capacity = 0) : capacity_(capacity) {}
+
+  static uint8_t increment_use_count(uint8_t use_count) {
+    return std::min<uint8_t>(use_count + 1, kMaxUseCount);
+  }
+
+  // Returns nullptr on a miss. The pointer is valid until the next modification.
+  const Value* find(const Key& key) {
+    const auto position = entries_.find(key);
+    if (position == entries_.end()) {
+      return nullptr;
+    }
+    position->second.use_count = increment_use_count(position->second.use_count);
+    return &position->second.value;
+  }
+
+  // Replaces any value of `key`. `use_count` counts the value's uses outside the cache.
+  void insert(const Key& key, Value value, uint32_t weight = 1, uint8_t use_count = 0) {
+    use_count = std::max(use_count, erase(key));
+    const bool is_in_main = use_count > 0 || get_ghost(key) == compute_fingerprint(key);
+    evict_until_fits(weight);
+    Entry entry{std::move(value), weight, ++last_serial_, use_count, is_in_main};
+    enqueue_entry(key, entry);
+    entries_.emplace(key, std::move(entry));
+    if (ghosts_.size() < entries_.size()) {
+      ghosts_.assign(std::bit_ceil(entries_.size()), 0);
+    }
+    for (Queue& queue : queues_) {
+      drop_stale_items(queue);
+    }
+  }
+
+  // Returns the value's use count, including this call, or 0 if `key` is absent.
+  uint8_t erase(const Key& key) {
+    const auto position = entries_.find(key);
+    if (position == entries_.end()) {
+      return 0;
+    }
+    const uint8_t use_count = increment_use_count(position->second.use_count);
+    erase_entry(position);
+    return use_count;
+  }
+
+  void erase_matching_keys(const auto& predicate) {
+    for (auto position = entries_.begin(); position != entries_.end();) {
+      if (const auto current = position++; predicate(current->first)) {
+        erase_entry(current);
+      }
+    }
+  }
+
+  void set_capacity(size_t capacity) {
+    if (std::exchange(capacity_, capacity) > capacity) {
+      evict_until_fits(0);
+    }
+  }
+
+  size_t get_capacity() const { return capacity_; }
+  size_t get_weight() const { return queues_[0].weight + queues_[1].weight; }
+  size_t size() const { return entries_.size(); }
+
+ private:
+  static constexpr size_t kSmallQueueDivisor = 10;
+
+  struct Entry {
+    Value value;
+    uint32_t weight;
+    uint16_t serial;  // A collision only affects the order of evictions.
+    uint8_t use_count;
+    bool is_in_main;
+  };
+  using Position = HashMap<Key, Entry>::iterator;
+
+  // An item is stale once its entry has been erased or replaced.
+  struct QueueItem {
+    Key key;
+    uint16_t serial;
+  };
+
+  struct Queue {
+    std::deque<QueueItem> items;
+    size_t weight = 0;
+  };
+
+  static uint64_t compute_hash(const Key& key) {
+    return boost::hash<Key>()(key) * 0x9e3779b97f4a7c15;
+  }
+  static uint16_t compute_fingerprint(const Key& key) { return compute_hash(key) >> 48 | 1; }
+  uint16_t& get_ghost(const Key& key) {
+    return ghosts_[compute_hash(key) >> 16 & (ghosts_.size() - 1)];
+  }
+
+  void enqueue_entry(const Key& key, const Entry& entry) {
+    queues_[entry.is_in_main].items.push_back({key, entry.serial});
+    queues_[entry.is_in_main].weight += entry.weight;
+  }
+
+  void erase_entry(Position position) {
+    queues_[position->second.is_in_main].weight -= position->second.weight;
+    entries_.erase(position);
+  }
+
+  // Returns entries_.end() for a stale item.
+  Position pop_item(Queue& queue) {
+    const QueueItem item = queue.items.front();
+    queue.items.pop_front();
+    const auto position = entries_.find(item.key);
+    return position != entries_.end() && position->second.serial == item.serial ? position
+                                                                                : entries_.end();
+  }
+
+  // Bounds a queue from which nothing is evicted.
+  void drop_stale_items(Queue& queue) {
+    for (int step = 0; step < 4 && queue.items.size() > 4 * entries_.size(); ++step) {
+      if (const Position position = pop_item(queue); position != entries_.end()) {
+        queue.items.push_back({position->first, position->second.serial});
+      }
+    }
+  }
+
+  void evict_until_fits(size_t weight) {
+    auto& [small, main] = queues_;
+    while (get_weight() > 0 && get_weight() + weight > capacity_) {
+      const bool uses_small = main.weight == 0 || small.weight > capacity_ / kSmallQueueDivisor;
+      const Position position = pop_item(uses_small ? small : main);
+      if (position == entries_.end()) {
+        continue;
+      }
+      if (Entry& entry = position->second; entry.use_count == 0) {
+        get_ghost(position->first) = compute_fingerprint(position->first);
+        erase_entry(position);
+      } else {
+        --entry.use_count;
+        queues_[std::exchange(entry.is_in_main, true)].weight -= entry.weight;
+        enqueue_entry(position->first, entry);
+      }
+    }
+  }
+
+  size_t capacity_;
+  HashMap<Key, Entry> entries_;
+  std::array<Queue, 2> queues_;  // Indexed by Entry::is_in_main.
+  // The fingerprints of evicted keys, direct-mapped.
+  std::vector<uint16_t> ghosts_ = {0};
+  uint16_t last_serial_ = 0;
+};
+
+}  // namespace caldera

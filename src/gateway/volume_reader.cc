@@ -1,0 +1,61 @@
+#include "gateway/volume_reader.h"
+
+#include "gateway/volume.h"
+
+namespace caldera {
+namespace {
+
+BlockInterval get_block_interval(const nbd::Operation& operation) {
+  return {operation.get_offset() / kBlockSize,
+          divide_round_up(operation.get_offset() + operation.get_length(), kBlockSize)};
+}
+
+void complete_operation(nbd::Operation& operation, BufferChain& blocks) {
+  operation.complete_read({blocks.data(), blocks.size()}, operation.get_offset() % kBlockSize);
+}
+
+}  // namespace
+
+void VolumeReader::start_read(nbd::Operation operation) {
+  if (!volume_.is_readable()) {
+    retries_.spawn(read_with_retries(std::move(operation)));
+    return;
+  }
+  if (ReadList& free_reads = volume_.get_free_reads(); free_reads.empty()) {
+    reads_.emplace_front();
+  } else {
+    reads_.splice(reads_.begin(), free_reads, free_reads.begin());
+  }
+  Read& read = reads_.front();
+  read.reader = this;
+  read.position = reads_.begin();
+  read.operation = std::move(operation);
+  read.start_read(volume_.get_lease()->view, get_block_interval(read.operation));
+}
+
+void VolumeReader::Read::handle_completion(Result<BufferChain> blocks) {
+  if (blocks) {
+    complete_operation(operation, *blocks);
+  } else {
+    reader->retries_.spawn(reader->read_with_retries(std::move(operation)));
+  }
+  ReadList& free_reads = reader->volume_.get_free_reads();
+  free_reads.splice(free_reads.begin(), reader->reads_, position);
+}
+
+// A request that leaves with an append shares its system calls and wakeups at both ends. Only a
+// volume with writes in flight waits for one, so a client at queue depth 1 never does.
+Instant VolumeReader::Read::get_send_deadline(NodeId node) const {
+  const Volume& volume = reader->volume_;
+  return volume.get_lease() && volume.get_lease()->pending_entry_count > 0
+             ? volume.get_write_path().predict_next_append(node)
+             : kEndOfIteration;
+}
+
+Task<> VolumeReader::read_with_retries(nbd::Operation operation) {
+  const auto [first_block, end_block] = get_block_interval(operation);
+  Result<BufferChain> blocks = co_await volume_.read_blocks(first_block, end_block);
+  blocks ? complete_operation(operation, *blocks) : operation.fail(blocks.error());
+}
+
+}  // namespace caldera

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <list>
+
+#include "blockmap/map_read.h"
+#include "nbd/operation.h"
+
+namespace caldera {
+
+class Volume;
+
+// Serves the reads of one connection. The first attempt is a pooled MapRead. Volume::read_blocks()
+// takes over if it fails, or if the read must wait for a lease. Destruction cancels all reads.
+class VolumeReader {
+ public:
+  class Read;
+  using ReadList = std::list<Read>;
+
+  class Read final : public MapRead {
+   public:
+    VolumeReader* reader = nullptr;
+    ReadList::iterator position;
+    nbd::Operation operation;
+
+   private:
+    void handle_completion(Result<BufferChain> blocks) override;
+    Instant get_send_deadline(NodeId node) const override;
+  };
+
+  explicit VolumeReader(Volume& volume) : volume_(volume) {}
+
+  void start_read(nbd::Operation operation);
+
+ private:
+  Task<> read_with_retries(nbd::Operation operation);
+
+  Volume& volume_;
+  ReadList reads_;
+  TaskScope retries_;
+};
+
+}  // namespace caldera

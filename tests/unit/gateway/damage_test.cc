@@ -104,13 +104,15 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
         .value();
   }
 
+  // The row's checksum distinguishes it from copies in deleted chunks.
   void damage_cell(const Chunk& chunk, uint32_t index, uint32_t row) {
     damage_bytes(chunk.placement[index], chunk.get_fragment_id(kShard, index),
-                 row * kRowSize + 600);
+                 {row * kRowSize + 600, kRowSize - 600});
   }
 
   void damage_cell(const Segment& segment, uint32_t index, uint32_t block) {
-    damage_bytes(segment.placement[index], {segment.id, kShard, index}, block * kCellSize + 200);
+    damage_bytes(segment.placement[index], {segment.id, kShard, index},
+                 {block * kCellSize + 200, 64});
   }
 
   // Stores random data with a valid checksum.
@@ -118,7 +120,7 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
     const Buffer row = cluster->get_simulator().get_random().draw_buffer(kRowSize);
     write_row_checksum(row.get_bytes(), compute_fragment_seed(kShard, chunk.id, index), 0);
     const NodeId node = chunk.placement[index];
-    const std::string old_row = read_bytes(node, chunk.get_fragment_id(kShard, index), 0);
+    const std::string old_row = read_bytes(node, chunk.get_fragment_id(kShard, index), {0, 64});
     SimulatedDisk& disk = *find_node(node).disk;
     for (size_t offset = 0; (offset = find_bytes(disk, old_row)) != std::string_view::npos;) {
       disk.write_directly(offset, row.get_bytes());
@@ -241,9 +243,9 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
   }
 
  private:
-  std::string read_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
+  std::string read_bytes(NodeId node, FragmentId fragment, ByteRange range) {
     const auto bytes =
-        run(cluster->make_context().cluster.read_from_node({{fragment, node}, {{offset, 64}}}));
+        run(cluster->make_context().cluster.read_from_node({{fragment, node}, {range}}));
     return std::string(to_string_view(bytes.value().get_bytes()));
   }
 
@@ -251,9 +253,9 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
     return to_string_view(disk.read_directly(0, disk.get_size()).get_bytes()).find(bytes);
   }
 
-  void damage_bytes(NodeId node, FragmentId fragment, uint32_t offset) {
+  void damage_bytes(NodeId node, FragmentId fragment, ByteRange range) {
     SimulatedDisk& disk = *find_node(node).disk;
-    const size_t position = find_bytes(disk, read_bytes(node, fragment, offset));
+    const size_t position = find_bytes(disk, read_bytes(node, fragment, range));
     ASSERT_NE(position, std::string_view::npos);
     const uint64_t sector_offset = round_down(position, disk.get_sector_size());
     original_sectors_.emplace_back(&disk, sector_offset,

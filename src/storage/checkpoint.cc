@@ -15,9 +15,9 @@ std::string encode_cluster_records(const StoreState& state, FormatVersion versio
 }
 
 // The first part starts with `records`.
-template <typename Fragment>
-Task<Status> write_fragment_records(StoreState& state, const FragmentTable<Fragment>& fragments,
-                                    wal::Blob& blob, std::string records = {}) {
+template <typename Table>
+Task<Status> write_fragment_records(StoreState& state, const Table& fragments, wal::Blob& blob,
+                                    std::string records = {}) {
   for (std::optional<FragmentId> cursor;; records.clear()) {
     for (const auto& [id, fragment] : fragments.list_after(cursor)) {
       if (records.size() >= state.options.checkpoint_part_size) {

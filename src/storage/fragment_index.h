@@ -43,10 +43,13 @@ size_t find_extent_index(const SegmentFragment& segment, uint32_t offset);
 // checkpoint that already reflects a part of it. Pointers are valid until the next change.
 class FragmentIndex {
  public:
+  using ChunkTable = FragmentTable<ChunkFragment, 128>;
+  using SegmentTable = FragmentTable<SegmentFragment, 1>;
+
   explicit FragmentIndex(uint32_t zone_size) : zone_size_(zone_size) {}
 
-  const FragmentTable<ChunkFragment>& get_chunks() const { return chunks_; }
-  const FragmentTable<SegmentFragment>& get_segments() const { return segments_; }
+  const ChunkTable& get_chunks() const { return chunks_; }
+  const SegmentTable& get_segments() const { return segments_; }
   const ChunkFragment* find_chunk(const FragmentId& id) const { return chunks_.find_fragment(id); }
   const SegmentFragment* find_segment(const FragmentId& id) const {
     return segments_.find_fragment(id);
@@ -100,8 +103,8 @@ class FragmentIndex {
   void account_extent(const LocatedExtent& located, int sign);
 
   uint32_t zone_size_;
-  FragmentTable<ChunkFragment> chunks_;
-  FragmentTable<SegmentFragment> segments_;
+  ChunkTable chunks_;
+  SegmentTable segments_;
   HashMap<uint64_t, uint64_t> live_bytes_by_zone_;
   std::map<ShardId, uint64_t> history_positions_;
   uint64_t used_bytes_ = 0;

@@ -17,7 +17,11 @@ const Counter kCheckpoints("log_checkpoints");
 constexpr uint64_t kMinGarbageZones = 2;
 constexpr uint64_t kMaxGarbageZones = 256;
 // The minimum while clients can write. Destaging then empties most zones within seconds.
-constexpr uint64_t kMinBusyGarbageZones = 8;
+constexpr uint64_t kMinBusyGarbageZones = 4;
+
+// A busy log may also hold as much garbage as live data, which will soon be garbage too, up to this
+// multiple of the headroom.
+constexpr uint64_t kGarbagePerHeadroomByte = 4;
 
 constexpr uint64_t kMaxRelocatedZones = 4;  // Live bytes for each pass, in zones.
 
@@ -32,6 +36,13 @@ constexpr size_t kExtentsPerYield = 16384;
 uint64_t get_checkpoint_spacing(const SpaceState& space) {
   return std::max(kReleasedZonesPerCheckpoint * space.zone_size,
                   kReleasedBytesPerCheckpointByte * space.checkpoint_size);
+}
+
+// Returns the part of `available_bytes` that garbage can take before client writes are throttled.
+uint64_t get_headroom(const SpaceState& space, uint64_t available_bytes) {
+  return subtract_saturating(
+      available_bytes,
+      static_cast<uint64_t>(kLowFreeWatermark * static_cast<double>(space.capacity_bytes)));
 }
 
 bool touches_zones(const wal::ZoneTable& table, const LocatedExtent& located,
@@ -105,6 +116,7 @@ LogCleaner::LogUsage LogCleaner::measure_usage() const {
       break;
     }
     const uint64_t live_bytes = state_.index.get_live_bytes(index);
+    usage.live_bytes += live_bytes;
     if (live_bytes == 0) {
       usage.empty_zone_bytes += zone_size;
     } else if (live_bytes < zone_size * 3 / 4 && !unreadable_zones_.contains(index)) {
@@ -120,16 +132,21 @@ bool LogCleaner::should_relocate(const LogUsage& usage) const {
   const uint64_t spare_bytes =
       space.get_available_bytes(proto::SPACE_CLASS_USER) + usage.empty_zone_bytes;
   const bool is_busy = state_.pacer.is_contended() && spare_bytes >= space.zone_size;
-  const uint64_t min_zone_count = is_busy ? kMinBusyGarbageZones : kMinGarbageZones;
-  return usage.sparse_garbage_bytes > std::clamp(spare_bytes / 2, min_zone_count * space.zone_size,
-                                                 kMaxGarbageZones * space.zone_size);
+  uint64_t tolerated_bytes = std::max(spare_bytes / 2, kMinGarbageZones * space.zone_size);
+  if (is_busy) {
+    tolerated_bytes = std::max(
+        {tolerated_bytes, kMinBusyGarbageZones * space.zone_size,
+         std::min(usage.live_bytes, kGarbagePerHeadroomByte * get_headroom(space, spare_bytes))});
+  }
+  return usage.sparse_garbage_bytes > std::min(tolerated_bytes, kMaxGarbageZones * space.zone_size);
 }
 
 bool LogCleaner::should_checkpoint(const LogUsage& usage) const {
   const SpaceState space = state_.get_space_state();
   const uint64_t spacing = get_checkpoint_spacing(space);
-  const uint64_t tolerated_bytes =
-      std::min(spacing, space.get_available_bytes(proto::SPACE_CLASS_USER) / 4);
+  const uint64_t available_bytes = space.get_available_bytes(proto::SPACE_CLASS_USER);
+  const uint64_t headroom = state_.pacer.is_contended() ? get_headroom(space, available_bytes) : 0;
+  const uint64_t tolerated_bytes = std::min(spacing, std::max(available_bytes / 4, headroom));
   const uint64_t replay_bytes =
       state_.log->get_durable_end() -
       std::min(state_.log->get_durable_end(), state_.log->get_checkpoint().replay_position);
@@ -208,6 +225,7 @@ Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents
   }
   std::vector<AppendExtent> survivors;
   std::string surviving_data;
+  surviving_data.reserve(data->size());
   ByteSpan remaining = data->get_bytes();
   for (const LocatedExtent& located : extents) {
     if (is_current(located)) {
@@ -216,8 +234,11 @@ Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents
     }
     remaining = remaining.subspan(located.extent.length);
   }
+  CALDERA_ASSERT(remaining.empty());
+  const uint64_t used_bytes = state_.index.get_used_bytes();
   CO_RETURN_IF_ERROR(
       state_.log_extents(survivors, to_bytes(surviving_data), state_.pacer.get_record_delay()));
+  CALDERA_ASSERT(state_.index.get_used_bytes() == used_bytes);
   kRelocatedBytes.add(surviving_data.size());
   co_return co_await state_.log->wait_until_durable(state_.log->get_end());
 }

@@ -33,6 +33,7 @@ class LogCleaner {
 
   // Covers the zones that the log has filled.
   struct LogUsage {
+    uint64_t live_bytes = 0;
     uint64_t empty_zone_bytes = 0;
     uint64_t sparse_garbage_bytes = 0;
     std::vector<ZoneUsage> sparse_zones;

@@ -17,10 +17,10 @@ class DiskBufferPoolTest : public testing::Test, public Clock {
     scheduler.run_ready();
   }
 
-  Buffer wait_for_slice(size_t size) {
+  Buffer wait_for_slice(size_t size, BufferLifetime lifetime = BufferLifetime::kTransfer) {
     Buffer slice;
     const auto deadline = std::chrono::steady_clock::now() + 1min;
-    while ((slice = pool->allocate_slice(size)).empty()) {
+    while ((slice = pool->allocate_slice(size, lifetime)).empty()) {
       CALDERA_ASSERT(std::chrono::steady_clock::now() < deadline);
       advance_time(1ms);
     }
@@ -59,6 +59,12 @@ TEST_F(DiskBufferPoolTest, ReusesASlabOnlyAfterItsLastSliceIsReleased) {
   EXPECT_NE(allocate_disk_buffer(kMiB).data(), address);
   slice = Buffer();
   EXPECT_EQ(allocate_disk_buffer(kMiB).data(), address);
+}
+
+TEST_F(DiskBufferPoolTest, RequestsReuseTheirMemoryDuringATransfer) {
+  const Buffer transfer = wait_for_slice(kMiB);
+  const std::byte* const address = wait_for_slice(512, BufferLifetime::kRequest).data();
+  EXPECT_EQ(allocate_sector_buffer(512, BufferLifetime::kRequest).data(), address);
 }
 
 TEST_F(DiskBufferPoolTest, ReleasesIdleSlabs) {

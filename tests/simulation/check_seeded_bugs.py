@@ -31,8 +31,6 @@ BUGS = [
         "durable_fragments_ |= 1U << fragment_index | 1U << 10;"),
     Bug("no-log-sync", "wal/log.cc",
         "Disk::Command::kDurableWrite", "Disk::Command::kWrite"),
-    Bug("early-append-reply", "storage/append_handler.cc",
-        "append->end <= log.get_durable_end()", "true"),
     Bug("no-chunk-sync", "storage/fragment_store.cc",
         "Disk::Durability::kDurable", "Disk::Durability::kVolatile"),
     Bug("no-sync-after-chunk-pieces", "storage/fragment_store.cc",

@@ -149,12 +149,14 @@ class StorageNodeTest : public testing::Test {
     return user.run(client.call(node.get_address(), method, std::move(body), std::move(payload)));
   }
 
-  auto append_cell(const FragmentId& id, uint32_t target_node = kNode) {
+  auto call_append(const FragmentId& id, uint32_t target_node = kNode) {
     const Buffer cell = simulator.get_random().draw_buffer(kCellSize);
     std::string body;
     encode_append_message({NodeId(target_node), {describe_extent(id, 0, cell)}}, body);
-    return call_node(methods::kAppend, body, {cell});
+    return client.call(options.listen_address, methods::kAppend, body, {cell});
   }
+
+  auto append_cell(const FragmentId& id) { return user.run(call_append(id)); }
 
   auto read_range(const FragmentId& id, ByteRange range, uint32_t target_node = kNode) {
     return client.call(options.listen_address, methods::kRead,
@@ -231,7 +233,8 @@ TEST_F(StorageNodeTest, RejectsAnotherNodeAndMalformedRequests) {
   EXPECT_TRUE(has_error(user.run(read_range(id, {1, kRowSize})), ErrorCode::kNotFound));
   EXPECT_TRUE(has_error(user.run(read_range(id, {UINT32_MAX, 2})), ErrorCode::kNotFound));
   EXPECT_TRUE(has_error(user.run(read_range(id, {0, 1}, kNode + 1)), ErrorCode::kUnavailable));
-  EXPECT_TRUE(has_error(append_cell(make_fragment_id(2), kNode + 1), ErrorCode::kUnavailable));
+  EXPECT_TRUE(
+      has_error(user.run(call_append(make_fragment_id(2), kNode + 1)), ErrorCode::kUnavailable));
 }
 
 TEST_F(StorageNodeTest, ReadDoesNotReturnTheNextOwnerOfItsExtents) {
@@ -247,6 +250,20 @@ TEST_F(StorageNodeTest, ReadDoesNotReturnTheNextOwnerOfItsExtents) {
   ASSERT_FALSE(response.has_value());
   simulator.run_for(2s);
   EXPECT_TRUE(has_error(response.value(), ErrorCode::kNotFound));
+}
+
+TEST_F(StorageNodeTest, AppendThatArrivesDuringALogWriteWaitsForTheNextOne) {
+  simulator.run_for(1s);
+  disk.set_latency(50ms, 50ms);
+  std::array<std::optional<Result<rpc::Received<std::string>>>, 2> responses;
+  for (size_t index = 0; index < responses.size(); ++index) {
+    user.spawn(store_result(call_append(make_fragment_id(index)), responses[index]));
+    simulator.run_for(40ms);
+  }
+  EXPECT_TRUE(responses[0].value());
+  EXPECT_FALSE(responses[1].has_value());
+  simulator.run_for(50ms);
+  EXPECT_TRUE(responses[1].value());
 }
 
 TEST_F(StorageNodeTest, DoesNotAcknowledgeAnAppendWhoseWriteFailed) {

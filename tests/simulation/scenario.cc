@@ -45,7 +45,11 @@ void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
   options.raft.store.disk_growth_reserve = kMiB;
 
   ShardOptions& shard = options.shard;
-  shard.range_block_count = draw_one_of<uint64_t>(random, {16, 100, shard.range_block_count});
+  shard.max_range_block_count =
+      draw_one_of<uint64_t>(random, {16, 100, shard.max_range_block_count});
+  if (shard.max_range_block_count > 100) {
+    shard.min_range_block_count = 4;  // Volumes then narrow their ranges under load.
+  }
   shard.lease_duration = draw_one_of<Duration>(random, {1500ms, 3s});
   shard.session_timeout = draw_one_of<Duration>(random, {3s, 3s, 10s});
   shard.node_down_delay = draw_one_of<Duration>(random, {500ms, 5s});
@@ -207,7 +211,7 @@ std::string format_scenario(const Scenario& scenario) {
       "format_version={} fault_limit={} faults={}",
       cluster.storage_node_count, cluster.rack_count, cluster.metadata_node_count,
       cluster.metadata.initial_shard_count, cluster.disk.size / kMiB,
-      cluster.metadata.shard.range_block_count, scenario.workload.volume_block_count,
+      cluster.metadata.shard.max_range_block_count, scenario.workload.volume_block_count,
       scenario.workload.fills_cluster, scenario.workload.drains_node, scenario.round_count,
       cluster.gateway_threads.count, cluster.metadata.cluster.initial_format_version,
       std::to_underlying(scenario.faults.limit),

@@ -26,18 +26,6 @@ Result<AttachmentId*> get_attachment_field(ShardState& state, const proto::Targe
   return &std::ranges::find(snapshots, target.snapshot(), &SnapshotState::name)->attachment;
 }
 
-// Fences the holder's commits at once. Its reads may continue until it drains.
-void revoke_lease(ShardState& state, AttachmentId id) {
-  end_lease(state, id);
-  const AttachmentState& attachment = state.attachments.get(id);
-  const LeaseId lease{id, attachment.epoch};
-  state.sessions.get_mutable(attachment.session).revoked_leases[lease] = {attachment.target};
-  state.draining_targets.insert(attachment.target);
-  if (state.observer != nullptr) {
-    state.observer->record_revocation(attachment.session, lease);
-  }
-}
-
 void begin_lease(ShardState& state, AttachmentId id, const proto::OpenAttachmentRequest& request) {
   const SessionId session(request.session());
   AttachmentState& attachment = state.attachments.get_mutable(id);
@@ -321,10 +309,7 @@ Result<proto::Empty> set_volume_limits(ShardState& state,
   }
   const bool is_limited = limits.iops() != 0 || limits.bytes_per_second() != 0;
   volume.limits = is_limited ? std::optional(limits) : std::nullopt;
-  if (const AttachmentState* const attachment = state.attachments.find(volume.attachment);
-      attachment != nullptr && attachment->is_held) {
-    revoke_lease(state, volume.attachment);
-  }
+  revoke_volume_lease(state, volume);
   return proto::Empty();
 }
 

@@ -62,7 +62,8 @@ struct MapState {
   uint64_t range_block_count = 0;
   std::optional<MapReference> parent;
   VolumeId pin_owner;  // For a clone: the name of its pin on `parent`. Otherwise 0.
-  // An upper bound for the number of ancestors, once the flattenings in progress have ended.
+  // An upper bound for the number of ancestors, once the flattenings in progress have ended. It
+  // omits those from proto::shard_log::NarrowRanges.
   uint32_t chain_depth = 0;
   std::optional<Flattening> flattening;
 

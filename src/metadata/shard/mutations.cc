@@ -257,6 +257,24 @@ void end_lease(ShardState& state, AttachmentId attachment) {
   }
 }
 
+void revoke_lease(ShardState& state, AttachmentId id) {
+  end_lease(state, id);
+  const AttachmentState& attachment = state.attachments.get(id);
+  const LeaseId lease{id, attachment.epoch};
+  state.sessions.get_mutable(attachment.session).revoked_leases[lease] = {attachment.target};
+  state.draining_targets.insert(attachment.target);
+  if (state.observer != nullptr) {
+    state.observer->record_revocation(attachment.session, lease);
+  }
+}
+
+void revoke_volume_lease(ShardState& state, const VolumeState& volume) {
+  if (const AttachmentState* const attachment = state.attachments.find(volume.attachment);
+      attachment != nullptr && attachment->is_held) {
+    revoke_lease(state, volume.attachment);
+  }
+}
+
 void finish_draining(ShardState& state, const AttachmentTarget& target) {
   state.draining_targets.erase(state.draining_targets.find(target));
   if (state.observer != nullptr) {

@@ -49,6 +49,12 @@ void raise_watermark(ShardState& state, SessionId session, uint64_t watermark);
 // Ends the current lease of `attachment`, and fences its commits.
 void end_lease(ShardState& state, AttachmentId attachment);
 
+// Fences the holder's commits at once. Its reads may continue until it drains.
+void revoke_lease(ShardState& state, AttachmentId id);
+
+// Makes the holder, if any, open the volume again.
+void revoke_volume_lease(ShardState& state, const VolumeState& volume);
+
 // Records that a revoked lease on `target` no longer serves reads.
 void finish_draining(ShardState& state, const AttachmentTarget& target);
 

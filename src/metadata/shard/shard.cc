@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/shard/queries.h"
+#include "metadata/shard/range_sizing.h"
 #include "metadata/shard/statistics.h"
 
 namespace caldera {
@@ -310,7 +311,8 @@ Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesReq
     CO_RETURN_IF_ERROR(co_await cluster_.refresh_view());
   }
   CO_RETURN_IF_ERROR(co_await replica_.activate_format(cluster_.get_format_version()));
-  request.set_range_block_count(options_.range_block_count);
+  request.set_range_block_count(
+      choose_initial_range_block_count(options_, get_state().format_version, request));
   co_return co_await replica_.propose(commands::kCreateVolumes, request);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "metadata/shard/range_sizing.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -68,6 +69,7 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
   tasks_.spawn(run_drop_loop());
   tasks_.spawn(run_pager_loop());
   tasks_.spawn(run_unpin_loop());
+  tasks_.spawn(narrow_full_ranges(replica, cluster, options));
 }
 
 ShardLeader::~ShardLeader() { replica_.set_observer(nullptr); }

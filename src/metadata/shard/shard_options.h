@@ -11,8 +11,9 @@ namespace caldera {
 
 // The options of a shard's leader. None affects how a log entry is applied.
 struct ShardOptions {
-  // Recorded in each map at its creation.
-  uint64_t range_block_count = 64 * kGiB / kBlockSize;
+  // See range_sizing.h. The maximum takes precedence, and must fit in MapEntry::block_count.
+  uint64_t min_range_block_count = 64 * kGiB / kBlockSize;
+  uint64_t max_range_block_count = 8 * kTiB / kBlockSize;
 
   // Must be equal on all replicas: a new leader waits for the leases of its predecessor.
   Duration lease_duration = 1s;
@@ -34,7 +35,7 @@ struct ShardOptions {
 
   bool requires_witnesses = true;  // See ClusterOptions.
 
-  // Between the searches for maps whose flattening saves space: the first duration, plus the second
+  // Between the searches for maps to flatten or to narrow: the first duration, plus the second
   // for each map of the shard.
   Duration hidden_version_interval = 1s;
   Duration hidden_version_interval_per_map = 1ms;

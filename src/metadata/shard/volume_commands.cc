@@ -116,19 +116,25 @@ Status rename_volume(ShardState& state, const proto::RenameVolumesRequest::Item&
   return {};
 }
 
+// Gives the volume an empty map over `parent`, which is a version of one of its maps.
+MapState& replace_map(ShardState& state, VolumeId id, const MapReference& parent,
+                      uint64_t range_block_count) {
+  VolumeState& volume = state.volumes.get_mutable(id);
+  MapState& map = create_map(state, volume.size_bytes, range_block_count);
+  retain_parent_version(state, parent.map, parent.version);
+  set_parent(map, parent, state.maps.get(parent.map).chain_depth);
+  make_map_unwritable(state, std::exchange(volume.map, map.id));
+  return modify_map(state, volume.map);
+}
+
 Status rollback_volume(ShardState& state, const proto::Target& target) {
   const VolumeId id(target.volume());
   ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(target));
   RETURN_IF_ERROR(state.check_detached(state.volumes.get(id).attachment));
-  MapState& map =
-      create_map(state, snapshot->size_bytes, state.maps.get(snapshot->map).range_block_count);
-  retain_parent_version(state, snapshot->map, snapshot->version);
-  set_parent(map, {state.shard, snapshot->map, snapshot->version},
-             state.maps.get(snapshot->map).chain_depth);
+  const MapReference parent{state.shard, snapshot->map, snapshot->version};
   const uint64_t size_bytes = snapshot->size_bytes;
-  VolumeState& volume = state.volumes.get_mutable(id);
-  volume.size_bytes = size_bytes;
-  make_map_unwritable(state, std::exchange(volume.map, map.id));
+  state.volumes.get_mutable(id).size_bytes = size_bytes;
+  replace_map(state, id, parent, state.maps.get(parent.map).range_block_count);
   return {};
 }
 
@@ -185,6 +191,28 @@ Result<proto::Empty> record_usage(ShardState& state, const proto::RecordUsageReq
   if (state.get_map(MapId(request.map()))) {
     add_measurements(modify_map(state, MapId(request.map())), request);
   }
+  return proto::Empty();
+}
+
+Result<proto::Empty> narrow_ranges(ShardState& state,
+                                   const proto::shard_log::NarrowRanges& request) {
+  const VolumeId id(request.volume());
+  const MapId parent_id(request.map());
+  ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
+  if (volume->map != parent_id || request.range_block_count() == 0) {
+    return make_error(ErrorCode::kConflict,
+                      "volume {} has map {}, and the request has map={} range_block_count={}", id,
+                      volume->map, parent_id, request.range_block_count());
+  }
+  revoke_volume_lease(state, *volume);
+  const Version version = state.maps.get(parent_id).version;
+  MapState& map =
+      replace_map(state, id, {state.shard, parent_id, version}, request.range_block_count());
+  // The gateway resolves an unanswered commit by the version that its next lease finds.
+  map.version = map.destaged_version = std::max(version, kInheritedVersion);
+  map.epoch = state.maps.get(parent_id).epoch;
+  // Ranges never widen, so a chain has few such links. Users see only clones and rollbacks.
+  map.chain_depth = state.maps.get(parent_id).chain_depth;
   return proto::Empty();
 }
 

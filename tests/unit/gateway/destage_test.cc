@@ -60,5 +60,44 @@ TEST_F(DestageTest, AnOutageDoesNotDestageAllTailsAtOnce) {
   EXPECT_GT(wait_for_destages(kVolumeCount), 80ms);
 }
 
+TEST_F(DestageTest, ScatteredWritesOnASparseVolumeShareAChunk) {
+  constexpr uint64_t kWriteCount = 256;
+  constexpr uint64_t kStride = 2 * kTiB / kBlockSize / kWriteCount;
+  start_cluster();
+  nbd::Client& client = create_and_connect("sparse", 2 * kTiB);
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_TRUE(write_block(client, index * kStride, static_cast<char>(index)));
+  }
+  wait_for_destages(1);
+  EXPECT_EQ(get_counter("rpc.put.ok"), 2 * kFragmentCount);  // The data, and the run's page.
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_EQ(read_block(client, index * kStride), make_block(static_cast<char>(index)));
+  }
+}
+
+TEST_F(DestageTest, RangesNarrowUnderAWriterAndTheOldMapsAreReclaimed) {
+  constexpr uint64_t kSize = 16 * kMiB;
+  simulation::ClusterConfiguration configuration{.disk = {.size = 64 * kMiB}};
+  configuration.metadata.shard.min_range_block_count = 256 * kKiB / kBlockSize;
+  start_cluster(configuration);
+  nbd::Client& client = create_and_connect("large", kSize);
+  const auto get_info = [&] {
+    return run(management::get_volume_info(cluster->make_context(), "large")).value();
+  };
+  fill_volume(client, 3 * kMiB, kJournaledWriteSize, 'a');
+  run_for(10s);
+  EXPECT_EQ(get_counter("log.ranges_narrowed"), 1);
+  EXPECT_EQ(get_info().chain_depth, 0);
+  fill_volume(client, 2 * kMiB, kJournaledWriteSize, 'b');
+  run_for(10s);
+  fill_volume(client, kMiB, kJournaledWriteSize, 'c');
+  run_for(2min);
+  EXPECT_EQ(get_counter("log.ranges_narrowed"), 2);
+  EXPECT_LT(get_info().stored_bytes, 4 * kMiB);
+  for (uint64_t block = 0; block < 4 * kMiB / kBlockSize; ++block) {
+    ASSERT_EQ(read_block(client, block), make_block("cba"[block * kBlockSize / kMiB]));
+  }
+}
+
 }  // namespace
 }  // namespace caldera

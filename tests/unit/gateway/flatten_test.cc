@@ -20,7 +20,7 @@ class FlattenTest : public GatewayFixture {
   void SetUp() override {
     simulation::ClusterConfiguration configuration;
     configuration.gateway.destage.max_entry_age = 1s;
-    configuration.metadata.shard.range_block_count = kRangeBlockCount;
+    configuration.metadata.shard.max_range_block_count = kRangeBlockCount;
     configuration.worker.compaction.output_chunk_block_count = 3;
     start_cluster(configuration);
     ASSERT_TRUE(wait_for_reply(start_request(connect(volume_uri), nbd::Command::kWrite, 0,

@@ -42,7 +42,7 @@ class SnapshotDifferenceTest : public GatewayFixture {
     configuration.gateway.write_buffer_size = 16 * kBlockSize;
     configuration.gateway.direct_write_block_count = 12;
     configuration.gateway.destage.max_tail_entry_count = 32;
-    configuration.metadata.shard.range_block_count = 100;
+    configuration.metadata.shard.max_range_block_count = 100;
     configuration.metadata.jobs.max_run_count = 2;
     configuration.metadata.jobs.idle_delay = 50ms;
     start_cluster(configuration);

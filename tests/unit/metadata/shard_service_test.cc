@@ -16,7 +16,7 @@ namespace caldera::shard_test {
 namespace {
 
 constexpr ShardId kOtherShard{2};
-const ShardOptions kOptions{.range_block_count = kRangeBlockCount, .tail_entry_budget = 100};
+const ShardOptions kOptions{.max_range_block_count = kRangeBlockCount, .tail_entry_budget = 100};
 
 // Stands in for the cluster group and for all storage nodes.
 class FakeCluster {

@@ -214,17 +214,27 @@ void Destager::start_destages() {
 }
 
 // Pressure takes only the older half of a tail, because the newer half still absorbs overwrites.
-// A destage frees its blocks only at its end, so it takes no more than writes can buffer meanwhile.
 Task<TailPrefix> Destager::choose_prefix(const AttachmentLease& lease, bool is_due) const {
   const Tail& tail = get_tail(lease);
   const size_t entry_count =
       is_due ? kMaxPrefixEntryCount
              : std::clamp(tail.get_items().size() / 2, kMinPrefixEntryCount, kMaxPrefixEntryCount);
+  return copy_tail_prefix(tail, lease.view->get_range_block_count(), entry_count,
+                          get_max_block_count());
+}
+
+// A destage frees its blocks only at its end, so it takes no more than writes can buffer meanwhile.
+// Its chunk must also be small enough for compaction to relocate it on full disks.
+uint32_t Destager::get_max_block_count() const {
   const auto headroom = static_cast<uint64_t>((1 - kStartPressure) *
                                               static_cast<double>(gateway_buffer_block_budget_));
-  return copy_tail_prefix(
-      tail, lease.view->get_range_block_count(), entry_count,
-      std::min<uint64_t>(options_.max_block_count, std::max(headroom, kMinPrefixBlockLimit)));
+  const ClusterSpace space = context_.io.nodes.get_space();
+  const RelocationBudget budget =
+      space.get_total_bytes() == 0
+          ? RelocationBudget()
+          : compute_relocation_budget(space, context_.io.cluster.get_storage_nodes().size());
+  return std::min<uint64_t>({options_.max_block_count, budget.chunk_block_count,
+                             std::max(headroom, kMinPrefixBlockLimit)});
 }
 
 Task<> Destager::run_destage(Entry& entry) {

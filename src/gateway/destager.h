@@ -73,6 +73,7 @@ class Destager {
   double get_pressure(const TailUsage& usage, double entry_budget) const;
   double get_destage_pressure() const;
   Task<TailPrefix> choose_prefix(const AttachmentLease& lease, bool is_due) const;
+  uint32_t get_max_block_count() const;
   void update_budgets();
   bool is_due(const AttachmentLease& lease, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;

@@ -68,7 +68,9 @@ class ChunkWriter::Upload {
 
   Task<Result<WrittenChunk>> store_fragments(SourceLister list_sources) {
     writer_.redirect_budget_.record_request();
-    const Duration interval = kPutIntervalPerRow * get_row_count(output_.chunk.block_count);
+    const auto interval = std::chrono::duration_cast<Duration>(
+        kPutIntervalPerRow * get_row_count(output_.chunk.block_count) *
+        compute_pause_weight(nodes_.get_space().get_free_fraction()));
     TaskScope stores;
     for (uint32_t index = 0; index < kFragmentCount; ++index) {
       if (fragments_[index].empty()) {

@@ -9,6 +9,11 @@ namespace {
 constexpr uint64_t kOperationCost = 16 * kKiB;
 constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
 
+// A bulk Operation raises the score of its connection by one for each such length, rounded up.
+// Another Operation lowers it by one.
+constexpr uint64_t kLengthPerScoreUnit = 128 * kKiB;
+constexpr int64_t kMaxScore = 64;
+
 // The window is the larger of these. journal/nbd-isolation.md has the measurements.
 constexpr uint64_t kMinWindowSize = 2 * kMiB;
 constexpr uint64_t kWindowSizePerQueue = 128 * kKiB;
@@ -39,17 +44,17 @@ void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer d
   const Instant now = get_cached_time();
   const Instant interactive_time =
       shared_->interactive_request_time.load(std::memory_order_relaxed);
-  if (is_bulk) {
-    queue.bulk_request_time_ = now;
-    queue.first_small_request_time_ = Instant::max();
-  } else if (now >= interactive_time + kSharedTimeResolution &&
-             now >= queue.bulk_request_time_ + kActivityPeriod) {
-    queue.first_small_request_time_ = std::min(queue.first_small_request_time_, now);
-    if (now - queue.first_small_request_time_ >= kQueueFillTime) {
-      shared_->interactive_request_time.store(now, std::memory_order_relaxed);
-    }
+  const auto score =
+      static_cast<int64_t>(divide_round_up(operation.get_length(), kLengthPerScoreUnit));
+  queue.bulk_score_ = std::clamp(queue.bulk_score_ + (is_bulk ? score : -1), -kMaxScore, kMaxScore);
+  const bool is_interactive = queue.bulk_score_ <= 0;
+  queue.interactive_start_time_ =
+      is_interactive ? std::min(queue.interactive_start_time_, now) : Instant::max();
+  if (is_interactive && now >= interactive_time + kSharedTimeResolution &&
+      now >= queue.interactive_start_time_ + kQueueFillTime) {
+    shared_->interactive_request_time.store(now, std::memory_order_relaxed);
   }
-  if (!is_bulk || now >= interactive_time + kActivityPeriod) {
+  if (!is_bulk || is_interactive || now >= interactive_time + kActivityPeriod) {
     queue.start_on_device(std::move(operation), std::move(data));
     return;
   }

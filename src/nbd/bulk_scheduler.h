@@ -16,10 +16,10 @@ inline constexpr uint32_t kMinBulkSize = 256 * kKiB;
 // because a device batches them.
 inline constexpr uint32_t kMinBulkReadDepth = 8;
 
-// Keeps the bulk Operations of a thread from delaying interactive connections: those that have
-// recently sent requests, but no bulk request. If there are none, it limits nothing.
+// Keeps connections that send mostly bulk requests from delaying the others, which are interactive.
+// It limits nothing unless an interactive connection has recently sent a request.
 //
-// Otherwise bulk Operations start in round-robin order, as background work of the event loop, and
+// Their bulk Operations then start in round-robin order, as background work of the event loop, and
 // within a window that bounds the queues in sockets and disks. An Operation leaves the window when
 // it ends or after a timeout, so a slow network or a stalled volume cannot stop the others.
 class BulkScheduler final : private Runnable {
@@ -40,8 +40,8 @@ class BulkScheduler final : private Runnable {
     void start_on_device(Operation operation, Buffer data);
 
     BlockDevice& device_;
-    Instant bulk_request_time_ = Instant::min();
-    Instant first_small_request_time_ = Instant::max();  // Since then.
+    int64_t bulk_score_ = 0;  // Positive unless the connection is interactive.
+    Instant interactive_start_time_ = Instant::max();
     std::deque<std::pair<Operation, Buffer>> operations_;
   };
 

@@ -34,7 +34,7 @@ struct ConnectionLimits {
   std::shared_ptr<BulkScheduler> scheduler = std::make_shared<BulkScheduler>();
 
   // A connection that reaches it is not read until a request completes.
-  uint32_t max_in_flight_requests = 256;
+  uint32_t max_in_flight_requests = 1024;
 
   // The total time that the client may take to negotiate, without the time in the DeviceOpener.
   Duration handshake_timeout = kDefaultHandshakeTimeout;

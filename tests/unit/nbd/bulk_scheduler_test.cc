@@ -54,6 +54,15 @@ TEST_F(BulkSchedulerTest, DeepQueueOfSmallReadsIsLimitedOnlyBesideAnInteractiveC
   }
 }
 
+TEST_F(BulkSchedulerTest, OccasionalTransfersOfAnInteractiveClientAreNotLimited) {
+  TestClient client = open_export();
+  for (int index = 0; index < 50; ++index) {
+    send_small_requests(client);
+  }
+  disk.latency = 1h;
+  EXPECT_LT(measure_starts(client), 1ms);
+}
+
 TEST_F(BulkSchedulerTest, EndOfATransferStartsTheNext) {
   TestClient small_client = open_export();
   TestClient client = open_export();

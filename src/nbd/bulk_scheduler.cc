@@ -6,7 +6,7 @@ namespace caldera::nbd {
 namespace {
 
 // The cost of an Operation is its length plus this.
-constexpr uint64_t kOperationCost = 16 * kKiB;
+constexpr uint64_t kOperationCost = 28 * kKiB;
 constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
 
 // A bulk Operation raises the score of its connection by one for each such length, rounded up.
@@ -14,7 +14,8 @@ constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
 constexpr uint64_t kLengthPerScoreUnit = 128 * kKiB;
 constexpr int64_t kMaxScore = 64;
 
-// The window is the larger of these. journal/nbd-isolation.md has the measurements.
+// A thread's window is its share of the first, or the second for each waiting queue if that is
+// more. journal/nbd-isolation.md has the measurements.
 constexpr uint64_t kMinWindowSize = 2 * kMiB;
 constexpr uint64_t kWindowSizePerQueue = 128 * kKiB;
 constexpr Duration kWindowEntryTimeout = 5ms;
@@ -70,46 +71,77 @@ void BulkScheduler::record_bulk_end(const Queue& queue, uint64_t offset) {
   const auto entry = std::ranges::find_if(window_, [&](const WindowEntry& candidate) {
     return candidate.queue == &queue && candidate.offset == offset;
   });
-  if (entry != window_.end()) {
+  if (entry == window_.end()) {
+    return;
+  }
+  const Instant now = get_cached_time();
+  entry->queue = nullptr;
+  entry->expiry_time =
+      std::min(entry->expiry_time,
+               entry->start_time + scale_occupancy(now - entry->start_time, entry->cost));
+  if (entry->expiry_time <= now) {
     window_cost_ -= entry->cost;
     window_.erase(entry);
-    schedule_run();
   }
+  schedule_run();
 }
 
 void BulkScheduler::run() {
-  const Instant now = get_cached_time();
-  for (; !window_.empty() && window_.front().expiry_time <= now; window_.pop_front()) {
+  for (; !window_.empty() && window_.front().expiry_time <= get_cached_time();
+       window_.pop_front()) {
     window_cost_ -= window_.front().cost;
   }
-  for (uint64_t started_cost = 0; !waiting_queues_.empty();) {
-    if (is_window_full()) {
-      Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
-      return;
-    }
+  for (uint64_t started_cost = 0; !waiting_queues_.empty() && !is_window_full();) {
     if (started_cost >= kMaxCostPerRun) {
       schedule_run();
       return;
     }
-    Queue& queue = waiting_queues_.front();
-    auto [operation, data] = std::move(queue.operations_.front());
-    queue.operations_.pop_front();
-    queue.unlink();
-    if (!queue.operations_.empty()) {
-      waiting_queues_.push_back(queue);
-    }
-    const uint64_t cost = operation.get_length() + kOperationCost;
-    window_.push_back({&queue, operation.get_offset(), cost, now + kWindowEntryTimeout});
-    window_cost_ += cost;
-    started_cost += cost;
-    queue.start_on_device(std::move(operation), std::move(data));
+    set_active(true);
+    started_cost += start_next_operation();
   }
+  set_active(!window_.empty());
+  if (!window_.empty()) {
+    Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
+  }
+}
+
+// Returns its cost.
+uint64_t BulkScheduler::start_next_operation() {
+  Queue& queue = waiting_queues_.front();
+  auto [operation, data] = std::move(queue.operations_.front());
+  queue.operations_.pop_front();
+  queue.unlink();
+  if (!queue.operations_.empty()) {
+    waiting_queues_.push_back(queue);
+  }
+  const uint64_t cost = operation.get_length() + kOperationCost;
+  const Instant now = get_cached_time();
+  window_.push_back({&queue, operation.get_offset(), cost, now,
+                     now + scale_occupancy(kWindowEntryTimeout, cost)});
+  window_cost_ += cost;
+  queue.start_on_device(std::move(operation), std::move(data));
+  return cost;
+}
+
+void BulkScheduler::set_active(bool is_active) {
+  if (std::exchange(is_active_, is_active) != is_active) {
+    is_active ? ++shared_->active_scheduler_count : --shared_->active_scheduler_count;
+  }
+}
+
+uint64_t BulkScheduler::get_window_share() const {
+  return kMinWindowSize / std::max<uint64_t>(shared_->active_scheduler_count, 1);
+}
+
+// An Operation above the thread's share stays in the window for longer, so the mean is that share.
+Duration BulkScheduler::scale_occupancy(Duration duration, uint64_t cost) const {
+  return std::max(duration, Duration(duration.count() * cost / get_window_share()));
 }
 
 bool BulkScheduler::is_window_full() const {
   const auto queue_count = static_cast<ptrdiff_t>(window_cost_ / kWindowSizePerQueue);
   const auto end = waiting_queues_.end();
-  return window_cost_ >= kMinWindowSize &&
+  return window_cost_ >= get_window_share() &&
          std::ranges::next(waiting_queues_.begin(), queue_count, end) == end;
 }
 

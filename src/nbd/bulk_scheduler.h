@@ -24,9 +24,10 @@ inline constexpr uint32_t kMinBulkReadDepth = 8;
 // it ends or after a timeout, so a slow network or a stalled volume cannot stop the others.
 class BulkScheduler final : private Runnable {
  public:
-  // When an interactive connection last sent a request. The threads of a process share it.
+  // The threads of a process share the network and the disks, so they divide one window.
   struct SharedState {
     std::atomic<Instant> interactive_request_time{Instant::min()};
+    std::atomic<uint64_t> active_scheduler_count;
   };
 
   // The Operations of one connection. Destruction cancels those that have not started.
@@ -46,6 +47,7 @@ class BulkScheduler final : private Runnable {
   };
 
   explicit BulkScheduler(std::shared_ptr<SharedState> shared = std::make_shared<SharedState>());
+  ~BulkScheduler() override { set_active(false); }
 
   // Passes a read or a modification to the device, now or later. `data` is the payload of a write.
   void submit_operation(Queue& queue, Operation operation, Buffer data, bool is_bulk);
@@ -55,20 +57,26 @@ class BulkScheduler final : private Runnable {
 
  private:
   struct WindowEntry {
-    const Queue* queue;  // It may have been destroyed.
+    const Queue* queue;  // Null once the Operation has ended. It may have been destroyed.
     uint64_t offset;
     uint64_t cost;
+    Instant start_time;
     Instant expiry_time;
   };
 
   void run() override;
+  uint64_t start_next_operation();
+  void set_active(bool is_active);
+  uint64_t get_window_share() const;
+  Duration scale_occupancy(Duration duration, uint64_t cost) const;
   bool is_window_full() const;
   void schedule_run();
 
   std::shared_ptr<SharedState> shared_;
   IntrusiveList<Queue> waiting_queues_;
-  std::deque<WindowEntry> window_;  // In the order of expiry.
+  std::deque<WindowEntry> window_;  // In the order of their starts.
   uint64_t window_cost_ = 0;
+  bool is_active_ = false;
 };
 
 }  // namespace caldera::nbd

@@ -5,8 +5,9 @@
 namespace caldera::nbd {
 namespace {
 
-// The cost of an Operation is its length plus this.
-constexpr uint64_t kOperationCost = 28 * kKiB;
+// The cost of an Operation is its length plus one of these. A device batches small writes.
+constexpr uint64_t kReadCost = 28 * kKiB;
+constexpr uint64_t kWriteCost = 8 * kKiB;
 constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
 
 // A bulk Operation raises the score of its connection by one for each such length, rounded up.
@@ -17,11 +18,13 @@ constexpr int64_t kMaxScore = 64;
 // A thread's window is its share of the first, or the second for each waiting queue if that is
 // more. journal/nbd-isolation.md has the measurements.
 constexpr uint64_t kMinWindowSize = 2 * kMiB;
-constexpr uint64_t kWindowSizePerQueue = 128 * kKiB;
+constexpr uint64_t kWindowSizePerQueue = 256 * kKiB;
 constexpr Duration kWindowEntryTimeout = 5ms;
 
-// A request is recent for this long.
-constexpr Duration kActivityPeriod = 1s;
+// The window applies for this long after a request of an interactive connection.
+constexpr Duration kActivityPeriod = 250ms;
+// A connection is not interactive for this long after a bulk request.
+constexpr Duration kBulkPeriod = 1s;
 // The first requests of a deep queue are not bulk requests. They arrive within this time.
 constexpr Duration kQueueFillTime = 5ms;
 // The shared time has this resolution, so that its cache line rarely moves between threads.
@@ -48,14 +51,15 @@ void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer d
   const auto score =
       static_cast<int64_t>(divide_round_up(operation.get_length(), kLengthPerScoreUnit));
   queue.bulk_score_ = std::clamp(queue.bulk_score_ + (is_bulk ? score : -1), -kMaxScore, kMaxScore);
-  const bool is_interactive = queue.bulk_score_ <= 0;
-  queue.interactive_start_time_ =
-      is_interactive ? std::min(queue.interactive_start_time_, now) : Instant::max();
-  if (is_interactive && now >= interactive_time + kSharedTimeResolution &&
-      now >= queue.interactive_start_time_ + kQueueFillTime) {
+  if (is_bulk) {
+    queue.interactive_start_time_ = now + kBulkPeriod;
+  } else if (queue.interactive_start_time_ == Instant::max()) {
+    queue.interactive_start_time_ = now + kQueueFillTime;
+  } else if (now >= queue.interactive_start_time_ &&
+             now >= interactive_time + kSharedTimeResolution) {
     shared_->interactive_request_time.store(now, std::memory_order_relaxed);
   }
-  if (!is_bulk || is_interactive || now >= interactive_time + kActivityPeriod) {
+  if (!is_bulk || queue.bulk_score_ <= 0 || now >= interactive_time + kActivityPeriod) {
     queue.start_on_device(std::move(operation), std::move(data));
     return;
   }
@@ -114,7 +118,7 @@ uint64_t BulkScheduler::start_next_operation() {
   if (!queue.operations_.empty()) {
     waiting_queues_.push_back(queue);
   }
-  const uint64_t cost = operation.get_length() + kOperationCost;
+  const uint64_t cost = operation.get_length() + (operation.is_read() ? kReadCost : kWriteCost);
   const Instant now = get_cached_time();
   window_.push_back({&queue, operation.get_offset(), cost, now,
                      now + scale_occupancy(kWindowEntryTimeout, cost)});

@@ -12,16 +12,16 @@ namespace caldera::nbd {
 // A read or write of at least this length is a bulk request.
 inline constexpr uint32_t kMinBulkSize = 256 * kKiB;
 
-// So is a read of a connection that already has this many in flight. Small writes never are,
-// because a device batches them.
+// So is a read behind this many reads of its connection, and a write behind this many requests.
 inline constexpr uint32_t kMinBulkReadDepth = 8;
+inline constexpr uint32_t kMinBulkWriteDepth = 48;
 
-// Keeps connections that send mostly bulk requests from delaying the others, which are interactive.
-// It limits nothing unless an interactive connection has recently sent a request.
+// Keeps connections that send mostly bulk requests from delaying interactive connections, which
+// send none. It limits nothing unless an interactive connection has just sent a request.
 //
-// Their bulk Operations then start in round-robin order, as background work of the event loop, and
-// within a window that bounds the queues in sockets and disks. An Operation leaves the window when
-// it ends or after a timeout, so a slow network or a stalled volume cannot stop the others.
+// The former then start bulk Operations in round-robin order, as background work of the event loop,
+// and within a window that bounds the queues in sockets and disks. An Operation leaves the window
+// when it ends or after a timeout, so a slow network or a stalled volume cannot stop the others.
 class BulkScheduler final : private Runnable {
  public:
   // The threads of a process share the network and the disks, so they divide one window.
@@ -41,8 +41,8 @@ class BulkScheduler final : private Runnable {
     void start_on_device(Operation operation, Buffer data);
 
     BlockDevice& device_;
-    int64_t bulk_score_ = 0;  // Positive unless the connection is interactive.
-    Instant interactive_start_time_ = Instant::max();
+    int64_t bulk_score_ = 0;  // Positive if most of its recent requests are bulk requests.
+    Instant interactive_start_time_ = Instant::max();  // The maximum before the first request.
     std::deque<std::pair<Operation, Buffer>> operations_;
   };
 

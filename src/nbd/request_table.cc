@@ -102,9 +102,10 @@ Operation RequestTable::start_operation(Request& request) {
     request.slices.emplace_back();
     ++read_operation_count_;
   }
-  request.is_bulk =
-      (request.has_payload() && request.length >= kMinBulkSize) ||
-      (request.command == Command::kRead && read_operation_count_ > kMinBulkReadDepth);
+  const bool is_queue_deep = request.command == Command::kRead
+                                 ? read_operation_count_ > kMinBulkReadDepth
+                                 : request_count_ > kMinBulkWriteDepth;
+  request.is_bulk = request.has_payload() && (request.length >= kMinBulkSize || is_queue_deep);
   const Instant now = get_cached_time();
   get_statistics(request.command).record_operation_start(now);
   request.start_time = std::min(request.start_time, now);

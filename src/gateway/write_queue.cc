@@ -44,7 +44,8 @@ std::vector<WriteGroup> WriteQueue::take_groups(uint32_t max_block_count) {
     for (auto flow = flows_.begin(), sparse_end = flow;
          flow != flows_.end() && sparse_block_count < max_block_count / 2; ++flow) {
       if ((*flow)->block_count <= kMaxSparseFlowBlockCount &&
-          (sparse_block_count += (*flow)->block_count) <= max_block_count / 2) {
+          sparse_block_count + (*flow)->block_count <= max_block_count / 2) {
+        sparse_block_count += (*flow)->block_count;
         std::rotate(sparse_end++, flow, flow + 1);
       }
     }

@@ -12,8 +12,10 @@ constexpr size_t kMaxConnectionCount = 65536;
 constexpr size_t kMaxOpenVolumeCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;
-// A migration is abandoned if the volume's requests are still unanswered after this time.
+// A migration is abandoned if the volume's requests are still unanswered after this time. On an
+// overloaded thread they take longer, and the migration matters most.
 constexpr Duration kQuiescenceTimeout = 100ms;
+constexpr Duration kOverloadedQuiescenceTimeout = 1s;
 constexpr Duration kMigrationRetryDelay = 2s;
 
 const Counter kMigrations("volume_migrations");
@@ -159,6 +161,9 @@ Task<> Gateway::balance_load() {
     const Instant now = get_time();
     const double utilization =
         1.0 * (thread_.get_busy_time() - start_busy_time) / (now - start_time);
+    const Duration timeout = utilization > ThreadBalancer::kMaxUtilization
+                                 ? kOverloadedQuiescenceTimeout
+                                 : kQuiescenceTimeout;
     std::vector<OpenVolume*> volumes;
     std::vector<double> loads;
     for (const auto& [key, reference] : volumes_) {
@@ -170,8 +175,9 @@ Task<> Gateway::balance_load() {
     for (const auto [index, target] : balancer.plan_migrations(thread_.index, utilization, loads)) {
       OpenVolume& volume = *volumes[index];
       if (now >= volume.next_migration_time &&
-          volume.activity.disk->writes.get_stall_duration(now) < kQuiescenceTimeout) {
+          volume.activity.disk->writes.get_stall_duration(now) < timeout) {
         volume.target_thread = target;
+        volume.migration_deadline = now + timeout;
         volume.volume.interrupt_run();
       }
     }
@@ -196,7 +202,7 @@ void Gateway::resize_caches() {
 // so fencing depends on nothing in this function. On success, `open_volume` becomes null.
 Task<bool> Gateway::try_migrate_volume(std::shared_ptr<OpenVolume>& open_volume) {
   std::vector<DetachedConnection> connections = co_await ClientConnection::try_detach_all(
-      open_volume->connections, get_time() + kQuiescenceTimeout);
+      open_volume->connections, open_volume->migration_deadline);
   const auto make_message = [&]() -> ThreadGroup::Message {
     kMigrations.add();
     open_volume->volume.leave_thread();

@@ -6,8 +6,7 @@
 namespace caldera {
 namespace {
 
-// A thread that exceeds this in consecutive samples shares its load with another one.
-constexpr double kMaxUtilization = 0.88;
+// A thread that exceeds kMaxUtilization in consecutive samples shares its load with another one.
 constexpr size_t kOverloadedSampleCount = 2;
 // That is an active thread if one has at least this much less load, and otherwise an inactive one.
 constexpr double kMinUtilizationGap = 0.25;
@@ -17,7 +16,7 @@ constexpr double kMaxMovedGapFraction = 0.6;
 // below this. The sum overestimates their load, because they would wake up less often.
 constexpr size_t kRedundantSampleCount = 15;
 constexpr double kMaxMergedUtilization = 0.78;
-static_assert(kMaxMergedUtilization < kMaxUtilization);
+static_assert(kMaxMergedUtilization < ThreadBalancer::kMaxUtilization);
 
 constexpr double kSampleWeight = 1.0 / 8;
 

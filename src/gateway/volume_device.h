@@ -30,6 +30,7 @@ struct OpenVolume {
   IntrusiveList<ClientConnection> connections;  // Those that can migrate.
   uint64_t sampled_load = 0;
   size_t target_thread = 0;  // Of the next migration.
+  Instant migration_deadline;
   Instant next_migration_time = Instant::min();
 };
 

@@ -15,7 +15,7 @@ constexpr double kMaxMovedGapFraction = 0.6;
 // A thread is vacated once the others could have taken its load for this many samples, and stayed
 // below this. The sum overestimates their load, because they would wake up less often.
 constexpr size_t kRedundantSampleCount = 15;
-constexpr double kMaxMergedUtilization = 0.78;
+constexpr double kMaxMergedUtilization = 0.72;
 static_assert(kMaxMergedUtilization < ThreadBalancer::kMaxUtilization);
 
 constexpr double kSampleWeight = 1.0 / 8;

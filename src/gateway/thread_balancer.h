@@ -13,7 +13,7 @@ namespace caldera {
 class ThreadBalancer {
  public:
   static constexpr Duration kSampleInterval = 100ms;
-  static constexpr double kMaxUtilization = 0.88;
+  static constexpr double kMaxUtilization = 0.8;
 
   struct Migration {
     size_t volume_index;

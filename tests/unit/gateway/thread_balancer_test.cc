@@ -55,7 +55,7 @@ class ThreadBalancerTest : public testing::Test {
 };
 
 TEST_F(ThreadBalancerTest, UsesAsFewThreadsAsTheLoadNeeds) {
-  EXPECT_EQ(run_samples(std::vector(8, 0.1), 100), 0);
+  EXPECT_EQ(run_samples(std::vector(8, 0.09), 100), 0);
   run_samples(std::vector(8, 0.4), 10);
   EXPECT_THAT(count_volumes(), UnorderedElementsAre(2, 2, 2, 2));
   run_samples(std::vector(8, 0.15), 100);

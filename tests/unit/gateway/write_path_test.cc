@@ -291,9 +291,13 @@ TEST_F(WritePathTest, StopsRepeatingCommitsAfterOneHasOvertakenAnother) {
     return static_cast<int64_t>(get_counter("rpc.commit.ok") - get_stage_count("commit")) -
            initial_count;
   };
-  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
-    count_repeated_commits(100);
-    node->process.restart();
+  const std::vector<simulation::Node*> nodes = cluster->get_nodes(NodeRole::kMetadata);
+  for (size_t round = 0; round < 12; ++round) {
+    // The first commit backs off for longer than those that start later in the outage.
+    run_for(100ms);
+    std::ranges::for_each(nodes, [](simulation::Node* node) { node->process.restart(); });
+    count_repeated_commits(1);
+    run_for(round * 10ms);
     count_repeated_commits(7000);
     EXPECT_LT(count_repeated_commits(500), 10);
   }

@@ -21,6 +21,10 @@ constexpr Duration kMaxBatchInterval = 2500us;
 constexpr Duration kBatchStartTolerance = 250us;
 // A smaller batch waits for the one in flight, because its fixed cost would dominate.
 constexpr uint64_t kMinOverlapBlockCount = 32;
+// The exception is the rest of a burst, whose first writes have just started a much smaller batch.
+constexpr uint64_t kOverlapSizeFactor = 2;
+// An idle journal waits this long for as many blocks as its last batch had.
+constexpr Duration kMaxGatherDelay = 200us;
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
@@ -71,9 +75,13 @@ uint64_t JournalWriter::get_min_batch_size(Instant now) const {
   if (now < next_batch_time_ || batch_count_ > 1) {
     return options_.max_batch_block_count;
   }
-  return batch_count_ == 0
-             ? 1
-             : std::min<uint64_t>(options_.max_batch_block_count, kMinOverlapBlockCount);
+  if (batch_count_ == 0) {
+    const bool is_gathering =
+        queue_.get_block_count() > 0 && now < queue_.get_start_time() + kMaxGatherDelay;
+    return is_gathering ? std::min(last_batch_size_, kMinOverlapBlockCount) : 1;
+  }
+  return std::min<uint64_t>({options_.max_batch_block_count, kMinOverlapBlockCount,
+                             kOverlapSizeFactor * last_batch_size_});
 }
 
 // Starts at most one batch in each loop iteration, so that requests and replies are served between.
@@ -87,6 +95,8 @@ void JournalWriter::start_batch() {
     Scheduler::get_current().schedule_after_poll(start_callback_);
   } else if (now < next_batch_time_) {
     start_callback_.schedule_at(next_batch_time_);
+  } else if (batch_count_ == 0 && min_batch_size_ > 1) {
+    start_callback_.schedule_at(queue_.get_start_time() + kMaxGatherDelay);
   }
 }
 
@@ -94,6 +104,7 @@ Task<> JournalWriter::run_batch(Instant start_time) {
   ++batch_count_;
   kQueueStage.add(start_time - queue_.get_start_time());
   JournalBatch batch(queue_.take_groups(options_.max_batch_block_count));
+  last_batch_size_ = batch.block_count;
   next_batch_time_ =
       start_time +
       std::min<Duration>(kBatchIntervalPerVolume * (batch.groups.size() - 1), kMaxBatchInterval);

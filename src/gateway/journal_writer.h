@@ -45,6 +45,7 @@ class JournalWriter {
   uint64_t min_batch_size_ = 1;  // In blocks, as of the last start_batch().
   size_t batch_count_ = 0;       // In flight.
   Instant next_batch_time_;
+  uint64_t last_batch_size_ = 1;
   JournalPlacer placer_;
 
   Duration mean_latency_ = 1ms;           // Until 8 fragments are durable.

@@ -21,9 +21,8 @@ constexpr Duration kMaxBatchInterval = 2500us;
 constexpr Duration kBatchStartTolerance = 250us;
 // A smaller batch waits for the one in flight, because its fixed cost would dominate.
 constexpr uint64_t kMinOverlapBlockCount = 32;
-// The exception is the rest of a burst, whose first writes have just started a much smaller batch.
-constexpr uint64_t kOverlapSizeFactor = 2;
-// An idle journal waits this long for as many blocks as its last batch had.
+// An idle journal waits this long for as many blocks as its last batch had, so that the first
+// writes of a burst do not start a batch of their own.
 constexpr Duration kMaxGatherDelay = 200us;
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
@@ -80,8 +79,7 @@ uint64_t JournalWriter::get_min_batch_size(Instant now) const {
         queue_.get_block_count() > 0 && now < queue_.get_start_time() + kMaxGatherDelay;
     return is_gathering ? std::min(last_batch_size_, kMinOverlapBlockCount) : 1;
   }
-  return std::min<uint64_t>({options_.max_batch_block_count, kMinOverlapBlockCount,
-                             kOverlapSizeFactor * last_batch_size_});
+  return std::min<uint64_t>(options_.max_batch_block_count, kMinOverlapBlockCount);
 }
 
 // Starts at most one batch in each loop iteration, so that requests and replies are served between.

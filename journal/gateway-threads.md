@@ -1,5 +1,7 @@
 # A gateway's threads share one commit pipeline
 
+[gateway-write-path.md](gateway-write-path.md) has since replaced this design.
+
 ## Problem
 
 At first the threads shared nothing, so each sent its own journal batches and commits. A batch costs 15

@@ -9,7 +9,7 @@
 namespace caldera {
 
 // Keeps a gateway's volumes on as few threads as their load needs, because each busy thread sends
-// its own batches (journal/gateway-threads.md). It is thread-safe.
+// its own batches (journal/gateway-write-path.md). It is thread-safe.
 class ThreadBalancer {
  public:
   static constexpr Duration kSampleInterval = 100ms;

@@ -25,11 +25,18 @@ network namespace, or if the leader changed after the exit, the gateway waits fo
 
 ## Failover
 
-Another machine has no such proof, so the lease is now 1 s, renewed every 200 ms. The price is that reads stall
-once a shard is silent for 0.5 to 0.7 s, where they had 1.7 to 2.2 s. Writes stall at once in either case.
+Another machine has no such proof, so the lease is now 0.8 s, renewed every 150 ms. The price is that reads stall
+once a shard is silent for 0.42 to 0.57 s, where they had 1.7 to 2.2 s. Writes stall at once in either case.
 
 A member used to wait up to 1 s for a connection to the dead holder, and then 100 ms more, before it asked the
-shard again. It now asks while it connects, and the leader delays a request in the last 200 ms until the expiry.
+shard again. It now asks while it connects, and the leader delays a request in the last 150 ms until the expiry.
 A relay retried its connection after up to 1 s, and now does so after 150 ms.
 
-In the simulator, the stalls had been 2,046 ms for a restart and 2,662 ms for a killed member.
+## Measurements
+
+In the simulator, the stalls had been 2,046 ms for a restart and 2,662 ms for a killed member. A move already took
+under 50 ms there.
+
+On real processes, a read and a write completed 44, 58 and 54 ms after a restarted gateway began to listen. With a
+lease of 1 s, `bench/features --parts clones` failed 1,000 volumes over in 1.69 s, on 9 cores that also ran its
+1,000 client threads, so the lease was shortened again.

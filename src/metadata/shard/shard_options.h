@@ -16,9 +16,9 @@ struct ShardOptions {
   uint64_t max_range_block_count = 8 * kTiB / kBlockSize;
 
   // Must be equal on all replicas: a new leader waits for the leases of its predecessor.
-  Duration lease_duration = 1s;
+  Duration lease_duration = 800ms;
   // A gateway reads on through a silence of 90% of `lease_duration`, less two of these delays.
-  Duration renewal_delay = 200ms;
+  Duration renewal_delay = 150ms;
   // A silent session is closed after this time, or after lease_duration if that is longer.
   Duration session_timeout = 10s;
   Duration maintenance_interval = 500ms;

@@ -324,9 +324,10 @@ TEST_F(DisasterRecoveryTest, RestoredVolumeYieldsItsNameToANewerOne) {
 }
 
 TEST_F(DisasterRecoveryTest, RecoveryThatAPowerLossInterruptsCanBeRepeated) {
-  start_cluster();
+  // The recovery waits for one read lease, which must outlast each delay.
+  start_cluster(kNewestFormatVersion, {.lease_duration = 3s});
   char value = 'a';
-  for (const Duration delay : {1ms, 3ms, 800ms, 1100ms, 1400ms, 1700ms}) {
+  for (const Duration delay : {1ms, 3ms, 800ms, 1100ms, 1400ms, 3000ms}) {
     SCOPED_TRACE(delay.count());
     ASSERT_TRUE(write_block(open_volume(), 0, ++value));
     run_for(1s);

@@ -14,11 +14,12 @@ class MetadataLossFixture : public GatewayFixture {
 
   static constexpr size_t kMetadataNodeCount = 7;
 
-  void start_cluster(FormatVersion version = kNewestFormatVersion) {
+  void start_cluster(FormatVersion version = kNewestFormatVersion, ShardOptions shard = {}) {
     simulation::ClusterConfiguration configuration{.metadata_node_count = kMetadataNodeCount};
     configuration.metadata.initial_shard_count = 2;
     configuration.metadata.cluster.initial_format_version = version;
     configuration.metadata.cluster.max_shard_imbalance = 1;
+    configuration.metadata.shard = shard;
     GatewayFixture::start_cluster(configuration);
     run_for(3s);
   }

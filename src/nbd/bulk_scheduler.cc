@@ -6,8 +6,8 @@ namespace caldera::nbd {
 namespace {
 
 // The cost of an Operation is its length plus one of these. A device batches small writes.
-constexpr uint64_t kReadCost = 28 * kKiB;
-constexpr uint64_t kWriteCost = 8 * kKiB;
+constexpr uint64_t kReadCost = 20 * kKiB;
+constexpr uint64_t kWriteCost = 4 * kKiB;
 constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
 
 // A bulk Operation raises the score of its connection by one for each such length, rounded up.
@@ -17,8 +17,8 @@ constexpr int64_t kMaxScore = 64;
 
 // A thread's window is its share of the first, or the second for each waiting queue if that is
 // more. journal/nbd-isolation.md has the measurements.
-constexpr uint64_t kMinWindowSize = 2 * kMiB;
-constexpr uint64_t kWindowSizePerQueue = 256 * kKiB;
+constexpr uint64_t kMinWindowSize = 1536 * kKiB;
+constexpr uint64_t kWindowSizePerQueue = 192 * kKiB;
 constexpr Duration kWindowEntryTimeout = 5ms;
 
 // The window applies for this long after a request of an interactive connection.
@@ -64,6 +64,10 @@ void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer d
     return;
   }
   operation.mark_as_paced();
+  if (operation.get_length() < kMinBulkSize && waiting_queues_.empty() && !is_window_full()) {
+    start_in_window(queue, std::move(operation), std::move(data));
+    return;
+  }
   queue.operations_.emplace_back(std::move(operation), std::move(data));
   if (!queue.is_linked()) {
     waiting_queues_.push_back(queue);
@@ -100,8 +104,14 @@ void BulkScheduler::run() {
       schedule_run();
       return;
     }
-    set_active(true);
-    started_cost += start_next_operation();
+    Queue& queue = waiting_queues_.front();
+    auto [operation, data] = std::move(queue.operations_.front());
+    queue.operations_.pop_front();
+    queue.unlink();
+    if (!queue.operations_.empty()) {
+      waiting_queues_.push_back(queue);
+    }
+    started_cost += start_in_window(queue, std::move(operation), std::move(data));
   }
   set_active(!window_.empty());
   if (!window_.empty()) {
@@ -109,20 +119,17 @@ void BulkScheduler::run() {
   }
 }
 
-// Returns its cost.
-uint64_t BulkScheduler::start_next_operation() {
-  Queue& queue = waiting_queues_.front();
-  auto [operation, data] = std::move(queue.operations_.front());
-  queue.operations_.pop_front();
-  queue.unlink();
-  if (!queue.operations_.empty()) {
-    waiting_queues_.push_back(queue);
-  }
+// Returns the cost of `operation`.
+uint64_t BulkScheduler::start_in_window(Queue& queue, Operation operation, Buffer data) {
   const uint64_t cost = operation.get_length() + (operation.is_read() ? kReadCost : kWriteCost);
   const Instant now = get_cached_time();
   window_.push_back({&queue, operation.get_offset(), cost, now,
                      now + scale_occupancy(kWindowEntryTimeout, cost)});
   window_cost_ += cost;
+  set_active(true);
+  if (!is_pending()) {
+    Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
+  }
   queue.start_on_device(std::move(operation), std::move(data));
   return cost;
 }

@@ -65,7 +65,7 @@ class BulkScheduler final : private Runnable {
   };
 
   void run() override;
-  uint64_t start_next_operation();
+  uint64_t start_in_window(Queue& queue, Operation operation, Buffer data);
   void set_active(bool is_active);
   uint64_t get_window_share() const;
   Duration scale_occupancy(Duration duration, uint64_t cost) const;

@@ -72,6 +72,7 @@ class RequestTable {
   // DiskState::write_memory_released is notified when it does.
   bool admits_modification() const;
 
+  size_t get_read_operation_count() const { return read_operation_count_; }
   uint64_t get_read_bytes() const { return read_bytes_; }
   void release_read_memory(Request& request);
 

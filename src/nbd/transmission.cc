@@ -8,6 +8,7 @@ namespace {
 
 // A connection starts no further read while it holds this many bytes for earlier ones.
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
+constexpr size_t kMaxReadOperationCount = 128;
 
 ReplyError to_reply_error(ErrorCode code) {
   switch (code) {
@@ -237,7 +238,9 @@ bool Transmission::admits_read(const Request& request) const {
   const uint64_t window_bytes = request.started_length == 0
                                     ? held_bytes
                                     : uint64_t{request.operation_count} * kMaxOperationSize;
-  return window_bytes < kReadWindowSize && limits_.memory->reads.admits_holder(held_bytes);
+  return window_bytes < kReadWindowSize &&
+         requests_->get_read_operation_count() < kMaxReadOperationCount &&
+         limits_.memory->reads.admits_holder(held_bytes);
 }
 
 Task<> Transmission::answer_block_status(Request& request, Operation operation) {

@@ -52,7 +52,7 @@ TEST_F(BulkSchedulerTest, DeepQueueOfSmallReadsIsLimitedOnlyBesideAnInteractiveC
     if (has_neighbour) {
       send_small_requests(small_client);
     }
-    EXPECT_EQ(measure_starts(client, 200, 4 * kKiB) > 1ms, has_neighbour);
+    EXPECT_EQ(measure_starts(client, 128, 4 * kKiB) > 1ms, has_neighbour);
   }
 }
 

@@ -40,7 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto memory = std::make_shared<nbd::MemoryBudget>(2 * kKiB);
     Simulator simulator(0);
     const ByteSpan input = std::as_bytes(std::span(data + 1, size - 1));
-    (void)simulator.add_process("server").run(nbd::serve_input(data[0], input, shared_memory));
+    (void)simulator.add_process("server").run(nbd::serve_input(data[0], input, memory));
     CALDERA_ASSERT(memory->reads.get_used_bytes() == 0 && memory->writes.get_used_bytes() == 0);
   }
   return 0;

@@ -51,3 +51,29 @@ One gateway thread, a tmpfs, and a busy machine; one run.
 | `qemu-img map` and `convert` of 64 MiB of random blocks in 256 MiB | 1.2 s and 3.1 s. The fault report had 26-31 s and 58-69 s. |
 | A handshake right after 6,000 silent connections | 0.2 s |
 | 100 clients with two unread 32 MiB replies each, and 18 `nbdcopy` at 0.5 MiB/s, for 12 s | Longest 4 KiB write 16 ms; a 32 MiB read 0.11 s; no copy disconnected; peak RSS 208 MiB |
+
+## Latency beside heavy neighbours
+
+Fair memory ended the stalls, but a commit at depth 1 still took 73 ms beside 1 MiB reads, and 55 ms beside 4 KiB reads at
+depth 128. It crosses the event loop, a socket and a disk several times, and waited for the neighbours' whole queue each
+time. Priorities inside the processes cannot reorder a device's queue or a switch's, so `BulkScheduler` keeps those short.
+
+Write p99 of 8 KiB commits at depth 1, and the throughput of the eight neighbours. Single runs of 2.5 s on a machine that
+was also compiling, with the rewritten write path and the old read and storage paths. The p99 alone was 4.7 ms.
+
+| Neighbours | No window | 2 MiB | 1 MiB |
+|---|---|---|---|
+| 1 MiB reads, depth 8 | 21.5 ms, 638 MiB/s; 103 ms and 1,301 MiB/s in an earlier run | 12.5 ms, 779 MiB/s | 8.5 ms, 428 MiB/s |
+| 1 MiB writes, depth 8 | 23.9 ms, 936 MiB/s | 13.1 ms, 373 MiB/s | 7.8 ms, 191 MiB/s |
+| 4 KiB reads, depth 128 | 111 ms, 54,700/s | 13.6 ms, 41,000/s | 11.8 ms, 29,800/s |
+
+The price is more than half of a heavy writer's throughput, so the window applies only while a light client is active.
+With 2 MiB, a second run had ratios of 5.2, 3.0 and 3.9 to the p99 alone, above the target of 3, so the window is 1.5 MiB.
+
+| Attempt | What went wrong |
+|---|---|
+| Only large requests are bulk | Deep queues of small reads were the worst neighbour. |
+| A window for each thread ("Limit bulk requests beside interactive clients") | The load activated more threads, each with a window: p99 19, 39 and 48 ms against 5.3 alone. A thread whose slice exceeds its share now pauses in proportion, which needs no wakeup between threads. |
+| Every bulk request waits (the same commit) | With mixed sizes at 20,000 ops/s, the write p99 was 1,074 ms with the window and 193 without, in one run each. The likely cause is that a hot volume's reads queued behind its own 1 MiB writes. Now only connections that send mostly bulk requests wait. |
+| A window without a timeout | Not built: one stalled volume would block all transfers, and a long round trip would set the bandwidth. With the timeout, about 300 MiB/s always start, so **a link or disk slower than that gets no protection**. |
+| A window that follows the light clients' latency | Not built: their unloaded latency is unknown under a permanent load. It is the next thing to try on real networks. |

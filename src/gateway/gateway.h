@@ -55,8 +55,8 @@ class Gateway {
   MapContext maps_;
   SessionTable sessions_;
   WritePath write_path_;
-  VolumeReader::ReadList free_reads_;
-  VolumeContext volume_context_{options_, maps_, sessions_, write_path_, free_reads_};
+  VolumeReader::Context reads_;
+  VolumeContext volume_context_{options_, maps_, sessions_, write_path_, reads_};
   nbd::ConnectionLimits connection_limits_{.scheduler = thread_.group.create_bulk_scheduler()};
   HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By the key of their assignment.
   bool is_stopped_ = false;

@@ -17,7 +17,7 @@ struct VolumeContext {
   MapContext& maps;
   SessionTable& sessions;
   WritePath& write_path;
-  VolumeReader::ReadList& free_reads;  // The most recently used first.
+  VolumeReader::Context& reads;
 };
 
 // An attached volume or snapshot, in units of whole blocks. It keeps an attachment lease on its
@@ -45,7 +45,7 @@ class Volume {
   RateLimiter& get_limiter() { return limiter_; }
   MapContext& get_map_context() const { return context_->maps; }
   WritePath& get_write_path() const { return context_->write_path; }
-  VolumeReader::ReadList& get_free_reads() const { return context_->free_reads; }
+  VolumeReader::Context& get_read_context() const { return context_->reads; }
   ShardId get_shard() const { return export_name_.shard; }
 
   // Whether no other process has ever served the attachment. It may be false in error.

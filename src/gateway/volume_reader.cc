@@ -21,7 +21,7 @@ void VolumeReader::start_read(nbd::Operation operation) {
     retries_.spawn(read_with_retries(std::move(operation)));
     return;
   }
-  if (ReadList& free_reads = volume_.get_free_reads(); free_reads.empty()) {
+  if (ReadList& free_reads = volume_.get_read_context().free_reads; free_reads.empty()) {
     reads_.emplace_front();
   } else {
     reads_.splice(reads_.begin(), free_reads, free_reads.begin());
@@ -30,6 +30,7 @@ void VolumeReader::start_read(nbd::Operation operation) {
   read.reader = this;
   read.position = reads_.begin();
   read.operation = std::move(operation);
+  update_poller();
   read.start_read(volume_.get_lease()->view, get_block_interval(read.operation));
 }
 
@@ -39,8 +40,18 @@ void VolumeReader::Read::handle_completion(Result<BufferChain> blocks) {
   } else {
     reader->retries_.spawn(reader->read_with_retries(std::move(operation)));
   }
-  ReadList& free_reads = reader->volume_.get_free_reads();
+  reader->update_poller();
+  ReadList& free_reads = reader->volume_.get_read_context().free_reads;
   free_reads.splice(free_reads.begin(), reader->reads_, position);
+}
+
+// Call it while the read that starts or ends is in `reads_`.
+void VolumeReader::update_poller() {
+  Context& context = volume_.get_read_context();
+  const uint64_t entry_count = volume_.get_map_context().head_usage.entry_count;
+  const bool is_same_reader = std::exchange(context.last_reader, this) == this;
+  const bool has_writes = std::exchange(context.last_tail_entry_count, entry_count) != entry_count;
+  context.poller.record_event(reads_.size() == 1 && is_same_reader && !has_writes);
 }
 
 // A request that leaves with an append shares its system calls and wakeups at both ends. Only a

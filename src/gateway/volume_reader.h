@@ -3,6 +3,7 @@
 #include <list>
 
 #include "blockmap/map_read.h"
+#include "gateway/busy_poller.h"
 #include "nbd/operation.h"
 
 namespace caldera {
@@ -27,11 +28,21 @@ class VolumeReader {
     Instant get_send_deadline(NodeId node) const override;
   };
 
+  // What the readers of one thread share.
+  struct Context {
+    ReadList free_reads;  // The most recently used first.
+    BusyPoller poller;
+    // As of the poller's last event.
+    const VolumeReader* last_reader = nullptr;
+    uint64_t last_tail_entry_count = 0;
+  };
+
   explicit VolumeReader(Volume& volume) : volume_(volume) {}
 
   void start_read(nbd::Operation operation);
 
  private:
+  void update_poller();
   Task<> read_with_retries(nbd::Operation operation);
 
   Volume& volume_;

@@ -41,7 +41,12 @@ struct MapContext {
   }
 
   void set_block_cache_size(size_t size_bytes) {
-    block_cache.set_capacity(size_bytes / kBlockSize);
+    block_budget = size_bytes / kBlockSize;
+    set_borrowed_block_count(borrowed_block_count);
+  }
+  void set_borrowed_block_count(size_t block_count) {
+    borrowed_block_count = block_count;
+    block_cache.set_capacity(subtract_saturating(block_budget, block_count));
   }
 
   ObjectIo& io;
@@ -50,6 +55,8 @@ struct MapContext {
   RunPageCache pages;
   UnreadablePages unreadable_pages = UnreadablePages::kFail;
 
+  size_t block_budget = 0;
+  size_t borrowed_block_count = 0;  // By the ReadAhead. The cache has the rest of the budget.
   BlockCache block_cache;
   BlockFetcher blocks;
   RowReader rows;

@@ -23,6 +23,8 @@ class MapRead {
   // Each block is read as of some moment before the completion, which may be inline.
   void start_read(std::shared_ptr<MapView> view, BlockInterval blocks);
 
+  uint32_t get_fragment_read_count() const { return started_read_count_; }
+
  private:
   class FragmentRead final : public RowRead {
    public:

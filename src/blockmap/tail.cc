@@ -160,12 +160,17 @@ Buffer Tail::find_block(uint64_t block) {
 }
 
 void Tail::cache_block(uint64_t block, Buffer data, Version read_version) {
-  LocationList newest;
-  find_locations(block, block + 1, newest);
-  if (cache_.get_capacity() > 0 &&
-      (newest.empty() ? base_version_ : newest.front().entry.version) <= read_version) {
+  if (cache_.get_capacity() > 0 && is_unchanged_since(block, block + 1, read_version)) {
     cache_.insert(get_cache_key(block), std::move(data));
   }
+}
+
+bool Tail::is_unchanged_since(uint64_t first_block, uint64_t end_block, Version version) const {
+  LocationList locations;
+  find_locations(first_block, end_block, locations);
+  return base_version_ <= version && std::ranges::all_of(locations, [&](const Location& location) {
+           return location.entry.version <= version;
+         });
 }
 
 // By a lookup of each block or by a scan, whichever is cheaper.

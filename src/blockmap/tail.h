@@ -77,6 +77,9 @@ class Tail {
   // block may have changed since then.
   void cache_block(uint64_t block, Buffer data, Version read_version);
 
+  // May be false in error.
+  bool is_unchanged_since(uint64_t first_block, uint64_t end_block, Version version) const;
+
   BlockCache::Key get_cache_key(uint64_t block) const { return {view_id_, block}; }
 
   // Appends the newest entries within [first_block, end_block) to `locations`, ascending.

@@ -55,7 +55,7 @@ class Gateway {
   MapContext maps_;
   SessionTable sessions_;
   WritePath write_path_;
-  VolumeReader::Context reads_;
+  VolumeReader::Context reads_{maps_};
   VolumeContext volume_context_{options_, maps_, sessions_, write_path_, reads_};
   nbd::ConnectionLimits connection_limits_{.scheduler = thread_.group.create_bulk_scheduler()};
   HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By the key of their assignment.

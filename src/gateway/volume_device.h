@@ -67,7 +67,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   nbd::DeviceInfo info_;
   WriterArbiter::Connection connection_;
   DirtyBitmap dirty_bitmap_;
-  VolumeReader reader_{open_volume_->volume};
+  VolumeReader reader_{open_volume_->volume, info_.size_bytes / kBlockSize};
   TaskScope tasks_;
 };
 

@@ -18,10 +18,17 @@ void complete_operation(nbd::Operation& operation, BufferChain& blocks) {
 
 void VolumeReader::start_read(nbd::Operation operation) {
   if (!volume_.is_readable()) {
-    retries_.spawn(read_with_retries(std::move(operation)));
+    tasks_.spawn(read_with_retries(std::move(operation)));
     return;
   }
-  if (ReadList& free_reads = volume_.get_read_context().free_reads; free_reads.empty()) {
+  Context& context = volume_.get_read_context();
+  const std::shared_ptr<MapView>& view = volume_.get_lease()->view;
+  const BlockInterval blocks = get_block_interval(operation);
+  if (context.read_ahead.record_request(scan_, *view, blocks, block_count_)) {
+    tasks_.spawn(read_from_window(std::move(operation)));
+    return;
+  }
+  if (ReadList& free_reads = context.free_reads; free_reads.empty()) {
     reads_.emplace_front();
   } else {
     reads_.splice(reads_.begin(), free_reads, free_reads.begin());
@@ -31,14 +38,16 @@ void VolumeReader::start_read(nbd::Operation operation) {
   read.position = reads_.begin();
   read.operation = std::move(operation);
   update_poller();
-  read.start_read(volume_.get_lease()->view, get_block_interval(read.operation));
+  read.start_read(view, blocks);
 }
 
 void VolumeReader::Read::handle_completion(Result<BufferChain> blocks) {
   if (blocks) {
+    reader->scan_.block_count += blocks->size();
+    reader->scan_.fragment_read_count += get_fragment_read_count();
     complete_operation(operation, *blocks);
   } else {
-    reader->retries_.spawn(reader->read_with_retries(std::move(operation)));
+    reader->tasks_.spawn(reader->read_with_retries(std::move(operation)));
   }
   reader->update_poller();
   ReadList& free_reads = reader->volume_.get_read_context().free_reads;
@@ -61,6 +70,16 @@ Instant VolumeReader::Read::get_send_deadline(NodeId node) const {
   return volume.get_lease() && volume.get_lease()->pending_entry_count > 0
              ? volume.get_write_path().predict_next_append(node)
              : kEndOfIteration;
+}
+
+Task<> VolumeReader::read_from_window(nbd::Operation operation) {
+  BufferChain blocks = co_await volume_.get_read_context().read_ahead.take_blocks(
+      *volume_.get_lease()->view, get_block_interval(operation));
+  if (blocks.empty()) {
+    co_await read_with_retries(std::move(operation));
+  } else {
+    complete_operation(operation, blocks);
+  }
 }
 
 Task<> VolumeReader::read_with_retries(nbd::Operation operation) {

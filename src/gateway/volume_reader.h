@@ -3,6 +3,7 @@
 #include <list>
 
 #include "blockmap/map_read.h"
+#include "blockmap/read_ahead.h"
 #include "gateway/busy_poller.h"
 #include "nbd/operation.h"
 
@@ -30,6 +31,9 @@ class VolumeReader {
 
   // What the readers of one thread share.
   struct Context {
+    explicit Context(MapContext& maps) : read_ahead(maps) {}
+
+    ReadAhead read_ahead;
     ReadList free_reads;  // The most recently used first.
     BusyPoller poller;
     // As of the poller's last event.
@@ -37,17 +41,20 @@ class VolumeReader {
     uint64_t last_tail_entry_count = 0;
   };
 
-  explicit VolumeReader(Volume& volume) : volume_(volume) {}
+  VolumeReader(Volume& volume, uint64_t block_count) : volume_(volume), block_count_(block_count) {}
 
   void start_read(nbd::Operation operation);
 
  private:
   void update_poller();
+  Task<> read_from_window(nbd::Operation operation);
   Task<> read_with_retries(nbd::Operation operation);
 
   Volume& volume_;
+  uint64_t block_count_;
   ReadList reads_;
-  TaskScope retries_;
+  ScanState scan_;
+  TaskScope tasks_;
 };
 
 }  // namespace caldera

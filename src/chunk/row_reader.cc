@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/block_pool.h"
+#include "base/counters.h"
 #include "base/duration_histogram.h"
 
 namespace caldera {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMinSlicedPayloadSize = size_t{8} * kRowSize;
 constexpr Duration kHedgeTimerResolution = 1ms;
 
+const Counter kFallbacks("read_fallbacks");
 const StageHistogram kChunkReadStage("chunk_read");
 
 }  // namespace
@@ -69,6 +71,7 @@ void RowRead::handle_reply(const Result<rpc::IncomingMessage>& reply) {
 }
 
 Task<> RowRead::run_fallback(bool is_hedge) {
+  kFallbacks.add();
   const uint32_t first_block = fragment_index_ * get_row_count(chunk_->block_count);
   std::vector<BlockSpan> spans;
   for (const ByteRange& range : request_.ranges) {

@@ -18,7 +18,6 @@ const StageHistogram kAppendStage("journal_append");
 // few volumes get an interval below the duration of an append, so they never wait for it.
 constexpr Duration kBatchIntervalPerVolume = 150us;
 constexpr Duration kMaxBatchInterval = 2500us;
-constexpr Duration kBatchStartTolerance = 250us;
 // A smaller batch waits for the one in flight, because its fixed cost would dominate.
 constexpr uint64_t kMinOverlapBlockCount = 32;
 // An idle journal waits this long for as many blocks as its last batch had, so that the first
@@ -27,6 +26,11 @@ constexpr Duration kMaxGatherDelay = 200us;
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
+
+// Reads wait for an append only among many independent writers. The clients of a few volumes would
+// lose more throughput than the thread saves.
+constexpr size_t kMinCarryingVolumeCount = 10;
+constexpr Duration kMaxCarriedReadDelay = 3ms;
 
 // Hedges are limited to a share of the batches, so that overload does not amplify itself.
 constexpr double kHedgesPerBatch = 0.02;
@@ -60,10 +64,10 @@ JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions 
       placer_(io),
       hedge_budget_(kHedgesPerBatch, kHedgeBurstSize) {}
 
-Instant JournalWriter::predict_next_append(NodeId node) const {
-  const bool is_due = queue_.get_block_count() > 0 && get_cached_time() < next_batch_time_ &&
-                      placer_.uses_node(node);
-  return is_due ? next_batch_time_ + kBatchStartTolerance : kEndOfIteration;
+Instant JournalWriter::get_read_send_deadline(NodeId node) const {
+  const bool is_due = queue_.get_block_count() > 0 &&
+                      last_volume_count_ >= kMinCarryingVolumeCount && placer_.uses_node(node);
+  return is_due ? get_cached_time() + kMaxCarriedReadDelay : kEndOfIteration;
 }
 
 // See journal/batch-pacing.md.
@@ -106,6 +110,7 @@ Task<> JournalWriter::run_batch(Instant start_time) {
   next_batch_time_ =
       start_time +
       std::min<Duration>(kBatchIntervalPerVolume * (batch.groups.size() - 1), kMaxBatchInterval);
+  last_volume_count_ = batch.groups.size();
   const Status status = co_await store_batch(batch);
   for (WriteGroup& group : batch.groups) {
     if (status) {

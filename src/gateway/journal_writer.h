@@ -23,9 +23,8 @@ class JournalWriter {
     }
   }
 
-  // Returns a time by which the queued writes should have left for `node`, if they wait for the
-  // batch interval, and otherwise kEndOfIteration.
-  Instant predict_next_append(NodeId node) const;
+  // Returns until when a read of `node` may wait for the next append, or kEndOfIteration.
+  Instant get_read_send_deadline(NodeId node) const;
 
  private:
   uint64_t get_min_batch_size(Instant now) const;
@@ -46,6 +45,7 @@ class JournalWriter {
   size_t batch_count_ = 0;       // In flight.
   Instant next_batch_time_;
   uint64_t last_batch_size_ = 1;
+  size_t last_volume_count_ = 0;  // Of a batch.
   JournalPlacer placer_;
 
   Duration mean_latency_ = 1ms;           // Until 8 fragments are durable.

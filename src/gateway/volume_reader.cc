@@ -68,7 +68,7 @@ void VolumeReader::update_poller() {
 Instant VolumeReader::Read::get_send_deadline(NodeId node) const {
   const Volume& volume = reader->volume_;
   return volume.get_lease() && volume.get_lease()->pending_entry_count > 0
-             ? volume.get_write_path().predict_next_append(node)
+             ? volume.get_write_path().get_read_send_deadline(node)
              : kEndOfIteration;
 }
 

@@ -24,8 +24,8 @@ class WritePath {
   Task<std::optional<BlockWrite::Outcome>> submit_when_admitted(
       BlockWrite& write, BlockWrite::Outcome previous_outcome);
 
-  Instant predict_next_append(NodeId node) const {
-    return journal_writer_.predict_next_append(node);
+  Instant get_read_send_deadline(NodeId node) const {
+    return journal_writer_.get_read_send_deadline(node);
   }
 
   bool is_out_of_space() const { return destager_.is_out_of_space(); }

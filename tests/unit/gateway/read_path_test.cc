@@ -85,5 +85,52 @@ TEST_F(ReadPathTest, LargeWritesAndDiscardsEvictCachedBlocks) {
   EXPECT_EQ(count_misses({client}, 4, 0), 0);
 }
 
+class ReadLatencyTest : public GatewayFixture {
+ protected:
+  // The pauses keep the writers from running in lockstep.
+  Task<> write_repeatedly(nbd::Client& client, uint64_t block) {
+    const Buffer data = Buffer::copy_from(to_bytes(make_block('w')));
+    while (co_await client.call(nbd::Command::kWrite, block * kBlockSize, kBlockSize, data)) {
+      co_await sleep_for(cluster->get_simulator().get_random().draw_duration(0ms, 4ms));
+    }
+  }
+
+  // Returns the mean virtual time of an uncached read.
+  static Task<Duration> measure_reads(nbd::Client& client) {
+    constexpr int kReadCount = 200;
+    const Instant start_time = get_time();
+    for (int count = 0; count < kReadCount; ++count) {
+      const uint64_t block = count % kChunkBlockCount;
+      EXPECT_TRUE(co_await client.call(nbd::Command::kRead, block * kBlockSize, kBlockSize));
+    }
+    co_return (get_time() - start_time) / kReadCount;
+  }
+
+  nbd::Client& create_filled_volume(const std::string& name) {
+    EXPECT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kMiB)));
+    nbd::Client& client = connect(attach_volume(name));
+    EXPECT_TRUE(wait_for_reply(
+        start_request(client, nbd::Command::kWrite, 0, kChunkBlockCount * kBlockSize, 'a')));
+    return client;
+  }
+};
+
+TEST_F(ReadLatencyTest, OnlyVolumesWithWritesInFlightWaitForAnAppend) {
+  start_cluster();
+  nbd::Client& reader = create_filled_volume("reader");
+  const Duration idle_latency = run(measure_reads(reader));
+  nbd::Client* writer = nullptr;
+  for (int index = 0; index < 24; ++index) {
+    writer = &create_filled_volume(fmt::format("writer-{}", index));
+    for (const uint64_t block : {100, 101, 102}) {
+      cluster->get_client().spawn(write_repeatedly(*writer, block));
+    }
+  }
+  EXPECT_LT(run(measure_reads(reader)), idle_latency * 5 / 4);
+  const Duration writer_latency = run(measure_reads(*writer));
+  EXPECT_GT(writer_latency, idle_latency * 3 / 2);
+  EXPECT_LT(writer_latency, idle_latency + 3ms);
+}
+
 }  // namespace
 }  // namespace caldera

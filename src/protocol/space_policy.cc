@@ -77,7 +77,7 @@ double compute_min_victim_score(double free_fraction) {
 }
 
 double compute_min_scan_yield(double free_fraction) {
-  return std::clamp(4 * free_fraction, 0.03, 0.5);
+  return std::clamp(12 * free_fraction, 0.03, 0.5);
 }
 
 double compute_pause_weight(double free_fraction) {

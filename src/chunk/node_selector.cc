@@ -30,7 +30,7 @@ constexpr uint32_t kUnknownRackIndex = UINT32_MAX;
 
 Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
                                                  std::span<const NodeId> excluded) {
-  table_.update(cluster_);
+  table_.update(cluster_, failures_.get_probed_nodes());
   const Constraints constraints{space_class, excluded};
   SpreadSelection selection(kFragmentCount);
   if (!table_.get_copysets().empty()) {
@@ -49,7 +49,7 @@ Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
 Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint32_t index,
                                                 proto::SpaceClass space_class,
                                                 std::span<const NodeId> excluded) {
-  table_.update(cluster_);
+  table_.update(cluster_, failures_.get_probed_nodes());
   if (!has_distinct_hosts(placement)) {
     return make_error(ErrorCode::kInvalidArgument, "placement [{}] repeats a host",
                       fmt::join(placement, ", "));
@@ -74,7 +74,7 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
 }
 
 bool NodeSelector::is_well_spread(const Placement& placement) const {
-  table_.update(cluster_);
+  table_.update(cluster_, failures_.get_probed_nodes());
   SpreadSelection selection(kFragmentCount);
   for (const NodeId node : placement) {
     if (const auto entry = table_.get_nodes().find(node); entry != table_.get_nodes().end()) {
@@ -91,18 +91,18 @@ bool NodeSelector::accepts_writes(NodeId node) const {
 }
 
 ClusterSpace NodeSelector::get_space() const {
-  table_.update(cluster_);
+  table_.update(cluster_, failures_.get_probed_nodes());
   return table_.get_space();
 }
 
 bool NodeSelector::has_outage() const {
-  table_.update(cluster_);
+  table_.update(cluster_, failures_.get_probed_nodes());
   return table_.has_outage(cluster_);
 }
 
 void NodeSelector::record_write(NodeId node, const Result<proto::NodeSpace>& result,
                                 proto::SpaceClass space_class) {
-  table_.update(cluster_);
+  table_.update(cluster_, failures_.get_probed_nodes());
   if (result) {
     table_.record_space(node, *result);
   } else if (result.error().code == ErrorCode::kNoSpace) {

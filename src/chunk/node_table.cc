@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/cluster_space.h"
-
 namespace caldera {
 namespace {
 
@@ -33,16 +31,22 @@ bool NodeTable::Node::has_space(proto::SpaceClass space_class, Instant now) cons
   return get_free_bytes() > 0 || space.capacity_bytes() == 0;
 }
 
-void NodeTable::update(const ClusterClient& cluster) {
+void NodeTable::update(const ClusterClient& cluster, std::span<const NodeId> suspects) {
+  // Writes can fill a small cluster before the view shows that several nodes have failed.
+  if (suspects.size() < 2 || !is_outage(1.0 * suspects.size() / (nodes_.size() + 1))) {
+    suspects = {};
+  }
+  const bool has_new_suspects = std::exchange(suspect_count_, suspects.size()) != suspects.size();
   if (std::exchange(view_count_, cluster.get_view_count()) == cluster.get_view_count()) {
+    if (has_new_suspects) {
+      update_space(cluster, suspects);
+    }
     return;
   }
   const Instant now = get_time();
   bool has_new_members = false;
   size_t active_count = 0;
   available_bytes_ = used_bytes_ = 0;
-  has_outage_.reset();
-  HostSpaces hosts;
   for (const auto& [id, storage_node] : cluster.get_storage_nodes()) {
     const proto::StorageNodeInfo& info = storage_node.info;
     if (info.state() != proto::NODE_STATE_ACTIVE) {
@@ -57,20 +61,14 @@ void NodeTable::update(const ClusterClient& cluster) {
       node.space = info.space();
     }
     adjust_totals(node, 1);
-    if (node.is_up) {
-      hosts.add_node(get_host_domain(id, info), node.space);
-    }
     has_new_members |= is_new || node.rack != info.rack() ||
                        node.location.host != get_host_domain(id, info) ||
                        node.copyset_capacity_bytes != node.space.capacity_bytes();
   }
-  surplus_bytes_ = hosts.get_host_count() < kFragmentCount
-                       ? 0
-                       : available_bytes_ - hosts.measure_space().available_bytes;
-  update_space(cluster, hosts.compute_balanced_capacity());
   if (has_new_members || active_count != nodes_.size()) {
     update_members(cluster);
   }
+  update_space(cluster, suspects);
 }
 
 void NodeTable::update_members(const ClusterClient& cluster) {
@@ -110,9 +108,39 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
   }
 }
 
-void NodeTable::update_space(const ClusterClient& cluster, uint64_t balanced_capacity_bytes) {
+HostSpaces NodeTable::measure_hosts(std::span<const NodeId> excluded) const {
+  HostSpaces hosts;
+  for (const auto& [id, node] : nodes_) {
+    if (node.is_up && std::ranges::count(excluded, id) == 0) {
+      hosts.add_node(node.location.host, node.space);
+    }
+  }
+  return hosts;
+}
+
+void NodeTable::update_space(const ClusterClient& cluster, std::span<const NodeId> suspects) {
   space_ = {.live_bytes = to_raw_bytes(cluster.get_live_bytes())};
-  if (has_working_space(space_.live_bytes, balanced_capacity_bytes) || !has_outage(cluster)) {
+  uint64_t data_bytes = space_.live_bytes;
+  if (data_bytes == 0) {
+    for (const auto& [id, node] : nodes_) {
+      data_bytes += node.space.used_bytes();
+    }
+  }
+  const auto lacks_working_space = [&](const HostSpaces& hosts) {
+    return hosts.get_host_count() >= kFragmentCount &&
+           !has_working_space(data_bytes, hosts.compute_balanced_capacity());
+  };
+  has_outage_.reset();
+  HostSpaces hosts = measure_hosts(suspects);
+  if (!suspects.empty() && lacks_working_space(hosts)) {
+    has_outage_ = true;
+  } else if (!suspects.empty()) {
+    hosts = measure_hosts({});
+  }
+  surplus_bytes_ = hosts.get_host_count() < kFragmentCount
+                       ? 0
+                       : available_bytes_ - hosts.measure_space().available_bytes;
+  if (!lacks_working_space(hosts) || !has_outage(cluster)) {
     conservation_start_time_.reset();
     peak_available_bytes_ = 0;
     return;

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "chunk/copysets.h"
 #include "protocol/cluster_client.h"
-#include "protocol/space_policy.h"
+#include "protocol/cluster_space.h"
 
 namespace caldera {
 
@@ -28,8 +29,8 @@ class NodeTable {
     bool has_space(proto::SpaceClass space_class, Instant now) const;
   };
 
-  // Applies the view of `cluster` if it has changed.
-  void update(const ClusterClient& cluster);
+  // Applies the view of `cluster`, and the nodes that do not answer, if they have changed.
+  void update(const ClusterClient& cluster, std::span<const NodeId> suspects);
 
   void record_space(NodeId node, const proto::NodeSpace& space);
 
@@ -48,12 +49,14 @@ class NodeTable {
   // Removes the nodes that are no longer active, and derives the copysets.
   void update_members(const ClusterClient& cluster);
 
-  void update_space(const ClusterClient& cluster, uint64_t balanced_capacity_bytes);
+  void update_space(const ClusterClient& cluster, std::span<const NodeId> suspects);
+  HostSpaces measure_hosts(std::span<const NodeId> excluded) const;
 
   // Adds the space of `node` to the totals if `sign` is 1, or removes it if `sign` is -1.
   void adjust_totals(const Node& node, int sign);
 
   uint64_t view_count_ = 0;
+  size_t suspect_count_ = 0;
   HashMap<NodeId, Node> nodes_;
   size_t rack_count_ = 0;
   uint64_t available_bytes_ = 0;  // Totals of the nodes that are up.

@@ -16,7 +16,7 @@ constexpr double kMinThrottleFreeFraction = kLowFreeWatermark / 10;  // Lets wri
 
 // Free space holds no garbage, which makes victims fuller. The policy keeps as much of it as costs
 // this many relocated blocks for each destaged block.
-constexpr double kFreeSpaceCost = 0.1;
+constexpr double kFreeSpaceCost = 0.07;
 
 constexpr double kMinJournalFraction = 0.005;
 

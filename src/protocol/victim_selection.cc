@@ -30,21 +30,24 @@ double estimate_age(const Chunk& chunk, const proto::RelocationPolicy& policy) {
                     kMaxAge);
 }
 
-// Returns the blocks by which relocating `chunk` lowers the used space of the present nodes. It is
-// negative if they get more fragments of the copy than they lose.
-int64_t count_freed_blocks(const Chunk& chunk, const proto::RelocationPolicy& policy) {
-  const int64_t present_count = std::ranges::count_if(chunk.placement, [&](NodeId node) {
-    return !std::ranges::binary_search(policy.absent_nodes(), node.value);
+uint32_t count_absent_fragments(const Chunk& chunk, const proto::RelocationPolicy& policy) {
+  return std::ranges::count_if(chunk.placement, [&](NodeId node) {
+    return std::ranges::binary_search(policy.absent_nodes(), node.value);
   });
-  return chunk.block_count * present_count / kFragmentCount - chunk.live_block_count;
 }
 
 }  // namespace
 
+int64_t count_freed_blocks(const Chunk& chunk, uint32_t absent_fragment_count) {
+  return int64_t{chunk.block_count} * (kFragmentCount - absent_fragment_count) / kFragmentCount -
+         chunk.live_block_count;
+}
+
 // The chunk has lost blocks at the rate log(1 + gain) / age, and is assumed to continue so.
 double compute_victim_score(const Chunk& chunk, const proto::RelocationPolicy& policy) {
   const double gain =
-      static_cast<double>(count_freed_blocks(chunk, policy)) / chunk.live_block_count;
+      static_cast<double>(count_freed_blocks(chunk, count_absent_fragments(chunk, policy))) /
+      chunk.live_block_count;
   return gain > 0 ? estimate_age(chunk, policy) * (gain / std::log1p(gain) - 1) : 0;
 }
 
@@ -68,7 +71,7 @@ VictimSelection select_victims(std::span<const Chunk> chunks, const proto::Compa
       candidates.push_back({&chunk, static_cast<double>(hash)});
       continue;
     }
-    const int64_t freed_count = count_freed_blocks(chunk, policy);
+    const int64_t freed_count = count_freed_blocks(chunk, count_absent_fragments(chunk, policy));
     const double gain = static_cast<double>(freed_count) / chunk.live_block_count;
     const double score = compute_victim_score(chunk, policy);
     if (freed_count > 0 && gain >= policy.min_gain() && score >= policy.min_score()) {

@@ -21,6 +21,10 @@ struct VictimSelection {
   bool coalesces_small_chunks = false;
 };
 
+// Returns the blocks by which relocating `chunk` lowers the used space of the present nodes. It is
+// negative if they get more fragments of the copy than they lose.
+int64_t count_freed_blocks(const Chunk& chunk, uint32_t absent_fragment_count);
+
 // Returns the garbage that `chunk` holds, times the age for which it must be held to save the copy
 // of one block. Relocating the highest scores first minimizes the copies.
 double compute_victim_score(const Chunk& chunk, const proto::RelocationPolicy& policy);

@@ -145,8 +145,11 @@ bool LogCleaner::should_checkpoint(const LogUsage& usage) const {
   const SpaceState space = state_.get_space_state();
   const uint64_t spacing = get_checkpoint_spacing(space);
   const uint64_t available_bytes = space.get_available_bytes(proto::SPACE_CLASS_USER);
-  const uint64_t headroom = state_.pacer.is_contended() ? get_headroom(space, available_bytes) : 0;
-  const uint64_t tolerated_bytes = std::min(spacing, std::max(available_bytes / 4, headroom));
+  // Empty zones do not count as available, so a node that is not busy keeps few of them.
+  const uint64_t tolerated_bytes =
+      std::min(spacing, state_.pacer.is_contended()
+                            ? std::max(available_bytes / 4, get_headroom(space, available_bytes))
+                            : available_bytes / 16);
   const uint64_t replay_bytes =
       state_.log->get_durable_end() -
       std::min(state_.log->get_durable_end(), state_.log->get_checkpoint().replay_position);

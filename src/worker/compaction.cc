@@ -109,8 +109,20 @@ class Compaction {
   }
 
   Task<Status> relocate_victims() {
-    const VictimSelection selection = select_victims(counts_.get_chunks(), job_);
+    VictimSelection selection = select_victims(counts_.get_chunks(), job_);
     const bool is_salvage = job_.relocation().salvage_round() != 0;
+    // The leader learns of an outage seconds later than this worker.
+    const auto would_consume_space = [&](const Chunk* victim) {
+      const uint32_t suspect_count = std::ranges::count_if(
+          victim->placement, [&](NodeId node) { return io_.nodes.is_suspect(node); });
+      return count_freed_blocks(*victim, suspect_count) < 0;
+    };
+    if (!is_salvage && io_.nodes.has_outage() &&
+        std::erase_if(selection.victims, would_consume_space) > 0 && selection.victims.empty()) {
+      co_return make_error(ErrorCode::kConflict,
+                           "no victim in range {} of map {} frees space on the reachable nodes",
+                           job_.range_index(), job_.map());
+    }
     if (selection.victims.empty() && !is_salvage) {
       co_return Status();
     }

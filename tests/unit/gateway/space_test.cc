@@ -193,7 +193,6 @@ TEST_F(SpaceTest, UniformOverwritesContinueForMinutesOnElevenOfFourteenNodes) {
   start_nodes(14, 64 * kMiB);
   fill_usable_capacity(78);
   apply_to_nodes(3, &Process::crash);
-  run_for(10s);
   std::optional<Load> load;
   cluster->get_client().spawn(store_result(run_load(filled_size, 3min), load));
   ASSERT_TRUE(cluster->run_until([&] { return load.has_value(); }, 4min));

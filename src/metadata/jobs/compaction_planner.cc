@@ -71,6 +71,10 @@ void CompactionPlanner::record_map_change(MapId id) {
 }
 
 std::optional<proto::CompactionJob> CompactionPlanner::claim_job() {
+  while (awaits_deletions() &&
+         ended_relocations_.front().first + options_.deletion_delay <= get_time()) {
+    ended_relocations_.pop_front();
+  }
   // The sweep is rate-limited while it finds nothing. It precedes the changed ranges so that busy
   // ones cannot starve it.
   return examine_best_ranges()
@@ -87,7 +91,10 @@ void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_fa
     tracked.retry_time = get_time() + options_.retry_delay;
     set_score(key, 0);
   }
-  claimed_block_count_ -= job.relocation().max_block_count();
+  if (const uint64_t block_count = job.relocation().max_block_count(); block_count > 0) {
+    claimed_block_count_ -= block_count;
+    ended_relocations_.emplace_back(get_time(), block_count);
+  }
   if (is_cleaning(job)) {
     --cleaning_job_count_;
     last_cleaning_time_ = get_time();
@@ -326,8 +333,12 @@ uint64_t CompactionPlanner::get_relocation_capacity() const {
 // A job's first victim may exceed the capacity, so a lone job always fits.
 std::optional<proto::CompactionJob> CompactionPlanner::limit_relocation(
     proto::CompactionJob job, uint64_t block_count) const {
-  if (block_count > 0 && claimed_block_count_ > 0 &&
-      claimed_block_count_ + block_count > get_relocation_capacity()) {
+  uint64_t occupied_count = claimed_block_count_;
+  for (const auto& [end_time, ended_count] : ended_relocations_) {
+    occupied_count += ended_count / 2;  // The capacity leaves room for the rest in the reserves.
+  }
+  if (block_count > 0 && occupied_count > 0 &&
+      occupied_count + block_count > get_relocation_capacity()) {
     return std::nullopt;
   }
   job.mutable_relocation()->set_max_block_count(block_count);

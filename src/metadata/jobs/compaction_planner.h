@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -34,6 +35,7 @@ class CompactionPlanner {
   bool has_recent_cleaning() const {
     return cleaning_job_count_ > 0 || get_time() < last_cleaning_time_ + options_.idle_delay;
   }
+  bool awaits_deletions() const { return !ended_relocations_.empty(); }
   uint64_t get_dead_block_count() const { return activity_.get_dead_block_count(); }
 
  private:
@@ -111,6 +113,8 @@ class CompactionPlanner {
   size_t deferrable_job_count_ = 0;
   Instant sweep_resume_time_ = Instant::min();
   uint64_t claimed_block_count_ = 0;  // The relocation limits of the running jobs.
+  // Those of the jobs whose victims may not be deleted yet, with their end times.
+  std::deque<std::pair<Instant, uint64_t>> ended_relocations_;
   size_t cleaning_job_count_ = 0;
   Instant last_cleaning_time_ = Instant::min();
 };

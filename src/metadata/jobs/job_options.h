@@ -29,6 +29,7 @@ struct JobOptions {
   size_t max_deferrable_job_count = 16;
   // For one job. A range with more than 16 times as many entries gets a proportional limit.
   uint64_t max_relocated_block_count = 256 * kMiB / kBlockSize;
+  Duration deletion_delay = 90ms;  // From the end of a job until its victims' space is free.
   uint32_t small_chunk_block_count = 256 * kKiB / kBlockSize;
   // A range with more chunks has those below `large_chunk_block_count` coalesced. This bounds a
   // shard's memory and a LoadRange response. In a shard with more than `small_shard_chunk_count`

@@ -39,8 +39,8 @@ class JobScheduler {
 
   // Whether neither commits nor a sweep call for frequent checks.
   bool is_idle() const {
-    return compactions_.is_idle() && repairs_.is_idle() && !spreads_.has_jobs() &&
-           !moves_.is_active();
+    return compactions_.is_idle() && !compactions_.awaits_deletions() && repairs_.is_idle() &&
+           !spreads_.has_jobs() && !moves_.is_active();
   }
 
   // Whether the shard is idle, has no claimed job, and is polled by enough sessions before

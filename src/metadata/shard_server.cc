@@ -171,7 +171,7 @@ void ShardServer::register_management_methods() {
   route_command(methods::kDeleteVolumes, commands::kDeleteVolumes);
   route_query(methods::kGetVolumes, queries::get_volumes);
   route_query(methods::kListVolumes, queries::list_volumes);
-  route_command(methods::kResizeVolumes, commands::kResizeVolumes);
+  route_method(methods::kResizeVolumes, &Shard::resize_volumes);
   route_command(methods::kRenameVolumes, commands::kRenameVolumes);
   route_command(methods::kSetVolumeLimits, commands::kSetVolumeLimits);
   route_command(methods::kProtectVolumes, commands::kProtectVolumes);

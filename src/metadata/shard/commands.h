@@ -101,8 +101,8 @@ Result<proto::BatchResponse> rename_volumes(ShardState& state,
 Result<proto::BatchResponse> protect_volumes(ShardState& state,
                                              const proto::ProtectVolumesRequest& request);
 Result<proto::Empty> record_usage(ShardState& state, const proto::RecordUsageRequest& request);
-Result<proto::Empty> narrow_ranges(ShardState& state,
-                                   const proto::shard_log::NarrowRanges& request);
+Result<proto::Empty> resize_ranges(ShardState& state,
+                                   const proto::shard_log::ResizeRanges& request);
 Result<proto::BatchResponse> rollback_volumes(ShardState& state,
                                               const proto::TargetsRequest& request);
 
@@ -177,7 +177,7 @@ inline constexpr Command kReleaseSources{61, release_sources, kFormatVersion2};
 inline constexpr Command kRecordUsage{80, record_usage, kFormatVersion2};
 inline constexpr Command kFlattenMaps{81, flatten_maps, kFormatVersion2};
 inline constexpr Command kProtectVolumes{82, protect_volumes, kFormatVersion2};
-inline constexpr Command kNarrowRanges{83, narrow_ranges, kFormatVersion2};
+inline constexpr Command kResizeRanges{83, resize_ranges, kFormatVersion2};
 
 // clang-format off
 inline constexpr std::tuple kAllCommands{
@@ -204,7 +204,6 @@ inline constexpr std::tuple kAllCommands{
     kFlattenVolumes,
     kMarkMissing,
     kMoveAttachments,
-    kNarrowRanges,
     kOpenAttachment,
     kOpenSession,
     kPinSnapshots,
@@ -215,6 +214,7 @@ inline constexpr std::tuple kAllCommands{
     kReleaseSources,
     kRenameVolumes,
     kRepair,
+    kResizeRanges,
     kResizeVolumes,
     kResolveSnapshots,
     kRestorePins,

@@ -63,7 +63,7 @@ struct MapState {
   std::optional<MapReference> parent;
   VolumeId pin_owner;  // For a clone: the name of its pin on `parent`. Otherwise 0.
   // An upper bound for the number of ancestors, once the flattenings in progress have ended. It
-  // omits those from proto::shard_log::NarrowRanges.
+  // omits those from proto::shard_log::ResizeRanges.
   uint32_t chain_depth = 0;
   std::optional<Flattening> flattening;
 
@@ -90,6 +90,9 @@ struct MapState {
   bool has_released_versions(const RangeState& range) const {
     return range.compacted_release_count != release_count;
   }
+
+  // Whether every block, run and job stays in its range if `range_block_count` grows.
+  bool can_widen_range() const { return block_count <= range_block_count && !flattening; }
 
   // Whether no volume, snapshot or clone shows the map, so that it only awaits its removal.
   bool is_unused() const { return !is_writable && retained_versions.empty(); }

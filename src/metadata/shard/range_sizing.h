@@ -10,8 +10,14 @@
 
 namespace caldera {
 
-uint64_t choose_initial_range_block_count(const ShardOptions& options, FormatVersion format_version,
-                                          const proto::CreateVolumesRequest& request);
+// Clones get the ranges of their parent, whose content a flattening would copy.
+Task<uint64_t> choose_initial_range_block_count(const ShardState& state, ClusterClient& cluster,
+                                                const ShardOptions& options,
+                                                const proto::CreateVolumesRequest& request);
+
+// Call before `request` is proposed, so that a map that has a single range keeps a single one.
+Task<> widen_single_ranges(ShardReplica& replica, const ShardOptions& options,
+                           const proto::ResizeVolumesRequest& request);
 
 // Runs on a leader until it is cancelled. The arguments must outlive it.
 Task<> narrow_full_ranges(ShardReplica& replica, const ClusterClient& cluster,

@@ -311,9 +311,15 @@ Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesReq
     CO_RETURN_IF_ERROR(co_await cluster_.refresh_view());
   }
   CO_RETURN_IF_ERROR(co_await replica_.activate_format(cluster_.get_format_version()));
-  request.set_range_block_count(
-      choose_initial_range_block_count(options_, get_state().format_version, request));
+  const uint64_t range_block_count =
+      co_await choose_initial_range_block_count(get_state(), cluster_, options_, request);
+  request.set_range_block_count(range_block_count);
   co_return co_await replica_.propose(commands::kCreateVolumes, request);
+}
+
+Task<Result<proto::BatchResponse>> Shard::resize_volumes(proto::ResizeVolumesRequest request) {
+  co_await widen_single_ranges(replica_, options_, request);
+  co_return co_await replica_.propose(commands::kResizeVolumes, request);
 }
 
 Task<Result<proto::Empty>> Shard::activate_format(proto::ActivateFormatRequest request) {

@@ -44,6 +44,7 @@ class Shard final : public ShardView {
   Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
   Task<Result<proto::ListReferencesResponse>> list_references(proto::ListReferencesRequest request);
   Task<Result<proto::BatchResponse>> create_volumes(proto::CreateVolumesRequest request);
+  Task<Result<proto::BatchResponse>> resize_volumes(proto::ResizeVolumesRequest request);
   Task<Result<proto::Empty>> activate_format(proto::ActivateFormatRequest request);
   Task<Result<proto::AttachResponse>> attach_targets(proto::AttachRequest request);
   Task<Result<proto::BatchResponse>> detach_targets(proto::TargetsRequest request);

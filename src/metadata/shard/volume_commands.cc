@@ -194,25 +194,33 @@ Result<proto::Empty> record_usage(ShardState& state, const proto::RecordUsageReq
   return proto::Empty();
 }
 
-Result<proto::Empty> narrow_ranges(ShardState& state,
-                                   const proto::shard_log::NarrowRanges& request) {
+Result<proto::Empty> resize_ranges(ShardState& state,
+                                   const proto::shard_log::ResizeRanges& request) {
   const VolumeId id(request.volume());
-  const MapId parent_id(request.map());
+  const MapId map_id(request.map());
   ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
-  if (volume->map != parent_id || request.range_block_count() == 0) {
-    return make_error(ErrorCode::kConflict,
-                      "volume {} has map {}, and the request has map={} range_block_count={}", id,
-                      volume->map, parent_id, request.range_block_count());
+  const MapState& current = state.maps.get(volume->map);
+  const bool widens = request.range_block_count() >= current.range_block_count;
+  if (volume->map != map_id || request.range_block_count() == 0 ||
+      (widens && !current.can_widen_range())) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the ranges of volume {} with map {} cannot be resized: map={} range_block_count={}", id,
+        volume->map, map_id, request.range_block_count());
   }
   revoke_volume_lease(state, *volume);
-  const Version version = state.maps.get(parent_id).version;
+  if (widens) {
+    modify_map(state, map_id).range_block_count = request.range_block_count();
+    return proto::Empty();
+  }
+  const Version version = state.maps.get(map_id).version;
   MapState& map =
-      replace_map(state, id, {state.shard, parent_id, version}, request.range_block_count());
+      replace_map(state, id, {state.shard, map_id, version}, request.range_block_count());
   // The gateway resolves an unanswered commit by the version that its next lease finds.
   map.version = map.destaged_version = std::max(version, kInheritedVersion);
-  map.epoch = state.maps.get(parent_id).epoch;
+  map.epoch = state.maps.get(map_id).epoch;
   // Ranges never widen, so a chain has few such links. Users see only clones and rollbacks.
-  map.chain_depth = state.maps.get(parent_id).chain_depth;
+  map.chain_depth = state.maps.get(map_id).chain_depth;
   return proto::Empty();
 }
 

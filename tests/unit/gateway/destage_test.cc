@@ -1,4 +1,5 @@
 #include "base/counters.h"
+#include "management/snapshots.h"
 #include "management/volumes.h"
 #include "unit/gateway/gateway_fixture.h"
 
@@ -12,6 +13,10 @@ class DestageTest : public GatewayFixture {
   nbd::Client& create_and_connect(const std::string& name, uint64_t size_bytes) {
     EXPECT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, size_bytes)));
     return connect(attach_volume(name));
+  }
+
+  management::VolumeInfo get_info(const std::string& name) {
+    return run(management::get_volume_info(cluster->make_context(), name)).value();
   }
 
   void fill_volume(nbd::Client& client, uint64_t size_bytes, uint32_t write_size, char value) {
@@ -60,18 +65,52 @@ TEST_F(DestageTest, AnOutageDoesNotDestageAllTailsAtOnce) {
   EXPECT_GT(wait_for_destages(kVolumeCount), 80ms);
 }
 
-TEST_F(DestageTest, ScatteredWritesOnASparseVolumeShareAChunk) {
-  constexpr uint64_t kWriteCount = 256;
-  constexpr uint64_t kStride = 2 * kTiB / kBlockSize / kWriteCount;
-  start_cluster();
-  nbd::Client& client = create_and_connect("sparse", 2 * kTiB);
-  for (uint64_t index = 0; index < kWriteCount; ++index) {
-    ASSERT_TRUE(write_block(client, index * kStride, static_cast<char>(index)));
+class ScatteredWriteTest : public DestageTest {
+ protected:
+  static constexpr uint64_t kSize = 2 * kTiB;
+
+  void SetUp() override { start_cluster({.metadata = {.initial_shard_count = 2}}); }
+
+  void expect_writes_to_share_a_chunk(nbd::Client& client) {
+    constexpr uint64_t kWriteCount = 256;
+    constexpr uint64_t kStride = kSize / kBlockSize / kWriteCount;
+    const uint64_t put_count = get_counter("rpc.put.ok");
+    for (uint64_t index = 0; index < kWriteCount; ++index) {
+      ASSERT_TRUE(write_block(client, index * kStride, static_cast<char>(index)));
+    }
+    wait_for_destages(get_counter("rpc.destage.ok") + 1);
+    // The data, and the run's page.
+    EXPECT_EQ(get_counter("rpc.put.ok") - put_count, 2 * kFragmentCount);
+    for (uint64_t index = 0; index < kWriteCount; ++index) {
+      ASSERT_EQ(read_block(client, index * kStride), make_block(static_cast<char>(index)));
+    }
   }
-  wait_for_destages(1);
-  EXPECT_EQ(get_counter("rpc.put.ok"), 2 * kFragmentCount);  // The data, and the run's page.
-  for (uint64_t index = 0; index < kWriteCount; ++index) {
-    ASSERT_EQ(read_block(client, index * kStride), make_block(static_cast<char>(index)));
+};
+
+TEST_F(ScatteredWriteTest, ShareAChunkInANewVolume) {
+  expect_writes_to_share_a_chunk(create_and_connect("sparse", kSize));
+}
+
+TEST_F(ScatteredWriteTest, ShareAChunkInAVolumeThatGrewUnderAWriter) {
+  ASSERT_TRUE(write_block(connect(volume_uri), 1, 'a'));
+  ASSERT_TRUE(run(management::resize_volume(cluster->make_context(), kVolume, kSize)));
+  nbd::Client& client = connect(volume_uri);
+  expect_writes_to_share_a_chunk(client);
+  EXPECT_EQ(read_block(client, 1), make_block('a'));
+}
+
+TEST_F(ScatteredWriteTest, ShareAChunkInACloneInEitherShard) {
+  ASSERT_TRUE(run(management::create_volumes_in_shard(
+      cluster->make_context(), {"sparse"}, kSize,
+      {.gateway = get_process(NodeRole::kGateway, 1).get_name()})));
+  const management::SnapshotName source{"sparse", "base"};
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {source})));
+  ASSERT_NE(get_info("sparse").shard, get_info(kVolume).shard);
+  for (const char* const neighbor : {"sparse", kVolume}) {
+    const std::string name = fmt::format("beside-{}", neighbor);
+    ASSERT_TRUE(run(management::clone_volumes_in_shard(cluster->make_context(), source, {name},
+                                                       {.neighbor = neighbor})));
+    expect_writes_to_share_a_chunk(connect(attach_volume(name)));
   }
 }
 
@@ -81,19 +120,16 @@ TEST_F(DestageTest, RangesNarrowUnderAWriterAndTheOldMapsAreReclaimed) {
   configuration.metadata.shard.min_range_block_count = 256 * kKiB / kBlockSize;
   start_cluster(configuration);
   nbd::Client& client = create_and_connect("large", kSize);
-  const auto get_info = [&] {
-    return run(management::get_volume_info(cluster->make_context(), "large")).value();
-  };
   fill_volume(client, 3 * kMiB, kJournaledWriteSize, 'a');
   run_for(10s);
   EXPECT_EQ(get_counter("log.ranges_narrowed"), 1);
-  EXPECT_EQ(get_info().chain_depth, 0);
+  EXPECT_EQ(get_info("large").chain_depth, 0);
   fill_volume(client, 2 * kMiB, kJournaledWriteSize, 'b');
   run_for(10s);
   fill_volume(client, kMiB, kJournaledWriteSize, 'c');
   run_for(2min);
   EXPECT_EQ(get_counter("log.ranges_narrowed"), 2);
-  EXPECT_LT(get_info().stored_bytes, 4 * kMiB);
+  EXPECT_LT(get_info("large").stored_bytes, 4 * kMiB);
   for (uint64_t block = 0; block < 4 * kMiB / kBlockSize; ++block) {
     ASSERT_EQ(read_block(client, block), make_block("cba"[block * kBlockSize / kMiB]));
   }

@@ -91,13 +91,14 @@ Result<size_t> TlsStream::receive_bytes(MutableByteSpan destination) {
   size_t byte_count = 0;
   if (is_established_ && !failure_) {
     // Without read-ahead, OpenSSL holds no complete record that it has not decrypted.
-    if (SSL_pending(ssl_.get()) == 0) {
+    if (!std::exchange(may_hold_plaintext_, false)) {
       if (const Result<ByteSpan> input = transport_->peek_input(); input && input->empty()) {
         return 0;
       }
     }
     needs_input_ = false;
     if (SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &byte_count) == 1) {
+      may_hold_plaintext_ = byte_count == destination.size();
       return byte_count;
     }
     if (!needs_input_) {

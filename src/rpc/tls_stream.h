@@ -71,6 +71,8 @@ class TlsStream final : public Stream, public ListHook {
   // SSL_get_error(), this does not depend on the thread's error queue being empty.
   bool needs_input_ = false;
 
+  bool may_hold_plaintext_ = true;  // Cheaper than SSL_pending().
+
   uint64_t record_count_ = 0;
 
   WaitQueue output_progress_;

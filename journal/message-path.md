@@ -1,0 +1,69 @@
+# The path of a message
+
+## Problem
+
+Every message between nodes paid for coroutine frames, a protobuf body, a new 64 KiB receive buffer, two hash
+lookups, several clock reads and three timers. [message-cost.md](message-cost.md) had found each of them too
+cheap to remove by itself. But no role could run a batch to completion over flat arrays while this layer made each
+call a coroutine. A bulk transfer also had the same priority in the event loop as an append.
+
+## Design
+
+| Part | Before | Now |
+|---|---|---|
+| Input | A buffer for each receive, then a copy to the reader | Parsed in place from a 128 KiB buffer of the thread's LIFO pool. A receiver may name the buffer for a payload. |
+| Output | A `Buffer` for each frame. All connections were encrypted, and then all were sent. | Appended to a pooled buffer. Each connection is encrypted and sent in turn, so all use the same ciphertext buffer. |
+| Call | Two coroutine frames, a hash table entry and a timer | An object in the caller's state. The request identifier holds its slot index. |
+| Handler | Three coroutine frames and a tree lookup | A function from an array, and a `Responder` |
+| Timeouts | Timer operations for each call | `LazyTimer`s of the connection, on the iteration's cached time |
+| Bulk lane | Its own connection | Also background work in the loop: one step of up to 512 KiB, or as much time as the foreground took |
+
+`get_time()` still reads the clock, and the cached time has its own name. The reverse would be unsafe: a shard
+that recorded a lease at the start of its iteration could date it before the request was sent.
+
+The readers of RPC connections remain coroutines. They live as long as the connection, and their awaiter allocates
+nothing. Coroutine frames got no pool, because the data path no longer creates them for each request.
+
+## TLS libraries
+
+Microseconds to encrypt and decrypt one message with AES-128-GCM, without sockets, after evicting the L1 and L2
+caches. Each figure is the median of three runs on a 32-vCPU AMD EPYC VM that was also compiling.
+
+| Library | 100 B | 56 KiB | 256 KiB |
+|---|---|---|---|
+| The cipher alone, from `libipsec-mb` | 0.5 | 7.7 | 31 |
+| **OpenSSL 3.0 with [that cipher](tls-cipher.md)** | 4.3 | 19 | 70 |
+| The same, keeping its record buffers | 2.8 | 17 | 65 |
+| OpenSSL 3.0 | 4.8 | 40 | 171 |
+| BoringSSL, from Debian's Android packages | 2.8 | 36 | 157 |
+| GnuTLS 3.7 | 2.9 | 39 | 166 |
+| wolfSSL 5.5 (the better of two runs, on busy cores) | 9.2 | 907 | 7,984 |
+
+The guess was that a library with fewer copies would win. The cipher matters more, so OpenSSL stays. **The aim of one
+copy on each side is missed:** OpenSSL copies a record into its own buffer and out of it, on both sides. Avoiding that needs
+a record layer of our own, or a cipher provider that writes elsewhere than OpenSSL has asked. Keeping the
+record buffers would cost 33 KiB for each of a leader's thousands of connections.
+
+## Event loop
+
+Every 2.5 ms, a client sends 56 KiB to each of 11 processes, which reply with 64 bytes. Microseconds of CPU time
+for each round, as the median (range) of seven alternating runs:
+
+| Variant | Client | All servers |
+|---|---|---|
+| **Multishot poll, `recv()` and `send()`** | 362 (240-533) | 545 (359-907) |
+| The same, waiting for all 11 completions | 326 (247-468) | 516 (395-671) |
+| The same, without a timeout on the wait | 373 (264-461) | 502 (418-720) |
+| `epoll` | 355 (294-411) | 519 (458-597) |
+| Multishot receive with provided buffers | 447 (289-513) | 664 (419-771) |
+| Sends through the ring | 384 (284-444) | 660 (439-706) |
+| Both, with registered descriptors | 379 (318-420) | 690 (669-807) |
+| Reno in place of BBR | 404 (287-441) | 668 (381-753) |
+| `SCHED_BATCH` | 404 (340-497) | 616 (468-820) |
+
+No variant gains more than the noise. The cost is in TCP, the copies and the wakeups, not in entering the kernel.
+`SCHED_BATCH` also raised the median latency from 0.6 to 8 ms. So the loop is unchanged, except that a role can
+make one wait last for several completions (`coalesce_next_wakeup`). The loop does not do that by itself, because
+it cannot tell the 11 replies of a lone write from heavy load.
+
+Both programs are in the commit "Compare TLS libraries and event loop designs".

@@ -5,17 +5,29 @@
 namespace caldera {
 namespace {
 
+constexpr size_t kSmallBlockSize = 480;
+
 // An empty queue with a larger capacity is freed.
 constexpr size_t kMaxRetainedCapacity = 128;
 
 }  // namespace
+
+Buffer OutputQueue::allocate_block(size_t min_size) {
+  if (min_size > kSmallBlockSize || small_block_.is_shared()) {
+    return min_size > Buffer::kPooledSize ? Buffer::allocate(min_size) : Buffer::allocate_pooled();
+  }
+  if (small_block_.empty()) {
+    small_block_ = Buffer::allocate(kSmallBlockSize);
+  }
+  return small_block_;
+}
 
 MutableByteSpan OutputQueue::append_bytes(size_t size) {
   if (size == 0) {
     return {};
   }
   if (size > block_.size() - block_used_size_) {
-    block_ = size > Buffer::kPooledSize ? Buffer::allocate(size) : Buffer::allocate_pooled();
+    block_ = allocate_block(size);
     block_used_size_ = 0;
     buffers_.emplace_back();
   } else if (buffers_.back().data() != block_.data()) {

@@ -6,7 +6,7 @@
 
 namespace caldera {
 
-// The unsent bytes of a Stream. Consecutive calls of append_bytes() share a pooled Buffer.
+// The unsent bytes of a Stream. Consecutive calls of append_bytes() share a Buffer.
 class OutputQueue {
  public:
   size_t get_size() const { return size_; }
@@ -26,11 +26,17 @@ class OutputQueue {
   void move_prefix(MutableByteSpan destination);
 
  private:
+  Buffer allocate_block(size_t min_size);
+
   BufferChain buffers_;
   size_t first_index_ = 0;
   size_t size_ = 0;
   Buffer block_;  // From the start of the last run of appended bytes to the end of its allocation.
   size_t block_used_size_ = 0;
+
+  // Hundreds of streams may each queue a few bytes in one loop iteration, which would empty the
+  // pool.
+  Buffer small_block_;
 };
 
 }  // namespace caldera

@@ -164,7 +164,7 @@ class ChunkWriter::Upload {
     request.set_space_class(space_class_);
     request.set_cluster_used_fraction(
         static_cast<float>(1 - nodes_.get_space().get_free_fraction()));
-    const rpc::Lane lane = is_foreground() ? rpc::Lane::kForeground : rpc::Lane::kBulk;
+    const rpc::Lane lane = is_foreground() ? rpc::Lane::kForegroundBulk : rpc::Lane::kBulk;
     const PutResult result = co_await writer_.cluster_.call_node(
         node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});
     nodes_.record_write(

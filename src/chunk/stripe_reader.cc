@@ -27,10 +27,13 @@ ReadMessage make_read_message(const StripeRequest& request, uint32_t index, bool
           {request.ranges.begin(), request.ranges.end()}};
 }
 
-rpc::CallOptions get_call_options(ReadPriority priority) {
-  return priority == ReadPriority::kForeground
-             ? rpc::CallOptions{kForegroundReadTimeout, rpc::Lane::kForeground}
-             : rpc::CallOptions{kBackgroundTimeout, rpc::Lane::kBulk};
+rpc::CallOptions get_call_options(ReadPriority priority, uint64_t length = 0) {
+  constexpr uint64_t kMinBulkLength = 96 * kKiB;
+  if (priority != ReadPriority::kForeground) {
+    return {kBackgroundTimeout, rpc::Lane::kBulk};
+  }
+  return {kForegroundReadTimeout,
+          length >= kMinBulkLength ? rpc::Lane::kForegroundBulk : rpc::Lane::kForeground};
 }
 
 bool indicates_damage(ErrorCode code) {
@@ -205,8 +208,9 @@ Task<> StripeReader::read_fragment(const StripeRequest& request, uint32_t index,
     co_return;
   }
   const Instant start_time = get_time();
-  auto response = co_await cluster_.read_from_node(make_read_message(request, index, is_salvage),
-                                                   get_call_options(request.priority));
+  auto response =
+      co_await cluster_.read_from_node(make_read_message(request, index, is_salvage),
+                                       get_call_options(request.priority, request.length));
   if (response) {
     const Duration latency = get_time() - start_time;
     data.max_latency = std::max(data.max_latency, latency);

@@ -80,7 +80,7 @@ class Client::Pool {
   }
 
   Network& network_;
-  std::array<ConnectionMap, 3> connections_;  // Indexed by Lane.
+  std::array<ConnectionMap, kLaneCount> connections_;  // Indexed by Lane.
   TaskScope scope_;
 };
 

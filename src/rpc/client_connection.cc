@@ -77,8 +77,8 @@ void Call::cancel() {
 ClientConnection::ClientConnection(Address address, Lane lane)
     : lane_(lane), address_(std::move(address)) {
   // The timers have the reader's priority, so that input that arrived during a pause is read first.
-  response_timer_.set_background(lane == Lane::kBulk);
-  call_timer_.set_background(lane == Lane::kBulk);
+  response_timer_.set_background(is_bulk_lane(lane));
+  call_timer_.set_background(is_bulk_lane(lane));
 }
 
 Task<> ClientConnection::run(Network& network) {
@@ -198,7 +198,7 @@ Task<> ClientConnection::connect_and_read(Network& network) {
   stream_->require_peer_role(server_roles_);
   // A heartbeat that is retransmitted after a partition would make an exited node count as up.
   stream_->enable_abortive_close();
-  if (lane_ == Lane::kBulk) {
+  if (is_bulk_lane(lane_)) {
     stream_->enable_background_priority();
   }
   response_timer_.clear_deadline();

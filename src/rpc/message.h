@@ -9,12 +9,23 @@
 
 namespace caldera::rpc {
 
-// Each lane to a server has its own connection, and both ends serve kBulk as background work, so
-// bulk transfers do not delay foreground requests.
-//
-// kControl is for heartbeats, views and commands, which thousands of clients send to one server.
-// Its connections stay open while that server is overloaded, so no TLS handshake is repeated.
-enum class Lane : uint32_t { kForeground, kBulk, kControl };
+// Each lane to a server has its own connection. The values are part of the wire format.
+enum class Lane : uint32_t {
+  kForeground,  // Small messages that a client's I/O waits for.
+  kBulk,        // Transfers that no client's I/O waits for.
+
+  // Heartbeats, views and commands, which thousands of clients send to one server. These
+  // connections stay open while that server is overloaded, so no TLS handshake is repeated.
+  kControl,
+
+  kForegroundBulk,  // Large transfers that a client's I/O waits for.
+};
+inline constexpr size_t kLaneCount = 4;
+
+// Whether both ends serve `lane` as background work of their event loops.
+constexpr bool is_bulk_lane(Lane lane) {
+  return lane == Lane::kBulk || lane == Lane::kForegroundBulk;
+}
 
 // A remote procedure that defines the layout of its own bodies. Nobody may call it until it has a
 // row in method_table.cc.

@@ -123,7 +123,7 @@ Task<Status> ServerConnection::read_requests() {
 
 void ServerConnection::handle_first_header() {
   responder_context_->caller_role = stream_->get_peer_identity().role;
-  if (reader_.get_header().lane == Lane::kBulk) {
+  if (is_bulk_lane(reader_.get_header().lane)) {
     stream_->enable_background_priority();
     timeout_timer_.set_background(true);  // Input that arrived during a pause is read first.
   }

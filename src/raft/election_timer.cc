@@ -19,11 +19,12 @@ ElectionTimer::ElectionTimer(const ReplicaOptions& options, Random& random, Inst
       deadline_(now + random.draw_duration(0s, options.heartbeat_interval)),
       jitter_(random.draw_duration(0s, options.election_timeout / 2)) {}
 
-// Both timeouts already allow for half a heartbeat interval.
+// A client has waited for over a heartbeat interval before any election, which covers shorter
+// delays.
 Duration ElectionTimer::get_margin() const {
   const Duration delay = link_ ? link_->round_trip + link_->scheduling_delay : 0s;
-  return extension_ + std::clamp<Duration>(kDelayFactor * delay - options_.heartbeat_interval / 2,
-                                           0s, 2 * options_.election_timeout);
+  return extension_ + std::clamp<Duration>(kDelayFactor * delay - options_.heartbeat_interval, 0s,
+                                           2 * options_.election_timeout);
 }
 
 Instant ElectionTimer::get_silence_time() const {

@@ -55,7 +55,8 @@ class Group {
   // uncommitted, and with kInvalidArgument above kMaxCommandSize.
   virtual Task<Result<std::string>> propose(std::string command) = 0;
 
-  // Like propose(), without a coroutine. It may call `handler` before it returns.
+  // Like propose(), for a command that a guest waits for. It may call `handler` before it returns.
+  // While such commands are frequent, other proposals and read barriers wait for the next one.
   virtual void start_proposal(std::string_view command, ProposalHandler handler) = 0;
 
   // Succeeds once a quorum has confirmed this leader after the Task started, and every command

@@ -90,18 +90,10 @@ void HostedGroup::process_output() {
   if (now > leader_deadline_) {
     context_.transport.get_link_monitor().record_scheduling_delay(now - leader_deadline_);
   }
-  replica_.set_disk_damaged(context_.store.get_damage().has_value());
-  Output output = replica_.take_output(now);
-  for (Message& message : output.messages) {
-    message.header.generation = get_generation(replica_.get_state().log.get_last_index());
-    context_.transport.send_message(id_, message);
-  }
-  const bool has_new_write = output.write.has_value();
-  if (output.write) {
-    context_.store.append_write(id_, *std::move(output.write));
-  }
-  const Instant deadline =
-      std::min(schedule_application(has_new_write, now), replica_.get_deadline());
+  const bool is_deferred = now < output_time_;
+  const bool has_new_write = !is_deferred && send_output(now);
+  const Instant deadline = std::min(schedule_application(has_new_write, now),
+                                    is_deferred ? output_time_ : replica_.get_deadline());
   timer_.schedule_at(deadline);
   context_.store.raise_format_version(state_machine_.get_format_version());
   update_leadership();
@@ -114,6 +106,19 @@ void HostedGroup::process_output() {
     leave_slow_node(*leadership, now);
   }
   output_processed_.notify_all();
+}
+
+bool HostedGroup::send_output(Instant now) {
+  replica_.set_disk_damaged(context_.store.get_damage().has_value());
+  Output output = replica_.take_output(now);
+  for (Message& message : output.messages) {
+    message.header.generation = get_generation(replica_.get_state().log.get_last_index());
+    context_.transport.send_message(id_, message);
+  }
+  if (output.write) {
+    context_.store.append_write(id_, *output.write);
+  }
+  return output.write.has_value();
 }
 
 // A leader applies entries at once. A follower applies them in batches, and after its reply, so no

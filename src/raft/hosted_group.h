@@ -76,7 +76,11 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
 
   // Returns whether the disk has the format version of `command`, and otherwise starts to raise it.
   bool prepare_to_store(std::string_view command);
+  void append_proposal(std::string_view command, ProposalHandler handler);
+  void defer_output();
   void process_output();
+  // Returns whether it has started a write.
+  bool send_output(Instant now);
   Instant schedule_application(bool has_new_write, Instant now);
   void apply_entries();
   void coalesce_acknowledgements(const Leadership& leadership, Instant now) const;
@@ -102,11 +106,13 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   StateMachine& state_machine_;
   Replica replica_;
   uint64_t applied_index_;
-  uint64_t last_command_term_ = 0;             // Of the last command that this boot has applied.
-  uint64_t announced_leader_term_ = 0;         // Zero if is_leader() was false.
-  std::deque<Proposal> proposals_;             // In index order.
-  Instant application_time_ = Instant::min();  // When a follower may apply entries again.
-  Instant relocation_time_ = Instant::min();   // When a slow leader may start a transfer again.
+  uint64_t last_command_term_ = 0;      // Of the last command that this boot has applied.
+  uint64_t announced_leader_term_ = 0;  // Zero if is_leader() was false.
+  std::deque<Proposal> proposals_;      // In index order.
+  Instant urgent_proposal_time_ = Instant::min();  // Of the last start_proposal().
+  Instant output_time_ = Instant::min();           // Nothing is sent or written before it.
+  Instant application_time_ = Instant::min();      // When a follower may apply entries again.
+  Instant relocation_time_ = Instant::min();       // When a slow leader may start a transfer again.
   WaitQueue output_processed_;
   WaitQueue leadership_changed_;
 

@@ -3,6 +3,12 @@
 #include "raft/hosted_group.h"
 
 namespace caldera::raft {
+namespace {
+
+// A busy gateway sends its next commit within this time.
+constexpr Duration kMaxOutputDelay = 4ms;
+
+}  // namespace
 
 bool HostedGroup::is_leader() const {
   const Leadership* leadership = replica_.get_leadership();
@@ -63,12 +69,27 @@ Task<Result<std::string>> HostedGroup::propose(std::string command) {
     co_await output_processed_.wait();
   }
   const Future<Result<std::string>> result;
-  start_proposal(std::exchange(command, {}),
-                 [result](Result<std::string> value) { result.set_value(std::move(value)); });
+  defer_output();
+  append_proposal(std::exchange(command, {}),
+                  [result](Result<std::string> value) { result.set_value(std::move(value)); });
   co_return co_await result.wait();
 }
 
 void HostedGroup::start_proposal(std::string_view command, ProposalHandler handler) {
+  urgent_proposal_time_ = get_cached_time();
+  output_time_ = Instant::min();
+  append_proposal(command, std::move(handler));
+}
+
+// Lets the next request share the messages and the disk writes of the next start_proposal(). Output
+// that is already scheduled may belong to such a proposal.
+void HostedGroup::defer_output() {
+  if (!process_output_.is_pending()) {
+    output_time_ = urgent_proposal_time_ + kMaxOutputDelay;
+  }
+}
+
+void HostedGroup::append_proposal(std::string_view command, ProposalHandler handler) {
   if (!is_leader()) {
     handler(std::unexpected(make_not_leader_error()));
   } else if (!prepare_to_store(command)) {
@@ -89,6 +110,7 @@ Task<Status> HostedGroup::read_barrier() {
   const uint64_t term = get_term();
   const uint64_t read_index = replica_.get_state().commit_index;
   const uint64_t round = replica_.get_leadership()->request_read_round();
+  defer_output();
   process_output_.schedule_last();
   while (is_leader_in(term)) {
     if (replica_.get_leadership()->get_confirmed_read_round() >= round &&

@@ -71,7 +71,9 @@ void Store::append_write(GroupId id, const Write& write) {
     return;
   }
   pending_writes_.push_back({log_->get_end(), groups_.at(id).client});
-  write_appended_.notify_all();
+  if (!report_durable_writes_.is_pending()) {
+    log_->notify_when_durable(report_durable_writes_);
+  }
   consecutive_write_count_ =
       std::exchange(last_writing_group_, id) == id ? consecutive_write_count_ + 1 : 1;
   if (log_->get_end() >= next_checkpoint_position_) {
@@ -84,16 +86,13 @@ bool Store::is_only_active_group(GroupId id) const {
   return id == last_writing_group_ && consecutive_write_count_ >= kMinWriteCount;
 }
 
-Task<> Store::report_durable_writes() {
-  while (true) {
-    while (pending_writes_.empty()) {
-      co_await write_appended_.wait();
-    }
-    if (!co_await log_->wait_until_durable(pending_writes_.front().end)) {
-      co_return;
-    }
+void Store::report_durable_writes() {
+  while (!pending_writes_.empty() && pending_writes_.front().end <= log_->get_durable_end()) {
     pending_writes_.front().client->complete_write();
     pending_writes_.pop_front();
+  }
+  if (!pending_writes_.empty() && log_->get_status()) {
+    log_->notify_when_durable(report_durable_writes_);
   }
 }
 

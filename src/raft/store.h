@@ -83,7 +83,10 @@ class Store {
   void raise_format_version(FormatVersion version);
 
   // Ends all activity, so that clients can be destroyed.
-  void stop() { tasks_.cancel_all(); }
+  void stop() {
+    tasks_.cancel_all();
+    report_durable_writes_.cancel();
+  }
 
   void fail(Error error) {
     damage_ ? failure_.set_value(std::move(error)) : log_->fail_log(std::move(error));
@@ -115,7 +118,7 @@ class Store {
   Task<Status> repair_disk();
   Task<> run_store(std::function<Task<>()> wait_until_replicated);
   Status replay_record(ByteSpan record);
-  Task<> report_durable_writes();
+  void report_durable_writes();
   void schedule_checkpoint();
   Task<> run_checkpoints();
   Task<Status> write_checkpoint(bool rewrites_all_blobs);
@@ -133,7 +136,7 @@ class Store {
   wal::LogPosition next_checkpoint_position_ = 0;
   bool is_checkpoint_requested_ = false;
   FormatVersion requested_format_version_ = kFormatVersion1;
-  WaitQueue write_appended_;
+  Callback report_durable_writes_{[this] { report_durable_writes(); }};
   WaitQueue checkpoint_requested_;
   TaskScope tasks_;
 };

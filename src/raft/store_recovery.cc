@@ -156,7 +156,6 @@ Task<> Store::run_store(std::function<Task<>()> wait_until_replicated) {
       co_return;
     }
   }
-  tasks_.spawn(report_durable_writes());
   tasks_.spawn(run_checkpoints());
   failure_.set_value(co_await log_->wait_for_failure());
 }

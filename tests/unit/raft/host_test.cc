@@ -571,5 +571,33 @@ TEST(RaftHost, AcknowledgedCommandsSurviveRandomPowerLosses) {
   }
 }
 
+TEST(RaftHost, ProposalWaitsBrieflyForTheNextUrgentOne) {
+  HostCluster cluster(3);
+  cluster.commit_commands(1);
+  cluster.simulator.run_for(1s);
+  const size_t leader = cluster.wait_for_leader();
+  Process& process = *cluster.processes[leader];
+  Group& group = *cluster.find_group(leader);
+  const auto commit_urgently = [&] {
+    bool is_committed = false;
+    process.execute([&] {
+      group.start_proposal(
+          "urgent ", [&](const Result<std::string>& result) { is_committed = result.has_value(); });
+    });
+    EXPECT_TRUE(cluster.simulator.run_until([&] { return is_committed; }, 3ms));
+  };
+  std::optional<Result<std::string>> result;
+  commit_urgently();
+  const uint64_t sent_bytes = cluster.simulator.get_links().get_sent_bytes();
+  process.spawn(store_result(group.propose(std::string(64 * kKiB, ' ')), result));
+  cluster.simulator.run_for(500us);
+  EXPECT_LT(cluster.simulator.get_links().get_sent_bytes() - sent_bytes, 64 * kKiB);
+  commit_urgently();
+  EXPECT_TRUE(std::exchange(result, std::nullopt));
+
+  process.spawn(store_result(group.propose("last "), result));
+  EXPECT_TRUE(cluster.simulator.run_until([&] { return result.has_value(); }, 10ms));
+}
+
 }  // namespace
 }  // namespace caldera::raft

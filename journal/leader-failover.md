@@ -18,6 +18,21 @@ round trip of 2.5 ms, and the bounds that it now enforces.
 | Loses 2% of its packets | 223 ms, and never replaced | 40 ms after 3 s |
 | Is paused with every other process | An election | No election |
 
+On real processes, the main job with small volumes at 50,000 ops/s had these longest writes, in one run. They include
+the time to drain the backlog. Leadership changed only at these faults.
+
+| The leader | Longest write | Leadership moved |
+|---|---|---|
+| Works | 43 ms | |
+| Is killed | 66 ms | |
+| Is paused | 227 ms | |
+| Is partitioned | **269 ms** | |
+| Is cut from the only gateway | 89 ms | Within the 4 s of the fault |
+| Loses 2% of its packets | 89 ms | Likewise |
+| Runs for 5 ms in every 50 | 1,119 ms | Likewise |
+
+Scheduling delays above 17 ms lengthened the timeout in that run. They now do so above 33 ms.
+
 ## Silent leaders
 
 | Option | Verdict |

@@ -124,10 +124,9 @@ void Cluster::add_nodes(NodeRole role, uint32_t count) {
 Task<> Cluster::supervise_role(Node& node, Runtime runtime) {
   Status status = co_await run_role(node, runtime);
   // The operator erases a disk that has lost both superblocks or its manifest.
-  if (node.role == NodeRole::kStorage && node.has_multiple_bit_flips &&
+  if (node.role == NodeRole::kStorage && node.monitored_disk->has_multiple_bit_flips &&
       has_error(status, ErrorCode::kCorrupt)) {
     report_.increment_counter("node.erased_after_refusal");
-    node.has_multiple_bit_flips = node.has_substitute_disk;  // The unmounted disk keeps its flips.
     node.monitored_disk->restore_image(node.monitored_disk->make_blank_image());
     status = co_await run_role(node, runtime);
   }

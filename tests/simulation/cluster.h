@@ -62,8 +62,7 @@ struct Node {
   std::unique_ptr<MonitoredDisk> monitored_disk;  // The role's view of `disk`.
   bool has_substitute_disk = false;               // It restarts when its own disk returns.
   uint32_t disk_return_count = 0;
-  bool has_multiple_bit_flips = false;  // They may have hit every copy of a structure.
-  bool was_disk_damaged = false;        // Never reset: damage to a metadata disk can stay latent.
+  bool was_disk_damaged = false;  // Never reset: damage to a metadata disk can stay latent.
   bool was_metadata_disk_substituted = false;  // Since the cluster last had full redundancy.
 };
 

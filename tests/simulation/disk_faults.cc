@@ -47,7 +47,7 @@ bool FaultInjector::corrupt_disk() {
   }
   const auto corrupt = [&] {
     for (int count = draw_one_of(random_, {1, 5, 50}); count > 0; --count) {
-      node.has_multiple_bit_flips |= count > 1;
+      node.monitored_disk->has_multiple_bit_flips |= count > 1;
       node.disk->corrupt_random_byte();
     }
     ledger_.destroy_cells(cells, true);

@@ -38,12 +38,13 @@ std::string MonitoredDisk::read_batch(uint64_t offset) const {
 }
 
 MonitoredDisk::Image MonitoredDisk::save_image() const {
-  return {disk_.save_image(), simulator_.get_time(), batches_};
+  return {disk_.save_image(), simulator_.get_time(), batches_, has_multiple_bit_flips};
 }
 
 void MonitoredDisk::restore_image(Image image) {
   disk_.restore_image(std::move(image.content));
   batches_ = std::move(image.batches);
+  has_multiple_bit_flips = image.has_multiple_bit_flips;
 }
 
 MonitoredDisk::Image MonitoredDisk::make_blank_image() const {

@@ -37,6 +37,8 @@ class MonitoredDisk final : public Disk {
   void restore_image(Image image);
   Image make_blank_image() const;
 
+  bool has_multiple_bit_flips = false;  // Part of the Image.
+
  private:
   struct Batch {
     Instant time;
@@ -58,6 +60,7 @@ struct MonitoredDisk::Image {
   SimulatedDisk::Image content;
   Instant time = Instant::min();
   BatchMap batches;
+  bool has_multiple_bit_flips = false;
 };
 
 }  // namespace caldera::simulation

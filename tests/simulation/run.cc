@@ -151,7 +151,9 @@ class Run {
     run_scrub_pass();
     const bool is_passing = wait_for_redundancy();
     for (Node& node : cluster_.get_nodes()) {
-      node.has_multiple_bit_flips = false;
+      if (node.role == NodeRole::kStorage) {
+        node.monitored_disk->has_multiple_bit_flips = false;
+      }
     }
     return is_passing;
   }

@@ -31,10 +31,19 @@ class IoPacer {
                  {Semaphore(window_bytes), kBackgroundPauseFactor}}} {}
 
   void record_foreground_io() { last_foreground_time_ = get_cached_time(); }
-  void record_append() { last_append_time_ = last_foreground_time_ = get_cached_time(); }
   bool is_contended() const {
     return get_cached_time() < last_foreground_time_ + kContentionPeriod;
   }
+
+  // Also resumes the transfers whose pause has ended.
+  void record_append() {
+    last_append_time_ = last_foreground_time_ = get_cached_time();
+    resumed_transfer_count_ = 0;
+    append_arrived_.notify_all();
+  }
+
+  // Counts the transfers that have started after a pause, since the last append.
+  unsigned get_resumed_transfer_count() const { return resumed_transfer_count_; }
 
   // Returns how long a log record that no client awaits should wait for the next append. By itself
   // it would cost a flush, during which that append could not start.
@@ -65,8 +74,12 @@ class IoPacer {
     const Instant arrival_time = get_time();
     const Semaphore::Permit permit =
         co_await queue.window.acquire(is_contended() ? contended_cost_factor_ * size : size);
-    if (get_time() < queue.pause_end_time) {
-      co_await sleep_until(queue.pause_end_time);
+    if (const Instant end_time = queue.pause_end_time; get_time() < end_time) {
+      const Instant deadline = end_time + std::min(queue.max_pause_extension, get_record_delay());
+      while (get_cached_time() < end_time) {
+        co_await append_arrived_.wait_until(deadline);
+      }
+      ++resumed_transfer_count_;
     }
     const Instant start_time = get_time();
     T result = co_await transfer;
@@ -76,10 +89,11 @@ class IoPacer {
           priority == IoPriority::kDestage
               ? std::min(1.0 * (start_time - arrival_time) / kDestageDelayHighWatermark, 1.0)
               : 0;
-      queue.pause_end_time =
-          std::max(queue.pause_end_time, get_time()) +
+      const Duration pause =
           compute_pause((1 - backlog) * queue.pause_factor * get_pause_weight(priority), size,
                         get_time() - start_time);
+      queue.pause_end_time = std::max(queue.pause_end_time, get_cached_time()) + pause;
+      queue.max_pause_extension = std::min(kPauseExtensionFactor * pause, kMaxPauseExtension);
     }
     co_return result;
   }
@@ -89,6 +103,7 @@ class IoPacer {
     Semaphore window;
     double pause_factor;
     Instant pause_end_time = Instant::min();
+    Duration max_pause_extension{};
   };
 
   static constexpr Duration kContentionPeriod = 100ms;
@@ -97,6 +112,10 @@ class IoPacer {
   static constexpr double kBackgroundPauseFactor = 11;
   static constexpr Duration kDestageDelayHighWatermark = 100ms;
   static constexpr Duration kMaxPause = 20ms;
+  // Within these limits a pause lasts until the next append, whose wakeups the transfer then
+  // shares.
+  static constexpr int kPauseExtensionFactor = 6;
+  static constexpr Duration kMaxPauseExtension = 3ms;
 
   double get_pause_weight(IoPriority priority) const {
     if (priority == IoPriority::kRepair) {
@@ -120,6 +139,8 @@ class IoPacer {
   double cluster_free_fraction_ = 1;
   Instant last_foreground_time_ = Instant::min();
   Instant last_append_time_ = Instant::min();
+  unsigned resumed_transfer_count_ = 0;
+  WaitQueue append_arrived_;
 };
 
 }  // namespace caldera::storage

@@ -57,11 +57,12 @@ void StorageServer::handle_append(const rpc::IncomingMessage& request, rpc::Resp
   }
 }
 
-// The reads that have arrived with an append normally complete before its durable write. So the
-// thread wakes once for all of them, and their replies share one send.
+// The reads and transfers that start with an append normally complete before its durable write. So
+// the thread wakes once for all of them, and their replies share one send.
 void StorageServer::coalesce_wakeups() const {
-  Scheduler::get_current().coalesce_next_wakeup(
-      {static_cast<unsigned>(reads_.get_direct_read_count() + 1), kMaxCoalescingDelay});
+  const unsigned request_count =
+      1 + reads_.get_direct_read_count() + store_.get_pacer().get_resumed_transfer_count();
+  Scheduler::get_current().coalesce_next_wakeup({request_count, kMaxCoalescingDelay});
 }
 
 Task<Result<rpc::Reply<proto::WriteResponse>>> StorageServer::handle_put(

@@ -29,6 +29,13 @@ Task<Duration> time_transfers(IoPacer& pacer, IoPriority priority, bool is_conte
   co_return get_time() - start_time;
 }
 
+Task<> simulate_appends(IoPacer& pacer, Duration interval) {
+  for (;;) {
+    pacer.record_append();
+    co_await sleep_for(interval);
+  }
+}
+
 class IoPacerTest : public testing::Test, public StoreHarness {
  protected:
   int64_t count_transfer_times(IoPriority priority, bool is_contended) {
@@ -50,6 +57,19 @@ TEST_F(IoPacerTest, PausesBackgroundIoLongerThanDestaging) {
   // The backlog shortens the later pauses.
   EXPECT_EQ(count_transfer_times(IoPriority::kDestage, true), 4 * (kTransferCount - 1) - 2);
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), 1 + 12 * (kTransferCount - 1));
+}
+
+TEST_F(IoPacerTest, PauseEndsWithTheNextAppendUnlessThatIsLate) {
+  // Without appends, a transfer and its pause take 12 transfer times.
+  for (const auto& [append_interval, expected_period] : {std::pair(7, 14), std::pair(2, 12)}) {
+    process.spawn(simulate_appends(pacer, append_interval * kTransferTime));
+    EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true),
+              1 + expected_period * (kTransferCount - 1));
+    process.restart();
+    simulator.run_for(1s);
+  }
+  process.execute([&] { pacer.record_append(); });
+  EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), 1 + 3 + 12 * (kTransferCount - 1));
 }
 
 TEST_F(IoPacerTest, SerializesLargeWritesWithoutPauses) {

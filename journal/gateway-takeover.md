@@ -39,4 +39,5 @@ under 50 ms there.
 
 On real processes, a read and a write completed 44, 58 and 54 ms after a restarted gateway began to listen. With a
 lease of 1 s, `bench/features --parts clones` failed 1,000 volumes over in 1.69 s, on 9 cores that also ran its
-1,000 client threads, so the lease was shortened again.
+1,000 client threads, so the lease was shortened again. It then took 1.54 s, of which the same clients need
+0.86 s for a planned move.

@@ -34,8 +34,11 @@ attachment as after the loss of a session, so no new rule protects the data. Onl
 
 Wrong guesses about the balancer:
 
-- CPU time is not load. With other processes on its cores, a thread never slept at 76%. Half of the time in the run
-  queue now counts.
+- With other processes on its cores, a thread never slept at 76%, so half of its time in the run queue was counted as
+  load ("Count a gateway thread's wait for a core as load"). On nine busy cores that spread the main job over four threads,
+  at 42 us for each operation, and their batches lengthened the run queues further. Only CPU time counts again.
+- The loads of threads do not add up: each further thread cost about 0.2 cores. A merge now assumes a saving, unless
+  the last one had to be undone.
 - A closed loop leaves gaps. Eight volumes at queue depth 32 stayed on one thread at 77%, so the limit of 88% became 80%.
 - Requests had 100 ms to drain. Large reads on a saturated thread took 123 ms, and their volumes stayed there.
 

@@ -155,12 +155,11 @@ Task<> Gateway::balance_load() {
   ThreadBalancer& balancer = thread_.group.get_balancer();
   while (!volumes_.empty()) {
     const Instant start_time = get_time();
-    const Duration start_busy_time = thread_.get_busy_time();
+    const Duration start_cpu_time = thread_.get_cpu_time();
     resize_caches();
     co_await sleep_for(ThreadBalancer::kSampleInterval);
     const Instant now = get_time();
-    const double utilization =
-        1.0 * (thread_.get_busy_time() - start_busy_time) / (now - start_time);
+    const double utilization = 1.0 * (thread_.get_cpu_time() - start_cpu_time) / (now - start_time);
     const Duration timeout = utilization > ThreadBalancer::kMaxUtilization
                                  ? kOverloadedQuiescenceTimeout
                                  : kQuiescenceTimeout;

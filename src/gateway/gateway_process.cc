@@ -1,7 +1,6 @@
 #include "gateway/gateway_process.h"
 
 #include <algorithm>
-#include <fstream>
 #include <thread>
 
 #include "base/log.h"
@@ -21,15 +20,10 @@ namespace {
 // A thread without volumes costs only its memory and its polls of the cluster view.
 constexpr size_t kMaxDefaultThreadCount = 6;
 
-// A thread that other processes preempt is saturated before it has used a whole core. Its time in
-// the run queue counts only half, because more threads do not help if every core is busy.
-Duration get_thread_busy_time() {
-  timespec cpu_time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
-  int64_t run_nanoseconds = 0;
-  int64_t wait_nanoseconds = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> run_nanoseconds >> wait_nanoseconds;
-  return cpu_time.tv_sec * 1s + (cpu_time.tv_nsec + wait_nanoseconds / 2) * 1ns;
+Duration get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 // The main thread serves RPC, and has no view of its own.
@@ -49,7 +43,7 @@ struct VolumeService {
   VolumeService(const rpc::TlsLoop& node, const GatewayProcessOptions& options, size_t index,
                 ThreadGroup* group, const rpc::TlsLoop* main_node)
       : gateway(node.get_runtime(), node.loop->get_network(), options.gateway,
-                {*group, index, node.get_executor(), get_thread_busy_time}) {
+                {*group, index, node.get_executor(), get_thread_cpu_time}) {
     if (index == 0) {
       tasks.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
       tasks.spawn(forward_revocations(gateway.get_cluster(), *main_node));

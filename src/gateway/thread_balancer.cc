@@ -13,10 +13,15 @@ constexpr double kMinUtilizationGap = 0.25;
 constexpr double kMaxMovedGapFraction = 0.6;
 
 // A thread is vacated once the others could have taken its load for this many samples, and stayed
-// below this. The sum overestimates their load, because they would wake up less often.
+// below this.
 constexpr size_t kRedundantSampleCount = 15;
 constexpr double kMaxMergedUtilization = 0.72;
 static_assert(kMaxMergedUtilization < ThreadBalancer::kMaxUtilization);
+
+// Small requests cost only this part of their load on a thread that wakes up and sends batches
+// anyway. If a merge is undone within that many samples, the next one assumes no such saving.
+constexpr double kMarginalLoadFraction = 0.55;
+constexpr size_t kProbationSampleCount = 10;
 
 constexpr double kSampleWeight = 1.0 / 8;
 
@@ -41,6 +46,7 @@ std::vector<ThreadBalancer::Migration> ThreadBalancer::plan_migrations(
   Thread& thread = threads_[thread_index];
   thread.is_active = true;
   thread.utilization = utilization;
+  thread.probation_sample_count -= thread.probation_sample_count > 0 ? 1 : 0;
   thread.mean_utilization += (utilization - thread.mean_utilization) * kSampleWeight;
   thread.overloaded_sample_count =
       utilization > kMaxUtilization ? thread.overloaded_sample_count + 1 : 0;
@@ -82,6 +88,7 @@ std::vector<ThreadBalancer::Migration> ThreadBalancer::split_load(Thread& source
     }
   }
   if (!migrations.empty()) {
+    has_merge_failed_ |= source.probation_sample_count > 0;
     // Both means start high, so that a thread is not vacated in the pauses of a bursty load.
     *target = {true, target->utilization + moved_load, source.utilization};
     source = {true, source.utilization - moved_load, source.utilization};
@@ -97,7 +104,9 @@ std::vector<ThreadBalancer::Migration> ThreadBalancer::try_vacate_thread(
   std::vector<Migration> migrations;
   for (const auto& [share, volume_index] : shares) {
     const auto target = std::ranges::min_element(merged, {}, &Thread::get_rank);
-    target->mean_utilization += share * source.mean_utilization;
+    target->mean_utilization +=
+        share * source.mean_utilization * (has_merge_failed_ ? 1 : kMarginalLoadFraction);
+    target->probation_sample_count = kProbationSampleCount;
     target->redundant_sample_count /= 2;
     if (!target->is_active || target->mean_utilization > kMaxMergedUtilization) {
       source.redundant_sample_count = 0;
@@ -109,6 +118,7 @@ std::vector<ThreadBalancer::Migration> ThreadBalancer::try_vacate_thread(
     return {};
   }
   threads_ = std::move(merged);
+  has_merge_failed_ = false;
   return migrations;
 }
 

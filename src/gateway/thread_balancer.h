@@ -47,6 +47,7 @@ class ThreadBalancer {
     double mean_utilization = 0;  // Over about 1 s.
     size_t overloaded_sample_count = 0;
     size_t redundant_sample_count = 0;
+    size_t probation_sample_count = 0;  // Counts down after it has taken the load of another.
   };
 
   // A volume's share of the load of its thread, and its index.
@@ -57,6 +58,7 @@ class ThreadBalancer {
 
   mutable std::mutex mutex_;
   std::vector<Thread> threads_;
+  bool has_merge_failed_ = false;
 };
 
 }  // namespace caldera

@@ -10,7 +10,7 @@ namespace {
 
 using testing::UnorderedElementsAre;
 
-// Models 4 threads, whose utilization is the sum of the loads of their volumes.
+// Models 4 threads, whose utilization is `fixed_load` plus the loads of their volumes.
 class ThreadBalancerTest : public testing::Test {
  protected:
   static constexpr size_t kThreadCount = 4;
@@ -34,7 +34,7 @@ class ThreadBalancerTest : public testing::Test {
         continue;
       }
       const double utilization =
-          std::min(1.0, std::reduce(thread_loads.begin(), thread_loads.end()));
+          std::min(1.0, std::reduce(thread_loads.begin(), thread_loads.end(), fixed_load));
       for (const auto [index, target] :
            balancer.plan_migrations(thread, utilization, thread_loads)) {
         owners[volumes[index]] = target;
@@ -52,6 +52,7 @@ class ThreadBalancerTest : public testing::Test {
 
   ThreadBalancer balancer{kThreadCount};
   std::vector<size_t> owners;
+  double fixed_load = 0;
 };
 
 TEST_F(ThreadBalancerTest, UsesAsFewThreadsAsTheLoadNeeds) {
@@ -63,6 +64,13 @@ TEST_F(ThreadBalancerTest, UsesAsFewThreadsAsTheLoadNeeds) {
   run_samples(std::vector(8, 0.0), 100);
   EXPECT_THAT(count_volumes(), UnorderedElementsAre(8, 0, 0, 0));
   EXPECT_EQ(balancer.choose_thread(), owners[0]);
+}
+
+TEST_F(ThreadBalancerTest, MergesThreadsWhoseFixedCostsAddUpToAnOverload) {
+  fixed_load = 0.2;
+  run_samples(std::vector(8, 0.4), 10);
+  run_samples(std::vector(8, 0.06), 200);
+  EXPECT_THAT(count_volumes(), UnorderedElementsAre(8, 0, 0, 0));
 }
 
 TEST_F(ThreadBalancerTest, LeavesASaturatingVolumeAloneOnItsThread) {

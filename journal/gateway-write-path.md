@@ -39,6 +39,8 @@ Wrong guesses about the balancer:
   at 42 us for each operation, and their batches lengthened the run queues further. Only CPU time counts again.
 - The loads of threads do not add up: each further thread cost about 0.2 cores. A merge now assumes a saving, unless
   the last one had to be undone.
+- With idle cores, a thread wakes up for nearly every event, and is half busy at 2,000 ops/s. An estimated 100 us for
+  each sleep is therefore subtracted from its CPU time.
 - A closed loop leaves gaps. Eight volumes at queue depth 32 stayed on one thread at 77%, so the limit of 88% became 80%.
 - Requests had 100 ms to drain. Large reads on a saturated thread took 123 ms, and their volumes stayed there.
 

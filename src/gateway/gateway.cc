@@ -155,11 +155,12 @@ Task<> Gateway::balance_load() {
   ThreadBalancer& balancer = thread_.group.get_balancer();
   while (!volumes_.empty()) {
     const Instant start_time = get_time();
-    const Duration start_cpu_time = thread_.get_cpu_time();
+    const Duration start_work_time = thread_.get_work_time();
     resize_caches();
     co_await sleep_for(ThreadBalancer::kSampleInterval);
     const Instant now = get_time();
-    const double utilization = 1.0 * (thread_.get_cpu_time() - start_cpu_time) / (now - start_time);
+    const double utilization =
+        std::max(1.0 * (thread_.get_work_time() - start_work_time) / (now - start_time), 0.0);
     const Duration timeout = utilization > ThreadBalancer::kMaxUtilization
                                  ? kOverloadedQuiescenceTimeout
                                  : kQuiescenceTimeout;

@@ -10,8 +10,8 @@ namespace caldera {
 struct GatewayThreadOptions {
   ThreadGroup& group;
   size_t index;
-  Executor executor;                       // How other threads reach this one.
-  std::function<Duration()> get_cpu_time;  // Of this thread.
+  Executor executor;                        // How other threads reach this one.
+  std::function<Duration()> get_work_time;  // Its CPU time, less the cost of its wakeups.
 };
 
 // One thread of a gateway. It has its own connections, sessions and buffers, and takes the requests

@@ -1,5 +1,7 @@
 #include "gateway/gateway_process.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -20,10 +22,15 @@ namespace {
 // A thread without volumes costs only its memory and its polls of the cluster view.
 constexpr size_t kMaxDefaultThreadCount = 6;
 
-Duration get_thread_cpu_time() {
+// A thread that still sleeps can take more load than its CPU time suggests: each wakeup has a fixed
+// cost in cache misses and small messages, which more requests would share.
+Duration get_thread_work_time() {
+  constexpr Duration kWakeupCost = 100us;
   timespec time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns - usage.ru_nvcsw * kWakeupCost;
 }
 
 // The main thread serves RPC, and has no view of its own.
@@ -43,7 +50,7 @@ struct VolumeService {
   VolumeService(const rpc::TlsLoop& node, const GatewayProcessOptions& options, size_t index,
                 ThreadGroup* group, const rpc::TlsLoop* main_node)
       : gateway(node.get_runtime(), node.loop->get_network(), options.gateway,
-                {*group, index, node.get_executor(), get_thread_cpu_time}) {
+                {*group, index, node.get_executor(), get_thread_work_time}) {
     if (index == 0) {
       tasks.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
       tasks.spawn(forward_revocations(gateway.get_cluster(), *main_node));

@@ -16,13 +16,51 @@ call a coroutine. A bulk transfer also had the same priority in the event loop a
 | Call | Two coroutine frames, a hash table entry and a timer | An object in the caller's state. The request identifier holds its slot index. |
 | Handler | Three coroutine frames and a tree lookup | A function from an array, and a `Responder` |
 | Timeouts | Timer operations for each call | `LazyTimer`s of the connection, on the iteration's cached time |
-| Bulk lane | Its own connection | Also background work in the loop: one step of up to 512 KiB, or as much time as the foreground took |
+| Large transfers | Their own connection, except those of clients | Clients' transfers have a lane too. Both are background work in the loop: one step of up to 512 KiB, or as much time as the foreground took |
 
 `get_time()` still reads the clock, and the cached time has its own name. The reverse would be unsafe: a shard
 that recorded a lease at the start of its iteration could date it before the request was sent.
 
 The readers of RPC connections remain coroutines. They live as long as the connection, and their awaiter allocates
 nothing. Coroutine frames got no pool, because the data path no longer creates them for each request.
+
+## Results
+
+`rpc_benchmark` uses the protobuf layer through TLS, on warm caches. Microseconds of CPU time for each call, in three
+alternating runs on one CPU of a busy machine:
+
+| Payload, queue depth | Before | After |
+|---|---|---|
+| 100 B, 1 | 34.7, 33.2, 31.0 | 32.6, 31.3, 30.7 |
+| 100 B, 32 | 3.0, 2.6, 2.2 | 2.2, 1.9, 2.0 |
+| 4 KiB, 32 | 6.3, 5.8, 4.9 | 5.1, 4.1, 4.8 |
+| 128 KiB, 16 | 147, 93, 127 | 121, 109, 152 |
+| 4 MiB, 4 | 6,444, 4,063, 5,948 | 5,100, 5,126, 5,254 |
+
+So the layer gains little by itself. Its purpose is what the roles can build on it.
+
+The lane for clients' large transfers showed no clear gain on loopback, in one pair of 2 s runs of `bench/workloads`.
+The p99 of commits went from 30.7 to 28.6 ms beside large reads, and from 12.8 to 10.9 ms beside large writes. The
+neighbours went from 1,001 to 1,013 and from 468 to 448 MiB/s. It stays because a slower link makes the
+wait behind a fragment longer; that was not measured.
+
+A profile of the main job at 50,000 ops/s, after the write path, storage node and commit were rewritten, and before the
+read path was. It had 88 us and 0.58 messages for each operation, on cores that were also compiling:
+
+| Part | Share |
+|---|---|
+| Kernel: send, including the wakeup of the receiver (4.9%) | 17.9% |
+| Kernel: receive | 7.8% |
+| Kernel: waiting and context switches | 6.6% |
+| Event loop, streams and RPC | 8.5% |
+| OpenSSL's record layer | 5.0% |
+| The cipher | 3.4% |
+| Copies around OpenSSL | About 2% |
+
+Many functions of the loop and of OpenSSL have the same 0.15%, however little they do. The likely cause is one
+TLB miss for each page of code after each sleep. What remains therefore follows the number of wakeups and messages.
+
+`perf record -p` misleads here. It showed 11% in context switches, where sampling whole CPUs showed under 5%.
 
 ## TLS libraries
 

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "runtime/uring/socket_stream.h"

@@ -31,7 +31,9 @@ the time to drain the backlog. Leadership changed only at these faults.
 | Loses 2% of its packets | 89 ms | Likewise |
 | Runs for 5 ms in every 50 | 1,119 ms | Likewise |
 
-Scheduling delays above 17 ms lengthened the timeout in that run. They now do so above 33 ms.
+Scheduling delays above 17 ms lengthened the timeout in that run. They now do so above 33 ms. Two partitions then
+cost 201 and 192 ms, and two pauses 190 and 191 ms. With the whole cluster and its load on two shared cores, at about
+twice the rate that they could serve, no election started in six phases of 6 s.
 
 ## Silent leaders
 

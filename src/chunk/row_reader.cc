@@ -104,15 +104,49 @@ Task<> RowRead::run_fallback(bool is_hedge) {
 void RowRead::finish_read(Result<std::span<Buffer>> blocks) {
   kChunkReadStage.add(std::max(get_cached_time() - send_time_, Duration()));
   chunk_ = nullptr;
+  release_slot();
   handle_blocks(std::move(blocks));
 }
 
+void RowRead::release_slot() {
+  if (NodeReadQueue* const queue = std::exchange(active_queue_, nullptr)) {
+    --queue->active_count;
+    if (!queue->waiting_reads.empty()) {
+      queue->scheduler.schedule_last(queue->start_callback);
+    }
+  }
+}
+
+NodeReadQueue::NodeReadQueue(RowReader& reader)
+    : start_callback([this, &reader] { reader.start_waiting_reads(*this); }) {}
+
 void RowReader::start_read(RowRead& read, Instant send_deadline) {
+  NodeReadQueue& queue = get_queue(read.get_node());
+  if (queue.active_count < kMaxReadsPerNode && queue.waiting_reads.empty()) {
+    send_request(read, queue, send_deadline);
+  } else {
+    queue.waiting_reads.push_back(read);
+  }
+}
+
+void RowReader::start_waiting_reads(NodeReadQueue& queue) {
+  while (queue.active_count < kMaxReadsPerNode && !queue.waiting_reads.empty()) {
+    RowRead& read = queue.waiting_reads.front();
+    queue.waiting_reads.pop_front();
+    send_request(read, queue, kEndOfIteration);
+  }
+}
+
+void RowReader::send_request(RowRead& read, NodeReadQueue& queue, Instant send_deadline) {
+  // No read waits behind requests that have not been sent.
+  if (++queue.active_count == kMaxReadsPerNode) {
+    send_deadline = kEndOfIteration;
+  }
+  read.active_queue_ = &queue;
   const StripeRequest& request = read.request_;
   read.reader_ = this;
   read.send_time_ = read.wait_start_time_ = std::max(get_cached_time(), send_deadline);
-  rpc::Channel* const channel = find_channel(read.get_node());
-  if (channel == nullptr || !read.is_inside_chunk_ ||
+  if (!queue.channel || !read.is_inside_chunk_ ||
       stripes_.find_avoided_fragments(request, to_fragment_mask(read.fragment_index_)) != 0) {
     read.fallback_.spawn(read.run_fallback(/*is_hedge=*/false));
     return;
@@ -123,7 +157,7 @@ void RowReader::start_read(RowRead& read, Instant send_deadline) {
       request.ranges.size() == 1
           ? std::string()
           : encode_read_message(message.header, {request.ranges.data(), request.ranges.size()});
-  channel->start_call(
+  queue.channel->start_call(
       read, methods::kRead,
       {.body = long_body.empty() ? std::as_bytes(std::span(&message, 1)) : to_bytes(long_body),
        .send_deadline = send_deadline},
@@ -133,19 +167,18 @@ void RowReader::start_read(RowRead& read, Instant send_deadline) {
   hedge_timer_.set_deadline(std::min(hedge_timer_.get_deadline(), get_hedge_time(read)));
 }
 
-rpc::Channel* RowReader::find_channel(NodeId node) {
-  if (std::exchange(channel_view_count_, cluster_.get_view_count()) != cluster_.get_view_count()) {
-    channels_.clear();
+NodeReadQueue& RowReader::get_queue(NodeId node) {
+  std::unique_ptr<NodeReadQueue>& queue = queues_[node];
+  if (!queue) {
+    queue = std::make_unique<NodeReadQueue>(*this);
   }
-  auto position = channels_.find(node);
-  if (position == channels_.end()) {
-    const StorageNode* const storage_node = cluster_.find_storage_node(node);
-    if (storage_node == nullptr) {
-      return nullptr;
+  if (std::exchange(queue->view_count, cluster_.get_view_count()) != cluster_.get_view_count()) {
+    queue->channel.reset();
+    if (const StorageNode* const storage_node = cluster_.find_storage_node(node)) {
+      queue->channel.emplace(cluster_.get_rpc(), storage_node->address);
     }
-    position = channels_.try_emplace(node, cluster_.get_rpc(), storage_node->address).first;
   }
-  return &position->second;
+  return *queue;
 }
 
 Instant RowReader::get_hedge_time(const RowRead& read) {

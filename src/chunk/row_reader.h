@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "chunk/block_reader.h"
 #include "runtime/lazy_timer.h"
@@ -11,11 +12,14 @@
 namespace caldera {
 
 class RowReader;
+struct NodeReadQueue;
 
 // A read of blocks that are in one fragment of a chunk. The caller derives from it, and may reuse
 // it after its completion. Destruction cancels it.
 class RowRead : public ListHook, private rpc::Call {
  public:
+  ~RowRead() override { release_slot(); }
+
   // With `separates_blocks`, no block of the result is a slice of a larger allocation.
   void reset_request(ShardId shard, std::shared_ptr<const Chunk> chunk, bool separates_blocks);
 
@@ -36,8 +40,10 @@ class RowRead : public ListHook, private rpc::Call {
   void handle_reply(const Result<rpc::IncomingMessage>& reply) override;
   Task<> run_fallback(bool is_hedge);
   void finish_read(Result<std::span<Buffer>> blocks);
+  void release_slot();
 
   RowReader* reader_ = nullptr;
+  NodeReadQueue* active_queue_ = nullptr;  // Set from the end of its wait to its completion.
   std::shared_ptr<const Chunk> chunk_;
   StripeRequest request_;
   uint32_t fragment_index_ = 0;
@@ -48,8 +54,24 @@ class RowRead : public ListHook, private rpc::Call {
   TaskScope fallback_;
 };
 
+// The reads of the blocks on one node.
+struct NodeReadQueue {
+  explicit NodeReadQueue(RowReader& reader);
+
+  std::optional<rpc::Channel> channel;  // Absent while the node is unknown.
+  std::optional<uint64_t> view_count;   // From which `channel` has its address.
+  size_t active_count = 0;
+  IntrusiveList<RowRead> waiting_reads;
+  Scheduler& scheduler = Scheduler::get_current();
+  Callback start_callback;
+};
+
 class RowReader {
  public:
+  // Includes reconstructions. Further reads wait here, where they are not hedged: in an overloaded
+  // disk's queue, latencies vary so much that healthy nodes would appear late.
+  static constexpr size_t kMaxReadsPerNode = 32;
+
   RowReader(ClusterClient& cluster, BlockReader& blocks)
       : cluster_(cluster), blocks_(blocks), stripes_(blocks.get_stripe_reader()) {}
 
@@ -58,16 +80,18 @@ class RowReader {
 
  private:
   friend class RowRead;
+  friend struct NodeReadQueue;
 
-  rpc::Channel* find_channel(NodeId node);
+  NodeReadQueue& get_queue(NodeId node);
+  void start_waiting_reads(NodeReadQueue& queue);
+  void send_request(RowRead& read, NodeReadQueue& queue, Instant send_deadline);
   Instant get_hedge_time(const RowRead& read);
   void hedge_late_reads();
 
   ClusterClient& cluster_;
   BlockReader& blocks_;
   StripeReader& stripes_;
-  HashMap<NodeId, rpc::Channel> channels_;
-  uint64_t channel_view_count_ = 0;
+  HashMap<NodeId, std::unique_ptr<NodeReadQueue>> queues_;
   IntrusiveList<RowRead> unhedged_reads_;
   LazyTimer hedge_timer_{[this] { hedge_late_reads(); }};
 };

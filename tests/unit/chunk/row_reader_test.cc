@@ -25,6 +25,35 @@ TEST_F(RowReaderTest, ReconstructsAroundACrashAnAbsenceAndACorruption) {
   }
 }
 
+TEST_F(RowReaderTest, BoundsTheReadsAndReconstructionsOfEachNode) {
+  constexpr size_t kReadCount = 1000;
+  get_node(chunk.placement[0]).process.crash();
+  for (FakeStorageNode& node : nodes) {
+    node.delay = 8ms;
+  }
+  for (const uint32_t block : {0, 1}) {
+    ASSERT_TRUE(run(read_row(chunk, block)));
+    std::vector<Task<Status>> reads;
+    std::generate_n(std::back_inserter(reads), kReadCount, [&] { return read_row(chunk, block); });
+    EXPECT_GT(measure_duration([&] { EXPECT_TRUE(run(run_all(std::move(reads)))); }),
+              kReadCount / RowReader::kMaxReadsPerNode * 8ms);
+  }
+}
+
+TEST_F(RowReaderTest, CancelledReadsLetWaitingOnesStart) {
+  std::optional<Status> result;
+  auto& cancelled_reads = client.create<TaskScope>();
+  client.execute([&] {
+    for (size_t count = 0; count < 2 * RowReader::kMaxReadsPerNode; ++count) {
+      cancelled_reads.spawn(store_result(read_row(chunk, 0), result));
+    }
+  });
+  client.spawn(store_result(read_row(chunk, 0), result));
+  client.execute([&] { cancelled_reads.cancel_all(); });
+  simulator.run_for(1s);
+  EXPECT_TRUE(result.value());
+}
+
 TEST_F(RowReaderTest, ReportsALostBlock) {
   for (uint32_t index = 0; index <= kParityFragmentCount; ++index) {
     get_fragment(chunk, index)[100] ^= 1;

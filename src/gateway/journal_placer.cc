@@ -46,12 +46,20 @@ bool JournalPlacer::is_healthy_placement(const Placement& placement) const {
   return std::ranges::none_of(placement, is_suspect) && io_.nodes.is_well_spread(placement);
 }
 
-// A placement that was chosen while a rack was down or late must not outlast that fault.
-void JournalPlacer::review_spread() {
-  if (!placement_ ||
-      std::exchange(reviewed_view_count_, io_.cluster.get_view_count()) ==
-          io_.cluster.get_view_count() ||
-      io_.nodes.is_well_spread(*placement_)) {
+void JournalPlacer::review_after_view_change() {
+  if (!placement_ || std::exchange(reviewed_view_count_, io_.cluster.get_view_count()) ==
+                         io_.cluster.get_view_count()) {
+    return;
+  }
+  const auto is_removed = [&](NodeId node) {
+    return io_.cluster.find_storage_node(node) == nullptr;
+  };
+  if (std::ranges::any_of(*placement_, is_removed)) {
+    placement_ = nullptr;
+    return;
+  }
+  // A placement that was chosen while a rack was down or late must not outlast that fault.
+  if (io_.nodes.is_well_spread(*placement_)) {
     return;
   }
   const auto placement = io_.nodes.choose_placement(proto::SPACE_CLASS_USER);
@@ -61,7 +69,7 @@ void JournalPlacer::review_spread() {
 }
 
 Status JournalPlacer::update_placement() {
-  review_spread();
+  review_after_view_change();
   const auto accepts_writes = [&](NodeId node) { return io_.nodes.accepts_writes(node); };
   // If no placement is free of suspects, the current one is kept for a while.
   if (placement_ && placement_budget_bytes_ > 0 &&

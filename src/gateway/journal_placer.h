@@ -30,7 +30,7 @@ class JournalPlacer {
 
  private:
   bool is_healthy_placement(const Placement& placement) const;
-  void review_spread();
+  void review_after_view_change();
   Status update_placement();
   void set_placement(const Placement& placement);
 

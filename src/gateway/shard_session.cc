@@ -52,6 +52,12 @@ Task<> ShardSession::release_lease(AttachmentId attachment, Epoch epoch) {
   releasing_leases_.erase({attachment, epoch});
 }
 
+Task<Status> ShardSession::close(Instant deadline) {
+  handle_renewal(
+      make_error(ErrorCode::kSessionClosed, "session {} is closing", session_->get_id()));
+  return session_->close(deadline);
+}
+
 std::set<ShardSession::LeaseId> ShardSession::parse_leases(
     const google::protobuf::RepeatedPtrField<proto::AttachmentLease>& messages) {
   std::set<LeaseId> leases;
@@ -119,7 +125,7 @@ Task<> SessionTable::close_sessions(Instant deadline) {
   std::vector<Task<Status>> closes;
   closes.reserve(sessions.size());
   for (const auto& [shard, session] : sessions) {
-    closes.push_back(session->get_session().close(deadline));
+    closes.push_back(session->close(deadline));
   }
   for (const Status& status : co_await wait_for_all(std::move(closes))) {
     if (!status) {

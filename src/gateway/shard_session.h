@@ -33,6 +33,9 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
     releases_.spawn(release_lease(attachment, epoch));
   }
 
+  // Ends all leases and each wait_for_renewal(), and then calls Session::close().
+  Task<Status> close(Instant deadline);
+
   // Resumes after the next renewal, or when the session has closed.
   WaitQueue::Awaiter wait_for_renewal() { return renewed_.wait(); }
 

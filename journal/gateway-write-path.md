@@ -63,6 +63,8 @@ The first writes of a burst used to start a batch of their own. The last row pre
 second batch useless, so only the wait stayed. "Keep the writes of a burst in one round of appends" has both. A lone
 write took 2.9 to 3.3 ms in those conditions, so the depth of 16 now costs no more latency than one write.
 
+With the final balancer, background destaging and the new read path, the job used two threads and 31 us on nine busy cores.
+
 ## Failures
 
 - The NBD server passes large writes in slices of 1 MiB, and each became a chunk. A nearly full cluster could then no

@@ -9,7 +9,7 @@ namespace caldera {
 namespace {
 
 constexpr size_t kDetachedEntryCount = 64 * 1024;
-constexpr size_t kRemovedEntriesPerYield = 256;
+constexpr size_t kRemovedEntriesPerYield = 192;
 constexpr size_t kReleasedItemsPerYield = 2048;
 
 // `header` was loaded after `prefix` was committed, so it has every older snapshot.

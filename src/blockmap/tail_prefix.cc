@@ -8,7 +8,7 @@ namespace {
 // Each range adds a run and its chunks to the edit, which must fit in a log entry.
 constexpr size_t kMaxRangeCount = 1024;
 
-constexpr size_t kEntriesPerYield = 1024;
+constexpr size_t kEntriesPerYield = 384;
 
 }  // namespace
 

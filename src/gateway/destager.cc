@@ -23,14 +23,17 @@ constexpr size_t kMaxPrefixEntryCount = 32 * 1024;
 constexpr uint64_t kMinPrefixBlockLimit = 8 * kMiB / kBlockSize;
 // A rack's outage, or the end of a burst, makes all tails due at once. They get about 128 MiB/s.
 constexpr Duration kDeferrableTimePerEntry = 30us;
+constexpr Duration kDeferrableTimePerDestage = 2ms;
 constexpr Duration kTimerInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kMinScanInterval = 1ms;
 
 // A scan yields one candidate for this many volumes, so its cost for each destage is constant.
 constexpr size_t kEntriesPerCandidate = 64;
-// Many volumes have small tails, whose destages are bound by latency.
-constexpr size_t kEntriesPerExtraDestage = 256;
+
+// Each running destage raises the pressure at which the next one starts by what it will free, up to
+// this. So few large ones run at a time, and as many small ones as their latency requires.
+constexpr double kMaxPressureStep = (1 - kStartPressure) / 4;
 
 const Tail& get_tail(const AttachmentLease& lease) { return lease.view->get_tail(); }
 
@@ -95,10 +98,9 @@ void Destager::wake_throttled_writes() {
 
 void Destager::check_budgets(const AttachmentLease& lease) {
   update_budgets();
-  const bool is_tight =
-      get_destage_pressure() >= kStartPressure ||
-      get_tail(lease).get_usage().entry_count >= options_.max_tail_entry_count / 2;
-  if (is_tight && destages_.size() < get_max_concurrency() && !start_callback_.is_pending()) {
+  const bool is_tight = needs_another_destage() || get_tail(lease).get_usage().entry_count >=
+                                                       options_.max_tail_entry_count / 2;
+  if (is_tight && may_start_destage() && !start_callback_.is_pending()) {
     start_callback_.schedule_at(next_pressure_scan_time_);
   }
 }
@@ -114,10 +116,6 @@ double Destager::get_pressure(const TailUsage& usage, double entry_budget) const
   return std::max(
       static_cast<double>(usage.buffered_block_count) / static_cast<double>(buffer_block_budget_),
       static_cast<double>(usage.entry_count) / entry_budget);
-}
-
-double Destager::get_destage_pressure() const {
-  return get_pressure(context_.head_usage, journal_budget_.target_block_count);
 }
 
 bool Destager::is_due(const AttachmentLease& lease, Instant now) const {
@@ -152,8 +150,14 @@ double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instan
   return static_cast<double>(age.count()) * static_cast<double>(size);
 }
 
-size_t Destager::get_max_concurrency() const {
-  return options_.max_concurrency + entries_.size() / kEntriesPerExtraDestage;
+bool Destager::may_start_destage() const {
+  return destages_.size() < options_.max_concurrency &&
+         kStartPressure + running_pressure_ + kMaxPressureStep / 2 < 1;
+}
+
+bool Destager::needs_another_destage() const {
+  return get_pressure(context_.head_usage, journal_budget_.target_block_count) >=
+         kStartPressure + running_pressure_;
 }
 
 void Destager::rank_entries(bool is_under_pressure, Instant now) {
@@ -200,12 +204,8 @@ Destager::Entry* Destager::take_best_entry(bool is_under_pressure, Instant now) 
 void Destager::start_destages() {
   const Instant now = get_time();
   next_pressure_scan_time_ = now + kMinScanInterval;
-  while (destages_.size() < get_max_concurrency()) {
-    // Each further concurrent destage needs more pressure.
-    const double threshold = kStartPressure + (1 - kStartPressure) *
-                                                  static_cast<double>(destages_.size()) /
-                                                  static_cast<double>(get_max_concurrency());
-    Entry* const best = take_best_entry(get_destage_pressure() >= threshold, now);
+  while (may_start_destage()) {
+    Entry* const best = take_best_entry(needs_another_destage(), now);
     if (best == nullptr) {
       return;
     }
@@ -245,10 +245,15 @@ Task<> Destager::run_destage(Entry& entry) {
   const bool is_tail_due = is_due(lease, start_time);
   if (is_tail_due && start_time >= next_deferrable_time_) {
     next_deferrable_time_ =
-        start_time + kDeferrableTimePerEntry * std::min<size_t>(get_tail(lease).get_items().size(),
-                                                                options_.max_block_count);
+        start_time + kDeferrableTimePerDestage +
+        kDeferrableTimePerEntry *
+            std::min<size_t>(get_tail(lease).get_items().size(), options_.max_block_count);
     pacing_callback_.schedule_at(next_deferrable_time_);
   }
+  const double pressure_step =
+      std::min(get_pressure(get_tail(lease).get_usage(), journal_budget_.target_block_count),
+               kMaxPressureStep);
+  running_pressure_ += pressure_step;
   TailPrefix prefix = co_await choose_prefix(lease, is_tail_due);
   co_await lease.segments.seal_segments();
   const Status status = co_await destage_prefix(*lease.view, lease.session->get_session(),
@@ -264,6 +269,7 @@ Task<> Destager::run_destage(Entry& entry) {
     }
   }
   entry.is_running = false;
+  running_pressure_ -= pressure_step;
   lease.capacity_changed.notify_all();
   if (is_out_of_space_ || get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1) {
     wake_throttled_writes();

@@ -71,13 +71,13 @@ class Destager {
 
   // Returns the used share of the write buffer or of `entry_budget`, whichever is greater.
   double get_pressure(const TailUsage& usage, double entry_budget) const;
-  double get_destage_pressure() const;
   Task<TailPrefix> choose_prefix(const AttachmentLease& lease, bool is_due) const;
   uint32_t get_max_block_count() const;
   void update_budgets();
   bool is_due(const AttachmentLease& lease, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
-  size_t get_max_concurrency() const;
+  bool may_start_destage() const;
+  bool needs_another_destage() const;
   void rank_entries(bool is_under_pressure, Instant now);
   Entry* take_best_entry(bool is_under_pressure, Instant now);
   void wake_throttled_writes();
@@ -98,6 +98,7 @@ class Destager {
   uint64_t buffer_block_budget_ = 0;
   JournalBudget journal_budget_;
   std::list<Entry> entries_;
+  double running_pressure_ = 0;  // The sum of the pressure steps of `destages_`.
   bool is_out_of_space_ = false;
   Instant last_success_time_;
   Instant next_pressure_scan_time_;

@@ -26,7 +26,7 @@ struct DestageOptions {
   // The journal may exceed the write buffer by this factor, because overwritten blocks leave the
   // buffer at once and the journal only when they are destaged.
   uint32_t journal_to_buffer_ratio = 3;
-  size_t max_concurrency = 4;
+  size_t max_concurrency = 64;
   Duration max_entry_age = 10min;
   // A tail that affects at least `idle_block_count` blocks is destaged after this long without a
   // write, so that the space that it frees returns.

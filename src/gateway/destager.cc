@@ -21,6 +21,7 @@ constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
 constexpr size_t kMinPrefixEntryCount = 1024;
 constexpr size_t kMaxPrefixEntryCount = 32 * 1024;
 constexpr uint64_t kMinPrefixBlockLimit = 8 * kMiB / kBlockSize;
+constexpr uint64_t kMinFittingBlockCount = 64;
 // A rack's outage, or the end of a burst, makes all tails due at once. They get about 128 MiB/s.
 constexpr Duration kDeferrableTimePerEntry = 30us;
 constexpr Duration kDeferrableTimePerDestage = 2ms;
@@ -233,8 +234,8 @@ uint32_t Destager::get_max_block_count() const {
       space.get_total_bytes() == 0
           ? RelocationBudget()
           : compute_relocation_budget(space, context_.io.cluster.get_storage_nodes().size());
-  return std::min<uint64_t>({options_.max_block_count, budget.chunk_block_count,
-                             std::max(headroom, kMinPrefixBlockLimit)});
+  return std::min<uint64_t>({options_.max_block_count, fitting_block_count_,
+                             budget.chunk_block_count, std::max(headroom, kMinPrefixBlockLimit)});
 }
 
 Task<> Destager::run_destage(Entry& entry) {
@@ -255,11 +256,16 @@ Task<> Destager::run_destage(Entry& entry) {
                kMaxPressureStep);
   running_pressure_ += pressure_step;
   TailPrefix prefix = co_await choose_prefix(lease, is_tail_due);
+  const size_t item_count = prefix.items.size();
   co_await lease.segments.seal_segments();
   const Status status = co_await destage_prefix(*lease.view, lease.session->get_session(),
                                                 std::move(prefix), run_job_);
   kDestageStage.add(get_time() - start_time);
   is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
+  // A chunk that exceeds the reserve for destaging could fail for as long as the disks are full.
+  fitting_block_count_ =
+      std::clamp<uint64_t>(is_out_of_space_ ? item_count / 4 : fitting_block_count_ * 2,
+                           kMinFittingBlockCount, kMaxChunkBlockCount);
   if (status) {
     last_success_time_ = get_time();
   } else {

@@ -100,6 +100,7 @@ class Destager {
   std::list<Entry> entries_;
   double running_pressure_ = 0;  // The sum of the pressure steps of `destages_`.
   bool is_out_of_space_ = false;
+  uint64_t fitting_block_count_ = kMaxChunkBlockCount;  // Lower after a lack of space.
   Instant last_success_time_;
   Instant next_pressure_scan_time_;
   Instant next_deferrable_time_;     // See is_due().

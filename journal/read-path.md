@@ -70,4 +70,18 @@ disks' queues, with latencies from milliseconds to seconds. A quarter of the rea
 quarters of the disk reads.
 
 Each thread now has at most 32 reads or reconstructions in flight for each node. The others wait in the gateway, where
-no hedge timer runs.
+no hedge timer runs. One run then served 87,000 at three times its peak of 85,000.
+
+## Against the targets
+
+Single runs of 2 to 5 s. The first three are `bench/compare` with volumes of 256 MiB.
+
+| | Measured | Target |
+|---|---|---|
+| Uncached read at depth 1, p50 | 0.285 ms | 0.22 ms |
+| 4 KiB reads, 8 x QD32 | 79,000 a second, 75% of the raw disk | 90% |
+| 1 MiB reads | 1,967 MiB/s; the raw disk did 1,067 | 90% |
+| Read p99 with three nodes down | 1.3 times at 15,000 reads a second; 1.8 times at 20,000, in a later run | 1.5 times |
+
+4 KiB reads are bound by rows that span two disk pages ([read-throughput.md](read-throughput.md)). Aligned blocks were
+not built. A reconstruction still uses a coroutine for each of its 8 fragments.

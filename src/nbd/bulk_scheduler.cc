@@ -15,8 +15,8 @@ constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
 constexpr uint64_t kLengthPerScoreUnit = 128 * kKiB;
 constexpr int64_t kMaxScore = 64;
 
-// A thread's window is its share of the first, or the second for each waiting queue if that is
-// more. journal/nbd-isolation.md has the measurements.
+// A thread's window is its share of the first plus the cost of its other recent Operations, or the
+// second for each waiting queue if that is more. journal/nbd-isolation.md has the measurements.
 constexpr uint64_t kMinWindowSize = 1536 * kKiB;
 constexpr uint64_t kWindowSizePerQueue = 192 * kKiB;
 constexpr Duration kWindowEntryTimeout = 5ms;
@@ -29,6 +29,11 @@ constexpr Duration kBulkPeriod = 1s;
 constexpr Duration kQueueFillTime = 5ms;
 // The shared time has this resolution, so that its cache line rarely moves between threads.
 constexpr Duration kSharedTimeResolution = kActivityPeriod / 100;
+
+uint64_t get_cost(const Operation& operation) {
+  return std::min(operation.get_length(), kMaxOperationSize) +
+         (operation.is_read() ? kReadCost : kWriteCost);
+}
 
 }  // namespace
 
@@ -59,6 +64,7 @@ void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer d
              now >= interactive_time + kSharedTimeResolution) {
     shared_->interactive_request_time.store(now, std::memory_order_relaxed);
   }
+  add_small_operation_cost(is_bulk ? 0 : get_cost(operation), now);
   if (!is_bulk || queue.bulk_score_ <= 0 || now >= interactive_time + kActivityPeriod) {
     queue.start_on_device(std::move(operation), std::move(data));
     return;
@@ -73,6 +79,15 @@ void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer d
     waiting_queues_.push_back(queue);
     schedule_run();
   }
+}
+
+void BulkScheduler::add_small_operation_cost(uint64_t cost, Instant now) {
+  if (now >= period_end_time_) {
+    previous_period_cost_ = now < period_end_time_ + kWindowEntryTimeout ? period_cost_ : 0;
+    period_cost_ = 0;
+    period_end_time_ = now + kWindowEntryTimeout;
+  }
+  period_cost_ += cost;
 }
 
 void BulkScheduler::record_bulk_end(const Queue& queue, uint64_t offset) {
@@ -121,7 +136,7 @@ void BulkScheduler::run() {
 
 // Returns the cost of `operation`.
 uint64_t BulkScheduler::start_in_window(Queue& queue, Operation operation, Buffer data) {
-  const uint64_t cost = operation.get_length() + (operation.is_read() ? kReadCost : kWriteCost);
+  const uint64_t cost = get_cost(operation);
   const Instant now = get_cached_time();
   window_.push_back({&queue, operation.get_offset(), cost, now,
                      now + scale_occupancy(kWindowEntryTimeout, cost)});
@@ -141,7 +156,8 @@ void BulkScheduler::set_active(bool is_active) {
 }
 
 uint64_t BulkScheduler::get_window_share() const {
-  return kMinWindowSize / std::max<uint64_t>(shared_->active_scheduler_count, 1);
+  return kMinWindowSize / std::max<uint64_t>(shared_->active_scheduler_count, 1) +
+         previous_period_cost_;
 }
 
 // An Operation above the thread's share stays in the window for longer, so the mean is that share.

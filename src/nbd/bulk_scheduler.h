@@ -65,6 +65,7 @@ class BulkScheduler final : private Runnable {
   };
 
   void run() override;
+  void add_small_operation_cost(uint64_t cost, Instant now);
   uint64_t start_in_window(Queue& queue, Operation operation, Buffer data);
   void set_active(bool is_active);
   uint64_t get_window_share() const;
@@ -73,6 +74,10 @@ class BulkScheduler final : private Runnable {
   void schedule_run();
 
   std::shared_ptr<SharedState> shared_;
+  // The cost of the Operations other than bulk ones, in periods of the window's timeout.
+  uint64_t period_cost_ = 0;
+  uint64_t previous_period_cost_ = 0;
+  Instant period_end_time_ = Instant::min();
   IntrusiveList<Queue> waiting_queues_;
   std::deque<WindowEntry> window_;  // In the order of their starts.
   uint64_t window_cost_ = 0;

@@ -77,3 +77,29 @@ With 2 MiB, a second run had ratios of 5.2, 3.0 and 3.9 to the p99 alone, above 
 | Every bulk request waits (the same commit) | With mixed sizes at 20,000 ops/s, the write p99 was 1,074 ms with the window and 193 without, in one run each. The likely cause is that a hot volume's reads queued behind its own 1 MiB writes. Now only connections that send mostly bulk requests wait. |
 | A window without a timeout | Not built: one stalled volume would block all transfers, and a long round trip would set the bandwidth. With the timeout, about 300 MiB/s always start, so **a link or disk slower than that gets no protection**. |
 | A window that follows the light clients' latency | Not built: their unloaded latency is unknown under a permanent load. It is the next thing to try on real networks. |
+
+### With 1.5 MiB
+
+Runs of 2.5 to 3 s with the rewritten read and storage paths. The machine was busier, and the p99 alone was 9.2 and 13.1 ms, so
+these ratios are probably lower than those of an idle machine.
+
+| Neighbours | p99 of the commits, ms | Ratio to alone |
+|---|---|---|
+| 1 MiB reads | 14.3, 34.6 | 1.6, 2.6 |
+| 1 MiB writes | 19.1, 15.7 | 2.1, 1.2 |
+| 4 KiB reads at depth 128 | 23.1, 21.2 | 2.5, 1.6 |
+| 4 KiB writes at depth 128 | 12.1 | 1.3 |
+
+Beside 1 MiB reads, the longest commit of three runs took 137 to 166 ms. The cause is unknown.
+
+| Cost elsewhere: p99 in ms, alternating | No window | Window |
+|---|---|---|
+| Writes of the main job's mix at 50,000 ops/s | 68, 38, 52 | 63, 28 |
+| Reads at 78% of their peak, Zipf 1.2 over 8 volumes | 58 | 302 |
+| The same, once the window grew by the cost of the last 5 ms of small requests | 23, 30 | 164, 32 |
+
+## Other loads
+
+Mixed sizes in bursts, with scans, at 25,000 ops/s: 0.1.0 served 11,400 with a write p99 of 4.4 s, on a busier machine. Three runs
+of this design served 20,800 to 25,300, with 0.17 to 1.2 s, and 52 to 125 ms for the 4 KiB writes of another volume. The target of
+10 ms is missed. In one such run on a tmpfs an append took 0.5 ms on the node and 8.4 ms at the gateway, whose one active thread was the limit.

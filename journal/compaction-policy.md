@@ -1,5 +1,7 @@
 # Compaction policy
 
+This is the policy and the model of 0.1.0. [late-cleaning.md](late-cleaning.md) replaces its thresholds.
+
 ## Problem
 
 On the main job the gateways destage about 200 MB/s into a cluster whose chunks are 70% to 90% live.

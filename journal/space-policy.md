@@ -74,3 +74,42 @@ The last two gained nothing measurable, and were dropped. The write p99 of these
 
 Under a saturating load the free share is about 2% when nodes fail, so chunks with 8 fragments may get no
 ninth until the load falls. A lower limit for them would have halved the space of the overwrites.
+
+## Second pass
+
+The thresholds above have [since fallen](late-cleaning.md).
+
+### Pacing in an outage
+
+The limit stands: uniform overwrites can use the free space once. These ways to spend it were tried.
+
+| Rule | Result |
+|---|---|
+| An exponential decay from a free share of 2% | The space ends within minutes. |
+| A rate that follows the square of the remaining space | A working set of 1/64 of the data, which needs no further space, stayed at 0.1 MiB/s. |
+| A limit that falls as 1/time, with no delay above it | Chosen. |
+
+On 14 real disks of 256 MiB at 78%, a saturating load then still used 302 of 319 MiB in the first 15 s, mostly before
+the view showed the outage. Gateways and workers now act on their own suspicion of two or more nodes. One run each, 16 KiB at depth 16:
+
+| Three nodes killed | MiB/s after 30, 60 and 90 s | Longest write | Ninth fragments |
+|---|---|---|---|
+| After a fill, by the view | 0.24, 0.08, 0.03 | 16 s | No |
+| After a fill, by suspicion | 0.83, 0.46, 0.59 | 2.2 s | Yes |
+| After saturating overwrites, by the view | 1.29, 0.10, 0.05 | 33 s | No |
+| After saturating overwrites, by suspicion | 0.66, 0.17, 0.03 | 16 s | No |
+
+No write failed. The last two rows are the price of late cleaning: 1% to 2% is free, and garbage in a chunk that is
+more than 8/11 live cannot be freed. Keeping 6% free in small clusters was rejected on paper, because the ninth
+fragments would take 4.
+
+### ENOSPC on slow, tiny disks
+
+The cluster was in fact almost full: reserves took 18% of a 16 MiB disk, and compaction's own copies most of the rest.
+
+| Attempt | Result |
+|---|---|
+| Smaller jobs and outputs | Worse. Chunks shrank to 600 KiB, and their padding took 10% of the disks. |
+| No close rebalancing while cleaning runs | Kept. Its 16 concurrent moves had swung nodes by 6%. Three of six latencies passed. |
+| Reserves of 9.6%, not 14.3%, on such disks | Kept. No `ENOSPC` at any of six latencies. At 80 to 160 ms, a write took 15 s. |
+| Pausing cleaning for 2 of every 5 s while nothing is free | No effect on a stall of 15 s. Its cause was that jobs ended faster than their victims were deleted, used up the reserve, and waited for a retry. A job's space now stays claimed for 90 ms. |

@@ -15,7 +15,7 @@ struct CompactionOptions {
   // The entries that are buffered for each input run, and merged between two polls for I/O.
   size_t window_entry_count = 2048;
   // A job passes over the merged entries up to three times. Up to this many are merged only once.
-  size_t max_cached_entry_count = 1 << 20;
+  size_t max_cached_entry_count = 1 << 21;
   // The dead chunks and live counts in one edit, which must fit in a log entry.
   int max_edit_chunk_count = 16384;
 };

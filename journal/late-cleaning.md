@@ -63,5 +63,12 @@ mostly measure their overheads.
 | Smaller zones without another change | The log cleaner's tolerance is in zones, so it copied 121 MB/s on the main job. It now follows the log's live bytes. |
 | Faster packing of run pages | 7.7% to 6.3% of the worker's profile. Counting live blocks a third as often should gain more, and was not measured by itself. |
 
-The worker misses its budget of 2.5 µs for each operation of the main job. In the steady state it reads 80 MB/s at
+The worker misses its budget of 2.5 µs for each operation of the main job. In the steady state it reads 68 to 98 MB/s at
 50,000 ops/s, and the floor assumes 50. Of its profile, 41% is the kernel, 12% copies, and about 17% merging.
+
+At a quarter of its size and of its rate, the main job had no throttled write in seconds 55 to 115, 3.16 disk bytes
+for each user byte, and 6.5 µs in the worker. At a quarter of its size and the full rate, on a loaded machine, its
+write p99 was still 315 ms. Whether that was the throttle or the machine was not determined.
+
+Uniform writes at 70% cost 5.13 and 5.34 in two runs, against a target of 5.2. Of the second, 0.85 is log padding and
+Raft, for which the model allows 0.25. Relocation is 1.28 blocks, against the model's 1.03.

@@ -10,6 +10,7 @@ namespace {
 using Outcome = BlockWrite::Outcome;
 
 const StageHistogram kBackpressureStage("write_backpressure");
+const Counter kThrottledWrites("space_throttled_writes");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
 constexpr int kGarbageTimeoutFactor = 6;
@@ -125,6 +126,7 @@ Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
 
 // Each delay is computed when its write is next, so the queue speeds up as soon as space returns.
 Task<> WritePath::throttle_write(const BlockWrite& write) {
+  kThrottledWrites.add();
   const bool conserves_space = co_await is_overwrite_in_outage(write);
   const Semaphore::Permit lock = co_await throttle_lock_.acquire();
   if (write.lease->is_ended || get_time() < fail_fast_end_time_) {

@@ -104,4 +104,9 @@ No variant gains more than the noise. The cost is in TCP, the copies and the wak
 make one wait last for several completions (`coalesce_next_wakeup`). The loop does not do that by itself, because
 it cannot tell the 11 replies of a lone write from heavy load.
 
+A gateway can tell: after a batch of 16 volumes and 48 blocks, its thread wakes once in 150 us, or for 32 events. That
+adds up to 150 us to each wait. **No gain has been measured.** On contended cores, one thread at 30,000 ops/s slept only
+about 70 times a second either way, and took 32.1 us for each operation without it and 32.8 with it. It can matter only
+where a thread has a free core.
+
 Both programs are in the commit "Compare TLS libraries and event loop designs".

@@ -24,6 +24,12 @@ constexpr uint64_t kMinOverlapBlockCount = 32;
 // writes of a burst do not start a batch of their own.
 constexpr Duration kMaxGatherDelay = 200us;
 
+// After a batch of this many volumes and blocks, requests arrive so often that a wakeup for each
+// would cost more than serving it. Until the next batch, the thread wakes for many at once.
+constexpr size_t kMinCoalescingVolumeCount = 16;
+constexpr uint32_t kMinCoalescingBlockCount = 48;
+constexpr WakeupCoalescing kRequestCoalescing{.event_count = 32, .max_delay = 150us};
+
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
 
@@ -111,6 +117,10 @@ Task<> JournalWriter::run_batch(Instant start_time) {
       start_time +
       std::min<Duration>(kBatchIntervalPerVolume * (batch.groups.size() - 1), kMaxBatchInterval);
   last_volume_count_ = batch.groups.size();
+  if (batch.groups.size() >= kMinCoalescingVolumeCount &&
+      batch.block_count >= kMinCoalescingBlockCount) {
+    Scheduler::get_current().coalesce_wakeups_until(next_batch_time_, kRequestCoalescing);
+  }
   const Status status = co_await store_batch(batch);
   for (WriteGroup& group : batch.groups) {
     if (status) {

@@ -104,7 +104,17 @@ class Scheduler {
   // Applies to the next wait only, so a busy caller repeats it in each iteration. It trades latency
   // for fewer wakeups. The simulator ignores it.
   void coalesce_next_wakeup(WakeupCoalescing coalescing) { coalescing_ = coalescing; }
-  WakeupCoalescing take_wakeup_coalescing() { return std::exchange(coalescing_, {}); }
+
+  // Applies to every wait that starts before `end_time`, in place of coalesce_next_wakeup().
+  void coalesce_wakeups_until(Instant end_time, WakeupCoalescing coalescing) {
+    sustained_coalescing_end_time_ = end_time;
+    sustained_coalescing_ = coalescing;
+  }
+
+  WakeupCoalescing take_wakeup_coalescing() {
+    const WakeupCoalescing next = std::exchange(coalescing_, {});
+    return cached_time_ < sustained_coalescing_end_time_ ? sustained_coalescing_ : next;
+  }
 
   // Runs expired timers and queued work until none is left, except for background work.
   void run_ready();
@@ -128,6 +138,8 @@ class Scheduler {
   const Clock& clock_;
   Instant cached_time_;
   WakeupCoalescing coalescing_;
+  WakeupCoalescing sustained_coalescing_;
+  Instant sustained_coalescing_end_time_ = Instant::min();
   IntrusiveList<Runnable> ready_;
   IntrusiveList<Runnable> last_;
   IntrusiveList<Runnable> output_;

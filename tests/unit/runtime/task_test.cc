@@ -60,6 +60,15 @@ TEST_F(TaskTest, BackgroundWorkFollowsOutputAndTakesNoLongerThanTheForeground) {
   EXPECT_EQ(order, "bo123");
 }
 
+TEST_F(TaskTest, SustainedCoalescingAppliesToEachWaitUntilItsEnd) {
+  scheduler.coalesce_wakeups_until(now + 1ms, {.event_count = 8, .max_delay = 100us});
+  EXPECT_EQ(scheduler.take_wakeup_coalescing().event_count, 8);
+  EXPECT_EQ(scheduler.take_wakeup_coalescing().event_count, 8);
+  now += 1ms;
+  scheduler.run_ready();
+  EXPECT_EQ(scheduler.take_wakeup_coalescing().event_count, 1);
+}
+
 TEST_F(TaskTest, LazyTimerExpiresOnlyAtItsLastDeadline) {
   std::vector<Instant> expiry_times;
   LazyTimer timer([&] { expiry_times.push_back(now); });

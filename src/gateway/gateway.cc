@@ -74,7 +74,7 @@ Task<> Gateway::stop() {
   is_stopped_ = true;
   balancer_task_.cancel_all();
   connections_.cancel_all();
-  co_await sessions_.close_sessions(get_time() + kStopTimeout);
+  co_await sessions_.shut_down(get_time() + kStopTimeout);
 }
 
 Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,

@@ -111,13 +111,22 @@ Task<Result<std::shared_ptr<ShardSession>>> SessionTable::get_session(ShardId sh
       position != sessions_.end() && !position->second->get_session().is_closed()) {
     co_return position->second;
   }
+  CO_RETURN_IF_ERROR(check_running());
   opening_shards_.insert(shard);
   const ScopeExit end_opening([&] {
     opening_shards_.erase(shard);
     open_finished_.notify_all();
   });
   CO_ASSIGN_OR_RETURN(auto session, co_await ShardSession::open(cluster_, shard, options_));
+  CO_RETURN_IF_ERROR(check_running());
   co_return sessions_[shard] = std::move(session);
+}
+
+Status SessionTable::check_running() const {
+  if (is_shut_down_) {
+    return make_error(ErrorCode::kUnavailable, "gateway '{}' is stopping", options_.name);
+  }
+  return {};
 }
 
 Task<> SessionTable::close_sessions(Instant deadline) {

@@ -61,17 +61,27 @@ class SessionTable {
   SessionTable(ClusterClient& cluster, const GatewayOptions& options)
       : cluster_(cluster), options_(options) {}
 
+  // Fails with kUnavailable after shut_down().
   Task<Result<std::shared_ptr<ShardSession>>> get_session(ShardId shard);
 
   // Closes every session, which releases all leases.
   Task<> close_sessions(Instant deadline);
 
+  // As close_sessions(), but no volume can replace its lease afterwards.
+  Task<> shut_down(Instant deadline) {
+    is_shut_down_ = true;
+    return close_sessions(deadline);
+  }
+
  private:
+  Status check_running() const;
+
   ClusterClient& cluster_;
   const GatewayOptions& options_;
   std::map<ShardId, std::shared_ptr<ShardSession>> sessions_;
   std::set<ShardId> opening_shards_;
   WaitQueue open_finished_;
+  bool is_shut_down_ = false;
 };
 
 }  // namespace caldera

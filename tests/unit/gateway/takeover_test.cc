@@ -1,4 +1,6 @@
 #include "management/attachments.h"
+#include "management/volumes.h"
+#include "protocol/cluster_management_methods.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace caldera {
@@ -81,6 +83,37 @@ TEST_F(TakeoverTest, APartitionedMemberServesNoStaleReadAfterAnotherOneRestarts)
   const Reply& read = start_request(*first_client, nbd::Command::kRead, 0, kBlockSize);
   run_for(100ms);
   EXPECT_FALSE(read && *read);
+}
+
+class TerminationTest : public GatewayFixture {
+ protected:
+  management::VolumeInfo get_info(const std::string& volume) {
+    return run(management::get_volume_info(cluster->make_context(), volume)).value();
+  }
+
+  std::string find_leader_host(const std::string& volume) {
+    const auto health = run(cluster->make_context().cluster.call_shard(
+        get_info(volume).shard, methods::kGetGroupHealth, {}));
+    return parse_address(health.value().leader_address()).value().host;
+  }
+};
+
+TEST_F(TerminationTest, VolumesStayReleasedWhileTheGatewayWaitsForAnotherShard) {
+  start_cluster({.metadata = {.initial_shard_count = 2}});
+  ASSERT_TRUE(run(management::create_volumes_in_shard(
+      cluster->make_context(), {"slow"}, kMiB,
+      {.gateway = get_process(NodeRole::kGateway, 1).get_name()})));
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  ASSERT_TRUE(write_block(connect(attach_volume("slow")), 0, 'a'));
+  run_for(1min);  // Each shard gets its preferred leader.
+  ASSERT_NE(find_leader_host("slow"), find_leader_host(kVolume));
+
+  simulation::Node& gateway = cluster->get_node(NodeRole::kGateway, 0);
+  cluster->get_node(find_leader_host("slow")).process.pause();
+  gateway.may_exit = true;
+  gateway.process.execute([&] { gateway.termination_requested.notify_all(); });
+  run_for(2s);
+  EXPECT_EQ(get_info(kVolume).holder, std::nullopt);
 }
 
 }  // namespace

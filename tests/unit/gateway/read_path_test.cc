@@ -56,6 +56,15 @@ TEST_F(ReadPathTest, ScanNeitherSearchesNorFillsTheCache) {
   EXPECT_EQ(count_misses({client}, kChunkBlockCount, 'a'), kChunkBlockCount);
 }
 
+TEST_F(ReadPathTest, ReadSendsOneRequestForEachFragment) {
+  for (const auto& [block_count, expected_count] :
+       {std::pair<uint32_t, uint64_t>(kChunkBlockCount, kDataFragmentCount), {16, 2}, {16, 0}}) {
+    const uint64_t initial_count = get_counter("rpc.read.ok");
+    count_misses({client}, block_count, 'a');
+    EXPECT_EQ(get_counter("rpc.read.ok") - initial_count, expected_count);
+  }
+}
+
 TEST_F(ReadPathTest, ClonesShareLargeReadsOfInheritedBlocks) {
   ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{kVolume, "base"}})));
   nbd::Client* const first = connect_to_new_clone("first");

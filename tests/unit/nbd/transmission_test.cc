@@ -169,6 +169,7 @@ TEST_F(TransmissionTest, RequestsAndBytesInFlightAreBounded) {
 }
 
 TEST_F(TransmissionTest, StalledClientIsDisconnectedOnlyUnderMemoryPressure) {
+  TestClient other = open_export();
   // After the header, the client neither sends the write's payload nor receives the read's.
   for (const Command command : {Command::kWrite, Command::kRead}) {
     outcomes.clear();
@@ -179,6 +180,9 @@ TEST_F(TransmissionTest, StalledClientIsDisconnectedOnlyUnderMemoryPressure) {
 
     MemoryPool& pool = command == Command::kRead ? limits.memory->reads : limits.memory->writes;
     pool.add_usage(kGiB);
+    const Instant start_time = simulator.get_time();
+    EXPECT_EQ(other.call_write(0, "ab"), ReplyError::kNone);
+    EXPECT_LT(simulator.get_time() - start_time, 1s);
     simulator.run_for(limits.stall_timeout + 1s);
     EXPECT_TRUE(has_error(outcomes.at(0), ErrorCode::kTimeout));
     EXPECT_EQ(pool.get_used_bytes(), kGiB);

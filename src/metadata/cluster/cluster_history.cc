@@ -77,7 +77,11 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
                       "see 'caldera status'",
                       request.name(), foreign_nodes_.size());
   }
-  if (!guard_.check_not_rolled_back() || (request.stored_node() != 0 && state.generation == 0)) {
+  // An unknown identifier suggests a rollback, unless a recovery explains it or the witnesses
+  // exclude one. In the latter case an old copy of this group has assigned it.
+  const bool may_adopt_identifier =
+      state.generation != 0 || (state.format_version >= kFormatVersion2 && guard_.check_current());
+  if (!guard_.check_not_rolled_back() || (request.stored_node() != 0 && !may_adopt_identifier)) {
     return make_error(ErrorCode::kConflict,
                       "storage node '{}' cannot join, because the metadata was rolled back: see "
                       "'caldera status'",

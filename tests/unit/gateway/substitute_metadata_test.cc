@@ -55,6 +55,33 @@ TEST_F(SubstituteMetadataTest, DiskThatJoinedBlankMetadataDoesNotKeepItsIdentifi
   EXPECT_EQ(replace_disk_during_substitution(make_blank_images(), 0s), 1);
 }
 
+// Old metadata admits the disk because it might confirm the group, and a gateway writes to it.
+TEST_F(SubstituteMetadataTest, DiskThatStoredFragmentsUnderOldMetadataJoinsTheCurrentMetadata) {
+  cluster->accept_data_loss();
+  const Images old_images = save_images();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  run_for(5s);
+  const Images current_images = save_images();
+
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.crash();
+  }
+  restart_nodes(NodeRole::kMetadata, old_images);
+  replace_storage_disk(0);
+  run_for(2s);
+  restart_nodes(NodeRole::kStorage);
+  const Reply& write = start_request(client, nbd::Command::kWrite, kBlockSize, kMiB / 2, 'b');
+  run_for(10s);
+
+  restart_nodes(NodeRole::kMetadata, current_images);
+  EXPECT_TRUE(wait_for_reply(write));
+  run_for(60s);
+  expect_healthy();
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+  EXPECT_EQ(read_block(client, 1), make_block('b'));
+}
+
 class EachNodeTest : public SubstituteMetadataTest, public testing::WithParamInterface<size_t> {};
 
 // One of the nodes was the first to register with the real cluster too.

@@ -179,6 +179,13 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.cluster.disk.size = 2 * kMiB;
   }
   scenario.workload.may_run_out_of_space = scenario.cluster.disk.size <= 4 * kMiB;
+  if (scenario.workload.may_run_out_of_space) {
+    // Progress requires that the live data fits. Each range of each map takes at least two chunks,
+    // whose padding makes a range of 4 blocks occupy 11 times its size.
+    uint64_t& min_block_count = scenario.cluster.metadata.shard.min_range_block_count;
+    min_block_count =
+        std::max<uint64_t>(min_block_count, scenario.workload.volume_block_count / 10);
+  }
   scenario.cluster.gateway_threads = {draw_one_of<size_t>(random, {1, 1, 2, 3}),
                                       draw_one_of<Duration>(random, {50us, 1ms, 20ms})};
   scenario.cluster.records_cells = true;

@@ -78,7 +78,7 @@ Task<Status> force_quorum(Cluster& cluster) {
 
 }  // namespace
 
-Task<> run_printed_recovery_steps(Cluster& cluster) {
+Task<> run_printed_recovery_steps(Cluster& cluster, Semaphore& status_lock) {
   while (true) {
     co_await sleep_for(kPollInterval);
     if (cluster.has_metadata_substitute()) {
@@ -89,6 +89,7 @@ Task<> run_printed_recovery_steps(Cluster& cluster) {
         break;
       }
       if (problem.contains("current disks") && !problem.contains(kDeclareLostCommand)) {
+        const Semaphore::Permit permit = co_await status_lock.acquire();
         restart_metadata_nodes(cluster, problem);
         break;
       }
@@ -99,12 +100,14 @@ Task<> run_printed_recovery_steps(Cluster& cluster) {
   }
 }
 
-Task<Status> run_printed_disaster_recovery(Cluster& cluster) {
+Task<Status> run_printed_disaster_recovery(Cluster& cluster, Semaphore& status_lock) {
   // Gives run_printed_recovery_steps() time for a restart, and then for a declaration.
   constexpr int kMinRequestCount = 4;
   for (int request_count = 0;;) {
     co_await sleep_for(kPollInterval);
+    Semaphore::Permit permit = co_await status_lock.acquire();
     const management::ClusterStatus status = co_await get_status(cluster.make_context());
+    permit.reset();
     const std::string problems = fmt::format("{}", fmt::join(status.problems, " "));
     cluster.get_report().record_event("status: {}", problems);
     request_count = problems.contains("'caldera metadata force-quorum'") ? request_count + 1 : 0;

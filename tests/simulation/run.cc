@@ -29,7 +29,7 @@ class Run {
   RunResult execute() {
     Report& report = cluster_.get_report();
     report.record_event("scenario: {}", format_scenario(scenario_));
-    cluster_.get_client().spawn(run_printed_recovery_steps(cluster_));
+    cluster_.get_client().spawn(run_printed_recovery_steps(cluster_, status_lock_));
     bool is_passing = run_step("startup", cluster_.wait_until_ready()) &&
                       run_step("volume creation", workload_.create_initial_volumes());
     for (uint32_t round = 0;
@@ -76,7 +76,7 @@ class Run {
     injector.run_for(scenario_.round_duration);
     injector.end_faults();
     return_disks(injector);
-    if (!run_step("disaster recovery", run_printed_disaster_recovery(cluster_))) {
+    if (!run_step("disaster recovery", run_printed_disaster_recovery(cluster_, status_lock_))) {
       return false;
     }
     restart_gateways();
@@ -229,6 +229,11 @@ class Run {
       report.expect_success(*step_result_, name);
     } else if (!report.get_violation()) {
       const auto status = cluster_.get_client().run(get_status(cluster_.make_context()));
+      report.record_event(
+          "space: raw_capacity_bytes={} raw_used_bytes={} stored_bytes={} dead_bytes={} "
+          "segment_count={} tail_entry_count={}",
+          status.raw_capacity_bytes, status.raw_used_bytes, status.stored_bytes, status.dead_bytes,
+          status.segment_count, status.tail_entry_count);
       report.record_violation("{} timed out: {} (status: {})", name, last_problem_,
                               fmt::join(status.problems, " "));
     }
@@ -285,6 +290,7 @@ class Run {
   Scenario scenario_;
   std::optional<Status> step_result_;
   std::string last_problem_;  // Why the current step has not ended.
+  Semaphore status_lock_{1};
   Cluster cluster_;
   CellLedger& ledger_ = cluster_.get_ledger();
   SeededRandom& random_ = cluster_.get_simulator().get_random();

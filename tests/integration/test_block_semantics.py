@@ -8,7 +8,7 @@ import pytest
 from harness.client import (BLOCK_SIZE, Client, ModelClient, assert_same_data, expect_nbd_error,
                             generate_data)
 from harness.cluster import GIB, KIB, MIB, TIB
-from harness.load import create_populated_volume
+from harness.load import create_populated_volume, verify_cached_and_stored_data
 
 SECTOR_SIZE = 512
 
@@ -114,7 +114,7 @@ def test_acknowledged_write_is_visible_on_another_connection(start_cluster):
         offset = volume.random.randrange(0, reader.size - length, SECTOR_SIZE)
         volume.write_at(offset, length)
         assert_same_data(reader.read(offset, length), volume.contents[offset:offset + length])
-    volume.verify()
+    verify_cached_and_stored_data(cluster, volume)
 
 
 @pytest.mark.sanitized

@@ -8,7 +8,7 @@ import pytest
 
 from harness.client import Client, assert_same_data, generate_data
 from harness.cluster import KIB, MIB, Cluster
-from harness.load import create_populated_volume, run_bench
+from harness.load import create_populated_volume, run_bench, verify_cached_and_stored_data
 from harness.waiting import wait_until
 
 USABLE_FRACTION = 8 / 11
@@ -49,7 +49,7 @@ def test_cluster_60_percent_full_takes_overwrites_of_three_times_its_capacity(st
     for name, resident_bytes in get_resident_bytes(cluster).items():
         # A worker's use depends on the jobs of the moment, and a shard's on its Raft log.
         assert resident_bytes < 1.25 * earlier_bytes[name] + 128 * MIB, name
-    idle_volume.verify()
+    verify_cached_and_stored_data(cluster, idle_volume)
     assert_space_returns_after_deletion(cluster)
 
 

@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from harness.cluster import KIB, MIB, run_caldera
-from harness.load import create_populated_volume
+from harness.load import create_populated_volume, verify_cached_and_stored_data
 
 PAGE_SIZE = 4 * KIB
 NONCE_OFFSET = 32
@@ -49,4 +49,4 @@ def test_damaged_disks_are_repaired_or_kept_until_erased(start_cluster) -> None:
     assert "every fragment of storage node" in result.stderr
     run_caldera("disk", "erase", disks[0], "--yes")
     cluster.start_all()
-    volume.verify()
+    verify_cached_and_stored_data(cluster, volume)

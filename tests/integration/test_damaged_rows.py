@@ -5,6 +5,7 @@ import os
 from harness.api import ApiClient
 from harness.client import BLOCK_SIZE, ModelClient, assert_same_data, expect_nbd_error
 from harness.cluster import MIB, Cluster
+from harness.load import verify_cached_and_stored_data
 from harness.waiting import wait_until
 
 FRAGMENT_SIZE = MIB // 8  # The data of one fragment of the volume's only chunk.
@@ -64,4 +65,4 @@ def test_lost_row_is_named_until_it_is_overwritten(start_cluster):
         volume.write_at(offset, BLOCK_SIZE)
     cluster.wait_until_healthy()
     cluster.wait_until_consistent()
-    volume.verify()
+    verify_cached_and_stored_data(cluster, volume)

@@ -16,7 +16,7 @@ from xml.etree import ElementTree
 import nbd
 import pytest
 
-from harness.client import Client, ModelClient, assert_same_data, generate_data
+from harness.client import Client, ModelClient, assert_contents, assert_same_data, generate_data
 from harness.cluster import BINARY, GIB, KIB, MIB, TIB, Cluster, run_caldera
 from harness.gateway_group import GROUP_NAME, run_gateway_group
 from harness.guest import run_tool
@@ -238,6 +238,8 @@ def test_flattening_survives_crashes_and_frees_the_deleted_parent(cluster: Clust
     volume.client.discard(0, 48 * MIB)
     wait_until(lambda: cluster.get_status()["raw_used_bytes"] < 40 * MIB, "the parent is reclaimed")
     assert_same_data(volume.client.read(48 * MIB, 16 * MIB), volume.contents[48 * MIB:])
+    cluster.restart_gateways()
+    assert_contents(volume.uri, bytes(48 * MIB) + volume.contents[48 * MIB:])
 
 
 def test_clones_share_the_cached_blocks_of_their_image(cluster: Cluster) -> None:

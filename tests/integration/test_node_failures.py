@@ -11,7 +11,8 @@ import pytest
 from harness.client import (BLOCK_SIZE, Client, assert_contents, assert_same_data, expect_nbd_error,
                             generate_data)
 from harness.cluster import MIB, Cluster
-from harness.load import create_populated_volume, repeat_in_background, run_bench
+from harness.load import (create_populated_volume, repeat_in_background, run_bench,
+                          verify_cached_and_stored_data)
 from harness.waiting import wait_until
 
 THREE_NODES = ("storage-0", "storage-1", "storage-2")
@@ -310,7 +311,7 @@ def test_flapping_rack_leaves_no_leftovers(start_cluster):
             cluster.start_nodes(*rack)
             time.sleep(0.3)
 
-    volume.verify()
+    verify_cached_and_stored_data(cluster, volume)
     cluster.wait_until_consistent()
     wait_until(lambda: cluster.get_status()["raw_used_bytes"] < 2 * len(volume.contents),
                "raw usage is near 1.375 times the live data")

@@ -12,10 +12,10 @@ from typing import Any
 import pytest
 
 from harness.api import ApiClient
-from harness.client import assert_contents
 from harness.cluster import KIB, MIB, REPOSITORY_DIRECTORY, Cluster, run_caldera
 from harness.deployment import run_deployment
-from harness.load import create_populated_volume, repeat_in_background
+from harness.load import (create_populated_volume, repeat_in_background,
+                          verify_cached_and_stored_data)
 from harness.qemu_disk import open_qemu_disk
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -55,8 +55,8 @@ def test_operator_adds_drains_and_restarts_nodes_under_load(scratch_directory: P
                 cluster.start_nodes(name)
                 cluster.run("node", "wait", name)
 
-        assert_contents(volume.uri, disk.contents)
-        idle_volume.verify()
+        volume.contents = disk.contents
+        verify_cached_and_stored_data(cluster, volume, idle_volume)
         cluster.wait_until_healthy()
         cluster.wait_until_consistent()
 
@@ -101,7 +101,7 @@ def test_start_without_mounted_disks_loses_no_data(scratch_directory: Path) -> N
             disk.with_name("unmounted").replace(disk)
         cluster.start_nodes(*names)
         cluster.run("cluster", "wait", cluster.inventory_path)
-        volume.verify()
+        verify_cached_and_stored_data(cluster, volume)
         cluster.wait_until_healthy()
 
         cluster.stop_nodes(*names)
@@ -145,7 +145,7 @@ def test_rack_maintenance_and_drain(start_cluster) -> None:
                                    expected_status=None).returncode == 0, "the rack is removed")
     assert cluster.get_status()["usable_host_count"] == 12
     volume.modify(50)
-    volume.verify()
+    verify_cached_and_stored_data(cluster, volume)
     cluster.wait_until_consistent()
 
 
@@ -160,7 +160,7 @@ def test_chunks_written_without_a_rack_spread_when_it_returns(start_cluster) -> 
     cluster.start_all()
     cluster.wait_until_healthy()
     cluster.kill_nodes("storage-0", "storage-4", "storage-8", "storage-12")
-    volume.verify()
+    verify_cached_and_stored_data(cluster, volume)
 
 
 def test_refused_inventory_writes_nothing(scratch_directory: Path) -> None:

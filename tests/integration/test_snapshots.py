@@ -49,8 +49,9 @@ class SequenceWriter:
 
 def test_snapshots_under_load_are_consistent_before_and_after_compaction(start_cluster):
     cluster = start_cluster(gateway_threads=1, write_buffer="4M")
-    writer = SequenceWriter(cluster.create_attached_volume("vm", "16M", "--gateway", "gateway-0"))
-    uris, sequences = {}, {}
+    uris = {"vm": cluster.create_attached_volume("vm", "16M", "--gateway", "gateway-0")}
+    writer = SequenceWriter(uris["vm"])
+    sequences = {}
     with repeat_in_background(writer.write_next):
         for name in (f"vm@s{index}" for index in range(12)):
             writer.wait_for_writes(600)
@@ -70,9 +71,13 @@ def test_snapshots_under_load_are_consistent_before_and_after_compaction(start_c
                "compaction drops the blocks of the deleted snapshots")
     cluster.wait_until_consistent()
 
-    for name in kept_names:
-        assert writer.verify_image(Client(uris[name]).read_all()) == sequences[name]
-    assert writer.verify_image(writer.client.read_all()) == writer.write_count
+    def read_sequences() -> list[int]:
+        return [writer.verify_image(Client(uris[name]).read_all()) for name in (*kept_names, "vm")]
+
+    expected_sequences = [*(sequences[name] for name in kept_names), writer.write_count]
+    assert read_sequences() == expected_sequences
+    cluster.restart_gateways()
+    assert read_sequences() == expected_sequences
 
 
 def test_snapshot_is_read_only(cluster):

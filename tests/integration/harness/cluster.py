@@ -118,6 +118,12 @@ class Cluster:
         for name in names:
             self.run_dev("start", name)
 
+    def restart_gateways(self) -> None:
+        """Drops their buffers and caches, so that the next reads go to the storage nodes."""
+        names = self.get_node_names("gateway")
+        self.kill_nodes(*names)
+        self.start_nodes(*names)
+
     def get_stopped_node_names(self) -> list[str]:
         return [name for name, node in self.get_nodes().items() if node["pid"] is None]
 

@@ -67,6 +67,12 @@ class Deployment(Cluster):
             assert self.processes[name].wait(TIMEOUT_SECONDS) == 0, self.read_logs()[name]
             del self.processes[name]
 
+    def restart_gateways(self) -> None:
+        names = [name for name, role in self.roles.items() if role == "gateway"]
+        self.stop_nodes(*names)
+        self.start_nodes(*names)
+        self.run("node", "wait", *names)
+
 
 @contextlib.contextmanager
 def run_deployment(directory: Path) -> Iterator[Deployment]:

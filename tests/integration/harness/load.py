@@ -52,3 +52,12 @@ def create_populated_volume(cluster: Cluster, name: str = "vm", size: str = "32M
     volume.fill()
     volume.modify(200)
     return volume
+
+
+def verify_cached_and_stored_data(cluster: Cluster, *volumes: ModelClient) -> None:
+    """A gateway caches the blocks that it destages, so only a restarted one reads their chunks."""
+    for volume in volumes:
+        volume.verify()
+    cluster.restart_gateways()
+    for volume in volumes:
+        volume.verify()

@@ -71,3 +71,7 @@ A node's longest pause is subtracted from its result, so that an overloaded mach
 wrong guess was that pings would show a leader that runs for 5 ms in every 50: on a fast link, each ping ends within
 such an interval. So both nodes also measure for how long they wait for a CPU, and a node is slow at 70% if its
 peer is below a third of that. Its own CPU time does not count, because that load would follow the role.
+
+A third wrong guess was that the minimum round trip is free of pauses. With three clusters on two busy cores, nodes
+declared their links slow at minima of 8.9 and 36 ms, while they waited for a CPU for 79% and 57% of the time. That
+share of the longest pause is now subtracted from the minimum too.

@@ -36,7 +36,9 @@ const Counter kComparisons("raft_link_comparisons");
 bool has_much_worse_links(const proto::LinkMeasurement& own, const proto::LinkMeasurement& other,
                           Duration scheduling_delay) {
   const Duration own_pause = std::max<Duration>(scheduling_delay, own.longest_pause_us() * 1us);
-  return own.min_round_trip_us() > 2 * other.min_round_trip_us() + 2ms / 1us ||
+  // The more a node waits for a CPU, the more of a pause even its fastest ping includes.
+  const Duration included_pause = own_pause * own.cpu_wait_percent() / 100;
+  return own.min_round_trip_us() > 2 * other.min_round_trip_us() + (2ms + included_pause) / 1us ||
          own.weighted_round_trip_us() >
              4 * other.weighted_round_trip_us() + (25ms + own_pause) / 1us;
 }

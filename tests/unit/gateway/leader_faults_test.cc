@@ -199,6 +199,26 @@ TEST_P(LastingLeaderFaultTest, LeadershipLeavesANodeThatRarelyRuns) {
   EXPECT_NE(&find_leader(), leader);
 }
 
+// The leader's time slice is shorter than a round trip, so even its fastest ping includes a pause.
+TEST_P(LastingLeaderFaultTest, NoNodeIsSlowWhileAllWaitForACpu) {
+  start_writes();
+  const uint64_t term = get_term();
+  for (int step = 0; step < 2000; ++step) {
+    for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      node->process.pause();
+    }
+    run_for(9ms);
+    for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      if (&node->process != leader || step % 5 == 4) {
+        node->process.resume();
+      }
+    }
+    run_for(1us);
+  }
+  EXPECT_EQ(get_problems(), "");
+  EXPECT_EQ(get_term(), term);
+}
+
 TEST_P(LastingLeaderFaultTest, SlowLinksStartNoElection) {
   start_writes(GetParam() * 50ms);
   const uint64_t term = get_term();

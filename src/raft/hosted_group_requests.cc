@@ -195,7 +195,7 @@ proto::ReplicaReport HostedGroup::make_report() const {
   report.set_conflict(state.conflict);
   report.set_is_rolled_back(state.is_rolled_back);
   *report.mutable_term_starts() = state.log.get_prefix(report.last_index()).term_starts();
-  report.set_confirmed_index(state_machine_.get_confirmed_index());
+  report.set_confirmed_index(std::min(state_machine_.get_confirmed_index(), applied_index_));
   return report;
 }
 

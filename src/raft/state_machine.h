@@ -64,6 +64,7 @@ class StateMachine {
 
   // The index of the last applied command that stored data may depend on, or 0. A history that has
   // forked from old or blank disks has no such command of its own, so a forced quorum can drop it.
+  // An upper bound replaces an index that is unknown, and may exceed the applied index.
   virtual uint64_t get_confirmed_index() const { return 0; }
 };
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from harness.cluster import DEFAULT_OPTIONS, Cluster, run_caldera
 from harness.load import create_populated_volume
 from harness.waiting import wait_until
 from test_credentials import list_accepting_nodes
+from test_disaster_recovery import move_metadata_disks, start_without_waiting, wait_for_problem
 from test_stored_state import NEWEST_FORMAT_VERSION, read_superblock_versions
 
 pytestmark = pytest.mark.previous_release
@@ -93,6 +95,26 @@ def test_clients_are_told_apart_before_and_after_a_return_to_the_previous_releas
                 Client(previous_uri).write(0, b"displaced")
     volume.reconnect()
     volume.modify(5)
+    volume.verify()
+
+
+def test_forced_quorum_recovers_a_checkpoint_of_the_previous_release(old):
+    new = Cluster(old.directory)
+    volume = create_populated_volume(old, size="1M")
+    # The leaders send checkpoints to a blank disk, and no command of the cluster group follows.
+    old.kill_nodes("metadata-6")
+    shutil.rmtree(old.directory / "metadata-6")
+    old.start_nodes("metadata-6")
+    old.run("node", "wait", "metadata-6")
+    old.wait_until_healthy()
+    assert "raft_checkpoint_installed: group=0" in "".join(old.read_logs().values())
+    move_metadata_disks(old, old.directory / "majority", count=4)
+    start_without_waiting(new)
+    wait_for_problem(new, "caldera metadata force-quorum")
+
+    new.run("metadata", "force-quorum", "--yes")
+
+    volume.reconnect(new.attach("vm"))
     volume.verify()
 
 

@@ -4,7 +4,9 @@
 
 #include <ranges>
 
+#include "raft/methods.h"
 #include "raft/store.h"
+#include "rpc/client.h"
 #include "rpc/server.h"
 #include "support/simulator.h"
 
@@ -32,6 +34,7 @@ class CommandList final : public StateMachine {
   }
 
   FormatVersion get_format_version() const override { return format_version; }
+  uint64_t get_confirmed_index() const override { return UINT64_MAX; }
 
   Commands commands;
   FormatVersion format_version = kFormatVersion1;
@@ -597,6 +600,17 @@ TEST(RaftHost, ProposalWaitsBrieflyForTheNextUrgentOne) {
 
   process.spawn(store_result(group.propose("last "), result));
   EXPECT_TRUE(cluster.simulator.run_until([&] { return result.has_value(); }, 10ms));
+}
+
+TEST(RaftHost, ReportsNoConfirmedIndexAboveTheAppliedIndex) {
+  HostCluster cluster(3);
+  cluster.commit_commands(1);
+  const size_t leader = cluster.wait_for_leader();
+  Process& process = cluster.simulator.add_process("client");
+  auto& client = process.create<rpc::Client>(process.get_runtime());
+  const auto report = process.run(client.call(cluster.get_address(leader), kGetHostReport, {}));
+  EXPECT_EQ(report.value().body.replicas(1).confirmed_index(),
+            cluster.find_group(leader)->get_applied_index());
 }
 
 }  // namespace

@@ -419,5 +419,40 @@ TEST_F(DisasterRecoveryTest, ForcedQuorumKeepsTheConfirmedOneOfTwoHistories) {
   resume_and_expect_consistency();
 }
 
+// The storage nodes confirm the second history too, because they also run on old disks.
+TEST_F(DisasterRecoveryTest, ForcedQuorumLetsTheOperatorChooseBetweenConfirmedHistories) {
+  start_cluster();
+  const Images old_images = save_images();
+  const Images old_storage_images = save_images(NodeRole::kStorage);
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  run_for(1s);
+  Images current_images = save_images();
+  current_images.resize(3);
+  const Images current_storage_images = save_images(NodeRole::kStorage);
+  const auto restart_cluster = [&](const Images& metadata_images, const Images& storage_images) {
+    restart_nodes(NodeRole::kMetadata, metadata_images);
+    restart_nodes(NodeRole::kStorage, storage_images);
+    restart_nodes(NodeRole::kGateway);
+    restart_nodes(NodeRole::kWorker);
+    run_for(15s);
+  };
+
+  restart_cluster(old_images, old_storage_images);
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  run_for(1s);
+  restart_cluster(current_images, current_storage_images);
+  const Result<RecoveryPlan> plan = run(plan_forced_quorum(cluster->make_context(), nullptr));
+  ASSERT_TRUE(has_error(plan, ErrorCode::kConflict));
+  EXPECT_THAT(plan.error().message, HasSubstr("has several histories"));
+
+  for (const size_t index : {3, 4, 5, 6}) {
+    get_process(NodeRole::kMetadata, index).crash();
+  }
+  force_quorum();
+  restart_nodes(NodeRole::kMetadata);
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+  resume_and_expect_consistency();
+}
+
 }  // namespace
 }  // namespace caldera

@@ -24,9 +24,9 @@ class MetadataLossFixture : public GatewayFixture {
     run_for(3s);
   }
 
-  Images save_images() {
+  Images save_images(NodeRole role = NodeRole::kMetadata) {
     Images images;
-    for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    for (const simulation::Node* node : cluster->get_nodes(role)) {
       images.push_back(node->disk->save_image());
     }
     return images;

@@ -279,10 +279,12 @@ TEST_F(ClusterStateTest, RestoresCapturedStateDespiteLaterCommands) {
 
   machine = std::make_unique<ClusterStateMachine>();
   const auto restorer = machine->begin_restore();
-  for (const std::string& piece : read_pieces(*checkpoint)) {
+  const std::vector<std::string> captured_pieces = read_pieces(*checkpoint);
+  for (const std::string& piece : captured_pieces) {
     ASSERT_TRUE(restorer->add_piece(piece));
   }
   ASSERT_TRUE(restorer->finish());
+  EXPECT_EQ(read_pieces(*machine->capture_checkpoint()), captured_pieces);
   last_index = checkpoint_index;
   EXPECT_EQ(apply_later_commands(), expected_pieces);
 }
@@ -299,6 +301,25 @@ TEST_F(ClusterStateTest, MatchesGoldenBytes) {
                                    "\x92\x03\x02\x08\x03"s,
                                    "\x22\x09\x0a\x01v\x12\x04\x08\x01\x10\x01"s,
                                    "\x32\x05\x0a\x01r\x12\x00"s));
+}
+
+TEST_F(ClusterStateTest, RestoresTheGoldenBytesOfThePreviousRelease) {
+  using namespace std::string_literals;
+  const auto restorer = machine->begin_restore();
+  for (const std::string& piece :
+       {"\x0a\x2c\x08\x01\x12\x02id\x1a\x09\x08\x01\x12\x03m:1\x18\x01"
+        "\x1a\x09\x08\x02\x12\x03m:1\x18\x01\x20\x01\x28\x01"
+        "\xa2\x01\x09\x12\x03m:1\x18\x01\x28\x01"s,
+        "\x22\x09\x0a\x01v\x12\x04\x08\x01\x10\x01"s, "\x32\x05\x0a\x01r\x12\x00"s}) {
+    ASSERT_TRUE(restorer->add_piece(piece));
+  }
+  ASSERT_TRUE(restorer->finish());
+  last_index = 3;
+  EXPECT_TRUE(get_state().history.includes_position(last_index));
+  EXPECT_EQ(get_state().shards.size(), 2);
+  EXPECT_EQ(get_directory().get_creation_watermark(), VolumeId(2));
+  ASSERT_TRUE(register_node("a", "host", "disk-1"));
+  EXPECT_FALSE(get_state().history.includes_position(last_index + 1));
 }
 
 TEST_F(ClusterStateTest, RejectsMalformedCheckpoints) {

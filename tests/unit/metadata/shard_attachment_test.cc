@@ -32,6 +32,21 @@ class ShardAttachmentTest : public ShardMachineTest {
     return apply_command(commands::kClaimAttachment, request);
   }
 
+  void expect_only_the_last_client_to_write(bool refuses_unknown_client) {
+    ASSERT_TRUE(claim_attachment(0));
+    for (size_t count = 0; count < 3 * kMaxDisplacedClientCount; ++count) {
+      const uint64_t client = add_client();
+      ASSERT_TRUE(claim_attachment(client));
+      ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
+      for (uint64_t other = 0; other <= client + (refuses_unknown_client ? 1 : 0); ++other) {
+        EXPECT_EQ(has_error(claim_attachment(other), ErrorCode::kPermissionDenied),
+                  other != client);
+      }
+    }
+    EXPECT_EQ(get_state().attachments.get(writer.lease.attachment).clients.displaced.size(),
+              kMaxDisplacedClientCount);
+  }
+
   Writer writer = open_volume(1);
   proto::AttachResponse original = attach_volume("gateway-0");
 };
@@ -54,17 +69,12 @@ TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckp
   detach.add_targets()->set_volume(1);
   ASSERT_TRUE(apply_command(commands::kDetach, detach));
   writer = open_volume(1);  // Unlike one of release 0.1.0, this attachment knows its last client.
-  ASSERT_TRUE(claim_attachment(0));
-  for (size_t count = 0; count < 3 * kMaxDisplacedClientCount; ++count) {
-    const uint64_t client = add_client();
-    ASSERT_TRUE(claim_attachment(client));
-    ASSERT_TRUE(restore_pieces(machine, read_pieces(*machine.capture_checkpoint())));
-    for (uint64_t other = 0; other <= client + 1; ++other) {
-      EXPECT_EQ(has_error(claim_attachment(other), ErrorCode::kPermissionDenied), other != client);
-    }
-  }
-  EXPECT_EQ(get_state().attachments.get(writer.lease.attachment).clients.displaced.size(),
-            kMaxDisplacedClientCount);
+  expect_only_the_last_client_to_write(/*refuses_unknown_client=*/true);
+}
+
+TEST_F(ShardAttachmentTest, BoundedStateKeepsDisplacedClientsOutOfAnUpgradedAttachment) {
+  activate_newest_format();
+  expect_only_the_last_client_to_write(/*refuses_unknown_client=*/false);
 }
 
 TEST_F(ShardAttachmentTest, AClaimOfAnEndedLeaseDisplacesNobody) {

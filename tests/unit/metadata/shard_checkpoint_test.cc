@@ -18,6 +18,15 @@ TEST_F(ShardCheckpointTest, EncodingsMatchTheGoldenBytes) {
                                    "\x07\0\0\0\x12\x05\x08\x05\x12\x01g"s));
 }
 
+TEST_F(ShardCheckpointTest, RestoresTheGoldenBytesOfThePreviousRelease) {
+  ASSERT_TRUE(restore_pieces(machine, {"\x01\0\0\0"
+                                       "\x04\0\0\0\x0a\x02\x08\x05"
+                                       "\x07\0\0\0\x12\x05\x08\x05\x12\x01g"s}));
+  EXPECT_EQ(get_state().sessions.get(SessionId(5)).owner, "g");
+  EXPECT_TRUE(get_state().history.includes_position(5));
+  EXPECT_FALSE(get_state().history.includes_position(6));
+}
+
 TEST_F(ShardCheckpointTest, ReplicasOfFormatVersion1IncludeEachOthersPositions) {
   const SessionId session = open_session();
   close_session(session);

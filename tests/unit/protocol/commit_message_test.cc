@@ -32,6 +32,14 @@ TEST(CommitMessageTest, SurvivesTheConversionToFormatVersion1) {
   EXPECT_EQ(encode_commit(to_proto(CommitView::parse(to_bytes(bytes)).value())), bytes);
 }
 
+TEST(CommitMessageTest, PlacementIndexOutOfRangeNamesNoNodes) {
+  const std::string bytes = encode_sample_commit();
+  const CommitView commit = CommitView::parse(to_bytes(bytes)).value();
+  EXPECT_EQ(commit.get_placement(0), Placement{NodeId(0xaa)});
+  EXPECT_EQ(commit.get_placement(1), Placement());
+  EXPECT_EQ(commit.get_placement(UINT32_MAX), Placement());
+}
+
 TEST(CommitMessageTest, RejectsWrongSizesAndOtherCommands) {
   const std::string bytes = encode_sample_commit();
   const auto is_rejected = [](const std::string& request) {

@@ -65,7 +65,7 @@ TEST(SpacePolicyTest, JournalGrowsWithTheGarbage) {
 
 TEST(SpacePolicyTest, WritesSlowDownOnlyWithCriticalSpace) {
   for (const bool conserves_space : {false, true}) {
-    EXPECT_EQ(compute_write_delay(make_space(3), 1, conserves_space), 0s);
+    EXPECT_EQ(compute_write_delay(make_space(1), 1, conserves_space), 0s);
     Duration previous_delay{};
     for (const double free_percent : {0.6, 0.4, 0.2, 0.0}) {
       const Duration delay = compute_write_delay(make_space(free_percent), 1, conserves_space);

@@ -35,6 +35,13 @@ needed. Up to 3 hosts cannot lose a stripe, and keep the 10 minutes. More get 7 
 avoids such disks for only 10 minutes, because 8 other hosts would otherwise fill up first.
 The cluster group logs the time. At first only the view held it, which a restart of all metadata nodes lost.
 
+## Format version 1
+
+At first only the leader's memory held the table there. With 5 of 11 nodes on blank disks, a restart of the
+metadata nodes or `finalize-upgrade` then lost acknowledged blocks when the original disks returned. The
+commands are now wrapped, and the checkpoint has the table in a field that 0.1.0 skips. After a return to 0.1.0 the
+replicas' tables may differ. That is harmless, because no map edit reads them.
+
 ## Results
 
 Seeds 1 to 400 retained sources 3,544 times, fell back to them in 2,588 reads, and released older ones
@@ -44,6 +51,5 @@ for space 10 times. None failed.
 
 - An old copy that lacks no referenced fragment looks like a restart. The return of the other disk is
   then an ordinary old disk.
-- At format version 1, a change of the shard's leader releases the sources.
 - The ledger excuses a block whose copy was in a destroyed row. So the random runs find wrong data, leaks
   and stalls, and only `retained_sources_test.cc` finds a source that was not retained.

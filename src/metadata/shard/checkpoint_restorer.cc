@@ -180,6 +180,9 @@ Status restore_record(ShardState& state, std::string_view bytes) {
   ASSIGN_OR_RETURN(auto record, parse_message<records::CheckpointRecord>(to_bytes(bytes)));
   switch (record.record_case()) {
     case records::CheckpointRecord::kGlobals:
+      if (record.globals().has_sources()) {
+        return state.sources.restore_record(state.shard, record.globals().sources());
+      }
       restore_globals(state, record.globals());
       return {};
     case records::CheckpointRecord::kSession:
@@ -200,8 +203,6 @@ Status restore_record(ShardState& state, std::string_view bytes) {
           VolumeId(record.pin().clone()),
           {MapId(record.pin().map()), Version(record.pin().version()), record.pin().size_bytes()});
       return {};
-    case records::CheckpointRecord::kSources:
-      return state.sources.restore_record(state.shard, record.sources());
     case records::CheckpointRecord::kResponse:
       state.responses.push_back(std::make_shared<CachedResponse>(record.response().request_id(),
                                                                  record.response().response()));

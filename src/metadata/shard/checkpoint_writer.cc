@@ -162,7 +162,7 @@ CheckpointRecord make_record(VolumeId clone, const PinState& pin) {
 
 CheckpointRecord make_record(SourceTable::Key /*key*/, const proto::ChunkSources& sources) {
   CheckpointRecord record;
-  *record.mutable_sources() = sources;
+  *record.mutable_globals()->mutable_sources() = sources;
   return record;
 }
 
@@ -177,13 +177,16 @@ class CheckpointWriter final : public raft::Checkpoint {
  public:
   explicit CheckpointWriter(ShardTables tables) : tables_(std::move(tables)) {
     append_record(output_, tables_.format_version);
-    write_record(make_globals_record(tables_));
+    add_table(tables_.sources.get_records());
+    cursors_.emplace_back([this] {
+      write_record(make_globals_record(tables_));
+      return false;
+    });
     add_table(tables_.sessions);
     add_table(tables_.maps);
     add_table(tables_.volumes);
     add_table(tables_.attachments);
     add_table(tables_.pins);
-    add_table(tables_.sources.get_records());
     cursors_.push_back(make_cursor(tables_.responses, [this](const auto& cached) {
       write_record(make_response_record(*cached));
     }));

@@ -29,9 +29,6 @@ class ShardLeader final : private ShardObserver {
   std::vector<MapId> take_changed_maps();
 
  private:
-  bool is_retained(const FragmentId& fragment) const override {
-    return sources_.get_table().is_retained(fragment);
-  }
   void record_map_change(MapId map) override;
   void record_unreferenced_fragment(NodeId node, const FragmentId& fragment) override;
   void record_revocation(SessionId session, LeaseId lease) override;

@@ -13,8 +13,7 @@ const SnapshotState* VolumeState::find_snapshot(std::string_view snapshot_name) 
 
 bool ShardState::is_garbage(const FragmentId& fragment) const {
   return fragment.shard == shard && !references.find_object(fragment) &&
-         is_past_watermark(fragment.object) && !sources.is_retained(fragment) &&
-         (observer == nullptr || !observer->is_retained(fragment));
+         is_past_watermark(fragment.object) && !sources.is_retained(fragment);
 }
 
 bool ShardState::is_past_watermark(ObjectId object) const {

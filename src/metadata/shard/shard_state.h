@@ -116,7 +116,7 @@ struct ShardTables {
   VolumeId creation_watermark;
   std::set<VolumeId> volume_tombstones;
   std::set<VolumeId> pin_tombstones;
-  SourceTable sources;  // From format version 2 on.
+  SourceTable sources;
   std::set<NodeId> retired_nodes;
   std::map<uint64_t, uint64_t> schedule_runs;  // The newest run of each snapshot schedule.
   std::deque<std::shared_ptr<const CachedResponse>> responses;  // Oldest first.
@@ -126,9 +126,6 @@ struct ShardTables {
 class ShardObserver {
  public:
   virtual ~ShardObserver() = default;
-
-  // Replaces ShardTables::sources in format version 1.
-  virtual bool is_retained(const FragmentId& fragment) const = 0;
 
   // The map was created, modified or dropped.
   virtual void record_map_change(MapId map) = 0;

@@ -18,6 +18,7 @@ constexpr uint8_t kWrapperType = commands::kExpireLeases.type;
 
 // Release 0.1.0 would stop at these types, so format version 1 puts them in a WrappedCommand.
 constexpr std::array kWrappedTypes{commands::kChangeHistory.type, commands::kClaimAttachment.type,
+                                   commands::kReleaseSources.type, commands::kRetainSources.type,
                                    commands::kSetClients.type};
 
 bool is_proposed_while_halted(uint8_t type) {

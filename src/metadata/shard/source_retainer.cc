@@ -54,16 +54,12 @@ SourceRetainer::SourceRetainer(ShardReplica& replica, ClusterClient& cluster,
 
 Task<Result<proto::Empty>> SourceRetainer::retain_sources(proto::ChunkSources request) {
   // A refusal would stop destaging, and then writes.
-  if (get_table().get_byte_count() >= options_.max_source_table_bytes) {
+  if (state_.sources.get_byte_count() >= options_.max_source_table_bytes) {
     log_warning("sources not retained",
                 {{"shard", state_.shard}, {"chunk", from_proto(request.chunk().id())}});
     co_return proto::Empty();
   }
-  if (is_replicated()) {
-    co_return co_await replica_.propose(commands::kRetainSources, request);
-  }
-  CO_RETURN_IF_ERROR(local_table_.retain_sources(state_, request));
-  co_return proto::Empty();
+  co_return co_await replica_.propose(commands::kRetainSources, request);
 }
 
 proto::FindSourcesResponse SourceRetainer::find_sources(
@@ -74,7 +70,7 @@ proto::FindSourcesResponse SourceRetainer::find_sources(
   };
   proto::FindSourcesResponse response;
   if (const auto* const record =
-          get_table().get_records().find({state_.shard, from_proto(request.chunk())})) {
+          state_.sources.get_records().find({state_.shard, from_proto(request.chunk())})) {
     for (const proto::Source& source : record->sources()) {
       if (std::ranges::any_of(parse_extents(source).value(), is_requested)) {
         *response.add_sources() = source;
@@ -88,7 +84,7 @@ proto::ChunkList SourceRetainer::find_chunks_without_sources(
     const proto::ChunkList& request) const {
   proto::ChunkList response;
   for (const proto::ObjectId& chunk : request.chunks()) {
-    if (!get_table().get_records().contains({state_.shard, from_proto(chunk)})) {
+    if (!state_.sources.get_records().contains({state_.shard, from_proto(chunk)})) {
       *response.add_chunks() = chunk;
     }
   }
@@ -98,7 +94,7 @@ proto::ChunkList SourceRetainer::find_chunks_without_sources(
 Task<> SourceRetainer::run_release_loop() {
   while (true) {
     co_await sleep_for(kReleaseInterval);
-    if (get_table().get_records().empty() || state_.history.is_reclamation_suspended()) {
+    if (state_.sources.get_records().empty() || state_.history.is_reclamation_suspended()) {
       continue;
     }
     const Status view_status = co_await cluster_.refresh_view(get_time() + kRequestTimeout);
@@ -110,16 +106,14 @@ Task<> SourceRetainer::run_release_loop() {
 
 // After a failure the next iteration selects the sources again.
 Task<> SourceRetainer::release_sources(proto::ReleaseSources request) {
-  if (!is_replicated()) {
-    local_table_.release_sources(state_, request);
-  } else if (!request.items().empty()) {
+  if (!request.items().empty()) {
     (void)co_await replica_.propose(commands::kReleaseSources, request);
   }
 }
 
 Task<> SourceRetainer::release_for_other_shards() {
   std::map<ShardId, proto::ChunkList> queries;
-  for (const auto& [key, record] : get_table().get_records()) {
+  for (const auto& [key, record] : state_.sources.get_records()) {
     if (key.first != state_.shard &&
         std::cmp_less(queries[key.first].chunks_size(), kMaxReleaseCount)) {
       *queries[key.first].add_chunks() = to_proto(key.second);
@@ -142,7 +136,7 @@ proto::ReleaseSources SourceRetainer::select_unneeded_sources(bool has_current_v
   const Instant now = get_time();
   auto previous_times = std::exchange(confirmation_times_, {});
   proto::ReleaseSources request;
-  for (const auto& [key, record] : get_table().get_records()) {
+  for (const auto& [key, record] : state_.sources.get_records()) {
     if (key.first != state_.shard ||
         has_pending_edit(state_, from_proto(record->chunk()).value())) {
       continue;
@@ -176,13 +170,13 @@ proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
   const ClusterSpace space = measure_space(cluster_);
   proto::ReleaseSources request;
   if (is_above_high_watermark(space) &&
-      get_table().get_byte_count() < options_.max_source_table_bytes / 2) {
+      state_.sources.get_byte_count() < options_.max_source_table_bytes / 2) {
     return request;
   }
   using Candidate = std::pair<SourceTable::Key, const proto::Source*>;
   std::vector<Candidate> candidates;
   HashMap<uint64_t, uint64_t> first_versions;  // By map.
-  for (const auto& [key, record] : get_table().get_records()) {
+  for (const auto& [key, record] : state_.sources.get_records()) {
     for (const proto::Source& source : record->sources()) {
       if (find_source_object(source, state_.shard)) {
         candidates.emplace_back(key, &source);

@@ -12,15 +12,11 @@ class SourceRetainer {
  public:
   SourceRetainer(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options);
 
-  const SourceTable& get_table() const { return is_replicated() ? state_.sources : local_table_; }
-
   Task<Result<proto::Empty>> retain_sources(proto::ChunkSources request);
   proto::FindSourcesResponse find_sources(const proto::FindSourcesRequest& request) const;
   proto::ChunkList find_chunks_without_sources(const proto::ChunkList& request) const;
 
  private:
-  bool is_replicated() const { return state_.format_version >= kFormatVersion2; }
-
   Task<> run_release_loop();
   Task<> release_sources(proto::ReleaseSources request);
   Task<> release_for_other_shards();
@@ -32,7 +28,6 @@ class SourceRetainer {
   const ShardState& state_ = replica_.get_state();
   ClusterClient& cluster_;
   const ShardOptions& options_;
-  SourceTable local_table_;  // Format version 1 cannot log sources, so they last for one term.
   HashMap<ObjectId, Instant> confirmation_times_;  // Since when is_confirmed() has held.
   TaskScope tasks_;
 };

@@ -1,12 +1,17 @@
+#include "base/protobuf.h"
 #include "protocol/sources.h"
 #include "unit/metadata/shard_test_support.h"
 
 namespace caldera::shard_test {
 namespace {
 
-class SourceTableTest : public ShardMachineTest {
+class SourceTableTest : public ShardMachineTest, public testing::WithParamInterface<FormatVersion> {
  protected:
-  SourceTableTest() { activate_newest_format(); }
+  SourceTableTest() {
+    if (GetParam() == kNewestFormatVersion) {
+      activate_newest_format();
+    }
+  }
 
   // Retains `source` for the chunk `sequence` of the writer.
   Result<proto::Empty> retain_source(uint64_t sequence, uint32_t block_count = 8) {
@@ -38,7 +43,7 @@ class SourceTableTest : public ShardMachineTest {
   Chunk source = write_run(writer, 1);
 };
 
-TEST_F(SourceTableTest, SourceIsGarbageOnlyAfterItsLastChunkReleasesIt) {
+TEST_P(SourceTableTest, SourceIsGarbageOnlyAfterItsLastChunkReleasesIt) {
   for (const uint64_t sequence : {10, 10, 11}) {
     ASSERT_TRUE(retain_source(sequence));
   }
@@ -52,16 +57,38 @@ TEST_F(SourceTableTest, SourceIsGarbageOnlyAfterItsLastChunkReleasesIt) {
   EXPECT_EQ(get_state().sources.get_byte_count(), 0);
 }
 
-TEST_F(SourceTableTest, GarbageStaysGarbage) {
+TEST_P(SourceTableTest, GarbageStaysGarbage) {
   unreference_source();
   EXPECT_TRUE(has_error(retain_source(10), ErrorCode::kConflict));
   EXPECT_TRUE(is_garbage(source.id));
 }
 
-TEST_F(SourceTableTest, ExtentBeyondTheLargestChunkIsRejected) {
+TEST_P(SourceTableTest, ExtentBeyondTheLargestChunkIsRejected) {
   EXPECT_TRUE(has_error(retain_source(10, UINT32_MAX), ErrorCode::kCorrupt));
   EXPECT_TRUE(get_state().sources.get_records().empty());
 }
+
+// Release 0.1.0 lets each Globals record overwrite the counters, and stops at an unknown command.
+TEST_P(SourceTableTest, EncodingsAreIgnoredByThePreviousRelease) {
+  ASSERT_TRUE(retain_source(10));
+  const std::string checkpoint = read_pieces(*machine.capture_checkpoint()).at(0);
+  ByteSpan bytes = to_bytes(checkpoint).subspan(sizeof(FormatVersion));
+  for (const bool has_sources : {true, false}) {
+    const auto size = load_record<uint32_t>(bytes);
+    const auto record =
+        parse_message<proto::shard_log::CheckpointRecord>(bytes.subspan(sizeof(size), size));
+    EXPECT_EQ(record.value().globals().has_sources(), has_sources);
+    EXPECT_EQ(record.value().globals().applied_index(), has_sources ? 0 : last_index);
+    bytes = bytes.subspan(sizeof(size) + size);
+  }
+  for (const uint8_t type : {commands::kRetainSources.type, commands::kReleaseSources.type}) {
+    EXPECT_EQ(encode_command(type, proto::Empty(), kFormatVersion1).at(1),
+              commands::kExpireLeases.type);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, SourceTableTest,
+                         testing::Values(kFormatVersion1, kNewestFormatVersion));
 
 }  // namespace
 }  // namespace caldera::shard_test

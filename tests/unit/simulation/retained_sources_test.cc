@@ -3,6 +3,7 @@
 #include "management/flatten.h"
 #include "management/snapshots.h"
 #include "management/status.h"
+#include "management/upgrade.h"
 #include "management/volume_changes.h"
 #include "management/volumes.h"
 #include "simulation/cluster.h"
@@ -182,6 +183,24 @@ TEST_P(BufferedSourcesTest, SourcesOutlastTheProvisionalPeriod) {
   write_scattered_blocks("a");
   swap_disks();
   simulator.run_for(2 * kProvisionalPeriod);
+  expect_recovery("a");
+}
+
+TEST_P(BufferedSourcesTest, SourcesOutlastARestartOfTheMetadataNodes) {
+  write_scattered_blocks("a");
+  swap_disks();
+  simulator.run_for(20s);
+  restart_nodes(NodeRole::kMetadata);
+  simulator.run_for(5s);
+  expect_recovery("a");
+}
+
+TEST_P(BufferedSourcesTest, SourcesOutlastTheFinalizationOfAnUpgrade) {
+  write_scattered_blocks("a");
+  swap_disks();
+  simulator.run_for(20s);
+  ASSERT_THAT(run(finalize_upgrade), is_success());
+  simulator.run_for(5s);
   expect_recovery("a");
 }
 

@@ -41,6 +41,7 @@ At first only the leader's memory held the table there. With 5 of 11 nodes on bl
 metadata nodes or `finalize-upgrade` then lost acknowledged blocks when the original disks returned. The
 commands are now wrapped, and the checkpoint has the table in a field that 0.1.0 skips. After a return to 0.1.0 the
 replicas' tables may differ. That is harmless, because no map edit reads them.
+The time of a substitution is logged at that version too: without it, the sources lasted only 15 s after the restart.
 
 ## Results
 

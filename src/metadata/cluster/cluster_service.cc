@@ -201,8 +201,7 @@ Task<> ClusterService::run_background_work() {
 Task<> ClusterService::log_substitutions() {
   while (true) {
     std::optional<Command> command;
-    if (const auto monitor = get_monitor();
-        monitor && context_.get_state().format_version >= kFormatVersion2) {
+    if (const auto monitor = get_monitor()) {
       command = (*monitor)->find_unlogged_substitution();
     }
     if (!command || !co_await propose_command(*std::move(command))) {

@@ -191,7 +191,7 @@ TEST_P(BufferedSourcesTest, SourcesOutlastARestartOfTheMetadataNodes) {
   swap_disks();
   simulator.run_for(20s);
   restart_nodes(NodeRole::kMetadata);
-  simulator.run_for(5s);
+  simulator.run_for(2 * kProvisionalPeriod);
   expect_recovery("a");
 }
 

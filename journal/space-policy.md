@@ -54,6 +54,9 @@ then stayed `degraded`, at 0.2 MiB/s in the end, with a longest write of 9.8 s.
   simulated gateway restarts (disks of 16 and 32 MiB, 50% and 70% full, three latencies), 4 had `ENOSPC` before.
   One still has: 16 MiB, 70% and 40 to 80 ms for each disk request. Compactions succeed there, but each frees
   far less than its own copies occupy while it runs, so the gateway sees no progress.
+- Restarting the timeout with every destage was unbounded: the discards and small writes of other volumes keep
+  causing destages on a full cluster. In one run of the test with all features, the filling writer got no
+  `ENOSPC` in 275 s. Only destages of entries that precede the write's wait restart its timeout now.
 - The first outage test filled with writes of 1 MiB, whose padding made 78% of data 80.6% of the disks. One
   chunk then missed its ninth fragment at the 2% limit. It now fills with writes of 4 MiB.
 

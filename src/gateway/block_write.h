@@ -40,9 +40,10 @@ struct BlockWrite : ListHook {
   nbd::Operation operation;
   std::optional<Future<Status>> result;
 
-  // Set while the write finds no space: the cluster's lowest use since then, and when it fell.
+  // Set while the write finds no space: the cluster's lowest use since `wait_start_time`.
   std::optional<uint64_t> min_used_bytes;
-  Instant reclamation_time;
+  Instant wait_start_time;
+  Instant reclamation_time;  // Of the last progress.
 };
 
 // Writes of one lease that are stored consecutively and committed together: in `segment`, in

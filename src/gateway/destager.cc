@@ -243,6 +243,7 @@ Task<> Destager::run_destage(Entry& entry) {
   entry.is_running = true;
   const Instant start_time = get_time();
   AttachmentLease& lease = *entry.lease;
+  const Instant append_time = get_tail(lease).get_items().front().append_time;
   const bool is_tail_due = is_due(lease, start_time);
   if (is_tail_due && start_time >= next_deferrable_time_) {
     next_deferrable_time_ =
@@ -267,7 +268,7 @@ Task<> Destager::run_destage(Entry& entry) {
       std::clamp<uint64_t>(is_out_of_space_ ? item_count / 4 : fitting_block_count_ * 2,
                            kMinFittingBlockCount, kMaxChunkBlockCount);
   if (status) {
-    last_success_time_ = get_time();
+    last_success_ = {append_time, get_time()};
   } else {
     entry.retry_time = get_time() + kRetryDelay;
     if (!lease.is_ended && !is_out_of_space_) {

@@ -44,8 +44,13 @@ class Destager {
   // Whether the last destage failed for lack of space.
   bool is_out_of_space() const { return is_out_of_space_; }
 
-  // When a destage last released journal space.
-  Instant get_last_success_time() const { return last_success_time_; }
+  struct Success {
+    Instant append_time;  // Of the oldest destaged entry.
+    Instant end_time;
+  };
+
+  // The last destage that released journal space.
+  Success get_last_success() const { return last_success_; }
 
   // Call after a commit to `lease`. Starts a destage if a budget is nearly used.
   void check_budgets(const AttachmentLease& lease);
@@ -101,7 +106,7 @@ class Destager {
   double running_pressure_ = 0;  // The sum of the pressure steps of `destages_`.
   bool is_out_of_space_ = false;
   uint64_t fitting_block_count_ = kMaxChunkBlockCount;  // Lower after a lack of space.
-  Instant last_success_time_;
+  Success last_success_;
   Instant next_pressure_scan_time_;
   Instant next_deferrable_time_;     // See is_due().
   std::array<Ranking, 2> rankings_;  // Without and with pressure.

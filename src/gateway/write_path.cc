@@ -107,6 +107,7 @@ Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
     co_return false;
   }
   if (!write.min_used_bytes) {
+    write.wait_start_time = now;
     destager_.request_all();
   }
   const uint64_t used_bytes = nodes_.get_space().used_bytes;
@@ -114,10 +115,15 @@ Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
     write.min_used_bytes = used_bytes;
     write.reclamation_time = now;
   }
+  // Destages of later requests free no space that was in use when the wait began, and never end.
+  if (const Destager::Success destage = destager_.get_last_success();
+      destage.append_time <= write.wait_start_time) {
+    write.reclamation_time = std::max(write.reclamation_time, destage.end_time);
+  }
   // Running compactions may hide their progress behind their own copies.
   const Duration timeout =
       no_space_timeout_ * (has_much_garbage(nodes_.get_space()) ? kGarbageTimeoutFactor : 1);
-  if (now < std::max(write.reclamation_time, destager_.get_last_success_time()) + timeout) {
+  if (now < write.reclamation_time + timeout) {
     co_return true;
   }
   fail_fast_end_time_ = now + no_space_timeout_ / 10;

@@ -289,6 +289,23 @@ TEST_F(SpaceTest, DiscardsFreeAFullClusterThatLacksThreeNodes) {
   }
 }
 
+TEST_F(SpaceTest, DestagesOfLaterRequestsDoNotPostponeTheFailureOfAWrite) {
+  start_nodes(14, 16 * kMiB);
+  fill_until_refused();
+  std::array<std::optional<Result<Buffer>>, 16> results;
+  // Each write that finds no space requests the destage of the discard before it.
+  for (size_t index = 0; index < results.size() && !results.front(); ++index) {
+    ASSERT_TRUE(run(client->call(nbd::Command::kTrim, index * kBlockSize, kBlockSize)));
+    cluster->get_client().spawn(
+        store_result(client->call(nbd::Command::kWrite, filled_size + index * kMiB, kMiB,
+                                  Buffer::allocate_zeroed(kMiB)),
+                     results[index]));
+    run_for(GatewayOptions().no_space_timeout / 2);
+  }
+  ASSERT_TRUE(results.front());
+  EXPECT_TRUE(has_error(results.front().value(), ErrorCode::kNoSpace));
+}
+
 TEST_F(SpaceTest, StatusWarnsEarlyAndReportsFailingWritesOnUnequalDisks) {
   start_nodes(14, 16 * kMiB, 4);
   EXPECT_THAT(get_status().warnings, testing::IsEmpty());

@@ -33,6 +33,22 @@ std::unexpected<Error> make_redirect(const proto::OpenAttachmentRequest& request
                                member_address});
 }
 
+// Returns the epoch of the last lease on the requested attachment, if another member of its group
+// has released that lease and may be about to resume, as after a move to another of its threads.
+std::optional<Epoch> find_resumable_epoch(const ShardState& state,
+                                          const proto::OpenAttachmentRequest& request) {
+  const AttachmentState* const attachment =
+      commands::authenticate_attachment(state, request).value_or(nullptr);
+  if (attachment == nullptr || attachment->is_held || attachment->gateway != request.group() ||
+      attachment->holder_address == request.nbd_address() ||
+      !attachment->destination_address.empty() ||
+      state.draining_targets.contains(attachment->target) ||
+      state.sessions.find(attachment->session) == nullptr) {
+    return std::nullopt;
+  }
+  return attachment->epoch;
+}
+
 void send_command_result(rpc::Responder& responder, const Result<std::string>& result) {
   const Result<ByteSpan> body = result ? get_result_body(*result) : std::unexpected(result.error());
   body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
@@ -144,6 +160,14 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     co_return make_error(ErrorCode::kOverloaded,
                          "shard {} has never had a volume: see 'caldera status'",
                          get_state().shard);
+  }
+  // A takeover would close the connections of a working holder, so it waits for a resume first.
+  std::optional<Epoch> awaited_epoch;
+  while (const std::optional<Epoch> epoch = find_resumable_epoch(get_state(), request)) {
+    if (std::exchange(awaited_epoch, epoch) == epoch) {
+      break;
+    }
+    co_await sleep_for(options_.renewal_delay);
   }
   const auto attachment = commands::authenticate_attachment(get_state(), request);
   if (attachment && (*attachment)->gateway == request.group()) {

@@ -10,7 +10,7 @@ namespace {
 class ThreadMigrationTest : public GatewayFixture {
  protected:
   void SetUp() override {
-    start_cluster({.gateway = {.destage = {.idle_delay = 1h}}, .gateway_threads = {.count = 3}});
+    start_cluster(configuration);
     ASSERT_TRUE(
         run(management::create_volumes(cluster->make_context(), {"second", "third"}, kMiB)));
     uris = {volume_uri, attach_volume("second"), attach_volume("third")};
@@ -37,6 +37,8 @@ class ThreadMigrationTest : public GatewayFixture {
     }
   }
 
+  simulation::ClusterConfiguration configuration{.gateway = {.destage = {.idle_delay = 1h}},
+                                                 .gateway_threads = {.count = 3}};
   std::vector<nbd::Uri> uris;
 };
 
@@ -57,6 +59,33 @@ TEST_F(ThreadMigrationTest, ADisplacedConnectionStaysDisplaced) {
   for (nbd::Client* client : older_clients) {
     EXPECT_TRUE(has_error(write_block(*client, 0, 'b'), ErrorCode::kPermissionDenied));
     EXPECT_EQ(read_block(*client, 0), make_block('a'));
+  }
+}
+
+class GroupThreadMigrationTest : public ThreadMigrationTest {
+ protected:
+  GroupThreadMigrationTest() {
+    configuration.gateway.group = {"group", "client:10809"};
+    configuration.disk.max_latency = 20ms;  // Lengthens the time between two leases.
+  }
+};
+
+// A member that forwards a connection tries to open its attachment every second.
+TEST_F(GroupThreadMigrationTest, AForwardingMemberDoesNotTakeOverAMigratingVolume) {
+  const auto attachments =
+      run(management::attach_volumes(cluster->make_context(), {kVolume, "second", "third"},
+                                     {.gateway = "group", .is_forced = true}));
+  std::vector<nbd::Client*> clients;
+  for (const size_t member_index : {0, 1}) {
+    uris.clear();
+    for (const auto& attachment : attachments.value()) {
+      uris.push_back({get_process(NodeRole::kGateway, member_index).get_address(nbd::kDefaultPort),
+                      nbd::parse_uri(attachment.uri).value().export_name});
+    }
+    clients = connect_clients();
+  }
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_NO_FATAL_FAILURE(write_through_migrations(clients));
   }
 }
 

@@ -109,3 +109,36 @@ fio jobs of 1 s, and the median server CPU time for each operation:
 The first three rows are the same code at QD16, which shows the noise. Deeper pipelines gain nothing, because a
 node has one log write in flight and all nodes share the disk's queue. The minimum of 32 also keeps a small
 gateway on a slow network from doubling its messages.
+
+## Threads share one rate of batches
+
+With each role rewritten, the main job still took 120 us on an idle machine. Every part had been tuned on busy cores,
+where waiting for a core had enlarged the batches. The gateway now spread its volumes over several threads, and each
+thread had fewer volumes and so a shorter interval: two threads sent 940 batches a second, and one sent 400.
+
+The figures are single runs of 5 s at 50,000 ops/s on an idle 32-vCPU VM, at a quarter of the size and before compaction
+starts, which adds about 9 us. The floor program, with its compaction, took 42 and 43 us there, with a write p50 of 4 ms.
+
+| Threads | Longest interval, ms | Wakeups coalesced for, us | us for each operation | Write p50 / p99, ms | Busiest thread |
+|---|---|---|---|---|---|
+| 2, 150 us for each volume | 4 | 600 | 91 | 6.1 / 12.7 | 86% |
+| **2, 600 us for each volume** | 4.5 | 200 | **70** | 7.4 / 12.2 | 73% |
+| The same, with NBD sockets as background work | 4.5 | 200 | 68 | 6.6 / 10.7 | 70% |
+| The same | 4.5 | 500 | 69 | 7.6 / 13.0 | 63% |
+| 1 | 2.5 | 0 | 59 | 6.6 / 17 | 96% |
+| 1 | 2.5 | 1,200 | 55 | 9.6 / 16 | 87% |
+| 1 | 4 | 1,200 | 50 | 10.4 / 36 | 83% |
+| 1, with NBD sockets as background work | 2.5 | 0 | 68 | 8.8 / 53 | 97% |
+
+One thread is cheapest, but has no slack: a destage or a slower host puts it behind. So the default splits this load.
+Serving storage and shard replies before NBD sockets gained 0.8 ms with two threads. It was not kept, because near
+saturation it made the batches smaller, and one run collapsed to a p99 of 2 s.
+
+Two threads cost the gateway 7 us more than one, mostly in the kernel, and double the wait for a batch. The untried design
+is a single stream of batches that several threads fill, with one handoff for each batch.
+
+| Also tried, three alternating runs at 120 us | Gain |
+|---|---|
+| Transparent huge pages for the heap | At most 2 us, within the noise |
+| The executable's code on huge pages as well | None |
+| ThinLTO without position-independent code | About 3 us. Not kept: it moves code generation into the link of every test. |

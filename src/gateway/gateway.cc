@@ -196,6 +196,7 @@ void Gateway::resize_caches() {
   maps_.set_map_cache_size(
       static_cast<size_t>(share * static_cast<double>(options_.map_cache_size)));
   write_path_.get_destager().set_cache_share(share);
+  write_path_.get_journal_writer().set_active_thread_count(thread_count);
 }
 
 // The target thread resumes the attachment under its own session, as after the loss of a session,

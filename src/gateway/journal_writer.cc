@@ -16,8 +16,14 @@ const StageHistogram kAppendStage("journal_append");
 
 // Batches with many volumes are spaced, because more independent writers then join the next one. A
 // few volumes get an interval below the duration of an append, so they never wait for it.
-constexpr Duration kBatchIntervalPerVolume = 150us;
-constexpr Duration kMaxBatchInterval = 2500us;
+struct BatchPacing {
+  Duration interval_per_volume;
+  Duration max_interval;
+};
+constexpr BatchPacing kSingleThreadPacing{150us, 2500us};
+// Each thread sends its own batches. With this pacing, two send about as many as one does alone.
+constexpr BatchPacing kMultipleThreadPacing{600us, 4500us};
+
 // A smaller batch waits for the one in flight, because its fixed cost would dominate.
 constexpr uint64_t kMinOverlapBlockCount = 32;
 // An idle journal waits this long for as many blocks as its last batch had, so that the first
@@ -28,7 +34,7 @@ constexpr Duration kMaxGatherDelay = 200us;
 // would cost more than serving it. Until the next batch, the thread wakes for many at once.
 constexpr size_t kMinCoalescingVolumeCount = 16;
 constexpr uint32_t kMinCoalescingBlockCount = 48;
-constexpr WakeupCoalescing kRequestCoalescing{.event_count = 32, .max_delay = 150us};
+constexpr WakeupCoalescing kRequestCoalescing{.event_count = 100, .max_delay = 200us};
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
@@ -36,7 +42,7 @@ constexpr Backoff kRetryBackoff{60ms, 250ms};
 // Reads wait for an append only among many independent writers. The clients of a few volumes would
 // lose more throughput than the thread saves.
 constexpr size_t kMinCarryingVolumeCount = 10;
-constexpr Duration kMaxCarriedReadDelay = 3ms;
+constexpr Duration kMaxCarriedReadDelay = kMultipleThreadPacing.max_interval + 1ms;
 
 // Hedges are limited to a share of the batches, so that overload does not amplify itself.
 constexpr double kHedgesPerBatch = 0.02;
@@ -72,7 +78,7 @@ JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions 
 
 Instant JournalWriter::get_read_send_deadline(NodeId node) const {
   const bool is_due = queue_.get_block_count() > 0 &&
-                      last_volume_count_ >= kMinCarryingVolumeCount && placer_.uses_node(node);
+                      writing_volume_count_ >= kMinCarryingVolumeCount && placer_.uses_node(node);
   return is_due ? get_cached_time() + kMaxCarriedReadDelay : kEndOfIteration;
 }
 
@@ -113,11 +119,13 @@ Task<> JournalWriter::run_batch(Instant start_time) {
   kQueueStage.add(start_time - queue_.get_start_time());
   JournalBatch batch(queue_.take_groups(options_.max_batch_block_count));
   last_batch_size_ = batch.block_count;
+  const BatchPacing& pacing =
+      active_thread_count_ == 1 ? kSingleThreadPacing : kMultipleThreadPacing;
   next_batch_time_ =
-      start_time +
-      std::min<Duration>(kBatchIntervalPerVolume * (batch.groups.size() - 1), kMaxBatchInterval);
-  last_volume_count_ = batch.groups.size();
-  if (batch.groups.size() >= kMinCoalescingVolumeCount &&
+      start_time + std::min<Duration>(pacing.interval_per_volume * (batch.groups.size() - 1),
+                                      pacing.max_interval);
+  writing_volume_count_ = batch.groups.size() * active_thread_count_;
+  if (writing_volume_count_ >= kMinCoalescingVolumeCount &&
       batch.block_count >= kMinCoalescingBlockCount) {
     Scheduler::get_current().coalesce_wakeups_until(next_batch_time_, kRequestCoalescing);
   }

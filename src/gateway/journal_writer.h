@@ -23,6 +23,9 @@ class JournalWriter {
     }
   }
 
+  // Sets the number of the gateway's threads that have volumes.
+  void set_active_thread_count(size_t thread_count) { active_thread_count_ = thread_count; }
+
   // Returns until when a read of `node` may wait for the next append, or kEndOfIteration.
   Instant get_read_send_deadline(NodeId node) const;
 
@@ -45,7 +48,8 @@ class JournalWriter {
   size_t batch_count_ = 0;       // In flight.
   Instant next_batch_time_;
   uint64_t last_batch_size_ = 1;
-  size_t last_volume_count_ = 0;  // Of a batch.
+  size_t active_thread_count_ = 1;
+  size_t writing_volume_count_ = 0;  // Of the whole gateway, as estimated from the last batch.
   JournalPlacer placer_;
 
   Duration mean_latency_ = 1ms;           // Until 8 fragments are durable.

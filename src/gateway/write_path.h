@@ -15,6 +15,7 @@ class WritePath {
             const GatewayOptions& options);
 
   Destager& get_destager() { return destager_; }
+  JournalWriter& get_journal_writer() { return journal_writer_; }
 
   // Submits `write` unless it must wait for buffer or disk space.
   bool try_submit(BlockWrite& write);

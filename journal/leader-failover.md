@@ -75,3 +75,6 @@ peer is below a third of that. Its own CPU time does not count, because that loa
 A third wrong guess was that the minimum round trip is free of pauses. With three clusters on two busy cores, nodes
 declared their links slow at minima of 8.9 and 36 ms, while they waited for a CPU for 79% and 57% of the time. That
 share of the longest pause is now subtracted from the minimum too.
+
+While three leaders were paused for 1.2 s, a healthy node declared itself slow and gave its group back to one of them:
+its pings had timed out, and the paused peer had sent none meanwhile. The peer's recent pauses now count like its own.

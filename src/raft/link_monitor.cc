@@ -33,14 +33,15 @@ constexpr Duration kMinIntervalBetweenStarvedNodes = 20s;
 
 const Counter kComparisons("raft_link_comparisons");
 
-bool has_much_worse_links(const proto::LinkMeasurement& own, const proto::LinkMeasurement& other,
-                          Duration scheduling_delay) {
-  const Duration own_pause = std::max<Duration>(scheduling_delay, own.longest_pause_us() * 1us);
+bool has_much_worse_links(const proto::LinkMeasurement& own, const proto::LinkMeasurement& other) {
+  const Duration own_pause = own.longest_pause_us() * 1us;
+  // A paused peer delays the pings of this node, but need not see that in its own.
+  const Duration longest_pause = std::max<Duration>(own_pause, other.longest_pause_us() * 1us);
   // The more a node waits for a CPU, the more of a pause even its fastest ping includes.
   const Duration included_pause = own_pause * own.cpu_wait_percent() / 100;
   return own.min_round_trip_us() > 2 * other.min_round_trip_us() + (2ms + included_pause) / 1us ||
          own.weighted_round_trip_us() >
-             4 * other.weighted_round_trip_us() + (25ms + own_pause) / 1us;
+             4 * other.weighted_round_trip_us() + (25ms + longest_pause) / 1us;
 }
 
 }  // namespace
@@ -87,6 +88,8 @@ LinkConditions LinkMonitor::record_header(MonitoredLink& link, const LinkHeader&
 void LinkMonitor::record_scheduling_delay(Duration delay) {
   if (delay < max_delay_) {
     scheduling_delays_[0] = std::max(scheduling_delays_[0], delay);
+  } else {
+    long_pause_time_ = get_cached_time();
   }
 }
 
@@ -115,8 +118,11 @@ Task<proto::LinkMeasurement> LinkMonitor::measure_pauses(Duration duration) {
   }
   const Duration wait_duration =
       total_delay - std::min(total_delay, get_cpu_time_() - start_cpu_time);
+  // A pause just before may have delayed the request for this measurement.
+  const Duration recent_pause =
+      long_pause_time_ > start_time - kEvidenceDuration ? max_delay_ : get_scheduling_delay();
   proto::LinkMeasurement result;
-  result.set_longest_pause_us(longest_pause / 1us);
+  result.set_longest_pause_us(std::max(longest_pause, recent_pause) / 1us);
   result.set_cpu_wait_percent(100 * wait_duration / (get_time() - start_time));
   co_return result;
 }
@@ -213,8 +219,7 @@ Task<> LinkMonitor::compare_with_peer(std::vector<std::string> peers, Symptom sy
   const bool is_starved = result.cpu_wait_percent() >= kStarvedWaitPercent &&
                           other->body.cpu_wait_percent() < kStarvedWaitPercent / 3 &&
                           (is_slow_ || !has_recent_slow_peer());
-  const bool is_slow =
-      is_starved || has_much_worse_links(result, other->body, get_scheduling_delay());
+  const bool is_slow = is_starved || has_much_worse_links(result, other->body);
   if (std::exchange(is_slow_, is_slow) != is_slow) {
     log_warning("raft_node_speed_changed",
                 {{"is_slow", is_slow},

@@ -63,6 +63,7 @@ class LinkMonitor {
   Duration (*get_cpu_time_)();
   std::map<std::string, MonitoredLink> links_;
   std::array<Duration, 2> scheduling_delays_{};  // The maxima of this interval and the last one.
+  Instant long_pause_time_ = Instant::min();     // The end of the last delay above `max_delay_`.
   // These multiply the threshold of each Symptom. A comparison that finds no fault raises one.
   std::array<int64_t, 3> tolerances_{1, 1, 1};
   Instant comparison_time_ = Instant::min();

@@ -219,6 +219,29 @@ TEST_P(LastingLeaderFaultTest, NoNodeIsSlowWhileAllWaitForACpu) {
   EXPECT_EQ(get_term(), term);
 }
 
+TEST_P(LastingLeaderFaultTest, PausesOfItsPeersMakeNoNodeSlow) {
+  start_writes();
+  for (Duration duration = 700ms; duration < 2s; duration += 200ms) {
+    // The delay starts comparisons, during which most links of the other nodes then fall silent.
+    for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      get_links().set_host_delay(node->get_name(), duration / 50);
+    }
+    run_for(300ms);
+    for (size_t index = 0; index < 4; ++index) {
+      get_process(NodeRole::kMetadata, index).pause();
+    }
+    for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      get_links().set_host_delay(node->get_name(), {});
+    }
+    run_for(duration);
+    for (size_t index = 0; index < 4; ++index) {
+      get_process(NodeRole::kMetadata, index).resume();
+    }
+    run_for(1500ms);
+    ASSERT_PRED_FORMAT2(testing::IsNotSubstring, "lose packets", get_problems());
+  }
+}
+
 TEST_P(LastingLeaderFaultTest, SlowLinksStartNoElection) {
   start_writes(GetParam() * 50ms);
   const uint64_t term = get_term();

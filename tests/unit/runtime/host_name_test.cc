@@ -123,7 +123,6 @@ TEST_F(HostNameTest, ListensOnAllAddressesOnlyForTheNameOnDebiansHostsLine) {
 }  // namespace
 }  // namespace caldera
 
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints,
                            addrinfo** result) {
   static const auto original =

@@ -8,6 +8,13 @@
 
 #include "base/units.h"
 
+#if __has_feature(address_sanitizer)
+#include <sanitizer/asan_interface.h>
+#else
+#define ASAN_POISON_MEMORY_REGION(address, size)
+#define ASAN_UNPOISON_MEMORY_REGION(address, size)
+#endif
+
 // Options of jemalloc. By default it returns each freed block of 8 MiB or more to the kernel at
 // once, gives each 4 KiB block a slab of its own, and keeps no socket buffer in a thread's cache.
 // It also trims that cache after every 64 KiB of allocations, which is once for each message.
@@ -35,11 +42,10 @@ void* allocate_pages(size_t size) {
 }  // namespace
 
 struct Buffer::Pool {
-#if __has_feature(address_sanitizer)  // Reuse would hide a use after free.
-  static constexpr size_t kCapacity = 0;
-#else
-  static constexpr size_t kCapacity = 48;
-#endif
+  // Immediate reuse would hide a use after free from ASan, so this many of the allocations that
+  // were released last stay poisoned. ASan's own allocator would call mmap() for each message.
+  static constexpr size_t kQuarantineCount = __has_feature(address_sanitizer) ? 64 : 0;
+  static constexpr size_t kCapacity = 48 + kQuarantineCount;
 
   static Pool& get_current() {
     thread_local Pool pool;
@@ -52,6 +58,19 @@ struct Buffer::Pool {
     }
   }
 
+  void push_allocation(Allocation* allocation) {
+    ASAN_POISON_MEMORY_REGION(allocation->memory, kPooledSize);
+    allocations[size++] = allocation;
+  }
+
+  Allocation* pop_allocation() {
+    const auto newest = std::span(allocations).first(size--).last<kQuarantineCount + 1>();
+    Allocation* const allocation = newest.front();
+    std::shift_left(newest.begin(), newest.end(), 1);
+    ASAN_UNPOISON_MEMORY_REGION(allocation->memory, kPooledSize);
+    return allocation;
+  }
+
   size_t size = 0;
   size_t capacity = kCapacity;
   std::array<Allocation*, kCapacity> allocations{};
@@ -59,13 +78,13 @@ struct Buffer::Pool {
 
 Buffer Buffer::allocate_pooled() {
   Pool& pool = Pool::get_current();
-  if (pool.size == 0) {
+  if (pool.size <= Pool::kQuarantineCount) {
     Buffer buffer = allocate(kPooledSize);
     buffer.owner_->is_pooled = true;
     return buffer;
   }
   Buffer buffer;
-  buffer.owner_ = pool.allocations[--pool.size];
+  buffer.owner_ = pool.pop_allocation();
   buffer.owner_->reference_count = 1;
   buffer.bytes_ = {static_cast<std::byte*>(buffer.owner_->memory), kPooledSize};
   return buffer;
@@ -123,7 +142,7 @@ void Buffer::free_allocation(Allocation* allocation) {
   }
   if (allocation->is_pooled) {
     if (Pool& pool = Pool::get_current(); pool.size < pool.capacity) {
-      pool.allocations[pool.size++] = allocation;
+      pool.push_allocation(allocation);
       return;
     }
   }

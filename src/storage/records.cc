@@ -313,6 +313,10 @@ void salvage_fragment_records(ReplayState& state, ByteSpan records, bool is_dama
     const bool is_applied =
         (type == RecordType::kChunk || (type == RecordType::kSegment && is_damage_located)) &&
         apply_record(state, rest, 0);
+    if (is_applied && type == RecordType::kChunk) {
+      // The name is unverified, so infer_history_positions() must skip its shard.
+      state.index.raise_history_position(state.chunk_order.back().shard, 0);
+    }
     records = is_applied ? rest : records.subspan(sizeof(RecordHeader));
   }
 }

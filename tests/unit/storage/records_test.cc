@@ -42,6 +42,17 @@ TEST(RecordsTest, MatchGoldenBytes) {
   EXPECT_EQ(format_hex(encode_identity({NodeId(5), "ab"})), "01000000050000006162");
 }
 
+// A flipped bit in its session would make the node report a rollback of the metadata.
+TEST(RecordsTest, SalvagedChunkNameImpliesNoHistoryPosition) {
+  FragmentIndex index(wal::kPageSize);
+  ReplayState state{index};
+  const std::string record = encode_fragment(ChunkFragment{{{0x3000, 0x2000}}, 4100, 9});
+  salvage_fragment_records(state, to_bytes(record), /*is_damage_located=*/false);
+  ASSERT_NE(index.find_chunk(kId), nullptr);
+  index.infer_history_positions();
+  EXPECT_EQ(index.get_history_position(kId.shard), 0);
+}
+
 TEST(RecordsTest, PackedExtentsKeepEveryPartOfTheirNames) {
   std::vector<AppendExtent> extents(7, {kId, 5, 6, 7});
   extents[1].fragment.object.sequence = UINT32_MAX;

@@ -88,6 +88,40 @@ None of the 11 read wrong data. Two are fixed, and these remain open:
 | 4019992 | Reads stall without the 5 storage hosts and 2 metadata nodes that the audit chose from the status. | Inferred: at format version 1 every new leader needs 8 witnesses, which the tolerance ignores. |
 | 4018573 | Two shards have no quorum, with 2 of 5 disks blank. | Not analyzed. |
 
+## Large runs after the rewrite of the data path
+
+Each run also had seeds 1 to 1,250, which reached every required counter at least 28 times.
+
+| Commit | Seeds | Failed | Failed of 1 to 1,250 |
+|---|---|---|---|
+| 74129ce | 5,000,001 to 5,008,000 | 9 | 3 |
+| 4b1262f | 5,100,001 to 5,120,000 | 2 | 0 |
+| 93422a8 | 5,200,001 to 5,220,000 | 10 | 0 |
+| df70b2e | 5,300,001 to 5,320,000 | 10 | 0 |
+
+| Symptom | Seeds | Cause and fix |
+|---|---|---|
+| A storage node stayed down. | 2 | With `accept_data_loss`, old metadata admitted its blank disk, and a gateway wrote to it. The current metadata took the unknown identifier for a rollback. A confirmed group now adopts it. |
+| A connection ended without a fault. | 1 | A forwarding member took the attachment while the volume migrated between the holder's threads. The shard now waits 150 ms for a resume. |
+| Bit rot on one storage disk halted a shard. | 1 | The node inferred a history position from a salvaged chunk name with a flipped bit. It now infers none from those. |
+| Disaster recovery timed out. | 3 | The test was wrong. One operator task restarted the nodes during the other's status queries, so the quorum was never forced. They now share a lock. |
+| Writes, flattening or a drain found no space on 4 MiB disks. | 3 | The test was wrong. With ranges of 4 blocks, 5.4 MB of live data took 47.7 MB, with no dead block or orphan. On such disks a range now has at least a tenth of a volume. |
+
+These remain open. Replay each seed at the commit of its run.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 5112802, 5204311, 5317110 | **An acknowledged write is lost silently.** | A majority of the metadata disks became old copies before the other replicas or a witness had the write. This is the documented limit of rollback detection. In the last two, the gateway got `OUT_OF_ORDER`, and resumed on a map that lacked its own commit, so it could report the loss. |
+| 5007972, 5205739, 5206851, 5305686, 5312706 | After a forced quorum, a worker's stripe has two fragments on one host. | In the first, the host had registered under a new host number, and the other fragment was on its retired node. |
+| 5207820, 5300822, 5302970, 5311743 | `declare-lost` names a node without a disk fault. | Inferred: a move had discarded its replica, and the other replicas still await that one after a restart. |
+| 5002897, 5202833, 5319559 | A volume "does not exist". | Inferred: blank storage disks confirmed a cluster on blank metadata disks. |
+| 5007618, 5218169 | A group has no quorum within the fault model. | Inferred: a disk was lost before a vacant member had its vote again. |
+| 5001312, 5313963 | ENOSPC on 16 MiB disks, while storage substitutes were mounted. | Not analyzed. |
+| 5312838, 5313094 | 8 or 12 KiB stay used after all volumes are deleted. | Not analyzed. |
+| 5209283 | `check` finds 4 missing fragments for 120 s, while the status has no problem. | Not analyzed. |
+| 5200273 | The final read stalls without 3 storage nodes and 1 metadata node. | Not analyzed. |
+| 5207550 | Three forced quorums leave the recovery unfinished. | Not analyzed. |
+
 ## Wrong faults
 
 - An "old disk" that was copied from a substitute metadata disk. It is a fork, and the group rightly halts.

@@ -113,7 +113,7 @@ These remain open. Replay each seed at the commit of its run.
 |---|---|---|
 | 5112802, 5204311, 5317110 | **An acknowledged write is lost silently.** | A majority of the metadata disks became old copies before the other replicas or a witness had the write. This is the documented limit of rollback detection. In the last two, the gateway got `OUT_OF_ORDER`, and resumed on a map that lacked its own commit, so it could report the loss. |
 | 5007972, 5205739, 5206851, 5305686, 5312706 | After a forced quorum, a worker's stripe has two fragments on one host. | In the first, the host had registered under a new host number, and the other fragment was on its retired node. |
-| 5207820, 5300822, 5302970, 5311743 | `declare-lost` names a node without a disk fault. | Inferred: a move had discarded its replica, and the other replicas still await that one after a restart. |
+| 5207820, 5300822, 5302970, 5311743 | `declare-lost` names a node without a disk fault. | Inferred for the last two: the node had discarded its replica, which the others still await after a restart. The first two discarded none. |
 | 5002897, 5202833, 5319559 | A volume "does not exist". | Inferred: blank storage disks confirmed a cluster on blank metadata disks. |
 | 5007618, 5218169 | A group has no quorum within the fault model. | Inferred: a disk was lost before a vacant member had its vote again. |
 | 5001312, 5313963 | ENOSPC on 16 MiB disks, while storage substitutes were mounted. | Not analyzed. |

@@ -58,3 +58,22 @@ the commit, because a small batch waits for the one in flight. A second small ba
 a part of that here, for more appends. It was tried only on one machine.
 
 The peak rate was not measured, and no earlier commit was run for comparison.
+
+## The promises after the rewrite of the data path
+
+One run of `promises.check_cluster --seconds 185 --other-load` at a2da356 passed, on 25 machines of 2 cores with the
+same roles. Its 3 volumes had 207,451 successful requests, 109 snapshots and 30 forced attaches. Beside it,
+`caldera bench --preset main --rate 2000 --read-back` verified 4 more volumes. Afterwards, the health was `ok`,
+and `check --deep` found no missing, corrupt or orphan fragment. The 3 volumes had been deleted by then.
+
+| Fault | Duration | Longest write stall of the 3 volumes |
+|---|---|---|
+| A gateway and 3 storage machines lose power | 11 s | 11.5 s |
+| A shard's leader loses power, and later another is paused | 10 s each | None reported |
+| A gateway reaches only the client | 12 s | 14.8 s |
+| Two shards' leaders and a gateway are partitioned from the other servers | 12 s | 12.8 s |
+| A shard's leader gets 50 ms of delay and 2% loss | 18 s | None reported |
+
+The volumes' shards were not recorded, so the rows without a stall do not measure a failover. The delayed node
+gave up its leadership after 1.2 s. The 35 s before the first fault had no change of leader, no stall and no
+`degraded` status.

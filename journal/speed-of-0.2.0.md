@@ -17,6 +17,27 @@
 **The gain is 1.54 times, not 2.5, and the cost is still 1.7 times the floor's.** No write was throttled and none waited for
 buffer space, so the cause of the p99 is unknown. It was 11 to 13 ms in [short runs before compaction](batch-pacing.md#threads-share-one-rate-of-batches).
 
+## Other loads
+
+These are medians of three alternating runs on the same type of machine, at a quarter of the size. The fio jobs of
+`bench/compare` ran for only 2 s each, so they include the time in which the gateway spreads its volumes over threads.
+Neither Ceph nor the raw disk ran.
+
+| | 0.1.0 | 5771207 | Target |
+|---|---|---|---|
+| 4 KiB read, QD1, p50, ms | 0.32 | 0.26 | 0.22 |
+| 4 KiB write, QD1, p50, ms | 2.15 | 1.86 | 1.3 |
+| 4 KiB reads, 8 x QD32, ops/s | 101,200 | 111,900 | |
+| 1 MiB reads, MiB/s | 2,046 | 2,735 | |
+| 1 MiB writes, MiB/s; p99, ms | 1,171; 106 | 1,203; **484** | |
+| One volume, 4 KiB writes at QD16; QD128, ops/s | 5,005; 28,900 | 5,816; 33,300 | 10,000; 60,000 |
+| 70/30 Zipf, 8 x QD32, ops/s; us for each | 67,100; 83 | **62,800**; 80 | |
+| Uniform 4 KiB writes, 8 x QD32, ops/s; p99, ms | 45,400; 11 | **41,100**; **74** | |
+| The main job's mix at depth 64 for 4 s, without snapshots: ops/s; for each core; write p99, ms | 124,700; 16,100; 44 | 141,900; 17,800; **164** | 150,000 ops/s |
+
+The bold figures are regressions, and their causes are not known. The suspects are larger and paced destages, migrations
+between threads, and the longer interval between the batches of several threads. The last row's worst run served 116,000 ops/s.
+
 ## What went wrong
 
 - Each role was measured by itself, on cores that compilers also used. Together, on an idle machine, they first

@@ -29,7 +29,10 @@ class LogField {
 
   template <typename T>
   LogField(std::string_view key, const T& value, Style style = kPlain)
-      : key_(key), value_(&value), style_(style), format_([](const void* pointer) {
+      : key_(key),
+        value_(static_cast<const void*>(&value)),
+        style_(style),
+        format_([](const void* pointer) {
           return fmt::format("{}", auto(*static_cast<const T*>(pointer)));
         }) {}
 

@@ -43,7 +43,7 @@ std::set<std::string> Election::list_addresses() const {
 }
 
 Election::Outcome Election::add_vote(const std::string& address, Vote vote) {
-  votes_[address] = std::move(vote);
+  votes_[address] = vote;
   return get_outcome();
 }
 

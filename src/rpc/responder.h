@@ -40,9 +40,6 @@ class Responder {
 
   Role get_caller_role() const { return context_->caller_role; }
 
-  // Equal for two pending Responders if and only if their requests arrived on one connection.
-  const void* get_connection_key() const { return context_.get(); }
-
   // These send nothing for a notification, or after the connection has closed.
   void send_response(const OutgoingMessage& response);
   void send_error(const Error& error);

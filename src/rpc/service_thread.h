@@ -29,7 +29,6 @@ class ServiceThread {
     return started_.get_future().get();
   }
 
-  Service& get_service() const { return *service_; }
   EventLoop& get_loop() const { return *loop_; }
 
   // Returns after Service::stop(). The service then exists, but no longer runs.

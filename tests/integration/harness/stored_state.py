@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
+from harness.api import ApiClient
 from harness.client import Client
 from harness.cluster import BINARY, MIB, REPOSITORY_DIRECTORY, Cluster, run_caldera
 from harness.metadata_node import run_extra_metadata_node
@@ -34,6 +35,8 @@ class HistoryWriter:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.contents: dict[str, bytearray] = {}
+        self.trash_contents: dict[str, bytearray] = {}
+        self.backup_contents: dict[str, bytearray] = {}
         self.random = random.Random(1)
 
     def create_volume(self, name: str) -> None:
@@ -57,6 +60,15 @@ class HistoryWriter:
         self.cluster.run("volume", "detach", name)
         self.cluster.run("snapshot", "rollback", snapshot, "--yes")
         self.contents[name] = self.contents[snapshot].copy()
+
+    def move_to_trash(self, name: str) -> None:
+        self.cluster.run("volume", "detach", name)
+        self.cluster.run("trash", "move", name, "--keep", "3650d")
+        self.trash_contents[name] = self.contents.pop(name)
+
+    def create_backup(self, snapshot: str, file_name: str, *options: object) -> None:
+        self.cluster.run("backup", "create", snapshot, self.cluster.directory / file_name, *options)
+        self.backup_contents[file_name] = self.contents[snapshot]
 
     def modify_volume(self, name: str, request_count: int) -> None:
         modify_regions(Client(self.cluster.attach(name)), self.contents[name], self.random,
@@ -89,7 +101,7 @@ def write_generation(writer: HistoryWriter, prefix: str) -> None:
     writer.create_volume(volume)
     writer.overwrite_until_compacted(volume)
     for snapshot in ("first", "second", "third"):
-        writer.modify_volume(volume, 150)
+        writer.modify_volume(volume, 80)
         writer.create_snapshot(f"{volume}@{snapshot}")
         cluster.run("volume", "detach", volume)
     writer.create_clone(f"{volume}@second", clone)
@@ -105,6 +117,28 @@ def write_generation(writer: HistoryWriter, prefix: str) -> None:
     cluster.run("volume", "flatten", flattened, "--wait")
     cluster.run("volume", "limit", clone, "--iops", 90_000, "--bandwidth", "900M")
     cluster.run("schedule", "set", prefix, "--keep", 3, "--every", "1w", "--prefix", "unused-")
+    write_version_2_state(writer, prefix)
+
+
+def write_version_2_state(writer: HistoryWriter, prefix: str) -> None:
+    cluster = writer.cluster
+    volume, clone, trashed = f"{prefix}-volume", f"{prefix}-clone", f"{prefix}-trashed"
+    cluster.run("volume-group", "set", prefix, volume, clone)
+    cluster.run("volume", "protect", volume)
+    api = ApiClient(cluster, node_name="metadata-2")
+    response = api.send_request("POST", f"/v1/volumes/{volume}/snapshots", '{"name": "keyed"}',
+                                {"Authorization": f"Bearer {api.token}", "Idempotency-Key": prefix})
+    assert response.status in (200, 204), response.text
+    for snapshot in cluster.run_json("snapshot", "list"):
+        if snapshot["name"] == "keyed" and snapshot["volume"].startswith(prefix):
+            source = snapshot["volume"]
+            writer.contents[f"{source}@keyed"] = writer.contents[source].copy()
+    writer.create_clone(f"{volume}@third", trashed)
+    writer.modify_volume(trashed, 20)
+    writer.move_to_trash(trashed)
+    run_caldera("credentials", "create", prefix, "--role", "admin",
+                "--dir", cluster.directory / "credentials")
+    cluster.run("credentials", "revoke", cluster.directory / f"credentials/{prefix}.pem", "--yes")
 
 
 def take_scheduled_snapshot(writer: HistoryWriter, volume: str) -> None:
@@ -131,6 +165,9 @@ def write_history(writer: HistoryWriter) -> None:
                     "fill-log", "--size", LOG_FILL_SIZE], check=True)
     cluster.run("metadata", "replace", "metadata-0", REPLACEMENT_NODE, "--wait")
     write_generation(writer, "new")
+    writer.create_backup("new-volume@first", "full.backup")
+    writer.create_backup("new-volume@third", "increment.backup",
+                         "--base", cluster.directory / "full.backup")
     for name in ("old-clone", "new-flattened"):  # These writes are only in journal segments.
         writer.modify_volume(name, 20)
 
@@ -144,11 +181,24 @@ def load_settings(cluster: Cluster) -> dict[str, Any]:
                    for item in cluster.run_json(noun, "list")] for noun in keys}
 
 
+def load_version_2_settings(cluster: Cluster) -> dict[str, Any]:
+    return {"groups": cluster.run_json("volume-group", "list"),
+            "protected": [volume["name"] for volume in cluster.run_json("volume", "list")
+                          if volume["protected"]]}
+
+
+def compute_digests(contents: dict[str, bytearray]) -> dict[str, str]:
+    return {name: compute_digest(data) for name, data in contents.items()}
+
+
 def make_manifest(writer: HistoryWriter) -> dict[str, Any]:
     attached_names = ("old-clone", "new-flattened", "new-volume@third")
     return {"uris": {name: writer.cluster.attach(name) for name in attached_names},
             "settings": load_settings(writer.cluster),
-            "digests": {name: compute_digest(data) for name, data in writer.contents.items()}}
+            "version_2_settings": load_version_2_settings(writer.cluster),
+            "digests": compute_digests(writer.contents),
+            "trash_digests": compute_digests(writer.trash_contents),
+            "backup_digests": compute_digests(writer.backup_contents)}
 
 
 def write_archive(cluster: Cluster, archive_path: Path) -> None:
@@ -158,7 +208,7 @@ def write_archive(cluster: Cluster, archive_path: Path) -> None:
     for disk_path in cluster.directory.glob("*/disk"):
         subprocess.run(["fallocate", "--dig-holes", disk_path], check=True)
     subprocess.run(["tar", "--create", "--sparse", "--sort=name", "--owner=0", "--group=0",
-                    "--use-compress-program=xz -9", "--file", archive_path,
+                    "--use-compress-program=xz -9e", "--file", archive_path,
                     "--directory", cluster.directory, "."], check=True)
     size_bytes = archive_path.stat().st_size
     assert size_bytes <= MAX_ARCHIVE_BYTES, f"{size_bytes} bytes exceed {MAX_ARCHIVE_BYTES}"

@@ -71,7 +71,7 @@ def test_previous_release_opens_the_disks_until_the_finalization(old):
         digest = hashlib.sha256(disk_path.read_bytes()).digest()
         refusal = run_caldera("run", role, "--config", old.directory / f"config/{role}-0.toml",
                               expected_status=1, binary=old.binary)
-        assert "format version 2" in refusal.stderr
+        assert f"format version {NEWEST_FORMAT_VERSION}" in refusal.stderr
         assert hashlib.sha256(disk_path.read_bytes()).digest() == digest
     new.start_all()
     volume.verify()

@@ -11,10 +11,11 @@ from harness.cluster import Cluster
 from harness.metadata_node import run_extra_metadata_node
 from harness.sparse_contents import compute_digest, modify_regions, read_regions
 from harness.stored_state import (FIXTURE_DIRECTORY, REPLACEMENT_NODE, HistoryWriter,
-                                  extract_fixture, load_settings)
+                                  compute_digests, extract_fixture, load_settings,
+                                  load_version_2_settings)
 from harness.waiting import wait_until
 
-NEWEST_FORMAT_VERSION = 2
+NEWEST_FORMAT_VERSION = 3
 
 
 @contextlib.contextmanager
@@ -34,10 +35,6 @@ def read_contents(cluster):
     names += [f"{snapshot['volume']}@{snapshot['name']}"
               for snapshot in cluster.run_json("snapshot", "list")]
     return {name: bytearray(read_regions(cluster.attach(name))) for name in names}
-
-
-def compute_digests(contents):
-    return {name: compute_digest(data) for name, data in contents.items()}
 
 
 def read_superblock_versions(cluster):
@@ -88,3 +85,22 @@ def test_upgrade_keeps_every_volume_and_snapshot(scratch_directory, release):
     # A node that took its disk for damaged could have been refilled by the others.
     for name, log in cluster.read_logs().items():
         assert " error " not in log, f"{name}:\n{log}"
+
+
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_upgrade_keeps_groups_protection_trash_and_backups(scratch_directory, is_finalized):
+    manifest = extract_fixture("0.2.0", scratch_directory)
+    cluster = Cluster(scratch_directory)
+
+    with run_until_power_loss(cluster):
+        if is_finalized:
+            cluster.run("cluster", "finalize-upgrade", "--yes")
+        assert load_version_2_settings(cluster) == manifest["version_2_settings"]
+        for name in manifest["trash_digests"]:
+            cluster.run("trash", "restore", name)
+        for name in manifest["backup_digests"]:
+            cluster.run("backup", "restore", scratch_directory / name, name)
+        expected = manifest["trash_digests"] | manifest["backup_digests"]
+        assert len(expected) == 4
+        assert compute_digests({name: read_regions(cluster.attach(name))
+                                for name in expected}) == expected

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import socket
 import struct
 
 import pytest
@@ -13,14 +14,30 @@ from harness.sparse_contents import compute_digest, modify_regions, read_regions
 from harness.stored_state import (FIXTURE_DIRECTORY, REPLACEMENT_NODE, HistoryWriter,
                                   compute_digests, extract_fixture, load_settings,
                                   load_version_2_settings)
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 NEWEST_FORMAT_VERSION = 3
 
 
 @contextlib.contextmanager
+def lock_addresses(cluster):
+    """Copies of a fixture have the same addresses, so only one can run at a time."""
+    with socket.socket(socket.AF_UNIX) as lock:
+        name = "\0caldera-test-" + cluster.get_nodes()["metadata-0"]["host"]
+
+        def try_lock():
+            with contextlib.suppress(OSError):
+                lock.bind(name)
+                return True
+
+        wait_until(try_lock, "no other test runs the fixture", 4 * TIMEOUT_SECONDS)
+        yield
+
+
+@contextlib.contextmanager
 def run_until_power_loss(cluster):
-    with run_extra_metadata_node(cluster, REPLACEMENT_NODE, 0) as replacement:
+    with (lock_addresses(cluster),
+          run_extra_metadata_node(cluster, REPLACEMENT_NODE, 0) as replacement):
         try:
             cluster.start_all()
             yield

@@ -60,6 +60,16 @@ Result<std::string> read_last_lines(const std::filesystem::path& path, size_t li
   return text;
 }
 
+Result<std::filesystem::path> make_partial_path(const std::filesystem::path& path) {
+  constexpr std::string_view kPartialSuffix = ".caldera-tmp.partial";
+  if (path.native().ends_with(kPartialSuffix)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot create {}: the suffix {} is reserved for incomplete files",
+                      path.string(), kPartialSuffix);
+  }
+  return std::filesystem::path(path).concat(kPartialSuffix);
+}
+
 Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode,
                   FileSync sync) {
   return stream_to_file(
@@ -69,7 +79,7 @@ Status write_file(const std::filesystem::path& path, std::string_view contents, 
 Status stream_to_file(const std::filesystem::path& path,
                       const std::function<Status(const FileAppender&)>& produce, mode_t mode,
                       FileSync sync) {
-  const std::string temporary_path = path.string() + ".tmp";
+  ASSIGN_OR_RETURN(const std::string temporary_path, make_partial_path(path));
   unlink(temporary_path.c_str());  // An existing file would keep its mode.
   ASSIGN_OR_RETURN(const FileDescriptor file,
                    open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));

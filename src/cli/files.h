@@ -26,6 +26,10 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_size
 // Returns at most the last `line_count` lines.
 Result<std::string> read_last_lines(const std::filesystem::path& path, size_t line_count);
 
+// Returns the name of `path` while it is written. Fails for a `path` that is such a name itself, so
+// a file that has one is never complete, and may be deleted.
+Result<std::filesystem::path> make_partial_path(const std::filesystem::path& path);
+
 enum class FileSync { kImmediate, kDeferred };  // The latter until sync_file_system().
 
 // Replaces the file atomically.

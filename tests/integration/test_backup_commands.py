@@ -105,7 +105,7 @@ def test_failures_are_loud_and_leave_nothing(cluster: Cluster, scratch_directory
     shutil.copy(increment, full)
     assert_chain_is_refused("is a different backup")
 
-    partial = new.with_suffix(".partial")
+    partial = new.with_suffix(".caldera-tmp.partial")
     cluster.pause_nodes(*cluster.get_node_names("storage"))
     with ThreadPoolExecutor() as executor:
         backup = executor.submit(assert_failure, "tuesday", "create", "vm@tuesday", new)

@@ -100,13 +100,15 @@ def test_interrupted_transfer_leaves_nothing_under_its_name(cluster: Cluster,
     cluster.run("snapshot", "create", "vm@nightly")
     cluster.pause_nodes(*cluster.get_node_names("storage"))
 
+    partial = backup.with_suffix(".caldera-tmp.partial")
+
     def list_names(noun: str) -> list[str]:
         return [item["name"] for item in cluster.run_json(noun, "list")]
 
     def interrupt_transfers(signal_number: int) -> None:
         transfers: list[tuple[list[object], Callable[[], object]]] = [
             (["volume", "export", "vm", copy], lambda: len(list_names("snapshot")) == 2),
-            (["backup", "create", "vm@nightly", backup], backup.with_suffix(".partial").exists),
+            (["backup", "create", "vm@nightly", backup], partial.exists),
             (["volume", "import", source, "other"], lambda: len(list_names("volume")) == 2)]
         for arguments, has_started in transfers:
             config = cluster.directory / "client.toml"
@@ -123,7 +125,7 @@ def test_interrupted_transfer_leaves_nothing_under_its_name(cluster: Cluster,
 
     interrupt_transfers(signal.SIGKILL)
     assert not copy.exists() and not backup.exists() and "other" not in list_names("volume")
-    run_caldera("backup", "verify", backup.with_suffix(".partial"), expected_status=1)
+    run_caldera("backup", "verify", partial, expected_status=1)
     cluster.resume_nodes(*cluster.get_node_names("storage"))
     cluster.run("backup", "create", "vm@nightly", backup)
     cluster.run("backup", "restore", backup, "other")

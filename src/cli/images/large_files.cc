@@ -105,13 +105,13 @@ Result<OutputFile> OutputFile::create(const std::filesystem::path& path) {
     return make_system_error(EEXIST, "cannot create " + path.string());
   }
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the file size then fails the write.
-  const std::filesystem::path partial_path = path.string() + ".partial";
+  ASSIGN_OR_RETURN(const std::filesystem::path partial_path, make_partial_path(path));
   if (is_present(partial_path)) {
     ASSIGN_OR_RETURN(const FileDescriptor abandoned_file, lock_partial_file(partial_path, 0));
     unlink(partial_path.c_str());
   }
   ASSIGN_OR_RETURN(FileDescriptor file, lock_partial_file(partial_path, O_CREAT | O_EXCL));
-  return OutputFile(partial_path, std::move(file));
+  return OutputFile(path, partial_path, std::move(file));
 }
 
 OutputFile::~OutputFile() {
@@ -149,7 +149,7 @@ Status OutputFile::commit() {
   if (fsync(file_.get_value()) != 0) {
     return make_file_error("sync", partial_path_);
   }
-  const std::filesystem::path path = std::filesystem::absolute(partial_path_).replace_extension();
+  const std::filesystem::path path = std::filesystem::absolute(path_);
   if (!rename_without_replacing(partial_path_, path)) {
     return make_file_error("create", path);
   }

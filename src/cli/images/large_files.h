@@ -32,11 +32,11 @@ class InputFile {
   uint64_t size_bytes_ = 0;
 };
 
-// A new file with mode 0600, which is called PATH.partial until commit(). Destruction before that
-// deletes it.
+// A new file with mode 0600, which has the name of make_partial_path() until commit().
+// Destruction before that deletes it.
 class OutputFile {
  public:
-  // Fails if `path` exists, or if a running process writes it. It replaces the PATH.partial of a
+  // Fails if `path` exists, or if a running process writes it. It replaces the partial file of a
   // process that was killed.
   static Result<OutputFile> create(const std::filesystem::path& path);
 
@@ -54,9 +54,10 @@ class OutputFile {
   Status commit();
 
  private:
-  OutputFile(std::filesystem::path partial_path, FileDescriptor file)
-      : partial_path_(std::move(partial_path)), file_(std::move(file)) {}
+  OutputFile(std::filesystem::path path, std::filesystem::path partial_path, FileDescriptor file)
+      : path_(std::move(path)), partial_path_(std::move(partial_path)), file_(std::move(file)) {}
 
+  std::filesystem::path path_;
   std::filesystem::path partial_path_;
   FileDescriptor file_;  // Locked. Closed after commit().
 };

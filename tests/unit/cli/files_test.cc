@@ -36,7 +36,7 @@ class FilesTest : public DirectoryFixture {
 
 TEST_F(FilesTest, WriteFileSyncsTheContentsAndThenTheDirectory) {
   ASSERT_TRUE(write_file(directory / "token", "text"));
-  EXPECT_THAT(synced_paths, ElementsAre(directory / "token.tmp", directory));
+  EXPECT_THAT(synced_paths, ElementsAre(directory / "token.caldera-tmp.partial", directory));
 }
 
 TEST_F(FilesTest, EnsureDirectorySyncsTheParentOfEachNewDirectory) {

@@ -77,7 +77,9 @@ Result<BackupChain::Extent> BackupChain::read_next_extent() {
 void BackupChain::add_visible_extents(const BackupReader::Range& range) {
   const RangeSet::interval_type interval(range.offset, range.offset + range.length);
   if (!range.data.empty()) {
-    for (const auto& part : RangeSet(interval) - (superseded_ranges_ & interval)) {
+    RangeSet overlap;  // operator& would copy all of `superseded_ranges_`.
+    boost::icl::add_intersection(overlap, superseded_ranges_, interval);
+    for (const auto& part : RangeSet(interval) - overlap) {
       pending_extents_.push_back({part.lower(), range.data.get_slice(part.lower() - range.offset,
                                                                      boost::icl::length(part))});
     }

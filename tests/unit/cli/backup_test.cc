@@ -63,6 +63,14 @@ TEST_F(BackupTest, ChainRestoresAVolumeThatGrowsAndShrinks) {
   }
 }
 
+// Work for each record that is proportional to the record count would take hours.
+TEST_F(BackupTest, ChainRestoresAnIncrementWithManyRanges) {
+  constexpr size_t kSectorCount = 1'000'000;
+  add_backup(1);
+  add_backup(kSectorCount);
+  EXPECT_TRUE(restore_newest_backup().value() == contents);
+}
+
 TEST_F(BackupTest, DamageAndTruncationAreDetectedAtEveryOffset) {
   add_backup(8);
   add_backup(6);

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <map>
+#include <set>
 
 #include "cli/guest/relay_files.h"
 
@@ -24,6 +25,30 @@ Result<Nodes> query_nodes(const QemuMonitor& run_command) {
 }
 
 uint64_t get_node_size(const Json& node) { return node.at("image").at("virtual-size"); }
+
+// QEMU names a raw node by its options in JSON if they select a part of the node below.
+bool is_slice(const Json& raw_node) {
+  constexpr std::string_view kOptionsPrefix = "json:";
+  const std::string file_name = raw_node.at("file");
+  if (!file_name.starts_with(kOptionsPrefix)) {
+    return false;
+  }
+  const Json options = Json::parse(file_name.substr(kOptionsPrefix.size()));
+  return options.contains("offset") || options.contains("size");
+}
+
+// The destination of a migration keeps the sizes that it started with.
+Status check_not_migrating(const QemuMonitor& run_command) {
+  static const std::set<std::string> kInactiveStates{"none", "completed", "failed", "cancelled"};
+  ASSIGN_OR_RETURN(const Json migration, run_command("query-migrate", Json::object()));
+  ASSIGN_OR_RETURN(const Json guest, run_command("query-status", Json::object()));
+  if (!kInactiveStates.contains(migration.value("status", "none")) ||
+      guest.at("status") == "inmigrate" || guest.at("status") == "postmigrate") {
+    return make_error(ErrorCode::kConflict,
+                      "the guest is in a migration: run the command where it runs afterwards");
+  }
+  return {};
+}
 
 // blockdev-reopen resets the options that it is not given.
 Json copy_node_options(const Json& node) {
@@ -65,6 +90,13 @@ struct NodePair {
 
   // The node is replaced twice, because libvirt relies on its name.
   Result<GuestDisk> resize_disk() const {
+    if (raw_node.at("ro")) {  // QEMU does not resize it.
+      return GuestDisk{raw_node.at("node-name"), get_node_size(raw_node), get_node_size(raw_node)};
+    }
+    if (is_slice(raw_node)) {
+      return make_error(ErrorCode::kUnsupported,
+                        "it is a slice of its volume, with an offset or a size, and is unchanged");
+    }
     std::string name = nbd_node.at("node-name");
     if (name.ends_with(kTemporarySuffix)) {
       name.resize(name.size() - kTemporarySuffix.size());
@@ -105,13 +137,26 @@ std::optional<NodePair> find_node_pair(const QemuMonitor& run_command, const Nod
 }  // namespace
 
 Result<std::vector<GuestDisk>> resize_guest_disks(const QemuMonitor& run_command) try {
+  RETURN_IF_ERROR(check_not_migrating(run_command));
   ASSIGN_OR_RETURN(const Nodes nodes, query_nodes(run_command));
   ASSIGN_OR_RETURN(const Json devices, run_command("query-blockstats", Json::object()));
   std::vector<GuestDisk> disks;
+  std::vector<std::string> failures;
   for (const Json& device : devices) {
     if (const std::optional<NodePair> pair = find_node_pair(run_command, nodes, device)) {
-      ASSIGN_OR_RETURN(disks.emplace_back(), pair->resize_disk());
+      if (Result<GuestDisk> disk = pair->resize_disk()) {
+        disks.push_back(*std::move(disk));
+      } else {
+        failures.push_back(fmt::format("cannot resize disk '{}': {}",
+                                       pair->raw_node.at("node-name").get<std::string>(),
+                                       disk.error()));
+      }
     }
+  }
+  RETURN_IF_ERROR(check_not_migrating(run_command));  // One may have started meanwhile.
+  if (!failures.empty()) {
+    return make_error(ErrorCode::kConflict, "{}; {} of {} disks succeeded",
+                      fmt::join(failures, "; "), disks.size(), disks.size() + failures.size());
   }
   if (disks.empty()) {
     return make_error(ErrorCode::kNotFound, "the guest has no raw disk from a relay in {}",

@@ -15,8 +15,9 @@ struct GuestDisk {
   uint64_t size_bytes = 0;
 };
 
-// Gives each disk that the guest has from a relay the current size of its volume. It completes an
-// earlier call that was interrupted. Fails with kNotFound if there is no such disk.
+// Gives each writable disk that the guest has from a relay the current size of its volume. It
+// completes an earlier call that was interrupted. kNotFound: no disk is from a relay. kConflict:
+// the guest is migrating, or a disk has failed, which does not keep the others from growing.
 Result<std::vector<GuestDisk>> resize_guest_disks(const QemuMonitor& run_command);
 
 }  // namespace caldera::cli

@@ -1,0 +1,10 @@
+# `guest resize` during a migration lost the new range
+
+- **Found by:** a model testing the clients.
+- **Symptom:** The migrated guest got EIO for a block that it had written on the source.
+- **Cause:** The destination keeps the size of its own NBD handshake.
+- **Fix:** The command asks QEMU for a migration before and after its work, on the source and on the destination. The
+  source cannot see a destination that was started before `volume resize` and to which no migration has begun, so that
+  order remains a known issue.
+- **Test:** `test_guest_resize.py::test_resize_is_refused_until_a_migration_has_ended`, which fails with release
+  0.2.0.

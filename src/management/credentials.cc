@@ -24,27 +24,34 @@ Task<NodeCredential> load_node_credential(Context context, StatisticsClient& sta
                            !report->revocations.includes(revocations)};
 }
 
-Task<Result<std::vector<std::string>>> list_matching_nodes(
-    Context context, std::function<bool(const NodeCredential&)> is_match) {
-  CO_ASSIGN_OR_RETURN(const auto credentials, co_await list_node_credentials(context));
+std::vector<std::string> list_matching_nodes(
+    std::span<const NodeCredential> credentials,
+    const std::function<bool(const NodeCredential&)>& is_match) {
   std::vector<std::string> names;
   for (const NodeCredential& credential : credentials) {
     if (is_match(credential)) {
       names.push_back(credential.node.name);
     }
   }
-  co_return names;
+  return names;
 }
 
 Task<Status> check_credentials_unused(Context context, const Revocations& revocations) {
   const auto is_revoked = [&](const NodeCredential& credential) {
     return credential.identity && revocations.contains(*credential.identity);
   };
-  CO_ASSIGN_OR_RETURN(const auto names, co_await list_matching_nodes(context, is_revoked));
-  if (!names.empty()) {
+  CO_ASSIGN_OR_RETURN(const auto credentials, co_await list_node_credentials(context));
+  if (const auto names = list_matching_nodes(credentials, is_revoked); !names.empty()) {
     co_return make_error(ErrorCode::kConflict,
                          "these running nodes use the credentials: {}. Restart them with new ones "
                          "first, or disconnect them with --force",
+                         format_name_list(names));
+  }
+  const auto is_unknown = [](const NodeCredential& credential) { return !credential.identity; };
+  if (const auto names = list_matching_nodes(credentials, is_unknown); !names.empty()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "these nodes do not answer, and may use the credentials: {}. Start or "
+                         "remove them first, or revoke with --force",
                          format_name_list(names));
   }
   co_return Status();
@@ -52,8 +59,8 @@ Task<Status> check_credentials_unused(Context context, const Revocations& revoca
 
 Task<Status> wait_until_nodes_have_revocations(Context context) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto names,
-                        co_await list_matching_nodes(context, &NodeCredential::lacks_revocations));
+    CO_ASSIGN_OR_RETURN(const auto credentials, co_await list_node_credentials(context));
+    const auto names = list_matching_nodes(credentials, &NodeCredential::lacks_revocations);
     if (names.empty()) {
       co_return Status();
     }

@@ -22,8 +22,8 @@ struct NodeCredential {
 
 Task<Result<std::vector<NodeCredential>>> list_node_credentials(Context context);
 
-// Returns once every node that answers refuses `revocations`. kConflict: a running node uses one of
-// them, and `is_forced` is not set.
+// Returns once every node that answers refuses `revocations`. kConflict: a node uses one of them or
+// does not answer, and `is_forced` is not set.
 Task<Status> revoke_credentials(Context context, Revocations revocations, bool is_forced);
 
 }  // namespace caldera::management

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.api import ApiClient
+from harness.client import Client
 from harness.cluster import Cluster, run_caldera
 from harness.load import create_populated_volume
 from harness.waiting import wait_until
@@ -85,3 +86,15 @@ def test_credentials_are_replaced_without_stopping_the_cluster(cluster: Cluster)
     wait_until(lambda: not any(list_accepting_nodes(cluster, path) for path in leaked),
                "every node refuses the revoked credentials")
     volume.verify()
+
+
+def test_revocation_needs_force_while_a_node_does_not_answer(cluster: Cluster) -> None:
+    client = Client(cluster.create_attached_volume("vm", "1M", "--gateway", "gateway-0"))
+    cluster.pause_nodes("gateway-0")
+
+    refusal = cluster.run("credentials", "revoke", cluster.directory / "credentials/gateway-0.pem",
+                          "--yes", expected_status=1)
+
+    assert "gateway-0" in refusal.stderr and "--force" in refusal.stderr
+    cluster.resume_nodes("gateway-0")
+    client.write(0, b"the credential is still valid")

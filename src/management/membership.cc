@@ -8,6 +8,7 @@
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
+#include "protocol/replica_membership.h"
 
 namespace caldera::management {
 namespace {
@@ -60,12 +61,6 @@ NodeInfo make_metadata_node(const std::string& address, bool is_up) {
           .address = address,
           .rpc_address = address,
           .is_up = is_up};
-}
-
-bool has_any_replica(const proto::Membership& membership, const std::string& address) {
-  return std::ranges::any_of(membership.groups(), [&](const proto::GroupLayout& layout) {
-    return has_replica_at(layout, address);
-  });
 }
 
 }  // namespace

@@ -81,6 +81,11 @@ Status check_registration(const NodeRegistry& registry, const MembershipMonitor&
   return registry.validate_new_domains(request);
 }
 
+void add_group_layouts(const ClusterState& state, proto::Membership& membership) {
+  *membership.add_groups() = state.cluster_group;
+  membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
+}
+
 }  // namespace
 
 template <typename Response>
@@ -360,9 +365,8 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
   membership.set_volume_count(directory.get_volumes().size() -
                               std::ranges::distance(directory.get_trashed_volumes()));
   const ClusterState& state = context_.get_state();
-  *membership.add_groups() = state.cluster_group;
+  add_group_layouts(state, membership);
   membership.set_format_version(state.format_version);
-  membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
   co_return membership;
 }
 
@@ -371,8 +375,9 @@ Task<Result<proto::Empty>> ClusterService::activate_format(proto::ActivateFormat
   if (request.format_version() <= context_.get_state().format_version) {
     co_return proto::Empty();
   }
-  CO_RETURN_IF_ERROR(
-      check_nodes_support_format(monitor->make_membership(), request.format_version()));
+  proto::Membership membership = monitor->make_membership();
+  add_group_layouts(context_.get_state(), membership);
+  CO_RETURN_IF_ERROR(check_nodes_support_format(membership, request.format_version()));
   Command command;
   *command.mutable_activate_format() = std::move(request);
   co_return co_await propose_command(std::move(command));

@@ -162,10 +162,11 @@ std::string ClusterStateMachine::apply(uint64_t index, std::string_view command)
   // A replica that skipped a committed command would diverge from the others.
   proto::ClusterCommand message;
   CALDERA_ASSERT(parse_message(to_bytes(command), message));
-  CALDERA_ASSERT(message.format_version() <= state_->format_version);
   if (state_.use_count() > 1) {
     state_ = std::make_shared<ClusterState>(*state_);
   }
+  // A checkpoint of release 0.1.0 lacks an activation that release 0.2.0 logged at version 1.
+  state_->format_version = std::max(state_->format_version, message.format_version());
   const Status status = state_->apply_command(index, message);
   if (!message.has_begin_operation() && !message.has_finish_operation() &&
       !message.has_record_attempt()) {
@@ -195,9 +196,11 @@ std::string encode_cluster_command(proto::ClusterCommand command, FormatVersion 
 }
 
 Task<Status> propose_cluster_command(raft::Group& group, proto::ClusterCommand command) {
+  // An activation has the new version, so no disk that an older release opens holds one.
+  const FormatVersion version =
+      std::max(group.get_format_version(), command.activate_format().format_version());
   CO_ASSIGN_OR_RETURN(const std::string result,
-                      co_await group.propose(
-                          encode_cluster_command(std::move(command), group.get_format_version())));
+                      co_await group.propose(encode_cluster_command(std::move(command), version)));
   proto::ItemStatus status;
   CALDERA_ASSERT(status.ParseFromString(result));
   co_return from_item_status(status);

@@ -4,7 +4,28 @@
 #include <span>
 #include <vector>
 
+#include "protocol/replica_membership.h"
+
 namespace caldera {
+
+namespace {
+
+using Service = proto::Membership::Service;
+
+// The registration of a metadata node stays after its replicas or its address went to another.
+bool is_replaced(const proto::Membership& membership, const Service& service) {
+  if (service.is_up() ||
+      service.registration().role() != proto::ServiceHeartbeatRequest::ROLE_METADATA) {
+    return false;
+  }
+  const std::string& address = service.registration().raft_address();
+  return !has_any_replica(membership, address) ||
+         std::ranges::any_of(membership.services(), [&](const Service& other) {
+           return other.is_up() && other.registration().raft_address() == address;
+         });
+}
+
+}  // namespace
 
 Status check_nodes_support_format(const proto::Membership& membership, FormatVersion version) {
   std::vector<std::string> obstacles;
@@ -27,7 +48,9 @@ Status check_nodes_support_format(const proto::Membership& membership, FormatVer
     }
   }
   for (const auto& service : membership.services()) {
-    check_node(service.registration().name(), service.is_up(), service.version());
+    if (!is_replaced(membership, service)) {
+      check_node(service.registration().name(), service.is_up(), service.version());
+    }
   }
   if (!obstacles.empty()) {
     constexpr size_t kMaxListedCount = 10;

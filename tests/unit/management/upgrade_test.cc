@@ -92,25 +92,43 @@ TEST_F(UpgradeTest, OlderReleaseBlocksTheFinalizationAndIsRefusedAfterIt) {
   EXPECT_THAT(send_heartbeat(), is_error(ErrorCode::kPermissionDenied, "install a newer release"));
 }
 
-class UpgradePowerLossTest : public UpgradeTest, public testing::WithParamInterface<int> {};
-
 // The parameter is the number of disk writes in the cluster before the power loss.
-TEST_P(UpgradePowerLossTest, LosesNothing) {
-  const auto count_writes = [&] {
-    uint64_t write_count = 0;
+class UpgradePowerLossTest : public UpgradeTest, public testing::WithParamInterface<int> {
+ protected:
+  void interrupt_finalization() {
+    const auto count_writes = [&] {
+      uint64_t write_count = 0;
+      for (const std::string& name : node_names) {
+        write_count += get_disk(name).get_counters().write_count;
+      }
+      return write_count;
+    };
+    const uint64_t last_write = count_writes() + GetParam();
+    get_client_process().spawn(store_result(finalize_upgrade(make_context()), outcome));
+    simulator.run_until([&] { return count_writes() >= last_write; }, 15s);
     for (const std::string& name : node_names) {
-      write_count += get_disk(name).get_counters().write_count;
+      get_process(name).lose_power();
+      get_process(name).restart();
     }
-    return write_count;
-  };
-  const uint64_t last_write = count_writes() + GetParam();
-  std::optional<Status> outcome;
-  get_client_process().spawn(store_result(finalize_upgrade(make_context()), outcome));
-  simulator.run_until([&] { return count_writes() >= last_write; }, 15s);
-  for (const std::string& name : node_names) {
-    get_process(name).lose_power();
-    get_process(name).restart();
   }
+
+  std::optional<Status> outcome;
+};
+
+// The old release opens such disks, and would apply a logged activation differently.
+TEST_P(UpgradePowerLossTest, DisksOfTheOldVersionHoldNoActivation) {
+  interrupt_finalization();
+  get_client_process().crash();
+  get_client_process().restart();
+  const FormatVersion highest_disk_version = *read_superblock_versions().rbegin();
+  simulator.run_for(1s);
+  wait_until_nodes_up();
+
+  EXPECT_LE(run(get_status).format_version, highest_disk_version);
+}
+
+TEST_P(UpgradePowerLossTest, LosesNothing) {
+  interrupt_finalization();
   ASSERT_TRUE(simulator.run_until([&] { return outcome.has_value(); }, 2 * kOperationTimeout));
   wait_until_nodes_up();
 

@@ -82,7 +82,8 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
   }
   if (record.has_flattening()) {
     map.flattening = {Version(record.flattening().version()),
-                      record.flattening().next_range_index()};
+                      record.flattening().next_range_index(),
+                      record.flattening().next_block_offset()};
   }
   for (int index = 0; index < header.snapshot_versions_size(); ++index) {
     map.retained_versions[Version(header.snapshot_versions(index))] =

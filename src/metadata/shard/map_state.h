@@ -54,6 +54,7 @@ struct Flattening {
   // The oldest version that is needed, and so the one that inherits the most. It is retained.
   Version version;
   uint64_t next_range_index = 0;
+  uint64_t next_block_offset = 0;  // Within that range.
 };
 
 struct MapState {

@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 from conftest import create_directory
-from harness.cluster import BINARY, REPOSITORY_DIRECTORY
+from harness.cluster import BINARY
 from harness.markdown import find_dead_links
+from harness.systemd_guest import install_package
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="dpkg and useradd need root")
 
@@ -24,17 +25,7 @@ def run_program(*arguments: object, **options: object) -> str:
 @pytest.fixture(scope="module")
 def root() -> Iterator[Path]:
     with create_directory() as directory:
-        run_program(REPOSITORY_DIRECTORY / "scripts/package", BINARY,
-                    env=os.environ | {"CALDERA_PACKAGE_DIRECTORY": str(directory)})
-        root = directory / "root"
-        for path in ("etc/passwd", "etc/group", "var/lib/dpkg/status"):
-            (root / path).parent.mkdir(parents=True, exist_ok=True)
-            (root / path).touch()
-        (package,) = directory.glob("caldera_*.deb")
-        for _ in ("installation", "upgrade"):
-            run_program("dpkg", f"--root={root}", f"--log={directory}/dpkg.log", "--force-depends",
-                        "--force-script-chrootless", "--install", package)
-        yield root
+        yield install_package(directory)
 
 
 def test_units_run_as_an_unprivileged_user(root: Path) -> None:

@@ -116,7 +116,8 @@ def test_qemu_and_kernel_clients_only_pause_during_a_gateway_outage(hypervisor: 
     run_tool("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", hypervisor.image, uri)
     guests = {"converted": hypervisor.start_guest("converted", gateway="gateway-0")}
 
-    _, port = hypervisor.stack.enter_context(run_load_balancer(cluster, ["gateway-0"]))
+    balancer = hypervisor.stack.enter_context(run_load_balancer(cluster, ["gateway-0"]))
+    _, port = balancer.server_address
     export = urlsplit(cluster.attach("vm", "--gateway", "gateway-0")).path[1:]
     root_image = hypervisor.directory / "client.raw"
     build_disk_image(root_image, KERNEL_CLIENT_SCRIPT.format(port=port, export=export))

@@ -38,12 +38,12 @@ class LoadBalancer(socketserver.ThreadingTCPServer):
 
 
 @contextlib.contextmanager
-def run_load_balancer(cluster: Cluster, gateways: list[str]) -> Iterator[tuple[str, int]]:
-    """Yields the address of a load balancer for `gateways`."""
+def run_load_balancer(cluster: Cluster, gateways: list[str]) -> Iterator[LoadBalancer]:
+    """Yields a load balancer for `gateways`."""
     with LoadBalancer([cluster.get_nodes()[name]["host"] for name in gateways]) as balancer:
         threading.Thread(target=balancer.serve_forever).start()
         try:
-            yield balancer.server_address
+            yield balancer
         finally:
             balancer.shutdown()
 
@@ -52,10 +52,10 @@ def run_load_balancer(cluster: Cluster, gateways: list[str]) -> Iterator[tuple[s
 def run_gateway_group(cluster: Cluster) -> Iterator[None]:
     """Restarts all gateways of `cluster` as members of the group GROUP_NAME."""
     names = cluster.get_node_names("gateway")
-    with run_load_balancer(cluster, names) as address:
+    with run_load_balancer(cluster, names) as balancer:
         for name in names:
             cluster.set_config_value(name, "group", GROUP_NAME)
-            cluster.set_config_value(name, "group_address", "%s:%d" % address)
+            cluster.set_config_value(name, "group_address", "%s:%d" % balancer.server_address)
         cluster.kill_nodes(*names)
         cluster.start_nodes(*names)
         cluster.run("volume", "create", "probe", "--size", "1M")

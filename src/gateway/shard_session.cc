@@ -1,10 +1,17 @@
 #include "gateway/shard_session.h"
 
+#include <charconv>
+
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera {
+namespace {
+
+constexpr Duration kReleaseRetryInterval = 100ms;
+
+}  // namespace
 
 Task<Result<std::shared_ptr<ShardSession>>> ShardSession::open(ClusterClient& cluster,
                                                                ShardId shard,
@@ -23,12 +30,24 @@ Task<Result<std::shared_ptr<ShardSession>>> ShardSession::open(ClusterClient& cl
 }
 
 Task<Result<ShardSession::OpenedAttachment>> ShardSession::open_attachment(
-    proto::OpenAttachmentRequest request, std::shared_ptr<WaitQueue> state_changed) {
+    proto::OpenAttachmentRequest request, std::shared_ptr<WaitQueue> state_changed,
+    RetryOptions options) {
   const AttachmentId attachment(request.attachment());
   const auto opening = opening_attachments_.insert(attachment);
   const ScopeExit end_opening([&] { opening_attachments_.erase(opening); });
-  CO_ASSIGN_OR_RETURN(auto description,
-                      co_await session_->call(methods::kOpenAttachment, std::move(request)));
+  // An open that overtook a release could return the lease that the release then ends.
+  while (is_releasing(attachment)) {
+    co_await lease_released_.wait();
+  }
+  auto response = co_await session_->call(methods::kOpenAttachment, request, options);
+  if (has_error(response, ErrorCode::kBusy) && !response.error().detail.empty()) {
+    const std::string_view detail = response.error().detail;
+    uint64_t last_epoch = 0;
+    std::from_chars(detail.begin(), detail.end(), last_epoch);
+    request.set_last_epoch(last_epoch);
+    response = co_await session_->call(methods::kOpenAttachment, request, options);
+  }
+  CO_ASSIGN_OR_RETURN(auto description, std::move(response));
   auto lease = std::make_shared<AttachmentLease>();
   lease->session = shared_from_this();
   lease->attachment = attachment;
@@ -45,11 +64,23 @@ Task<> ShardSession::release_lease(AttachmentId attachment, Epoch epoch) {
   proto::ReleaseLeaseRequest request;
   request.mutable_lease()->set_attachment(attachment.value);
   request.mutable_lease()->set_epoch(epoch.value);
-  if (const auto result = co_await session_->call(methods::kReleaseLease, request); !result) {
+  // After any other error, an earlier attempt may still be in transit.
+  while (!session_->is_closed()) {
+    const auto result = co_await session_->call(methods::kReleaseLease, request);
+    if (result || has_error(result, ErrorCode::kSessionClosed)) {
+      break;
+    }
     log_debug("lease not released",
               {{"attachment", attachment}, {"epoch", epoch}, {"error", result.error()}});
+    co_await sleep_for(kReleaseRetryInterval);
   }
   releasing_leases_.erase({attachment, epoch});
+  lease_released_.notify_all();
+}
+
+bool ShardSession::is_releasing(AttachmentId attachment) const {
+  const auto lease = releasing_leases_.lower_bound({attachment, Epoch()});
+  return lease != releasing_leases_.end() && lease->first == attachment;
 }
 
 Task<Status> ShardSession::close(Instant deadline) {

@@ -23,9 +23,10 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
 
   Session& get_session() const { return *session_; }
 
-  // `state_changed` is notified when the lease ends.
+  // `state_changed` is notified when the lease ends. `request.last_epoch` may be outdated.
   Task<Result<OpenedAttachment>> open_attachment(proto::OpenAttachmentRequest request,
-                                                 std::shared_ptr<WaitQueue> state_changed);
+                                                 std::shared_ptr<WaitQueue> state_changed,
+                                                 RetryOptions options);
 
   // Tells the shard that nothing is served under the lease any more.
   Task<> release_lease(AttachmentId attachment, Epoch epoch);
@@ -44,6 +45,7 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
 
   static std::set<LeaseId> parse_leases(
       const google::protobuf::RepeatedPtrField<proto::AttachmentLease>& messages);
+  bool is_releasing(AttachmentId attachment) const;
   void handle_renewal(const Result<proto::RenewSessionResponse>& renewal);
 
   IntrusiveList<AttachmentLease> leases_;
@@ -51,6 +53,7 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
   std::set<LeaseId> releasing_leases_;
   std::multiset<AttachmentId> opening_attachments_;
   WaitQueue renewed_;
+  WaitQueue lease_released_;
   std::unique_ptr<Session> session_;
   TaskScope releases_;
 };
@@ -60,6 +63,8 @@ class SessionTable {
  public:
   SessionTable(ClusterClient& cluster, const GatewayOptions& options)
       : cluster_(cluster), options_(options) {}
+
+  FormatVersion get_format_version() const { return cluster_.get_format_version(); }
 
   // Fails with kUnavailable after shut_down().
   Task<Result<std::shared_ptr<ShardSession>>> get_session(ShardId shard);

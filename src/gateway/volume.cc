@@ -12,6 +12,8 @@ namespace {
 constexpr Backoff kOpenBackoff{2ms, 100ms};
 constexpr size_t kHolderTokenSize = 16;
 constexpr uint64_t kMaxZeroCheckBlockCount = 8192;
+// The end of a volume's lease and the start of the next one each increment the epoch.
+constexpr uint64_t kEpochsPerLease = 2;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kBusy || error.code == ErrorCode::kSessionClosed;
@@ -150,7 +152,17 @@ Task<Status> Volume::open_lease() {
   request.set_nbd_address(context_->options.group.member_address);
   request.set_holder_token(holder_token_);
   request.set_is_resume(finished_open_count_ > 0);
-  CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));
+  request.set_last_epoch(opened_epoch_.value);
+  RetryOptions options;
+  if (!request.is_resume() && context_->sessions.get_format_version() < kFormatVersion3) {
+    options.has_unknown_attempt = &may_first_open_repeat_;
+  }
+  CO_ASSIGN_OR_RETURN(auto opened,
+                      co_await session->open_attachment(request, state_changed_, options));
+  if (Status status = record_opened_epoch(opened.description); !status) {
+    session->start_release(opened.lease->attachment, opened.lease->epoch);
+    co_return status;
+  }
   limiter_.set_limits(opened.description.limits());
   if (lease_ && lease_->epoch == opened.lease->epoch) {
     description_ = std::move(opened.description);
@@ -181,6 +193,19 @@ Task<Status> Volume::open_lease() {
   log_info("volume opened",
            {{"name", description_.name(), LogField::kQuoted}, {"epoch", lease_->epoch}});
   co_return Status();
+}
+
+// Release 0.2.0 ignores `last_epoch`, so a late first open can restore `holder_token_` after
+// another holder. Only the epochs then show that this object has missed a lease.
+Status Volume::record_opened_epoch(const proto::OpenAttachmentResponse& description) {
+  const Epoch previous_epoch = std::exchange(opened_epoch_, Epoch(description.epoch()));
+  if (may_first_open_repeat_ && finished_open_count_ > 0 && !description.has_snapshot_version() &&
+      opened_epoch_ > previous_epoch + kEpochsPerLease) {
+    return make_error(ErrorCode::kConflict,
+                      "another process may have held attachment {} between epochs {} and {}",
+                      export_name_.attachment, previous_epoch, opened_epoch_);
+  }
+  return {};
 }
 
 Task<Status> Volume::load_view(AttachmentLease& lease,

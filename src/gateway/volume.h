@@ -23,7 +23,7 @@ struct VolumeContext {
 // An attached volume or snapshot, in units of whole blocks. It keeps an attachment lease on its
 // attachment, and replaces the lease when it ends, so that requests wait through a fault. Once the
 // attachment is revoked or another process has opened it, every request fails with kFenced, or with
-// kConflict if that process is in the same gateway group.
+// kConflict if that process is in the same gateway group, or is only suspected.
 class Volume {
  public:
   Volume(ExportName export_name, Random& random);
@@ -75,6 +75,7 @@ class Volume {
 
  private:
   Task<Status> open_lease();
+  Status record_opened_epoch(const proto::OpenAttachmentResponse& description);
   void release_lease();
   Task<Status> load_view(AttachmentLease& lease, const proto::OpenAttachmentResponse& description);
   template <typename T>
@@ -84,6 +85,9 @@ class Volume {
   const VolumeContext* context_ = nullptr;
   ExportName export_name_;
   std::string holder_token_;  // Lets the shard tell whether another holder came in between.
+  Epoch opened_epoch_;        // Of the last response to an open.
+  // Whether a leader of release 0.2.0 may receive a late copy of an open that is not a resume.
+  bool may_first_open_repeat_ = false;
   std::shared_ptr<AttachmentLease> lease_;
   std::optional<Error> failure_;
   bool is_interrupted_ = false;

@@ -60,7 +60,11 @@ class SimulatedConnection::EndpointStream final : public Stream {
   void send_output() override {
     Buffer bytes = Buffer::allocate(get_output().get_size());
     get_output().move_prefix(bytes.get_bytes());
-    connection_->write(side_, std::move(bytes));
+    if (const auto& filter = connection_->links_.output_filter_) {
+      filter(connection_, side_, std::move(bytes));
+    } else {
+      connection_->write(side_, std::move(bytes));
+    }
   }
 
   Task<Result<DetachedStream>> detach_connection() override {

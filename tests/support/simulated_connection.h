@@ -23,6 +23,9 @@ class SimulatedConnection : public ListHook,
 
   const std::string& get_host(size_t side) const { return endpoints_[side].host; }
 
+  // Appends to the output of `side`, bypassing the output filter.
+  void write(size_t side, Buffer buffer);
+
   // Fails both sides at once.
   void reset();
 
@@ -57,7 +60,6 @@ class SimulatedConnection : public ListHook,
   };
 
   Result<size_t> read(size_t side, MutableByteSpan destination);
-  void write(size_t side, Buffer buffer);
   void close(size_t side);
   void transmit(size_t side);
   void send_packet(size_t side, uint64_t end_offset, bool is_final);

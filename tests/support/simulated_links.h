@@ -28,6 +28,8 @@ struct SimulatedNetworkOptions {
 class SimulatedLinks {
  public:
   using HostList = std::vector<std::string>;
+  using OutputFilter =
+      std::function<void(const std::shared_ptr<SimulatedConnection>&, size_t side, Buffer bytes)>;
 
   SimulatedLinks(EventQueue& events, uint64_t seed, SimulatedNetworkOptions options)
       : events_(events), random_(seed), options_(options) {}
@@ -62,6 +64,9 @@ class SimulatedLinks {
   // A host without power neither receives nor answers, and its streams close without notice.
   void set_powered(const std::string& host, bool is_powered);
 
+  // Unless `filter` is empty, it receives the output of every stream instead of the connection.
+  void set_output_filter(OutputFilter filter) { output_filter_ = std::move(filter); }
+
   uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -86,6 +91,7 @@ class SimulatedLinks {
   std::map<Address, SimulatedListener*> listeners_;
   IntrusiveList<SimulatedConnection> connections_;
   WaitQueue link_unblocked_;
+  OutputFilter output_filter_;
   uint64_t sent_bytes_ = 0;
 };
 

@@ -49,6 +49,24 @@ std::optional<Epoch> find_resumable_epoch(const ShardState& state,
   return attachment->epoch;
 }
 
+// Rejects an open that was sent before the attachment's newest lease began. The applied state is
+// enough: the holder of a lease that is still uncommitted can write only after this open.
+Status check_last_epoch(const ShardState& state, const proto::OpenAttachmentRequest& request) {
+  const AttachmentState* const attachment =
+      commands::authenticate_attachment(state, request).value_or(nullptr);
+  if (attachment == nullptr || !request.has_last_epoch() ||
+      request.last_epoch() == attachment->epoch.value ||
+      (attachment->is_held && attachment->session.value == request.session() &&
+       attachment->holder_token == request.holder_token())) {
+    return {};
+  }
+  return std::unexpected(
+      Error{ErrorCode::kBusy,
+            fmt::format("last_epoch={} is not the epoch {} of attachment {}", request.last_epoch(),
+                        attachment->epoch, request.attachment()),
+            std::to_string(attachment->epoch.value)});
+}
+
 void send_command_result(rpc::Responder& responder, const Result<std::string>& result) {
   const Result<ByteSpan> body = result ? get_result_body(*result) : std::unexpected(result.error());
   body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
@@ -152,7 +170,7 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(const proto::RenewSession
 }
 
 // The lease check only routes connections within a gateway group, so it may use stale state.
-// Fencing relies on the command alone.
+// Fencing relies only on check_last_epoch() and the command.
 Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     proto::OpenAttachmentRequest request) {
   // The URI is from another cluster. A refusal would fail a guest while the disks are not mounted.
@@ -167,6 +185,7 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     if (std::exchange(awaited_epoch, epoch) == epoch) {
       break;
     }
+    CO_RETURN_IF_ERROR(check_last_epoch(get_state(), request));
     co_await sleep_for(options_.renewal_delay);
   }
   const auto attachment = commands::authenticate_attachment(get_state(), request);
@@ -196,6 +215,7 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     // A new session may open before its first renewal, and must not count as expired.
     leader->get_leases().record_lease(SessionId(request.session()), get_time());
   }
+  CO_RETURN_IF_ERROR(check_last_epoch(get_state(), request));
   request.set_tracks_clients(true);
   co_return co_await replica_.propose(commands::kOpenAttachment, request);
 }

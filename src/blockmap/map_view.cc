@@ -30,7 +30,7 @@ struct AwaitedRead final : MapRead {
 Task<Result<std::shared_ptr<MapView>>> MapView::load_head(MapContext& context, ShardId shard,
                                                           MapId map) {
   auto view = std::make_shared<MapView>(context, MapReference{shard, map, kHeadVersion});
-  CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view->load_root(true));
+  CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view->load_root());
   view->epoch_ = Epoch(header.epoch());
   view->is_writable_ = header.is_writable();
   co_return view;
@@ -42,8 +42,11 @@ Task<Result<std::shared_ptr<MapView>>> MapView::load_snapshot(MapContext& contex
   if (!view) {
     context.snapshot_views[snapshot] = view = std::make_shared<MapView>(context, snapshot);
   }
+  while (view->range_block_count_ == 0 && view->is_loading_root_) {
+    co_await view->root_loaded_.wait();
+  }
   if (view->range_block_count_ == 0) {
-    CO_RETURN_IF_ERROR(co_await view->load_root(true));
+    CO_RETURN_IF_ERROR(co_await view->load_root());
   }
   co_return view;
 }
@@ -59,7 +62,9 @@ MapView::~MapView() {
   for (const uint64_t index : range_indexes_) {
     context_.ranges.erase({id_, index});
   }
-  context_.snapshot_views.erase(reference_);
+  if (context_.snapshot_views[reference_].expired()) {
+    context_.snapshot_views.erase(reference_);
+  }
 }
 
 Task<Result<BufferChain>> MapView::read_blocks(uint64_t first_block, uint64_t end_block) {
@@ -100,7 +105,7 @@ Status MapView::apply_destage(Version last_version, const proto::DestageResponse
     range_indexes_.insert(range.index());
     if (!range.runs().empty() && response.header().has_parent() == parent_reference_.has_value()) {
       ASSIGN_OR_RETURN(auto parsed, parse_shared_range(range));
-      cache_range(range.index(), std::move(parsed));
+      cache_range(range.index(), std::move(parsed), response.header());
     } else {
       context_.ranges.erase({id_, range.index()});
     }
@@ -137,28 +142,98 @@ Status MapView::check_version_retained(const proto::MapHeader& header) const {
   return {};
 }
 
-Task<Result<proto::MapHeader>> MapView::load_root(bool is_first_load) {
+// The shard is older than this view. Its readers must open a new one.
+std::unexpected<Error> MapView::abandon_after_restore() {
+  if (context_.snapshot_views[reference_].lock().get() == this) {
+    context_.snapshot_views.erase(reference_);
+  }
+  return make_error(ErrorCode::kFenced, "map {}.{} was restored to an older state",
+                    reference_.shard, reference_.map);
+}
+
+// Returns the result of a load that began after this call. Concurrent callers share it.
+Task<Result<proto::MapHeader>> MapView::load_root() {
+  const uint64_t required_number = started_root_load_count_ + 1;
+  while (root_result_number_ < required_number && is_loading_root_) {
+    co_await root_loaded_.wait();
+  }
+  if (root_result_number_ < required_number) {
+    is_loading_root_ = true;
+    const ScopeExit end_load([&] {
+      is_loading_root_ = false;
+      root_loaded_.notify_all();
+    });
+    ++started_root_load_count_;
+    auto load = range_block_count_ == 0 ? initialize_from_root() : update_from_root();
+    root_result_ = co_await load;
+    root_result_number_ = started_root_load_count_;
+  }
+  co_return root_result_;
+}
+
+Task<Result<proto::MapRoot>> MapView::load_root_without_tail() const {
   proto::LoadMapRequest request;
   request.set_map(reference_.map.value);
-  CO_ASSIGN_OR_RETURN(const proto::MapRoot root,
-                      co_await load_map_root(context_.io.cluster, reference_.shard, request));
+  request.set_start_after(kHeadVersion.value);
+  return context_.io.cluster.call_shard(reference_.shard, methods::kLoadMap, request);
+}
+
+Task<Result<proto::MapRoot>> MapView::load_root_with_tail(Version last_version) const {
+  proto::LoadMapRequest request;
+  request.set_map(reference_.map.value);
+  return load_map_root(context_.io.cluster, reference_.shard, request, {}, last_version);
+}
+
+Task<Result<proto::MapHeader>> MapView::initialize_from_root() {
+  CO_ASSIGN_OR_RETURN(const proto::MapRoot root, co_await load_root_with_tail(reference_.version));
   const proto::MapHeader& header = root.header();
-  if (!is_head() || !is_first_load) {
+  if (!is_head()) {
     CO_RETURN_IF_ERROR(check_version_retained(header));
   }
-  // A writer's own tail is newer than any that the shard can send.
-  CO_RETURN_IF_ERROR(is_head() && !is_first_load ? tail_.update_chunks(root)
-                                                 : tail_.load(root, reference_.version));
-  invalidate_cached_ranges();
+  CO_RETURN_IF_ERROR(tail_.load(root, reference_.version));
   range_indexes_.insert(root.range_indexes().begin(), root.range_indexes().end());
-  // A delayed response must not restore the parent of a flattened map.
-  if (!header.has_parent()) {
-    parent_reference_.reset();
-  } else if (range_block_count_ == 0) {
+  if (header.has_parent()) {
     parent_reference_ = from_proto(header.parent());
   }
   range_block_count_ = header.range_block_count();
+  tail_chunks_state_ = {header.edit_count(), tail_.find_last_chunk_version()};
   co_return header;
+}
+
+Task<Result<proto::MapHeader>> MapView::update_from_root() {
+  const Version base_version = tail_.get_base_version();
+  CO_ASSIGN_OR_RETURN(const proto::MapRoot root, co_await load_root_without_tail());
+  const proto::MapHeader& header = root.header();
+  CO_RETURN_IF_ERROR(check_version_retained(header));
+  if (Version(header.destaged_version()) < base_version ||
+      (header.has_parent() && !parent_reference_)) {
+    co_return abandon_after_restore();
+  }
+  // A head's writer reports its destages itself.
+  if (!is_head()) {
+    tail_.remove_prefix(std::min(Version(header.destaged_version()), tail_.get_last_version()));
+  }
+  invalidate_cached_ranges();
+  range_indexes_.insert(root.range_indexes().begin(), root.range_indexes().end());
+  if (!header.has_parent()) {
+    parent_reference_.reset();
+  }
+  range_block_count_ = header.range_block_count();
+  root_edit_count_ = header.edit_count();
+  CO_RETURN_IF_ERROR(co_await update_tail_chunks());
+  co_return header;
+}
+
+// A repair may have changed their placements, which the shard sends only with their entries.
+Task<Status> MapView::update_tail_chunks() {
+  const Version last_version = tail_.find_last_chunk_version();
+  if (const std::pair state(root_edit_count_, last_version);
+      last_version != Version() && state != tail_chunks_state_) {
+    CO_ASSIGN_OR_RETURN(const proto::MapRoot root, co_await load_root_with_tail(last_version));
+    CO_RETURN_IF_ERROR(tail_.update_chunks(root));
+    tail_chunks_state_ = state;
+  }
+  co_return Status();
 }
 
 // Returns null unless load_range() would return the range without a suspension.
@@ -187,18 +262,22 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
     request.set_map(reference_.map.value);
     request.set_range_index(range_index);
     request.set_known_edit_count(range ? range->edit_count : 0);
+    const Version base_version = tail_.get_base_version();
     CO_ASSIGN_OR_RETURN(const auto response,
                         co_await load_map_range(context_.io.cluster, reference_.shard, request,
                                                 {.hedge_delay = kDataPathHedgeDelay}));
     CO_RETURN_IF_ERROR(check_version_retained(response.header()));
+    if (Version(response.header().destaged_version()) < base_version) {
+      co_return abandon_after_restore();
+    }
     if (response.header().has_parent() != parent_reference_.has_value()) {
-      CO_RETURN_IF_ERROR(co_await load_root(false));
+      CO_RETURN_IF_ERROR(co_await load_root());
     } else if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
       observe_edit_count(response.header().edit_count());
       if (response.has_range() || !range) {
         CO_ASSIGN_OR_RETURN(range, parse_shared_range(response.range()));
       }
-      cache_range(range_index, range);
+      cache_range(range_index, range, response.header());
       co_return range;
     }
   }
@@ -210,12 +289,16 @@ Result<std::shared_ptr<const Range>> MapView::parse_shared_range(
   return std::make_shared<const Range>(std::move(range));
 }
 
-void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> range) {
+// A range that is older than the root is revalidated on its next use. Otherwise prepare_retry()
+// could report its replaced locations as lost.
+void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> range,
+                          const proto::MapHeader& header) {
   if (const MapContext::CachedRange* const previous = context_.ranges.find({id_, range_index})) {
     context_.pages.erase_replaced_runs(*previous->range, *range);
   }
   const size_t size_bytes = range->estimate_memory_bytes();
-  context_.ranges.insert({id_, range_index}, {std::move(range), cache_generation_}, size_bytes);
+  const uint64_t generation = header.edit_count() < root_edit_count_ ? 0 : cache_generation_;
+  context_.ranges.insert({id_, range_index}, {std::move(range), generation}, size_bytes);
   context_.resize_page_cache();
 }
 
@@ -234,13 +317,14 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   std::vector<uint64_t> edit_counts;
   bool is_converged = true;
   for (MapView* view = this; view != nullptr; view = view->get_loaded_parent()) {
-    const Result<proto::MapHeader> header = co_await view->load_root(false);
+    const Result<proto::MapHeader> header = co_await view->load_root();
     if (view != this && has_error(header, ErrorCode::kNotFound)) {
       break;  // A flattening has just released this ancestor, as the next attempt will see.
     }
     CO_RETURN_IF_ERROR(header);
     edit_counts.push_back(header->edit_count());
-    is_converged &= Version(header->destaged_version()) == view->tail_.get_base_version();
+    is_converged &= std::min(Version(header->destaged_version()), view->tail_.get_last_version()) ==
+                    view->tail_.get_base_version();
   }
   if (error.code != ErrorCode::kUnavailable && attempts.converged_edit_counts == edit_counts) {
     co_return std::unexpected(std::move(error));

@@ -11,6 +11,9 @@ namespace caldera {
 
 // Reads one version of a map: a snapshot, or the newest version for the map's only writer. It holds
 // the tail, and loads ranges and the parent's view on first use.
+//
+// A lookup searches the tail and then, perhaps after a suspension, the runs. So a view only moves
+// forward: it loads its tail once, and has one request for its root in flight.
 class MapView : public std::enable_shared_from_this<MapView> {
  public:
   // The caller must hold the map's current epoch, and report its commits and destages to the view.
@@ -70,11 +73,18 @@ class MapView : public std::enable_shared_from_this<MapView> {
   bool is_head() const;
   MapView* get_loaded_parent() const { return parent_reference_ ? parent_.get() : nullptr; }
   Status check_version_retained(const proto::MapHeader& header) const;
-  Task<Result<proto::MapHeader>> load_root(bool is_first_load);
+  std::unexpected<Error> abandon_after_restore();
+  Task<Result<proto::MapHeader>> load_root();
+  Task<Result<proto::MapRoot>> load_root_without_tail() const;
+  Task<Result<proto::MapRoot>> load_root_with_tail(Version last_version) const;
+  Task<Result<proto::MapHeader>> initialize_from_root();
+  Task<Result<proto::MapHeader>> update_from_root();
+  Task<Status> update_tail_chunks();
   std::shared_ptr<const Range> find_current_range(uint64_t range_index);
   Task<Result<std::shared_ptr<const Range>>> load_range(uint64_t range_index);
   Result<std::shared_ptr<const Range>> parse_shared_range(const proto::Range& message) const;
-  void cache_range(uint64_t range_index, std::shared_ptr<const Range> range);
+  void cache_range(uint64_t range_index, std::shared_ptr<const Range> range,
+                   const proto::MapHeader& header);
   void invalidate_cached_ranges() { ++cache_generation_; }
   Task<Status> prepare_retry(Attempts& attempts, Error error);
 
@@ -86,7 +96,15 @@ class MapView : public std::enable_shared_from_this<MapView> {
   bool is_writable_ = false;  // For a head, as of the load.
   uint64_t range_block_count_ = 0;
   uint64_t edit_count_ = 0;
-  uint64_t cache_generation_ = 0;
+  uint64_t root_edit_count_ = 0;  // As of the last load of the root.
+  // The edit count and the tail's last chunk version, as of the last load of its placements.
+  std::pair<uint64_t, Version> tail_chunks_state_;
+  uint64_t started_root_load_count_ = 0;
+  uint64_t root_result_number_ = 0;  // The count at the start of the load that gave `root_result_`.
+  Result<proto::MapHeader> root_result_;
+  bool is_loading_root_ = false;
+  WaitQueue root_loaded_;
+  uint64_t cache_generation_ = 1;
   HashSet<uint64_t> range_indexes_;  // The ranges that may have runs.
   HashSet<uint64_t> loading_range_indexes_;
   WaitQueue range_loaded_;

@@ -62,6 +62,14 @@ Status Tail::update_chunks(const proto::MapRoot& root) {
   return {};
 }
 
+Version Tail::find_last_chunk_version() const {
+  Version version;
+  for (const auto& [id, object] : objects_) {
+    version = object.chunk ? std::max(version, object.last_version) : version;
+  }
+  return version;
+}
+
 void Tail::add_segment(const Segment& segment) {
   if (Object& object = objects_[segment.id]; !object.segment) {
     object.segment = std::make_shared<Segment>(segment);

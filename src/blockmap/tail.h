@@ -47,11 +47,15 @@ class Tail {
   Tail& operator=(const Tail&) = delete;
   ~Tail();
 
-  // Replaces the contents with the entries of `root` up to `last_version`. Fails with kCorrupt.
+  // Replaces the contents with the entries of `root` up to `last_version`. Fails with kCorrupt. No
+  // lookup may have used this tail: lookups rely on a base version that never decreases.
   Status load(const proto::MapRoot& root, Version last_version);
 
   // Takes over the placements of the chunks in `root`, which a repair may have changed.
   Status update_chunks(const proto::MapRoot& root);
+
+  // Returns the version of the last kChunk entry, or 0.
+  Version find_last_chunk_version() const;
 
   // An entry's object must be added before the entry. Adding it again has no effect.
   void add_segment(const Segment& segment);

@@ -9,10 +9,13 @@ namespace caldera {
 
 // An entry never changes, so the pages fit together whatever is committed or destaged between them.
 Task<Result<proto::MapRoot>> load_map_root(ClusterClient& cluster, ShardId shard,
-                                           proto::LoadMapRequest request, RetryOptions options) {
+                                           proto::LoadMapRequest request, RetryOptions options,
+                                           Version max_version) {
   CO_ASSIGN_OR_RETURN(proto::MapRoot root,
                       co_await cluster.call_shard(shard, methods::kLoadMap, request, options));
-  const uint64_t last_version = root.header().version();
+  const uint64_t last_version =
+      std::clamp(max_version.value, root.header().destaged_version(), root.header().version());
+  root.mutable_header()->set_version(last_version);
   std::string tail = std::move(*root.mutable_tail());
   while (true) {
     const uint64_t base_version = root.header().destaged_version();

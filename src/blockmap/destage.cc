@@ -1,8 +1,10 @@
 #include "blockmap/destage.h"
 
 #include <algorithm>
+#include <set>
 
 #include "blockmap/prefix_writer.h"
+#include "chunk/fragment_verification.h"
 #include "protocol/shard_methods.h"
 
 namespace caldera {
@@ -25,25 +27,6 @@ proto::DestageRequest make_request(const MapView& view, const TailPrefix& prefix
   return request;
 }
 
-Task<Result<proto::DestageResponse>> publish_edit(const MapView& view, Session& session,
-                                                  const proto::DestageRequest& request) {
-  auto response = co_await session.call(methods::kDestage, request);
-  if (!has_error(response, ErrorCode::kConflict)) {
-    co_return response;
-  }
-  // A repeated request conflicts with its own first application.
-  proto::DestageResponse substitute;
-  CO_ASSIGN_OR_RETURN(*substitute.mutable_header(), co_await view.load_header());
-  if (substitute.header().epoch() != request.epoch() ||
-      substitute.header().destaged_version() != request.last_version()) {
-    co_return response;
-  }
-  for (const proto::Range& addition : request.additions()) {
-    substitute.add_ranges()->set_index(addition.index());
-  }
-  co_return substitute;
-}
-
 // Between two steps, the tail still has entries that the runs also have. Both show the same data.
 Task<Status> apply_edit(MapView& view, Version last_version,
                         const proto::DestageResponse& response) {
@@ -59,9 +42,61 @@ Task<Status> apply_edit(MapView& view, Version last_version,
   co_return Status();
 }
 
+// Whether the shard has applied a destage of `view` whose response has not arrived.
+bool has_unreported_edit(MapView& view, const proto::MapHeader& header) {
+  const Version version(header.destaged_version());
+  return Epoch(header.epoch()) == view.get_epoch() &&
+         view.get_tail().get_base_version() < version &&
+         version <= view.get_tail().get_last_version();
+}
+
+Task<Status> apply_unreported_edit(MapView& view, const proto::MapHeader& header) {
+  const Version last_version(header.destaged_version());
+  const uint64_t range_size = view.get_range_block_count();
+  std::set<uint64_t> range_indexes;
+  for (const Tail::Item& item : view.get_tail().get_items()) {
+    if (item.entry.version > last_version) {
+      break;
+    }
+    for (uint64_t index = item.entry.first_block / range_size;
+         index * range_size < item.entry.get_end_block(); ++index) {
+      range_indexes.insert(index);
+    }
+  }
+  proto::DestageResponse substitute;
+  *substitute.mutable_header() = header;
+  for (const uint64_t index : range_indexes) {
+    substitute.add_ranges()->set_index(index);
+  }
+  co_return co_await apply_edit(view, last_version, substitute);
+}
+
+Task<Status> publish_edit(MapView& view, Session& session, proto::DestageRequest request,
+                          Instant write_start_time) {
+  const Version last_version(request.last_version());
+  const auto response =
+      co_await publish_verified_edit(view.get_context().io.cluster, session, methods::kDestage,
+                                     std::move(request), write_start_time);
+  if (response) {
+    co_return co_await apply_edit(view, last_version, *response);
+  }
+  // A repeated request conflicts with its own first application.
+  if (has_error(response, ErrorCode::kConflict) || has_error(response, ErrorCode::kTimeout)) {
+    CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view.load_header());
+    if (has_unreported_edit(view, header)) {
+      co_return co_await apply_unreported_edit(view, header);
+    }
+  }
+  co_return std::unexpected(response.error());
+}
+
 Task<Status> write_and_publish(MapView& view, Session& session, TailPrefix prefix,
                                const IoJobRunner& run_job) {
   CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await view.load_header());
+  if (has_unreported_edit(view, header)) {
+    co_return co_await apply_unreported_edit(view, header);
+  }
+  const Instant write_start_time = get_time();
   DestageEdit edit{make_request(view, prefix, header)};
   const bool can_pin = view.get_context().io.cluster.get_format_version() >= kFormatVersion2;
   CO_RETURN_IF_ERROR(co_await run_job([&](ObjectIo& io) {
@@ -73,9 +108,7 @@ Task<Status> write_and_publish(MapView& view, Session& session, TailPrefix prefi
     co_await yield_to_loop();
   }
   prefix.items.clear();
-  CO_ASSIGN_OR_RETURN(const proto::DestageResponse response,
-                      co_await publish_edit(view, session, edit.request));
-  co_return co_await apply_edit(view, prefix.last_version, response);
+  co_return co_await publish_edit(view, session, std::move(edit.request), write_start_time);
 }
 
 }  // namespace

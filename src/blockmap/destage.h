@@ -9,7 +9,8 @@ namespace caldera {
 // Has `run_job` write `prefix` to chunks and runs, and swaps them for its entries, in the shard and
 // in `view`. From format version 2 on, a lost block keeps its entry and pins its segment. Only one
 // destage of a view may run at a time. Nothing has changed on kNoSpace, kUnavailable, kDataLost or
-// kConflict.
+// kConflict. After kTimeout, the shard may still apply the edit, and the next call then applies it
+// to `view` instead of writing its own prefix.
 Task<Status> destage_prefix(MapView& view, Session& session, TailPrefix prefix,
                             const IoJobRunner& run_job);
 

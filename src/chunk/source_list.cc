@@ -5,6 +5,7 @@
 namespace caldera {
 namespace {
 
+constexpr Duration kRetentionTimeout = 30s;
 constexpr Duration kQueryTimeout = 2s;
 constexpr size_t kMaxRequestSize = 512 * kKiB;
 constexpr size_t kMaxContentBlockCount = 16;  // A read of one block transfers its whole source.
@@ -146,7 +147,8 @@ Task<Status> SourceList::send_sources(ClusterClient& cluster, ShardId shard,
         *request.add_sources() = *source;
       }
     }
-    CO_RETURN_IF_ERROR(co_await cluster.call_shard(shard, methods::kRetainSources, request));
+    CO_RETURN_IF_ERROR(co_await cluster.call_shard(shard, methods::kRetainSources, request,
+                                                   {.deadline = get_time() + kRetentionTimeout}));
   }
   co_return Status();
 }

@@ -271,6 +271,9 @@ Task<> Destager::run_destage(Entry& entry) {
     last_success_ = {append_time, get_time()};
   } else {
     entry.retry_time = get_time() + kRetryDelay;
+    if (has_error(status, ErrorCode::kTimeout)) {
+      lease.request_destage();  // The next destage resolves the unknown outcome.
+    }
     if (!lease.is_ended && !is_out_of_space_) {
       log_warning("destage failed", {{"map", lease.view->get_map()}, {"error", status.error()}});
     }

@@ -1,5 +1,6 @@
 #include "gateway/direct_writer.h"
 
+#include "chunk/fragment_verification.h"
 #include "gateway/shard_session.h"
 
 namespace caldera {
@@ -12,8 +13,13 @@ constexpr Duration kRetryDelay = 100ms;
 
 Task<Status> write_user_chunk(ObjectIo& io, Session& session, std::span<const ByteSpan> blocks,
                               WrittenChunk& output) {
+  const Instant start_time = get_time();
   CO_ASSIGN_OR_RETURN(
       output, co_await io.writer.write_borrowed_blocks(session, blocks, proto::SPACE_CLASS_USER));
+  if (get_time() - start_time > kMaxUnverifiedAge) {
+    co_return co_await verify_fragments(io.cluster, session.get_shard(),
+                                        std::vector(1, NewFragments{output.chunk}));
+  }
   co_return Status();
 }
 

@@ -4,6 +4,7 @@
 
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/request_forwarding.h"
+#include "metadata/shard/edit_admission.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
@@ -115,6 +116,11 @@ void ShardServer::route_method(rpc::Method<Request, Response> method, Handler ha
     }
     if (Status status = (*shard)->check_serving(!is_inspection); !status) {
       return reject_request<Response>(std::unexpected(std::move(status).error()));
+    }
+    if constexpr (requires { request.verified_down_nodes(); }) {
+      if (Status status = admit_edit(cluster_, request); !status) {
+        return reject_request<Response>(std::unexpected(std::move(status).error()));
+      }
     }
     return std::invoke(handler, **shard, std::move(request));
   });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "blockmap/entry_flattener.h"
+#include "chunk/fragment_verification.h"
 #include "protocol/map_loader.h"
 #include "protocol/shard_methods.h"
 #include "protocol/victim_selection.h"
@@ -171,16 +172,7 @@ class Compaction {
   }
 
   proto::CompactRequest begin_edit() const {
-    proto::CompactRequest edit;
-    edit.set_map(job_.map());
-    edit.set_range_index(job_.range_index());
-    for (const Run& run : runs_) {
-      *edit.add_input_runs() = to_proto(run);
-    }
-    proto::EditAssumptions& assumptions = *edit.mutable_assumptions();
-    assumptions.set_scanned_version(runs_.back().last_version.value);
-    *assumptions.mutable_snapshot_versions() = header_.snapshot_versions();
-    assumptions.set_was_writable(header_.is_writable());
+    proto::CompactRequest edit = make_merge_edit(header_, job_.range_index(), runs_);
     edit.set_keeps_runs(true);
     return edit;
   }
@@ -246,8 +238,10 @@ class Compaction {
   const Run* incomplete_run_ = nullptr;
 };
 
-Task<Status> publish_edit(Session& session, proto::CompactRequest edit) {
-  CO_RETURN_IF_ERROR(co_await session.call(methods::kCompact, std::move(edit)));
+Task<Status> publish_edit(ClusterClient& cluster, Session& session, Instant write_start_time,
+                          proto::CompactRequest edit) {
+  CO_RETURN_IF_ERROR(co_await publish_verified_edit(cluster, session, methods::kCompact,
+                                                    std::move(edit), write_start_time));
   co_return Status();
 }
 
@@ -281,8 +275,9 @@ Task<Status> run_compaction_job(ObjectIo& io, Session& session, const proto::Com
   request.set_range_index(job.range_index());
   CO_ASSIGN_OR_RETURN(const proto::LoadRangeResponse loaded,
                       co_await load_map_range(io.cluster, session.get_shard(), request));
-  const Status status = co_await compact_range(io, session, job, loaded, options,
-                                               std::bind_front(publish_edit, std::ref(session)));
+  const Status status = co_await compact_range(
+      io, session, job, loaded, options,
+      std::bind_front(publish_edit, std::ref(io.cluster), std::ref(session), get_time()));
   // The pages of a map that was deleted during the job also look lost.
   if (has_error(status, ErrorCode::kDataLost)) {
     CO_ASSIGN_OR_RETURN(const auto current, co_await io.cluster.call_shard(

@@ -11,6 +11,8 @@ struct CompactionOptions {
   // The largest chunk that relocation and flattening write. A compaction raises it to twice the
   // job's `small_chunk_block_count`.
   uint32_t output_chunk_block_count = kMaxChunkBlockCount;
+  // The data chunks that a flattening publishes in one edit, from format version 3 on.
+  uint32_t flatten_step_chunk_count = 32;
   uint32_t pages_per_chunk = RunWriter::kDefaultPagesPerChunk;
   // The entries that are buffered for each input run, and merged between two polls for I/O.
   size_t window_entry_count = 2048;

@@ -4,8 +4,10 @@
 #include <deque>
 
 #include "blockmap/map_view.h"
+#include "chunk/fragment_verification.h"
 #include "chunk/source_list.h"
 #include "protocol/shard_methods.h"
+#include "worker/inherited_run_merge.h"
 
 namespace caldera {
 namespace {
@@ -14,24 +16,53 @@ constexpr size_t kMapCacheSize = 32 * kMiB;
 constexpr size_t kMaxConcurrentChunkCount = 4;
 
 // Bounds the map entries in memory.
-constexpr uint64_t kStepBlockCount = kGiB / kBlockSize;
+constexpr uint64_t kLookupBlockCount = kGiB / kBlockSize;
 
-// Copies the inherited blocks of one range, in address order.
+constexpr Duration kMaxStepDuration = 30s;
+
+// A step rewrites the oldest run of its range. To amortize that, it may copy one block for this
+// many entries of the run.
+constexpr uint64_t kEntriesPerCopiedBlock = 16;
+
+// A job holds a slot of its worker, so it does not wait longer for an ancestor's shard or nodes.
+constexpr Duration kReadTimeout = 30s;
+
+template <typename T>
+Task<Result<T>> read_with_timeout(Task<Result<T>> read, uint64_t first_block) {
+  auto result = co_await run_until_deadline(std::move(read), get_time() + kReadTimeout);
+  if (!result) {
+    co_return make_error(ErrorCode::kUnavailable, "the read of inherited block {} timed out",
+                         first_block);
+  }
+  co_return *std::move(result);
+}
+
+// A copy ends after the first chunk that reaches either limit.
+struct CopyLimit {
+  uint64_t block_count = UINT64_MAX;
+  Instant deadline = Instant::max();
+};
+
+// Copies inherited blocks of one range, in address order.
 class RangeCopy {
  public:
-  RangeCopy(MapView& view, Session& session, uint64_t first_block, uint64_t end_block,
-            const CompactionOptions& options)
+  RangeCopy(MapView& view, Session& session, BlockInterval blocks, const CompactionOptions& options,
+            CopyLimit limit = {})
       : view_(view),
         session_(session),
-        first_block_(first_block),
-        end_block_(end_block),
+        first_block_(blocks.first_block),
+        end_block_(blocks.end_block),
         chunk_block_count_(options.output_chunk_block_count),
+        limit_(limit),
         writer_(view.get_context().io.writer, session, proto::SPACE_CLASS_USER,
                 options.pages_per_chunk) {}
 
+  // After copy_blocks(): the end of the interval whose inherited blocks it has copied.
+  uint64_t get_end_block() const { return end_block_; }
+
   Task<Result<uint64_t>> count_blocks() {
     uint64_t block_count = 0;
-    for (uint64_t block = first_block_; block < end_block_; block += kStepBlockCount) {
+    for (uint64_t block = first_block_; block < end_block_; block += kLookupBlockCount) {
       CO_ASSIGN_OR_RETURN(const LocationList locations, co_await find_inherited_data(block));
       for (const Location& location : locations) {
         block_count += location.entry.block_count;
@@ -40,9 +71,10 @@ class RangeCopy {
     co_return block_count;
   }
 
-  // Requires at least one block. The chunks stay reserved while this object exists.
+  // The result has no run if no block is inherited, as after another job has copied them. The
+  // chunks stay reserved while this object exists.
   Task<Result<proto::Range>> copy_blocks() {
-    for (uint64_t block = first_block_; block < end_block_; block += kStepBlockCount) {
+    for (uint64_t block = first_block_; block < end_block_; block += kLookupBlockCount) {
       CO_ASSIGN_OR_RETURN(const LocationList locations, co_await find_inherited_data(block));
       for (const Location& location : locations) {
         CO_RETURN_IF_ERROR(co_await add_location(location));
@@ -52,9 +84,12 @@ class RangeCopy {
       start_copy();
     }
     CO_RETURN_IF_ERROR(co_await finish_copies(0));
+    proto::Range range;
+    if (writer_.get_entry_count() == 0) {
+      co_return range;
+    }
     CO_ASSIGN_OR_RETURN(WrittenRun written, co_await writer_.finish(Version(), kInheritedVersion));
     std::ranges::move(written.page_chunks, std::back_inserter(chunks_));
-    proto::Range range;
     *range.add_runs() = to_proto(written.run);
     for (const WrittenChunk& chunk : chunks_) {
       *range.add_chunks() = to_proto(chunk.chunk);
@@ -70,8 +105,10 @@ class RangeCopy {
 
   Task<Result<LocationList>> find_inherited_data(uint64_t first_block) {
     co_await yield_to_loop();
-    const uint64_t end_block = std::min(first_block + kStepBlockCount, end_block_);
-    CO_ASSIGN_OR_RETURN(auto locations, co_await view_.find_locations(first_block, end_block));
+    const uint64_t end_block = std::min(first_block + kLookupBlockCount, end_block_);
+    CO_ASSIGN_OR_RETURN(
+        auto locations,
+        co_await read_with_timeout(view_.find_locations(first_block, end_block), first_block));
     const auto removed = std::ranges::remove_if(locations, [](const Location& location) {
       return location.ancestor_depth == 0 || location.entry.kind == EntryKind::kZero;
     });
@@ -80,7 +117,8 @@ class RangeCopy {
   }
 
   Task<Status> add_location(const Location& location) {
-    for (uint64_t block = location.entry.first_block; block < location.entry.get_end_block();) {
+    for (uint64_t block = location.entry.first_block;
+         block < std::min(location.entry.get_end_block(), end_block_);) {
       MapEntry& part = pending_sources_.emplace_back(location).entry;
       part = part.get_overlap(block, block + chunk_block_count_ - pending_block_count_);
       block = part.get_end_block();
@@ -88,6 +126,9 @@ class RangeCopy {
       if (pending_block_count_ == chunk_block_count_) {
         start_copy();
         CO_RETURN_IF_ERROR(co_await finish_copies(kMaxConcurrentChunkCount - 1));
+        if (copied_block_count_ >= limit_.block_count || get_time() >= limit_.deadline) {
+          end_block_ = block;
+        }
       }
     }
     co_return Status();
@@ -95,7 +136,7 @@ class RangeCopy {
 
   void start_copy() {
     ChunkCopy& copy = copies_.emplace_back(std::exchange(pending_sources_, {}));
-    pending_block_count_ = 0;
+    copied_block_count_ += std::exchange(pending_block_count_, 0);
     tasks_.spawn(store_result(write_chunk(copy.sources), copy.result));
   }
 
@@ -155,8 +196,10 @@ class RangeCopy {
     // An edit has moved some of the blocks, or nodes are unreachable. The view handles both.
     BufferChain blocks;
     for (const MapEntry& extent : make_entries(sources, {})) {
-      CO_ASSIGN_OR_RETURN(const BufferChain part,
-                          co_await view_.read_blocks(extent.first_block, extent.get_end_block()));
+      CO_ASSIGN_OR_RETURN(
+          const BufferChain part,
+          co_await read_with_timeout(view_.read_blocks(extent.first_block, extent.get_end_block()),
+                                     extent.first_block));
       blocks.insert(blocks.end(), part.begin(), part.end());
     }
     co_return blocks;
@@ -167,12 +210,111 @@ class RangeCopy {
   uint64_t first_block_;
   uint64_t end_block_;
   uint32_t chunk_block_count_;
+  CopyLimit limit_;
+  uint64_t copied_block_count_ = 0;
   RunWriter writer_;
   std::vector<Location> pending_sources_;
   uint32_t pending_block_count_ = 0;
   std::deque<ChunkCopy> copies_;  // In address order.
   std::vector<WrittenChunk> chunks_;
   TaskScope tasks_;
+};
+
+// Publishes the edits of one job. Each continues at the position that its predecessor reached.
+class MapFlattener {
+ public:
+  MapFlattener(MapView& view, Session& session, const proto::FlattenJob& job,
+               const CompactionOptions& options)
+      : view_(view), session_(session), job_(job), options_(options) {}
+
+  Task<Status> flatten_map() {
+    for (uint64_t index = job_.first_range_index(); index * range_size_ < job_.map_block_count();
+         ++index) {
+      CO_RETURN_IF_ERROR(co_await copy_range(index));
+    }
+    co_return co_await publish_edit({}, get_time());
+  }
+
+ private:
+  BlockInterval get_range_blocks(uint64_t index) const {
+    return {index * range_size_, std::min((index + 1) * range_size_, job_.map_block_count())};
+  }
+
+  Task<Status> copy_range(uint64_t index) {
+    BlockInterval blocks = get_range_blocks(index);
+    blocks.first_block += index == next_range_index_ ? next_block_offset_ : 0;
+    CO_ASSIGN_OR_RETURN(const uint64_t block_count,
+                        co_await RangeCopy(view_, session_, blocks, options_).count_blocks());
+    if (block_count > available_block_count_) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "flattening range {} of map {} needs {} blocks, and {} are available",
+                           index, job_.map(), block_count, available_block_count_);
+    }
+    available_block_count_ -= block_count;
+    while (block_count > 0 && !blocks.empty()) {
+      CO_ASSIGN_OR_RETURN(blocks.first_block, co_await run_step(index, blocks));
+    }
+    co_return Status();
+  }
+
+  CopyLimit get_step_limit() const {
+    if (!job_.allows_steps()) {
+      return {};
+    }
+    return {
+        std::max(uint64_t{options_.flatten_step_chunk_count} * options_.output_chunk_block_count,
+                 merged_entry_count_ / kEntriesPerCopiedBlock),
+        get_time() + kMaxStepDuration};
+  }
+
+  // Copies and publishes a prefix of `blocks`, and returns its end.
+  Task<Result<uint64_t>> run_step(uint64_t index, BlockInterval blocks) {
+    const Instant start_time = get_time();
+    RangeCopy copy(view_, session_, blocks, options_, get_step_limit());
+    CO_ASSIGN_OR_RETURN(proto::Range addition, co_await copy.copy_blocks());
+    if (addition.runs().empty()) {
+      co_return blocks.end_block;
+    }
+    addition.set_index(index);
+    proto::FlattenRequest edit;
+    InheritedRunMerge merge;
+    if (blocks.first_block == index * range_size_) {
+      *edit.mutable_addition() = std::move(addition);
+    } else {
+      CO_ASSIGN_OR_RETURN(
+          merge, co_await merge_inherited_run(view_.get_context().io, session_, view_.get_map(),
+                                              get_range_blocks(index), addition, options_));
+      *edit.mutable_merge() = merge.edit;
+    }
+    const uint64_t end_offset =
+        copy.get_end_block() == blocks.end_block ? 0 : copy.get_end_block() % range_size_;
+    edit.set_end_block_offset(end_offset);
+    CO_RETURN_IF_ERROR(co_await publish_edit(std::move(edit), start_time));
+    next_range_index_ = end_offset == 0 ? index + 1 : index;
+    next_block_offset_ = end_offset;
+    merged_entry_count_ = end_offset == 0 ? 0 : merge.edit.output_run().entry_count();
+    co_return copy.get_end_block();
+  }
+
+  Task<Status> publish_edit(proto::FlattenRequest edit, Instant write_start_time) {
+    edit.set_map(job_.map());
+    edit.set_first_range_index(next_range_index_);
+    edit.set_first_block_offset(next_block_offset_);
+    CO_RETURN_IF_ERROR(co_await publish_verified_edit(view_.get_context().io.cluster, session_,
+                                                      methods::kFlatten, std::move(edit),
+                                                      write_start_time));
+    co_return Status();
+  }
+
+  MapView& view_;
+  Session& session_;
+  const proto::FlattenJob& job_;
+  const CompactionOptions& options_;
+  uint64_t range_size_ = view_.get_range_block_count();
+  uint64_t available_block_count_ = job_.available_block_count();
+  uint64_t next_range_index_ = job_.first_range_index();
+  uint64_t next_block_offset_ = job_.first_block_offset();
+  uint64_t merged_entry_count_ = 0;  // Of the run that the next step rewrites, if it is known.
 };
 
 }  // namespace
@@ -182,33 +324,7 @@ Task<Status> run_flatten_job(ObjectIo& io, Session& session, const proto::Flatte
   MapContext context(io, kMapCacheSize, 0);
   const MapReference source{session.get_shard(), MapId(job.map()), Version(job.version())};
   CO_ASSIGN_OR_RETURN(const auto view, co_await MapView::load_snapshot(context, source));
-  const uint64_t range_size = view->get_range_block_count();
-  uint64_t available_count = job.available_block_count();
-  proto::FlattenRequest edit;
-  edit.set_map(job.map());
-  edit.set_first_range_index(job.first_range_index());
-  for (uint64_t index = job.first_range_index(); index * range_size < job.map_block_count();
-       ++index) {
-    RangeCopy copy(*view, session, index * range_size,
-                   std::min((index + 1) * range_size, job.map_block_count()), options);
-    CO_ASSIGN_OR_RETURN(const uint64_t block_count, co_await copy.count_blocks());
-    if (block_count == 0) {
-      continue;
-    }
-    if (block_count > available_count) {
-      co_return make_error(ErrorCode::kNoSpace,
-                           "flattening range {} of map {} needs {} blocks, and {} are available",
-                           index, job.map(), block_count, available_count);
-    }
-    available_count -= block_count;
-    CO_ASSIGN_OR_RETURN(*edit.mutable_addition(), co_await copy.copy_blocks());
-    edit.mutable_addition()->set_index(index);
-    CO_RETURN_IF_ERROR(co_await session.call(methods::kFlatten, edit));
-    edit.set_first_range_index(index + 1);
-  }
-  edit.clear_addition();
-  CO_RETURN_IF_ERROR(co_await session.call(methods::kFlatten, edit));
-  co_return Status();
+  co_return co_await MapFlattener(*view, session, job, options).flatten_map();
 }
 
 }  // namespace caldera

@@ -6,9 +6,10 @@
 
 namespace caldera {
 
-// Copies the blocks that a map inherits into runs below all of its own, with one edit for each
-// range, and then removes its parent. A later job continues after the last published range. Fails
-// with kNoSpace, before it writes a range, if that range exceeds the job's available space.
+// Copies the blocks that a map inherits into runs below all of its own, and then removes its
+// parent. It publishes an edit for each bounded step, or for each range unless the job allows
+// steps. A later job continues after the last edit. Fails with kNoSpace, before it writes to a
+// range, if the rest of that range exceeds the job's available space.
 Task<Status> run_flatten_job(ObjectIo& io, Session& session, const proto::FlattenJob& job,
                              const CompactionOptions& options);
 

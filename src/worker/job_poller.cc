@@ -11,6 +11,9 @@ namespace {
 // Longer than the delay of a poll that finds no job.
 constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRetryDelay = 500ms;
+// Longer than an election, and than the time for which a leader keeps the claims of a silent
+// worker.
+constexpr Duration kShardTimeout = 10s;
 
 // Returns the name of the kind of `job`, and the map that it edits.
 std::pair<std::string_view, uint64_t> get_kind_and_map(const proto::Job& job) {
@@ -55,9 +58,16 @@ Task<> JobPoller::run() {
       co_await sleep_for(kRetryDelay);
       continue;
     }
+    progress_time_ = get_time();
     failed_jobs_.erase(failed_jobs_.begin(), failed_jobs_.begin() + request.failed_jobs_size());
-    if ((*response)->has_job() && running_jobs_.insert((*response)->job().id()).second) {
-      jobs_.spawn(run_job((*response)->job()));
+    for (const uint64_t id : (*response)->cancelled_jobs()) {
+      cancel_job(id);
+    }
+    if (const proto::Job& job = (*response)->job();
+        (*response)->has_job() && !running_jobs_.contains(job.id())) {
+      RunningJob& running = running_jobs_[job.id()];
+      running.job = job;
+      jobs_.spawn(supervise_job(running));
     }
     if (const uint32_t delay_ms = (*response)->next_poll_delay_ms(); delay_ms != 0) {
       co_await sleep_for(delay_ms * 1ms);
@@ -65,10 +75,22 @@ Task<> JobPoller::run() {
   }
 }
 
+void JobPoller::cancel_job(uint64_t id) {
+  if (const auto position = running_jobs_.find(id); position != running_jobs_.end()) {
+    position->second.is_cancelled = true;
+    position->second.ended.notify_all();
+  }
+}
+
 proto::PollJobRequest JobPoller::build_request() {
   proto::PollJobRequest request;
   request.set_sequence(++last_sequence_);
-  request.mutable_running_jobs()->Add(running_jobs_.begin(), running_jobs_.end());
+  for (const auto& [id, running] : running_jobs_) {
+    request.add_running_jobs(id);
+    if (running.job.has_compaction() || running.job.has_flatten()) {
+      *request.add_adoptable_jobs() = running.job;
+    }
+  }
   request.mutable_failed_jobs()->Add(failed_jobs_.begin(), failed_jobs_.end());
   request.set_accepts_map_job(executor_.accepts_map_job());
   request.set_accepts_repair(executor_.accepts_repair());
@@ -88,7 +110,24 @@ Task<> JobPoller::send_poll(proto::PollJobRequest request,
   executor_.get_events().notify_all();
 }
 
-Task<> JobPoller::run_job(proto::Job job) {
+Task<> JobPoller::supervise_job(RunningJob& running) {
+  TaskScope execution;
+  execution.spawn(run_job(running));
+  while (!execution.empty() && !running.is_cancelled) {
+    if (get_time() >= progress_time_ + kShardTimeout) {
+      log_warning("shard does not answer, job cancelled",
+                  {{"shard", session_.get_shard()}, {"job", running.job.id()}});
+      break;
+    }
+    co_await running.ended.wait_until(progress_time_ + kShardTimeout);
+  }
+  execution.cancel_all();
+  running_jobs_.erase(running.job.id());
+  executor_.get_events().notify_all();
+}
+
+Task<> JobPoller::run_job(RunningJob& running) {
+  const proto::Job& job = running.job;
   if (const Status status = co_await executor_.execute_job(session_, job); !status) {
     // These errors mean that a deletion, a gateway or another job came first.
     const bool is_superseded = has_error(status, ErrorCode::kConflict) ||
@@ -104,8 +143,8 @@ Task<> JobPoller::run_job(proto::Job job) {
     }
     failed_jobs_.push_back(job.id());
   }
-  running_jobs_.erase(job.id());
-  executor_.get_events().notify_all();
+  progress_time_ = get_time();
+  running.ended.notify_all();
 }
 
 }  // namespace caldera

@@ -59,6 +59,21 @@ Retention compute_retention(const proto::MapHeader& header, const Range& range,
   return retention;
 }
 
+proto::CompactRequest make_merge_edit(const proto::MapHeader& header, uint64_t range_index,
+                                      std::span<const Run> runs) {
+  proto::CompactRequest edit;
+  edit.set_map(header.map());
+  edit.set_range_index(range_index);
+  for (const Run& run : runs) {
+    *edit.add_input_runs() = to_proto(run);
+  }
+  proto::EditAssumptions& assumptions = *edit.mutable_assumptions();
+  assumptions.set_scanned_version(runs.back().last_version.value);
+  *assumptions.mutable_snapshot_versions() = header.snapshot_versions();
+  assumptions.set_was_writable(header.is_writable());
+  return edit;
+}
+
 RunMerger::RunMerger(BlockReader& reader, const Range& range, std::span<const Run> runs,
                      BlockInterval mapped_blocks, const Retention& retention,
                      const CompactionOptions& options)

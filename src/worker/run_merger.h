@@ -20,6 +20,11 @@ struct Retention {
 Retention compute_retention(const proto::MapHeader& header, const Range& range,
                             std::span<const Run> runs);
 
+// Returns an edit that replaces `runs`, without its output. It assumes what compute_retention()
+// does.
+proto::CompactRequest make_merge_edit(const proto::MapHeader& header, uint64_t range_index,
+                                      std::span<const Run> runs);
+
 // Streams the retained entries of consecutive runs in run order, in bounded memory. Every pass
 // yields the same windows. The arguments must outlive it.
 class RunMerger {

@@ -10,6 +10,7 @@
 #include "blockmap/map_measurement.h"
 #include "chunk/chunk_repair.h"
 #include "chunk/fragment_mask.h"
+#include "chunk/fragment_verification.h"
 #include "protocol/shard_methods.h"
 #include "protocol/usage_methods.h"
 #include "runtime/semaphore.h"
@@ -60,6 +61,12 @@ class Worker final : public JobExecutor {
   WaitQueue& get_events() override { return events_; }
 
   Task<Status> execute_job(Session& session, const proto::Job& job) override {
+    // A flattening also depends on the shards of its ancestors, so flattenings leave half of the
+    // slots to the jobs that writes wait for.
+    Semaphore::Permit flatten_slot;
+    if (job.has_flatten()) {
+      flatten_slot = co_await flatten_slots_.acquire();
+    }
     // Several shards may answer polls for the same free slot, so a job may still have to wait.
     uint32_t& job_count = job.has_repair() ? repair_count_ : map_job_count_;
     ++job_count;
@@ -128,6 +135,7 @@ class Worker final : public JobExecutor {
     }
     const uint64_t fragment_size = uint64_t{get_row_count(chunk.block_count)} * kRowSize;
     co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(job.fragments())));
+    const Instant start_time = get_time();
     CO_ASSIGN_OR_RETURN(const RebuiltChunk repaired,
                         co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
                                                    job.space_class(), NodeId(job.destination())));
@@ -139,7 +147,8 @@ class Worker final : public JobExecutor {
       request.set_map(job.map());
       *request.mutable_expected() = job.chunk();
       *request.mutable_repaired() = to_proto(repaired.chunk);
-      CO_RETURN_IF_ERROR(co_await session.call(methods::kRepair, std::move(request)));
+      CO_RETURN_IF_ERROR(co_await publish_verified_edit(cluster_, session, methods::kRepair,
+                                                        std::move(request), start_time));
     }
     kRepairedBytes.add(fragment_size * count_fragments(repaired.rebuilt_fragments));
     co_return repaired.status;
@@ -156,6 +165,7 @@ class Worker final : public JobExecutor {
   ClusterClient cluster_;
   ObjectIo io_{cluster_};
   Semaphore map_job_slots_{options_.max_job_count};
+  Semaphore flatten_slots_{divide_round_up(options_.max_job_count, 2U)};
   Semaphore repair_slots_{options_.max_repair_count};
   uint32_t map_job_count_ = 0;  // Running, or waiting for a slot.
   uint32_t repair_count_ = 0;

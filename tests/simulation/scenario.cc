@@ -91,6 +91,7 @@ void draw_worker_options(SeededRandom& random, WorkerOptions& options) {
   options.max_job_count = draw_one_of(random, {2, 8});
   options.compaction.output_chunk_block_count = draw_one_of(random, {8, 64, 2048});
   options.compaction.pages_per_chunk = draw_one_of(random, {1, 16});
+  options.compaction.flatten_step_chunk_count = options.compaction.pages_per_chunk;
   options.compaction.window_entry_count = draw_one_of(random, {4, 2048});
   options.compaction.max_cached_entry_count = draw_one_of(random, {8, 1 << 19});
 }

@@ -59,6 +59,7 @@ ReferenceList list_stripe_references(const Request& request) {
   } else if (request.method_id == methods::kFlatten.id) {
     const auto flatten = parse_message<proto::FlattenRequest>(request.body);
     add_chunks(references, flatten.shard(), flatten.addition().chunks());
+    add_chunks(references, flatten.shard(), flatten.merge().added_chunks());
   } else if (request.method_id == methods::kRepair.id) {
     const auto repair = parse_message<proto::RepairRequest>(request.body);
     add_chunks(references, repair.shard(), std::array{repair.repaired()});

@@ -83,6 +83,25 @@ std::optional<proto::CompactionJob> CompactionPlanner::claim_job() {
       .or_else([&] { return examine_best_ranges(); });
 }
 
+bool CompactionPlanner::try_adopt_job(const proto::CompactionJob& job) {
+  const auto position = ranges_.find({MapId(job.map()), job.range_index()});
+  if (position == ranges_.end()) {
+    return false;
+  }
+  TrackedRange& tracked = position->second;
+  if (tracked.claims.upper_bound(Version(job.base_version())) != tracked.claims.end()) {
+    return false;
+  }
+  add_claim(tracked, job);
+  return true;
+}
+
+void CompactionPlanner::add_claim(TrackedRange& tracked, const proto::CompactionJob& job) {
+  tracked.claims.insert(Version(job.last_version()));
+  claimed_block_count_ += job.relocation().max_block_count();
+  cleaning_job_count_ += is_cleaning(job) ? 1 : 0;
+}
+
 void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_failed) {
   const RangeKey key{MapId(job.map()), job.range_index()};
   TrackedRange& tracked = ranges_.at(key);
@@ -180,9 +199,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::examine_range(RangeKey ke
               .or_else([&] { return plan_coalescing(subject); });
   }
   if (job = job ? job : plan_merge(subject); job) {
-    tracked.claims.insert(Version(job->last_version()));
-    claimed_block_count_ += job->relocation().max_block_count();
-    cleaning_job_count_ += is_cleaning(*job) ? 1 : 0;
+    add_claim(tracked, *job);
   }
   return job;
 }

@@ -29,6 +29,8 @@ class CompactionPlanner {
 
   // The job's runs stay claimed until release_job().
   std::optional<proto::CompactionJob> claim_job();
+  // Claims the runs of a job that already runs, unless they may be claimed or are gone.
+  bool try_adopt_job(const proto::CompactionJob& job);
   void release_job(const proto::CompactionJob& job, bool has_failed);
 
   bool is_idle() const { return activity_.get_idle_time() >= options_.idle_delay; }
@@ -79,6 +81,7 @@ class CompactionPlanner {
 
   // Claims a job for a tracked range if it needs one. Stops tracking a range that cannot need one.
   OptionalJob examine_range(RangeKey key, size_t& work_count);
+  void add_claim(TrackedRange& tracked, const proto::CompactionJob& job);
   void set_score(RangeKey key, double score);
 
   // Returns the unclaimed range that should be cleaned now, if any.

@@ -19,6 +19,7 @@ proto::FlattenJob make_flatten_job(const MapState& map, const ClusterConditions&
   job.set_map(map.id.value);
   job.set_version(map.flattening.value().version.value);
   job.set_first_range_index(map.flattening.value().next_range_index);
+  job.set_first_block_offset(map.flattening.value().next_block_offset);
   job.set_map_block_count(map.block_count);
   job.set_available_block_count(cluster.get_space().get_writable_bytes() / kBlockSize +
                                 dead_block_count);
@@ -36,6 +37,8 @@ JobScheduler::JobScheduler(const ShardState& state, uint64_t term, const JobOpti
   for (const auto& [id, map] : state.maps) {
     record_map_changes({&id, 1});
   }
+  // A worker that runs one of these polls within this time.
+  flattenings_.postpone_queued_maps(get_time() + options.claim_timeout);
 }
 
 void JobScheduler::record_map_changes(std::span<const MapId> maps) {
@@ -61,10 +64,10 @@ void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
   moves_.record_sample(nodes, shard_count, compactions_.has_recent_cleaning());
 }
 
-void JobScheduler::record_poll(const proto::PollJobRequest& request) {
+std::vector<uint64_t> JobScheduler::record_poll(const proto::PollJobRequest& request) {
   Worker& worker = workers_[SessionId(request.session())];
   if (request.sequence() < worker.poll_sequence) {
-    return;
+    return {};
   }
   worker.poll_sequence = request.sequence();
   worker.poll_time = get_time();
@@ -75,6 +78,23 @@ void JobScheduler::record_poll(const proto::PollJobRequest& request) {
     }
     return !is_running;
   });
+  std::vector<uint64_t> cancelled_jobs;
+  for (const proto::Job& job : request.adoptable_jobs()) {
+    if (std::ranges::count(worker.claims, job.id(), &proto::Job::id) != 0) {
+      continue;
+    }
+    if (try_adopt_job(job)) {
+      worker.claims.push_back(job);
+    } else {
+      cancelled_jobs.push_back(job.id());
+    }
+  }
+  return cancelled_jobs;
+}
+
+bool JobScheduler::try_adopt_job(const proto::Job& job) {
+  return job.has_flatten() ? flattenings_.try_adopt_map(MapId(job.flatten().map()))
+                           : job.has_compaction() && compactions_.try_adopt_job(job.compaction());
 }
 
 bool JobScheduler::is_superseded(const proto::PollJobRequest& request) const {
@@ -126,6 +146,7 @@ std::optional<proto::Job> JobScheduler::find_map_job() {
   } else if (const MapState* const child = may_flatten ? flattenings_.claim_map() : nullptr) {
     *job.mutable_flatten() =
         make_flatten_job(*child, cluster_, compactions_.get_dead_block_count());
+    job.mutable_flatten()->set_allows_steps(state_.format_version >= kFormatVersion3);
   } else if (auto measure = measurements_.claim_job()) {
     *job.mutable_measure() = *std::move(measure);
   } else if (auto compaction = may_compact ? compactions_.claim_job() : std::nullopt) {

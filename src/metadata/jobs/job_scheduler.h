@@ -14,8 +14,9 @@
 namespace caldera {
 
 // Assigns the jobs of a shard to workers' sessions during one leader term. It does no I/O and keeps
-// nothing durable: a job of an earlier term may overlap a new one, and the shard rejects the later
-// edit. The arguments must outlive it.
+// nothing durable: it adopts the compactions and flattenings of an earlier term from the polls. A
+// shorter job may overlap a new one, and the shard rejects the later edit. The arguments must
+// outlive it.
 class JobScheduler {
  public:
   JobScheduler(const ShardState& state, uint64_t term, const JobOptions& options);
@@ -31,7 +32,8 @@ class JobScheduler {
                           uint64_t live_bytes);
 
   // Extends and ends the claims of a session, unless a later poll has superseded `request`.
-  void record_poll(const proto::PollJobRequest& request);
+  // Returns the jobs that the session must cancel.
+  std::vector<uint64_t> record_poll(const proto::PollJobRequest& request);
   bool is_superseded(const proto::PollJobRequest& request) const;
 
   // Returns a job that `request` accepts, claimed for its session. Requires !is_superseded().
@@ -57,6 +59,7 @@ class JobScheduler {
   std::optional<proto::Job> find_job(const proto::PollJobRequest& request);
   std::optional<proto::RepairJob> find_repair_job();
   std::optional<proto::Job> find_map_job();
+  bool try_adopt_job(const proto::Job& job);
   void release_job(const proto::Job& job, bool has_failed);
   void remove_silent_workers();
 

@@ -8,9 +8,10 @@ Task<Result<proto::PollJobResponse>> JobService::poll_job(proto::PollJobRequest 
   const SessionId session(request.session());
   const Instant deadline = get_time() + options_.poll_delay;
   CO_RETURN_IF_ERROR(refresh_scheduler(session));
-  scheduler_->record_poll(request);
+  const std::vector<uint64_t> cancelled_jobs = scheduler_->record_poll(request);
   proto::PollJobResponse response;
-  while (!scheduler_->is_superseded(request)) {
+  response.mutable_cancelled_jobs()->Add(cancelled_jobs.begin(), cancelled_jobs.end());
+  while (cancelled_jobs.empty() && !scheduler_->is_superseded(request)) {
     if (std::optional<proto::Job> job = scheduler_->claim_job(request)) {
       *response.mutable_job() = *std::move(job);
       break;

@@ -1,5 +1,7 @@
 #include "metadata/jobs/map_job_planner.h"
 
+#include <utility>
+
 #include "runtime/scheduler.h"
 
 namespace caldera {
@@ -15,6 +17,17 @@ const MapState* MapJobPlanner::claim_map() {
     known_maps_.erase(map);
   }
   return nullptr;
+}
+
+bool MapJobPlanner::try_adopt_map(MapId map) {
+  return needs_job(map) &&
+         std::erase_if(queue_, [&](const auto& entry) { return entry.second == map; }) != 0;
+}
+
+void MapJobPlanner::postpone_queued_maps(Instant time) {
+  for (const auto& [due_time, map] : std::exchange(queue_, {})) {
+    queue_.emplace(std::max(due_time, time), map);
+  }
 }
 
 void MapJobPlanner::release_map(MapId map, bool has_failed) {

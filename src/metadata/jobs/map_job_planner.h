@@ -24,6 +24,10 @@ class MapJobPlanner {
 
   // Returns null if no job is due. The map stays claimed until release_map().
   const MapState* claim_map();
+  // Claims `map` for a job that already runs, unless it is claimed or needs no job.
+  bool try_adopt_map(MapId map);
+  // Makes no map that is queued now due before `time`.
+  void postpone_queued_maps(Instant time);
   void release_map(MapId map, bool has_failed);
   size_t get_claim_count() const { return known_maps_.size() - queue_.size(); }
 

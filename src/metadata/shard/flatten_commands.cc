@@ -17,11 +17,14 @@ Result<NewRun> claim_inherited_run(const ShardState& state, const MapState& map,
                                    const proto::FlattenRequest& request) {
   const proto::Range& range = request.addition();
   const uint64_t range_count = divide_round_up(map.block_count, map.range_block_count);
-  if (range.index() < request.first_range_index() || range.index() >= range_count ||
-      range.runs_size() != 1 || range.runs(0).last_version() != kInheritedVersion.value) {
+  // A range that is partly flattened already has a run with kInheritedVersion.
+  const uint64_t min_index =
+      request.first_range_index() + (request.first_block_offset() == 0 ? 0 : 1);
+  if (range.index() < min_index || range.index() >= range_count || range.runs_size() != 1 ||
+      range.runs(0).last_version() != kInheritedVersion.value) {
     return make_error(ErrorCode::kInvalidArgument,
                       "range {} must be in [{}, {}) and have one run with last_version={}",
-                      range.index(), request.first_range_index(), range_count, kInheritedVersion);
+                      range.index(), min_index, range_count, kInheritedVersion);
   }
   ReferenceValidator validator(state);
   return claim_run(validator, range.runs(0), range.chunks());
@@ -37,6 +40,29 @@ void add_oldest_run(ShardState& state, MapState& map, uint64_t range_index, NewR
   for (const Chunk& chunk : added.chunks) {
     add_chunk(state, map, range_index, chunk);
   }
+}
+
+// Replaces the oldest run of the range that is partly flattened with one that has more inherited
+// blocks.
+Status extend_oldest_run(ShardState& state, const proto::FlattenRequest& request) {
+  const MapId map(request.map());
+  const uint64_t index = request.first_range_index();
+  const RangeState* const range = state.maps.get(map).ranges.find(index);
+  proto::CompactRequest merge = request.merge();
+  if (range == nullptr || request.has_addition() || request.first_block_offset() == 0 ||
+      merge.map() != request.map() || merge.range_index() != index || merge.keeps_runs() ||
+      !from_proto(merge.output_run()).contains(kInheritedVersion)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the merge must replace the run with version {} in range {} of map {}",
+                      kInheritedVersion, index, map);
+  }
+  const uint64_t compacted_release_count = range->compacted_release_count;
+  merge.set_session(request.session());
+  RETURN_IF_ERROR(compact_runs(state, merge));
+  // The merge has counted no live blocks, so a compaction that was due still is.
+  modify_map(state, map).ranges.get_mutable(index).compacted_release_count =
+      compacted_release_count;
+  return {};
 }
 
 }  // namespace
@@ -57,20 +83,33 @@ Result<proto::Empty> flatten_maps(ShardState& state, const proto::FlattenMapsReq
 
 Result<proto::Empty> advance_flattening(ShardState& state, const proto::FlattenRequest& request) {
   RETURN_IF_ERROR(state.get_session(SessionId(request.session())));
-  const MapState* const current = state.maps.find(MapId(request.map()));
-  if (current == nullptr || !current->flattening ||
-      current->flattening->next_range_index != request.first_range_index()) {
-    return make_error(ErrorCode::kConflict, "map {} is not being flattened from range {}",
-                      request.map(), request.first_range_index());
+  if (request.has_merge() || request.end_block_offset() != 0) {
+    RETURN_IF_ERROR(
+        require_format_version(state.format_version, kFormatVersion3, "flattening in steps"));
   }
-  if (!request.has_addition()) {
-    finish_flattening(state, current->id);
+  const MapId id(request.map());
+  const MapState* const current = state.maps.find(id);
+  if (current == nullptr || !current->flattening ||
+      current->flattening->next_range_index != request.first_range_index() ||
+      current->flattening->next_block_offset != request.first_block_offset()) {
+    return make_error(ErrorCode::kConflict,
+                      "map {} is not being flattened from block offset {} of range {}", id,
+                      request.first_block_offset(), request.first_range_index());
+  }
+  uint64_t range_index = request.first_range_index();
+  if (request.has_merge()) {
+    RETURN_IF_ERROR(extend_oldest_run(state, request));
+  } else if (request.has_addition()) {
+    ASSIGN_OR_RETURN(NewRun added, claim_inherited_run(state, *current, request));
+    range_index = request.addition().index();
+    add_oldest_run(state, modify_map(state, id), range_index, std::move(added));
+  } else {
+    finish_flattening(state, id);
     return proto::Empty();
   }
-  ASSIGN_OR_RETURN(NewRun added, claim_inherited_run(state, *current, request));
-  MapState& map = modify_map(state, current->id);
-  add_oldest_run(state, map, request.addition().index(), std::move(added));
-  map.flattening.value().next_range_index = request.addition().index() + 1;
+  Flattening& flattening = modify_map(state, id).flattening.value();
+  flattening.next_block_offset = request.end_block_offset();
+  flattening.next_range_index = request.end_block_offset() == 0 ? range_index + 1 : range_index;
   return proto::Empty();
 }
 

@@ -213,7 +213,8 @@ Task<Result<WrittenChunk>> ChunkWriter::write_borrowed_blocks(Session& session,
   if (cluster_.get_view_count() == 0) {
     CO_RETURN_IF_ERROR(co_await cluster_.refresh_view(get_time() + kViewTimeout));
   }
-  CO_ASSIGN_OR_RETURN(const Placement placement, nodes_.choose_placement(space_class));
+  CO_ASSIGN_OR_RETURN(const Placement placement,
+                      co_await nodes_.choose_responsive_placement(space_class));
   WrittenChunk output;
   output.chunk = {.id = output.reservations.emplace_back(session.reserve_object()).get_id(),
                   .placement = placement,

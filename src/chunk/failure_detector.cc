@@ -22,6 +22,18 @@ bool FailureDetector::is_suspect(NodeId node) const {
   return (history != histories_.end() && history->second.is_suspect) || is_down(node);
 }
 
+bool FailureDetector::is_unresponsive(NodeId node) const {
+  const auto history = histories_.find(node);
+  return (history != histories_.end() && history->second.has_failed_probe) || is_down(node);
+}
+
+// An empty Verify costs nothing, and checks the node's identity.
+Task<bool> FailureDetector::probe_node(NodeId node, Duration timeout) {
+  const auto result =
+      co_await cluster_.call_node(node, methods::kVerify, {}, {}, {.timeout = timeout});
+  co_return result || has_error(result, ErrorCode::kUnsupported);
+}
+
 void FailureDetector::record_failure(NodeId node) {
   History& history = histories_[node];
   if (std::exchange(history.is_suspect, true)) {
@@ -45,16 +57,14 @@ Task<> FailureDetector::probe_until_recovered(NodeId node) {
   const Duration probe_delay = histories_.at(node).probe_delay;
   co_await sleep_for(probe_delay);
   while (cluster_.find_storage_node(node) != nullptr && !is_down(node)) {
-    // An empty Verify costs nothing, and checks the node's identity.
-    const auto result =
-        co_await cluster_.call_node(node, methods::kVerify, {}, {}, {.timeout = kProbeTimeout});
-    if (result || has_error(result, ErrorCode::kUnsupported)) {
+    if (co_await probe_node(node, kProbeTimeout)) {
       break;
     }
+    histories_.at(node).has_failed_probe = true;
     co_await sleep_for(std::max(probe_delay, kProbeRetryInterval));
   }
   History& history = histories_.at(node);
-  history.is_suspect = false;
+  history.is_suspect = history.has_failed_probe = false;
   std::erase(probed_nodes_, node);
   history.probation_end =
       get_time() + std::clamp(2 * (get_time() - start_time), kMinProbation, kMaxProbation);

@@ -13,6 +13,12 @@ class FailureDetector {
   // Whether `node` is down in the view, or has not answered a probe since its last failure.
   bool is_suspect(NodeId node) const;
 
+  // Whether `node` is down in the view, or has also failed a probe since its last failure.
+  bool is_unresponsive(NodeId node) const;
+
+  // Returns whether `node` answers within `timeout`.
+  Task<bool> probe_node(NodeId node, Duration timeout);
+
   // The suspects that are being probed. Those that the view reports as down soon leave this list.
   const std::vector<NodeId>& get_probed_nodes() const { return probed_nodes_; }
 
@@ -22,6 +28,7 @@ class FailureDetector {
  private:
   struct History {
     bool is_suspect = false;
+    bool has_failed_probe = false;
     Duration probe_delay{};
     Instant probation_end = Instant::min();  // A failure before it counts as flapping.
   };

@@ -1,6 +1,7 @@
 #include "chunk/node_selector.h"
 
 #include <algorithm>
+#include <map>
 
 namespace caldera {
 namespace {
@@ -24,6 +25,8 @@ constexpr size_t kSubstituteCopysetCount = 4;
 constexpr Duration kActiveCopysetLifetime = 5min;
 constexpr double kActiveCopysetSpaceRatio = 0.875;
 
+constexpr Duration kPlacementRetryInterval = 100ms;
+
 constexpr uint32_t kUnknownRackIndex = UINT32_MAX;
 
 }  // namespace
@@ -44,6 +47,40 @@ Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
     std::swap(placement[index], placement[cluster_.get_runtime().random.draw_below(index + 1)]);
   }
   return placement;
+}
+
+Task<Result<Placement>> NodeSelector::choose_responsive_placement(proto::SpaceClass space_class) {
+  std::map<NodeId, std::optional<bool>> answers;
+  TaskScope probes;
+  const auto needs_probe = [&](NodeId node) {
+    return failures_.is_unresponsive(node) && !(answers.contains(node) && answers.at(node) == true);
+  };
+  while (true) {  // The view may change during a probe, so the last step is a choice.
+    std::vector<NodeId> excluded;
+    for (const auto& [node, has_answered] : answers) {
+      if (has_answered == false) {
+        excluded.push_back(node);
+      }
+    }
+    CO_ASSIGN_OR_RETURN(const Placement placement, choose_placement(space_class, excluded));
+    if (std::ranges::none_of(placement, needs_probe)) {
+      co_return placement;
+    }
+    for (const NodeId node : placement) {
+      if (needs_probe(node) && !answers.contains(node)) {
+        probes.spawn(
+            store_result(failures_.probe_node(node, rpc::kDefaultCallTimeout), answers[node]));
+      }
+    }
+    if (!probes.empty()) {  // Another node may recover first.
+      co_await probes.wait_for_next(get_time() + kPlacementRetryInterval);
+    }
+  }
+}
+
+bool NodeSelector::has_unresponsive_node(const Placement& placement) const {
+  return std::ranges::any_of(placement,
+                             [&](NodeId node) { return failures_.is_unresponsive(node); });
 }
 
 Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint32_t index,
@@ -116,6 +153,7 @@ bool NodeSelector::is_eligible(const NodeTable::Node& node, const Constraints& c
                                Instant now) const {
   const NodeId id = node.location.node;
   return (constraints.allows_suspect || !is_suspect(id)) &&
+         (constraints.allows_unresponsive || !failures_.is_unresponsive(id)) &&
          (constraints.allows_down || node.is_up) &&
          (constraints.allows_full || node.has_space(constraints.space_class, now)) &&
          std::ranges::find(constraints.excluded, id) == constraints.excluded.end();
@@ -198,6 +236,10 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
   }
   fill_from_nodes(selection, nodes, constraints, kFragmentCount);
   constraints.allows_suspect = true;
+  if (!selection.is_complete()) {
+    fill_from_nodes(selection, nodes, constraints, kFragmentCount);
+  }
+  constraints.allows_unresponsive = true;
   size_t host_count = 0;
   for (const bool allows_down : {false, true}) {
     constraints.allows_down = allows_down;

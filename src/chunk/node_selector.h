@@ -23,6 +23,12 @@ class NodeSelector {
   Result<Placement> choose_placement(proto::SpaceClass space_class,
                                      std::span<const NodeId> excluded = {});
 
+  // As choose_placement(), but uses an unresponsive node only after it has answered a new probe.
+  // The other fragments of the stripe would otherwise be garbage.
+  Task<Result<Placement>> choose_responsive_placement(proto::SpaceClass space_class);
+
+  bool has_unresponsive_node(const Placement& placement) const;
+
   // Returns another node for fragment `index` that keeps the rules of choose_placement().
   Result<NodeId> choose_replacement(const Placement& placement, uint32_t index,
                                     proto::SpaceClass space_class,
@@ -67,6 +73,7 @@ class NodeSelector {
     proto::SpaceClass space_class;
     std::span<const NodeId> excluded;
     bool allows_suspect = false;
+    bool allows_unresponsive = false;
     bool allows_down = false;
     bool allows_full = false;
   };

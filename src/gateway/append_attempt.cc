@@ -12,7 +12,8 @@ constexpr Duration kMaxReplyCoalescingDelay = 150us;
 
 }  // namespace
 
-void AppendAttempt::send_batch(const JournalBatch& batch, uint32_t max_segment_block_count) {
+void AppendAttempt::send_batch(const JournalBatch& batch, uint32_t max_segment_block_count,
+                               Duration timeout) {
   AppendMessage message;
   std::vector<AppendExtent>& extents = message.extents;
   extents.reserve(batch.groups.size());
@@ -41,7 +42,7 @@ void AppendAttempt::send_batch(const JournalBatch& batch, uint32_t max_segment_b
     calls_[index].attempt = this;
     rpc::Channel(io_.cluster.get_rpc(), io_.cluster.find_storage_node(node)->address)
         .start_call(calls_[index], methods::kAppend,
-                    {.body = to_bytes(body), .payload = {&cells, 1}, .flushes = true});
+                    {.body = to_bytes(body), .payload = {&cells, 1}, .flushes = true}, timeout);
   }
 }
 
@@ -58,6 +59,7 @@ void AppendAttempt::handle_reply(uint32_t fragment_index,
     log_debug("append failed", {{"node", node}, {"error", result.error()}});
     placer_.record_failure(*placement_, node);
     has_failed_ = true;
+    has_timed_out_ |= has_error(result, ErrorCode::kTimeout);
     ended_.notify_all();
     return;
   }

@@ -14,11 +14,12 @@ class AppendAttempt {
       : io_(io), placer_(placer), placement_(std::move(placement)), ended_(ended) {}
 
   // Extends the open segment of each group of `batch`, and sends one request to each node.
-  void send_batch(const JournalBatch& batch, uint32_t max_segment_block_count);
+  void send_batch(const JournalBatch& batch, uint32_t max_segment_block_count, Duration timeout);
 
   // Whether all 11 fragments are durable.
   bool is_complete() const { return durable_fragments_ == kAllFragmentsMask; }
   bool has_failed() const { return has_failed_; }
+  bool has_timed_out() const { return has_timed_out_; }
 
   // Records in the groups of `batch` where this complete attempt has stored them.
   void assign_segments(JournalBatch& batch);
@@ -53,6 +54,7 @@ class AppendAttempt {
   std::optional<Duration> quorum_latency_;
   FragmentMask durable_fragments_ = 0;
   bool has_failed_ = false;
+  bool has_timed_out_ = false;
   std::array<AppendCall, kFragmentCount> calls_;
 };
 

@@ -20,6 +20,16 @@ Result<std::shared_ptr<const Placement>> JournalPlacer::place_batch(uint32_t blo
   return placement_;
 }
 
+Task<Result<std::shared_ptr<const Placement>>> JournalPlacer::place_retry(uint32_t block_count) {
+  CO_RETURN_IF_ERROR(update_placement());
+  if (io_.nodes.has_unresponsive_node(*placement_)) {
+    CO_ASSIGN_OR_RETURN(const Placement placement,
+                        co_await io_.nodes.choose_responsive_placement(proto::SPACE_CLASS_USER));
+    set_placement(placement);
+  }
+  co_return place_batch(block_count);
+}
+
 void JournalPlacer::record_failure(const Placement& placement, NodeId node) {
   failed_nodes_.push_back(node);
   if (placement_.get() == &placement) {

@@ -17,6 +17,9 @@ class JournalPlacer {
   // its segments may be appended to. Fails as NodeSelector::choose_placement() does.
   Result<std::shared_ptr<const Placement>> place_batch(uint32_t block_count);
 
+  // The same for a batch that was sent before. It fails if a needed node does not answer a probe.
+  Task<Result<std::shared_ptr<const Placement>>> place_retry(uint32_t block_count);
+
   bool uses_node(NodeId node) const {
     return placement_ && std::ranges::count(*placement_, node) > 0;
   }

@@ -38,6 +38,7 @@ constexpr WakeupCoalescing kRequestCoalescing{.event_count = 100, .max_delay = 2
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
+constexpr Duration kSlowAppendTimeout = 30s;  // After an attempt of the batch has timed out.
 
 // Reads wait for an append only among many independent writers. The clients of a few volumes would
 // lose more throughput than the thread saves.
@@ -55,6 +56,14 @@ constexpr int kHedgeDelayFactor = 3;
 constexpr int kForcedHedgeFactor = 4;
 // A batch with fewer than 8 durable fragments is hedged after this long.
 constexpr Duration kMaxHedgeDelay = 1s;
+
+// The oldest running attempt stays, because every placement may have a slow node.
+void cancel_newer_attempts(std::list<AppendAttempt>& attempts) {
+  attempts.remove_if(std::mem_fn(&AppendAttempt::has_failed));
+  while (attempts.size() > 1) {
+    attempts.pop_back();
+  }
+}
 
 // The first retries are immediate, because each can replace one failed node.
 Duration get_retry_delay(size_t attempt_count) {
@@ -154,6 +163,7 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
   std::list<AppendAttempt> attempts;
   size_t attempt_count = 0;
   Instant retry_time = Instant::min();
+  Duration timeout = rpc::kDefaultCallTimeout;
   while (has_live_lease(batch)) {
     if (const auto complete = std::ranges::find_if(attempts, &AppendAttempt::is_complete);
         complete != attempts.end()) {
@@ -171,13 +181,17 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
       co_await attempt_ended.wait_until(retry_time);
       continue;
     }
-    if (attempts.size() == kMaxAttemptCount) {
-      attempts.clear();
+    if (std::ranges::any_of(attempts, &AppendAttempt::has_timed_out)) {
+      timeout = kSlowAppendTimeout;
     }
-    if (auto placement = placer_.place_batch(batch.block_count)) {
+    if (attempts.size() == kMaxAttemptCount) {
+      cancel_newer_attempts(attempts);
+    }
+    if (auto placement = attempt_count == 0 ? placer_.place_batch(batch.block_count)
+                                            : co_await placer_.place_retry(batch.block_count)) {
       kResentBytes.add(attempts.empty() ? 0 : uint64_t{batch.block_count} * kBlockSize);
       attempts.emplace_back(io_, placer_, *std::move(placement), attempt_ended)
-          .send_batch(batch, options_.max_segment_block_count);
+          .send_batch(batch, options_.max_segment_block_count, timeout);
     } else if (has_error(placement, ErrorCode::kNoSpace) &&
                std::ranges::all_of(attempts, &AppendAttempt::has_failed)) {
       co_return std::unexpected(placement.error());

@@ -1,0 +1,149 @@
+"""One client or command that stalls the others, or takes their resources."""
+
+import contextlib
+import re
+import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness.api import ApiClient
+from harness.client import BLOCK_SIZE, Client
+from harness.cluster import GIB, MIB, TIB
+from harness.firewall import CAN_PARTITION, drop_matching_packets
+from harness.known_issue import check_promise, check_promise_within, expect_failure
+from harness.load import repeat_in_background
+from harness.scenarios import SMALL_CLUSTER, try_write
+from test_listeners import RPC_PORT
+
+
+def write_scattered_blocks(client, block_count):
+    for start in range(0, block_count, 500):
+        for cookie in [client.begin_write(2 * index * BLOCK_SIZE, b"s" * BLOCK_SIZE)
+                       for index in range(start, start + 500)]:
+            client.wait_for_reply(cookie)
+
+
+def read_process_file(cluster, name, file_name):
+    return Path(f"/proc/{cluster.get_nodes()[name]['pid']}/{file_name}").read_text()
+
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
+@expect_failure("a storage node counts as up while its own small heartbeats arrive")
+@pytest.mark.parametrize("condition", [f"tcp dport {RPC_PORT}", "meta length > 1500"])
+def test_status_reports_a_storage_node_that_its_peers_cannot_use(start_cluster, condition):
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
+    client = Client(cluster.create_attached_volume("vm", MIB))
+    cluster.wait_until_healthy()
+
+    def is_reported():
+        client.write(0, b"w" * 16 * BLOCK_SIZE)
+        return "storage-0" in str(cluster.get_status()["problems"])
+
+    with drop_matching_packets(f"ip daddr {cluster.get_nodes()['storage-0']['host']} {condition}"):
+        check_promise_within(30, is_reported, "status does not name storage-0")
+
+
+@expect_failure("a diff has no deadline, and keeps its slot after its client has left")
+def test_abandoned_diff_requests_do_not_block_the_api(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    client = Client(cluster.create_attached_volume("vm", 16 * MIB))
+    cluster.run("snapshot", "create", "vm@first")
+    write_scattered_blocks(client, 2000)
+    cluster.run("snapshot", "create", "vm@second")
+    cluster.run("volume", "detach", "vm", "--force")
+    time.sleep(5)  # A destage moves the entries to pages on the storage nodes.
+    cluster.kill_nodes(*cluster.get_node_names("storage"))
+    api = ApiClient(cluster, "read-only")
+    for _ in range(16):
+        with contextlib.closing(api.create_connection()) as connection:
+            connection.request("GET", "/v1/volumes/vm/snapshots/second/diff?base=vm@first",
+                               headers={"Authorization": f"Bearer {api.token}"})
+            time.sleep(0.2)
+
+    check_promise_within(35, lambda: api.send_request("GET", "/v1/volumes").status == 200,
+                         "the API refuses every request")
+
+
+@expect_failure("the connection limit ignores RLIMIT_NOFILE")
+def test_nbd_connections_leave_descriptors_for_the_storage_nodes(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    guest = Client(cluster.create_attached_volume("vm", MIB))
+    tenant_uri = cluster.create_attached_volume("tenant", MIB)
+    connections = [Client(tenant_uri).handle]
+    resource.prlimit(cluster.get_nodes()["gateway-0"]["pid"], resource.RLIMIT_NOFILE, (256, 256))
+    with contextlib.suppress(nbd.Error):  # A refusal is correct.
+        while connections[-1].aio_is_ready():
+            connections.append(handle := nbd.NBD())
+            handle.aio_connect_uri(tenant_uri)
+            while not handle.aio_is_ready() and handle.poll(3000):
+                pass
+
+    check_promise(try_write(guest, 10) == "ok", "the connected guest stalls")
+
+
+@expect_failure("the requests of one connection run back to back, each over a million blocks")
+def test_block_status_requests_take_turns_with_other_volumes(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"write_buffer": "256M"})
+    write_scattered_blocks(Client(cluster.create_attached_volume("sparse", 64 * TIB)), 13_000)
+    cluster.run("snapshot", "create", "sparse@backup")
+    scanner = Client(cluster.attach("sparse@backup"))
+    neighbor = Client(cluster.create_attached_volume("neighbor", MIB))
+    request_count, reads = 512, []
+
+    with repeat_in_background(lambda: reads.append(neighbor.read(0, 1))):
+        for cookie in [scanner.handle.aio_block_status(4 * GIB - MIB, (index + 1) * 4 * GIB,
+                                                       lambda *_: None)
+                       for index in range(request_count)]:
+            scanner.wait_for_reply(cookie)
+
+    check_promise(len(reads) >= request_count // 2, f"the neighbor had {len(reads)} turns")
+
+
+@expect_failure("each request builds the whole list, whatever its limit")
+def test_concurrent_listings_share_their_memory(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "--size", GIB, *(f"vm-{index}" for index in range(5000)))
+    for index in range(10):
+        cluster.run("snapshot", "create", "--all", f"nightly-{index}")
+    api = ApiClient(cluster, "read-only")
+
+    def get_peak_bytes():
+        return int(re.search(r"VmHWM:\s*(\d+)",
+                             read_process_file(cluster, "metadata-0", "status"))[1]) << 10
+
+    initial_bytes = get_peak_bytes()
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda _: api.send_request("GET", "/v1/usage?limit=1"), range(16)))
+
+    growth = get_peak_bytes() - initial_bytes
+    check_promise(growth < 128 * MIB, f"16 rows took {growth // MIB} MiB")
+
+
+@expect_failure("each snapshot command scans the snapshots of its volume")
+def test_cost_of_a_snapshot_does_not_grow_with_their_count(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+
+    def get_cpu_ticks():
+        return int(read_process_file(cluster, "metadata-0", "stat").split()[13])
+
+    tick_counts = []
+    for start in range(0, 32_768, 8192):
+        initial_ticks = get_cpu_ticks()
+        cluster.run("snapshot", "create", *(f"vm@s{start + index:06}" for index in range(8192)))
+        tick_counts.append(get_cpu_ticks() - initial_ticks)
+
+    check_promise(tick_counts[-1] < 3 * tick_counts[0], f"equal batches took {tick_counts} ticks")
+
+
+@expect_failure("each group asks every other group, and --wait does not include that")
+def test_commands_work_once_many_shards_are_added(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("metadata", "add-shards", "--total", 256, "--wait")
+
+    result = cluster.run("volume", "list", "--timeout", 5, expected_status=None)
+    check_promise(result.returncode == 0, result.stderr)

@@ -1,0 +1,161 @@
+"""Recoveries that do not finish, and losses that stay reported after they were cleared."""
+
+import contextlib
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness.client import BLOCK_SIZE, Client
+from harness.cluster import MIB
+from harness.firewall import CAN_PARTITION, drop_packets
+from harness.known_issue import check_promise, check_promise_within, expect_failure
+from harness.metadata_node import run_extra_metadata_node
+from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
+from harness.waiting import wait_until
+from test_credentials import list_accepting_nodes
+from test_damaged_rows import FRAGMENT_SIZE, create_filled_volume, flip_bits
+
+
+def check_health_returns(cluster):
+    check_promise_within(20, lambda: cluster.get_status()["health"] == "ok", "health is not ok")
+
+
+def restore_backup_without_second_shard(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    backup_path = cluster.directory / "metadata.backup"
+    cluster.run("metadata", "backup", backup_path)
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+    cluster.run("volume", "create", "vm", "--size", 8 * MIB, "--for-gateway", "gateway-1")
+    Client(cluster.attach("vm")).write(0, b"d" * 8 * MIB)
+    time.sleep(2)  # The storage nodes learn the position of the new shard.
+    restart_on_blank_disks(cluster, *cluster.get_node_names("metadata"))
+    wait_until(lambda: cluster.run("metadata", "restore", backup_path, "--yes",
+                                   expected_status=None).returncode == 0, "the restore succeeds")
+    cluster.run("metadata", "resume-reclamation", "--yes")
+    cluster.wait_until_healthy()
+    return cluster
+
+
+@expect_failure("a new shard starts in generation 0, behind what the storage nodes know")
+def test_shard_can_be_added_again_after_a_restore(start_cluster):
+    cluster = restore_backup_without_second_shard(start_cluster)
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait", "--timeout", 20,
+                expected_status=None)
+    time.sleep(3)
+
+    check_health_returns(cluster)
+
+
+@expect_failure("the sweep skips the fragments of a shard that does not exist")
+def test_restore_reclaims_a_shard_that_the_backup_lacks(start_cluster):
+    cluster = restore_backup_without_second_shard(start_cluster)
+
+    check_promise_within(25, lambda: cluster.get_status()["raw_used_bytes"] < MIB,
+                         "space is used without a volume")
+
+
+@expect_failure("the recovery waits for a leaving replica, which no leader adds")
+def test_forced_quorum_finishes_during_a_replacement(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 8})
+    cluster.run("node", "wait", "metadata-7")
+    cluster.pause_nodes("metadata-7")
+    cluster.run("metadata", "replace", "metadata-2", "metadata-7", expected_status=None)
+    time.sleep(2)
+    cluster.kill_nodes(*cluster.get_node_names("metadata")[3:])
+    wait_until(lambda: "force-quorum" in str(cluster.get_status()), "status suggests it")
+
+    result = cluster.run("metadata", "force-quorum", "--yes", "--timeout", 30, expected_status=None)
+    check_promise(result.returncode == 0, result.stderr)
+
+
+@expect_failure("a disk without a replica of a shard counts as blank for it")
+def test_old_disk_from_before_a_new_shard_is_tolerated(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 7})
+    names = cluster.get_node_names("metadata")
+    disk_path, copy_path = cluster.directory / "metadata-6/disk", cluster.directory / "copy"
+    cluster.wait_until_healthy()
+    cluster.pause_nodes("metadata-6")
+    subprocess.run(["cp", "--sparse=always", disk_path, copy_path], check=True)
+    cluster.resume_nodes("metadata-6")
+    cluster.wait_until_healthy()
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(*names)
+    copy_path.rename(disk_path)
+    cluster.start_nodes(*names)
+
+    check_health_returns(cluster)
+
+
+@expect_failure("a deleted snapshot keeps its lost blocks while a map inherits from it")
+@pytest.mark.parametrize("child", ["clone", "rollback"])
+def test_documented_steps_clear_a_loss_in_a_parent(start_cluster, child):
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
+    volume = create_filled_volume(cluster)
+    cluster.run("volume", "detach", "vm", "--force")
+    cluster.run("snapshot", "create", "vm@base")
+    cluster.run(*{"clone": ["volume", "clone", "vm@base", "clone"],
+                  "rollback": ["snapshot", "rollback", "vm@base", "--yes"]}[child])
+    offsets = [index * FRAGMENT_SIZE for index in range(4)]
+    flip_bits(cluster, volume, offsets)
+    assert cluster.run_json("check", "--deep", expected_status=1)["unreadable_disks"]
+    wait_until(lambda: "Data is lost" in str(cluster.get_status()), "status reports the loss")
+
+    for entry in cluster.run_json("volume", "list"):
+        client = Client(cluster.attach(entry["name"]))
+        for offset in offsets:
+            client.write(offset, b"n" * BLOCK_SIZE)
+    cluster.run("snapshot", "delete", "vm@base", "--yes")
+
+    check_health_returns(cluster)
+
+
+@expect_failure("a clone that has lost its parent counts as a loss until it is flattened")
+def test_overwriting_a_clone_clears_the_loss_of_its_parent(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    backup_path = cluster.directory / "metadata.backup"
+    names = [f"metadata-{index}" for index in (3, 4, 5)]
+
+    @contextlib.contextmanager
+    def run_shard_nodes():
+        with contextlib.ExitStack() as stack:
+            processes = [stack.enter_context(run_extra_metadata_node(cluster, name, index))
+                         for index, name in enumerate(names)]
+            yield
+            for process in processes:
+                process.send_signal(signal.SIGTERM)
+
+    with run_shard_nodes():
+        wait_until(lambda: len(cluster.run_json("metadata", "list")) == 6, "the nodes register")
+        cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+        cluster.run("volume", "create", "base", "--size", MIB, "--for-gateway", "gateway-1")
+        cluster.run("metadata", "backup", backup_path)
+        Client(cluster.attach("base")).write(0, b"b" * MIB)
+        cluster.run("snapshot", "create", "base@image")
+        cluster.run("volume", "clone", "base@image", "vm", "--for-gateway", "gateway-0")
+    for name in names:
+        (cluster.directory / name / "disk").unlink()
+    with run_shard_nodes():
+        wait_until(lambda: cluster.run("metadata", "force-quorum", "--yes", "--backup", backup_path,
+                                       expected_status=None).returncode == 0, "it recovers")
+        cluster.run("metadata", "resume-reclamation", "--yes")
+        Client(cluster.attach("vm")).write(0, b"n" * MIB)
+
+        check_health_returns(cluster)
+
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
+@expect_failure("only the replicas of the cluster group store revocations")
+def test_restarted_metadata_node_refuses_a_revoked_credential(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 8})
+    directory = cluster.directory / "credentials"
+    cluster.run("credentials", "create", "leaked", "--role=admin", "--dir", directory)
+    cluster.run("credentials", "revoke", directory / "leaked.pem", "--force", "--yes")
+    with drop_packets(cluster, ["metadata-7"], cluster.get_node_names("metadata")[:7]):
+        cluster.kill_nodes("metadata-7")
+        cluster.start_nodes("metadata-7")
+
+        check_promise(not list_accepting_nodes(cluster, directory / "leaked.pem"),
+                      "metadata-7 accepts the credential")

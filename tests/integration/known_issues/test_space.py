@@ -1,0 +1,75 @@
+"""Space that is wasted, and writes that hang on a full cluster."""
+
+from harness.client import BLOCK_SIZE, Client
+from harness.cluster import GIB, MIB
+from harness.known_issue import check_promise, check_promise_within, expect_failure
+from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks, try_write, write_until_full
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+from known_issues.test_overload import write_scattered_blocks
+
+
+def write_small_volumes(cluster, count):
+    names = [f"small-{index}" for index in range(count)]
+    cluster.run("volume", "create", *names, "--size", MIB)
+    for uri in cluster.run("volume", "attach", *names).stdout.split():
+        Client(uri).write(0, b"s" * BLOCK_SIZE)
+    return names
+
+
+def measure_destaged_bytes(cluster, *names):
+    cluster.run("volume", "detach", *names, "--force")
+    wait_until(lambda: cluster.get_status()["segment_count"] == 0, "the tails are destaged")
+    cluster.wait_until_consistent()
+    cluster.run("node", "wait", *cluster.get_node_names("storage"))
+    return cluster.get_status()["raw_used_bytes"]
+
+
+@expect_failure("a tail of one block becomes a chunk of 88 KiB")
+def test_small_tails_take_little_space(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+
+    used_bytes = measure_destaged_bytes(cluster, *write_small_volumes(cluster, 100))
+    check_promise(used_bytes < 100 * 4 * BLOCK_SIZE, f"100 blocks take {used_bytes} bytes")
+
+
+@expect_failure("each repeated discard adds a zero entry for every older entry")
+def test_repeated_discards_take_no_space(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"write_buffer": "256M", "disk_size": "96M"})
+    client = Client(cluster.create_attached_volume("vm", GIB))
+    write_scattered_blocks(client, 4000)
+    cluster.run("snapshot", "create", "vm@base")
+    for index in range(400):
+        client.discard(0, GIB)
+        cluster.run("snapshot", "create", f"vm@discarded-{index}")
+
+    used_bytes = measure_destaged_bytes(cluster, "vm")
+    check_promise(used_bytes < 1.5 * 4000 * BLOCK_SIZE, f"4,000 blocks take {used_bytes} bytes")
+
+
+@expect_failure("destages of small tails use up the reserve for repair")
+def test_replaced_disk_is_rebuilt_in_a_full_cluster_with_many_volumes(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 14, "disk_size": "64M"})
+    write_small_volumes(cluster, 400)
+    write_until_full(Client(cluster.create_attached_volume("large", GIB)), TIMEOUT_SECONDS)
+    restart_on_blank_disks(cluster, "storage-0")
+    cluster.run("node", "wait", "storage-0")
+
+    check_promise_within(20, lambda: cluster.get_status()["degraded_chunk_count"] == 0,
+                         "objects are degraded")
+
+
+@expect_failure("the replaced disk of a removed node counts as an outage")
+def test_full_cluster_reports_enospc_after_a_node_removal(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 15})
+    restart_on_blank_disks(cluster, "storage-14")
+    cluster.run("node", "wait", "storage-14")
+    cluster.run("node", "drain", "storage-14", "--wait")
+    cluster.kill_nodes("storage-14")
+    cluster.run("node", "remove", "storage-14")
+    client = Client(cluster.create_attached_volume("vm", GIB))
+    size = write_until_full(client, 30)
+    cluster.run("snapshot", "create", "vm@full")
+
+    outcomes = (try_write(client, 30, offset, MIB) for offset in range(0, size, MIB))
+    outcome = next(outcome for outcome in outcomes if outcome != "ok")
+    check_promise(outcome == "ENOSPC", f"an overwrite got {outcome}")

@@ -1,0 +1,123 @@
+"""Settings, figures and records that differ from the manual."""
+
+import json
+
+import nbd
+import pytest
+
+from harness.api import ApiClient
+from harness.client import BLOCK_SIZE, Client
+from harness.cluster import MIB
+from harness.known_issue import check_promise, check_promise_within, expect_failure
+from harness.load import repeat_in_background
+from harness.scenarios import SMALL_CLUSTER
+from harness.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(**SMALL_CLUSTER)
+
+
+def create_template(cluster):
+    client = Client(cluster.create_attached_volume("template", 16 * MIB))
+    client.write(0, b"t" * 8 * MIB)
+    cluster.run("snapshot", "create", "template@base")
+    cluster.run("volume", "clone", "template@base", "vm")
+    return client
+
+
+@expect_failure("a block that several deleted snapshots share counts for none of them")
+def test_data_of_two_deleted_snapshots_is_reclaimed(cluster):
+    create_template(cluster).write(8 * MIB, b"second")
+    cluster.run("snapshot", "create", "template@second")
+    cluster.run("volume", "clone", "template@second", "other")
+    cluster.run("snapshot", "delete", "template@base", "template@second", "--yes")
+    for name in ("template", "vm", "other"):
+        Client(cluster.attach(name)).discard(0, 8 * MIB)
+        cluster.run("volume", "detach", name, "--force")
+
+    def is_reclaimed():
+        total = cluster.run_json("volume", "usage", "--total")
+        return total["usage_current"] and total["deleted_snapshot_bytes"] < MIB
+
+    check_promise_within(25, is_reclaimed, "8 MiB that nothing shows stay stored")
+
+
+@expect_failure("the dependents come only from the maps of the named volume")
+def test_usage_of_one_volume_names_the_dependents(cluster):
+    create_template(cluster).write(0, b"n" * MIB)
+    cluster.run("snapshot", "delete", "template@base", "--yes")
+
+    (row,) = (row for row in cluster.run_json("volume", "usage", "template") if row["deleted"])
+    check_promise(row["dependents"] == ["vm"], f"the dependents are {row['dependents']}")
+
+
+@expect_failure("a volume without a rate limit stores no limits")
+def test_burst_setting_is_kept_without_a_rate(cluster):
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    cluster.run("volume", "limit", "vm", "--burst-seconds", 10)
+    cluster.run("volume", "limit", "vm", "--iops", 100)
+
+    limits = cluster.run_json("volume", "info", "vm")["limits"]
+    check_promise(limits["burst_seconds"] == 10, f"the limits are {limits}")
+
+
+@expect_failure("a gateway reports the name that a volume had when it was opened")
+def test_top_shows_the_new_name_of_a_volume(cluster):
+    client = Client(cluster.create_attached_volume("old", MIB))
+    cluster.run("volume", "rename", "old", "new")
+    with repeat_in_background(lambda: client.write(0, b"data")):
+        (volume,) = wait_until(lambda: cluster.run_json("top")["volumes"], "top shows the load")
+
+    check_promise(volume["name"] == "new", "top shows the former name")
+
+
+@expect_failure("a short write stays in the audit log, without a line feed")
+def test_audit_record_after_a_short_write_is_valid(cluster):
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    audit_path = cluster.directory / "audit.log"
+    cluster.set_config_value("metadata-0", "api_audit_log", str(audit_path))
+    cluster.kill_nodes("metadata-0")
+    audit_path.write_text('{"time":"2')  # What a full file system leaves.
+    cluster.start_nodes("metadata-0")
+    cluster.run("node", "wait", "metadata-0")
+
+    ApiClient(cluster).call("DELETE", "/v1/volumes/vm")
+
+    line = next(line for line in audit_path.read_text().splitlines() if "/v1/volumes/vm" in line)
+    check_promise(line.count('{"time"') == 1, f"the record is {line}")
+    assert json.loads(line)["target"] == "/v1/volumes/vm"
+
+
+@expect_failure("an open snapshot keeps its view from before the flattening")
+def test_dirty_bitmap_after_a_flattening_has_only_the_changes(cluster):
+    create_template(cluster)
+    cluster.run("snapshot", "create", "vm@first")
+    Client(cluster.attach("vm")).write(0, b"changed")
+    cluster.run("snapshot", "create", "vm@second")
+    uri = cluster.attach("vm@second")
+
+    def count_dirty_bytes():
+        handle, entries = nbd.NBD(), []
+        handle.add_meta_context("qemu:dirty-bitmap:first")
+        handle.connect_uri(uri)
+        handle.block_status(16 * MIB, 0, lambda _name, _offset, part, _error: entries.extend(part))
+        return sum(length for length, flags in zip(entries[::2], entries[1::2]) if flags)
+
+    assert count_dirty_bytes() == BLOCK_SIZE
+    cluster.run("volume", "flatten", "vm", "--wait")
+
+    check_promise(count_dirty_bytes() == BLOCK_SIZE, "inherited blocks count as dirty")
+
+
+@expect_failure("the base of a backup is found by its volume's name")
+def test_increment_follows_the_rename_of_its_base_volume(cluster, scratch_directory):
+    create_template(cluster)
+    cluster.run("backup", "create", "template@base", scratch_directory / "base")
+    cluster.run("volume", "rename", "template", "renamed")
+    cluster.run("snapshot", "create", "vm@nightly")
+
+    result = cluster.run("backup", "create", "vm@nightly", scratch_directory / "increment",
+                         "--base", scratch_directory / "base", expected_status=None)
+    check_promise(result.returncode == 0, result.stderr)

@@ -1,0 +1,162 @@
+// Expected failures, for the open bugs that the README lists. Each test passes while the
+// expectation in EXPECT_NONFATAL_FAILURE fails, and a fix removes that wrapper.
+#include <gtest/gtest-spi.h>
+
+#include "management/attachments.h"
+#include "management/check.h"
+#include "management/snapshots.h"
+#include "simulation/nbd_requests.h"
+#include "unit/gateway/fault_fixture.h"
+
+namespace caldera {
+namespace {
+
+using management::Health;
+
+class KnownIssueTest : public FaultFixture {
+ protected:
+  nbd::Client& start_with_data(simulation::ClusterConfiguration configuration) {
+    start_cluster(std::move(configuration));
+    nbd::Client& client = connect(volume_uri);
+    EXPECT_TRUE(is_answered(client, nbd::Command::kWrite, 0, kMiB));
+    return client;
+  }
+
+  void write_each_second(nbd::Client& client, int second_count) {
+    for (int index = 0; index < second_count; ++index) {
+      ASSERT_TRUE(write_block(client, 0, 'a'));
+      run_for(1s);
+    }
+  }
+
+  simulation::Node& find_node_with_data() {
+    return *std::ranges::max(cluster->get_nodes(NodeRole::kStorage), {},
+                             [](auto* node) { return node->disk->get_counters().written_bytes; });
+  }
+};
+
+TEST_F(KnownIssueTest, StatusReportsAHungStorageDisk) {
+  nbd::Client& client = start_with_data({});
+  set_disk_latency(find_node_with_data().get_name(), 24h);
+  write_each_second(client, 120);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status().health, Health::kOk), "kOk");
+}
+
+TEST_F(KnownIssueTest, StatusReportsAHungDiskOfAShardLeader) {
+  nbd::Client& client = start_with_data({.metadata_node_count = 7});
+  run_for(1min);
+  set_disk_latency(find_leader(1), 24h);
+  write_each_second(client, 60);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status().health, Health::kOk), "kOk");
+}
+
+TEST_F(KnownIssueTest, NodeInARestartLoopIsRepaired) {
+  start_with_data({});
+  Process& process = find_node_with_data().process;
+  for (int restart_count = 0; restart_count < 60; ++restart_count) {
+    process.crash();
+    run_for(2s);
+    process.restart();
+    run_for(60ms);
+  }
+  process.crash();
+
+  const auto report = run(management::check_cluster(cluster->make_context(), {})).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.missing_fragment_count, 0), "missing");
+}
+
+TEST_F(KnownIssueTest, RepairAvoidsADiskThatFailsEveryRead) {
+  start_with_data({});
+  run_for(10s);
+  find_node_with_data().disk->set_reads_failing(true);
+  const auto count_corrupt_fragments = [&] {
+    return run(management::check_cluster(cluster->make_context(), {.is_deep = true}))
+        .value()
+        .corrupt_fragment_count;
+  };
+  ASSERT_GT(count_corrupt_fragments(), 0);
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_corrupt_fragments(), 0), "corrupt");
+}
+
+TEST_F(KnownIssueTest, GatewayStartsWhileItIsCutFromTheClusterLeader) {
+  start_with_data({.metadata_node_count = 7});
+  run_for(1min);
+  get_links().partition({"gateway-0"}, {find_leader(0)});
+  get_process(NodeRole::kGateway).crash();
+  get_process(NodeRole::kGateway).restart();
+  Process& process = cluster->get_client();
+  auto& client = process.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
+  process.spawn(store_result(
+      simulation::connect_with_retries(process.get_runtime().network, volume_uri), client));
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client && *client), "client");
+}
+
+TEST_F(KnownIssueTest, ShardRepairsWhileItIsCutFromTheClusterLeader) {
+  start_with_data({.metadata_node_count = 7});
+  run_for(1min);
+  ASSERT_NE(find_leader(0), find_leader(1));
+  get_links().partition({find_leader(0)}, {find_leader(1)});
+  find_node_with_data().process.crash();
+  run_for(2min);
+
+  const auto report = run(management::check_cluster(cluster->make_context(), {})).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.missing_fragment_count, 0), "missing");
+}
+
+TEST_F(KnownIssueTest, FiveIntactReplicasHaveAQuorumAfterVacancies) {
+  nbd::Client& client = start_with_data({.metadata_node_count = 7});
+  for (const size_t index : {4, 5, 6}) {
+    get_links().isolate_host(get_process(NodeRole::kMetadata, index).get_name());
+  }
+  run_for(1min);
+  const std::string leader = find_leader(1);
+  get_links().heal();
+  cluster->get_node(leader).process.crash();
+  cluster->get_node(leader == "metadata-2" ? "metadata-3" : "metadata-2").process.crash();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered(client, nbd::Command::kWrite, 0, kBlockSize)),
+                          "is_answered");
+}
+
+class NarrowingKnownIssueTest : public FaultFixture {
+ protected:
+  // The ranges narrow when the volume stores 512 KiB. All data after the snapshot is discarded.
+  void narrow_after_snapshot(uint32_t snapshot_bytes, uint32_t later_bytes) {
+    simulation::ClusterConfiguration configuration;
+    configuration.metadata.shard.min_range_block_count = 256 * kKiB / kBlockSize;
+    configuration.gateway.destage.max_entry_age = 5s;
+    start_cluster(configuration);
+    nbd::Client& client = connect(volume_uri);
+    ASSERT_TRUE(is_answered(client, nbd::Command::kWrite, 0, snapshot_bytes));
+    ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{kVolume, "first"}})));
+    ASSERT_TRUE(is_answered(client, nbd::Command::kWrite, snapshot_bytes, later_bytes));
+    ASSERT_TRUE(cluster->run_until([&] { return get_counter("log.ranges_narrowed") > 0; }, 20min));
+    ASSERT_TRUE(is_answered(client, nbd::Command::kTrim, snapshot_bytes, later_bytes));
+    ASSERT_TRUE(run(management::detach_volumes(cluster->make_context(), {kVolume})));
+    run_for(2min);
+    stored_bytes = get_status().stored_bytes;
+  }
+
+  uint64_t stored_bytes = 0;
+};
+
+TEST_F(NarrowingKnownIssueTest, DiscardedDataIsFreed) {
+  narrow_after_snapshot(512 * kKiB, 256 * kKiB);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored_bytes, 640 * kKiB), "stored_bytes");
+}
+
+TEST_F(NarrowingKnownIssueTest, DataOfASnapshotIsNotCopied) {
+  narrow_after_snapshot(256 * kKiB, 768 * kKiB);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored_bytes, 384 * kKiB), "stored_bytes");
+}
+
+}  // namespace
+}  // namespace caldera

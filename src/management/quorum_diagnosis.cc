@@ -33,12 +33,13 @@ struct GroupCondition {
   Addresses outdated;  // Only if every intact voter lacks a committed entry.
   std::multimap<std::string, uint64_t> awaited_ids;  // By address.
   bool is_empty = false;                             // No replica that answers has an entry.
+  bool is_inactive = false;                          // See raft::Group::set_recorded_generation().
   bool has_intact_quorum = false;
   bool has_admitted_quorum = false;
 
   bool is_waiting() const {
-    return conflict.empty() && rolled_back.empty() && has_intact_quorum && !has_admitted_quorum &&
-           !awaited_ids.empty();
+    return conflict.empty() && rolled_back.empty() && !is_inactive && has_intact_quorum &&
+           !has_admitted_quorum && !awaited_ids.empty();
   }
 };
 
@@ -98,6 +99,7 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
   const std::vector<const ReplicaReport*> voters = list_intact_voters(survey, candidate);
   GroupCondition condition;
   condition.member_count = configuration.members_size();
+  condition.is_inactive = candidate.is_inactive();
   uint64_t commit_index = 0;
   for (const auto& [address, host] : survey.hosts) {
     if (const ReplicaReport* replica = survey.find_replica(address, candidate.group())) {
@@ -213,13 +215,19 @@ std::optional<std::string> describe_condition(const GroupCondition& condition,
         "lost, use 'caldera metadata force-quorum'.",
         fmt::join(condition.rolled_back, ", "));
   }
+  if (condition.is_inactive) {
+    return "no leader, because a recovery was interrupted, or the running replicas are from before "
+           "it. Start the metadata nodes on their current disks. If that does not help, repeat the "
+           "restore, or 'caldera metadata force-quorum'.";
+  }
   if (condition.silent.size() == condition.member_count) {
     return std::nullopt;  // The cause may be this client's network or credentials.
   }
   if (condition.is_empty) {
     return fmt::format(
-        "no quorum, because {} A new group forms once all of them run. If the cluster has lost all "
-        "of its metadata disks, use 'caldera metadata restore FILE'.",
+        "no quorum, because {} A group that has never formed does so once all of them run. If only "
+        "this group has lost its disks, use 'caldera metadata force-quorum --backup FILE'. If the "
+        "cluster has lost all of its metadata disks, use 'caldera metadata restore FILE'.",
         describe_causes(condition));
   }
   if (!condition.has_intact_quorum) {

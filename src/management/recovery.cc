@@ -15,6 +15,19 @@ constexpr Duration kPollInterval = 100ms;
 // The reply to the last request waits for a checkpoint of all groups of the node.
 constexpr Duration kRequestTimeout = 5min;
 
+Task<Status> reserve_generation(Context context, std::string address, uint32_t generation) {
+  CO_ASSIGN_OR_RETURN(const Address node, parse_address(address));
+  proto::ReserveGenerationRequest request;
+  request.set_generation(generation);
+  const Duration timeout = std::min(kRequestTimeout, context.deadline - get_time());
+  const auto response = co_await context.cluster.get_rpc().call(node, methods::kReserveGeneration,
+                                                                request, {}, {.timeout = timeout});
+  if (!has_error(response, ErrorCode::kUnsupported)) {
+    CO_RETURN_IF_ERROR(response);
+  }
+  co_return Status();
+}
+
 Task<Status> send_request(Context context, Address node,
                           const proto::StartGenerationRequest& request) {
   const Duration timeout = std::min(kRequestTimeout, context.deadline - get_time());
@@ -60,10 +73,19 @@ Task<Status> start_generation(Context context, const RecoveryPlan& plan,
   co_return Status();
 }
 
-Task<Result<bool>> is_reconciling(Context context) {
+// Fails if a reconciliation of at least `generation` can never finish.
+Task<Result<bool>> is_reconciling(Context context, uint32_t generation = 0) {
   CO_ASSIGN_OR_RETURN(const proto::HistoryStatus history,
                       co_await context.cluster.get_cluster_group().call(
                           methods::kGetHistoryStatus, {}, context.get_retry_options()));
+  if (history.state() == proto::HistoryStatus::STATE_ROLLED_BACK &&
+      history.phase() == proto::RECOVERY_PHASE_RECONCILING &&
+      raft::get_generation(history.position()) >= generation) {
+    co_return make_error(ErrorCode::kConflict,
+                         "storage node {} has seen another recovery in generation {}: repeat the "
+                         "restore, or 'caldera metadata force-quorum'",
+                         history.witness(), raft::get_generation(history.witness_position()));
+  }
   co_return history.phase() == proto::RECOVERY_PHASE_RECONCILING;
 }
 
@@ -75,7 +97,7 @@ Task<Status> wait_until_reconciled(Context context, uint32_t generation) {
   while (get_time() < context.deadline) {
     CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
     if (std::ranges::any_of(context.cluster.get_group_layouts(), is_renewed)) {
-      CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await is_reconciling(context));
+      CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await is_reconciling(context, generation));
       if (!is_unfinished) {
         co_return Status();
       }
@@ -89,11 +111,17 @@ Task<Status> wait_until_reconciled(Context context, uint32_t generation) {
 
 }  // namespace
 
-// The cluster group comes last: it then adds the other replicas to the groups that have started.
+// The cluster group comes last. It records the generation, which has no effect until then.
 Task<Status> execute_recovery(Context context, RecoveryPlan plan) {
   if (plan.groups.empty()) {
     co_return Status();
   }
+  std::vector<Task<Status>> reservations;
+  reservations.reserve(plan.running_nodes.size());
+  for (const std::string& address : plan.running_nodes) {
+    reservations.push_back(reserve_generation(context, address, plan.request.generation()));
+  }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(reservations)));
   for (const RecoveredGroup& group : std::views::reverse(plan.groups)) {
     CO_RETURN_IF_ERROR(co_await start_generation(context, plan, group));
   }

@@ -2,15 +2,15 @@
 
 #include <ranges>
 
+#include "management/cluster_survey.h"
 #include "management/health.h"
 #include "management/history_status.h"
 #include "management/json.h"
 #include "management/layout_planner.h"
-#include "management/replica_survey.h"
-#include "metadata/cluster/cluster_state_machine.h"
 #include "metadata/recovery/witnesses.h"
 #include "protocol/group_layout.h"
 #include "protocol/history_methods.h"
+#include "raft/generation.h"
 
 namespace caldera::management {
 namespace {
@@ -65,15 +65,11 @@ class RecoveryPlanner {
   }
 
   Task<Result<RecoveryPlan>> make_plan() {
-    CO_RETURN_IF_ERROR(co_await load_cluster_state());
-    std::vector<std::string> addresses;
-    for (const auto& [id, layout] : layouts_) {
-      std::ranges::copy(layout.replica_addresses(), std::back_inserter(addresses));
-    }
-    survey_ = co_await survey_replicas_at(context_, std::move(addresses));
-    read_survey();
+    CO_ASSIGN_OR_RETURN(ClusterSurvey survey, co_await survey_cluster(context_, plan_.backup));
+    read_survey(std::move(survey));
     CO_RETURN_IF_ERROR(is_restore_ ? Status() : check_single_history(survey_));
     CO_RETURN_IF_ERROR(co_await query_leaders_and_witnesses());
+    CO_RETURN_IF_ERROR(plan_.backup == nullptr ? Status() : check_backup_origin());
     plan_.request.set_generation(last_generation_ + 1);
     for (uint32_t id = 0; id < group_count_; ++id) {
       CO_RETURN_IF_ERROR(plan_group(id));
@@ -89,79 +85,43 @@ class RecoveryPlanner {
     last_generation_ = std::max(last_generation_, raft::get_generation(index));
   }
 
-  void observe_layout(const proto::GroupLayout& layout) {
-    layouts_[layout.id()] = layout;
-    group_count_ = std::max(group_count_, layout.id() + 1);
-    observe_index(layout.layout_version());
-  }
-
-  // What a working cluster group says overrides the backup.
-  Task<Status> load_cluster_state() {
-    if (plan_.backup != nullptr) {
-      CO_RETURN_IF_ERROR(read_backup());
-    }
-    ClusterClient& cluster = context_.cluster;
-    cluster.track_storage_nodes();
-    if (!co_await cluster.refresh_view(get_time() + context_.query_timeout)) {
-      co_return Status();
-    }
-    if (cluster_uuid_.empty() || cluster_uuid_ == cluster.get_cluster_uuid()) {
-      cluster_uuid_ = cluster.get_cluster_uuid();
-      storage_nodes_ = cluster.get_storage_nodes();
-    } else if (!cluster.get_storage_nodes().empty()) {
-      co_return make_foreign_backup_error();
-    } else if (!is_restore_) {
-      co_return make_error(ErrorCode::kConflict,
-                           "the metadata nodes have formed a new cluster: use 'caldera metadata "
-                           "restore'");
-    }
-    for (const proto::GroupLayout& layout : cluster.get_group_layouts()) {
-      observe_layout(layout);
-    }
-    co_return Status();
-  }
-
-  Status read_backup() {
-    ClusterStateMachine machine;
-    RETURN_IF_ERROR(load_group_state(machine, plan_.backup->pieces.at(0)));
-    const ClusterState& state = machine.get_state();
-    cluster_uuid_ = state.cluster_uuid;
-    observe_layout(state.cluster_group);
-    for (const proto::GroupLayout& layout : state.shards) {
-      observe_layout(layout);
-    }
-    for (const auto& group : plan_.backup->manifest.groups()) {
-      observe_index(group.position());
-    }
-    for (const auto& [id, record] : state.nodes.get_storage_nodes()) {
-      StorageNode& node = storage_nodes_[id];
-      ASSIGN_OR_RETURN(node.address, parse_address(record.registration().address()));
-      node.info.set_state(record.state());
-    }
-    return {};
-  }
-
-  std::unexpected<Error> make_foreign_backup_error() const {
-    return make_error(ErrorCode::kConflict, "the backup is of another cluster, {:02x}",
-                      fmt::join(to_bytes(cluster_uuid_), ""));
-  }
-
-  // A damaged disk cannot store a new generation.
-  void read_survey() {
-    for (auto& [address, host] : survey_.hosts) {
-      if (host && !host->disk_damage().empty()) {
-        host = make_error(ErrorCode::kCorrupt, "{}", host->disk_damage());
-      }
-    }
+  void read_survey(ClusterSurvey survey) {
+    cluster_uuid_ = std::move(survey.cluster_uuid);
+    is_uuid_confirmed_ = survey.is_uuid_confirmed;
+    storage_nodes_ = std::move(survey.storage_nodes);
+    layouts_ = std::move(survey.layouts);
+    last_generation_ = survey.last_generation;
+    survey_ = std::move(survey.replicas);
     newest_replicas_ = survey_.find_newest_replicas();
+    for (const auto& [id, layout] : layouts_) {
+      group_count_ = std::max(group_count_, id + 1);
+    }
     for (const auto& [id, replica] : newest_replicas_) {
       group_count_ = std::max(group_count_, id + 1);
     }
-    for (const auto& [address, host] : survey_.hosts) {
-      for (int index = 0; host && index < host->replicas_size(); ++index) {
-        observe_index(host->replicas(index).hard_state().term());
+    if (plan_.backup != nullptr) {
+      for (const auto& group : plan_.backup->manifest.groups()) {
+        observe_index(group.position());
       }
     }
+    std::ranges::copy_if(std::views::keys(survey_.hosts), std::back_inserter(plan_.running_nodes),
+                         std::bind_front(&RecoveryPlanner::is_usable, this));
+  }
+
+  // The replicas of a shard do not know their cluster.
+  Status check_backup_origin() const {
+    if (!is_uuid_confirmed_ && foreign_witnesses_.size() > own_witnesses_.size()) {
+      return make_foreign_backup_error(cluster_uuid_);
+    }
+    const bool has_volumes = std::ranges::any_of(
+        newest_replicas_, [](const auto& entry) { return entry.second->confirmed_index() != 0; });
+    if (has_volumes && !is_uuid_confirmed_ && own_witnesses_.empty()) {
+      return make_error(ErrorCode::kConflict,
+                        "the backup may be of another cluster, because no running node belongs to "
+                        "cluster {:02x}: start the storage nodes",
+                        fmt::join(to_bytes(cluster_uuid_), ""));
+    }
+    return {};
   }
 
   Task<Status> query_leaders_and_witnesses() {
@@ -199,10 +159,12 @@ class RecoveryPlanner {
     const auto response = co_await context_.cluster.get_rpc().call(
         storage_nodes_.at(node).address, methods::kClaimHistory, request, {},
         {.timeout = context_.query_timeout});
-    if (has_error(response, ErrorCode::kPermissionDenied) && plan_.backup != nullptr) {
-      co_return make_foreign_backup_error();
+    if (response) {
+      own_witnesses_.insert(node);
+      observe_index(response->body.known_position());
+    } else if (has_error(response, ErrorCode::kPermissionDenied)) {
+      foreign_witnesses_.insert(node);
     }
-    observe_index(response ? response->body.known_position() : 0);
     co_return Status();
   }
 
@@ -242,7 +204,9 @@ class RecoveryPlanner {
   Result<bool> needs_recovery(uint32_t id) const {
     if (const auto entry = histories_.find(id); entry != histories_.end()) {
       return entry->second.state() == proto::HistoryStatus::STATE_ROLLED_BACK ||
-             entry->second.phase() == proto::RECOVERY_PHASE_RECONCILING;
+             entry->second.phase() == proto::RECOVERY_PHASE_RECONCILING ||
+             raft::get_generation(entry->second.position()) <
+                 raft::get_generation(layouts_.at(id).layout_version());
     }
     if (const auto newest = newest_replicas_.find(id); !is_restored(id) &&
                                                        newest != newest_replicas_.end() &&
@@ -269,6 +233,12 @@ class RecoveryPlanner {
         return make_error(ErrorCode::kConflict,
                           "no running node has a replica of the cluster group: start one, or use "
                           "'caldera metadata restore'");
+      }
+      if (group.source == RecoverySource::kNone && cluster_uuid_.empty()) {
+        return make_error(ErrorCode::kConflict,
+                          "no node says where shard {} is: add its nodes to metadata_addresses, or "
+                          "restart the nodes of the cluster group with this release",
+                          id);
       }
       plan_.consequences.push_back(describe_loss(group, members));
       if (std::ranges::count(members, group.address) == 0) {
@@ -345,6 +315,9 @@ class RecoveryPlanner {
   bool is_restore_;
   RecoveryPlan plan_;
   std::string cluster_uuid_;
+  bool is_uuid_confirmed_ = false;
+  std::set<NodeId> own_witnesses_;
+  std::set<NodeId> foreign_witnesses_;  // Their disks belong to another cluster.
   HashMap<NodeId, StorageNode> storage_nodes_;
   uint32_t group_count_ = 1;
   uint32_t last_generation_ = 0;

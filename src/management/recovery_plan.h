@@ -22,6 +22,7 @@ struct RecoveredGroup {
 struct RecoveryPlan {
   std::vector<RecoveredGroup> groups;  // Ascending. Empty if all groups work.
   proto::BeginRecoveryRequest request;
+  std::vector<std::string> running_nodes;  // Their addresses. Each reserves the generation.
   const MetadataBackup* backup = nullptr;
   std::vector<std::string> consequences;  // Sentences that tell the operator what may be lost.
 };

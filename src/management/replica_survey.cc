@@ -3,7 +3,6 @@
 #include <set>
 
 #include "raft/generation.h"
-#include "raft/log.h"
 #include "raft/methods.h"
 #include "runtime/task_scope.h"
 
@@ -73,22 +72,6 @@ class Surveyor {
 };
 
 }  // namespace
-
-bool holds_entry(const ReplicaReport& replica, uint64_t index, uint64_t term) {
-  raft::proto::LogPrefix prefix;
-  prefix.set_index(replica.last_index());
-  prefix.set_term(replica.last_term());
-  *prefix.mutable_term_starts() = replica.term_starts();
-  return !raft::Log(prefix).lacks_entry(index, term);
-}
-
-bool holds_entry_of(const ReplicaReport& replica, const ReplicaReport& source, uint64_t index) {
-  const auto& starts = source.term_starts();
-  const auto next =
-      std::ranges::upper_bound(starts, index, {}, &raft::proto::LogPrefix::TermStart::index);
-  return index == 0 || next == starts.begin() ||
-         holds_entry(replica, index, std::prev(next)->term());
-}
 
 const raft::proto::HostReport* ReplicaSurvey::find_host(const std::string& address) const {
   const auto host = hosts.find(address);

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "management/context.h"
-#include "raft/replica_report.pb.h"
+#include "raft/report_comparison.h"
 
 namespace caldera::management {
 
@@ -14,12 +14,8 @@ inline std::pair<uint64_t, uint64_t> get_log_position(const raft::proto::Replica
   return {replica->last_term(), replica->last_index()};
 }
 
-// True also if the entry is too old for `replica` to tell.
-bool holds_entry(const raft::proto::ReplicaReport& replica, uint64_t index, uint64_t term);
-
-// The same for the entry of `source` at `index`. True also if `source` no longer knows its term.
-bool holds_entry_of(const raft::proto::ReplicaReport& replica,
-                    const raft::proto::ReplicaReport& source, uint64_t index);
+using raft::holds_entry;
+using raft::holds_entry_of;
 
 struct ReplicaSurvey {
   // By address. An error says why the node did not answer.

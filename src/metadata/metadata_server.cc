@@ -6,6 +6,8 @@
 #include "metadata/cluster/cluster_service.h"
 #include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/replica_supervisor.h"
+#include "metadata/recovery/cluster_summary.h"
+#include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/state_transfer_service.h"
 #include "metadata/shard_server.h"
 #include "protocol/cluster_management_methods.h"
@@ -54,12 +56,10 @@ class MetadataNode {
         supervisor_(
             cluster_, options_.address, options_.cluster.leader_return_delay,
             {.find_group = std::bind_front(&MetadataNode::find_group, this),
-             .open_shard =
-                 [this](ShardId shard, std::vector<Address> members) {
-                   return shard_server_->open_shard(shard, std::move(members));
-                 },
+             .open_shard = [this](ShardId shard) { return shard_server_->open_shard(shard, {}); },
              .summarize_gateway_links =
-                 [this](ShardId shard) { return shard_server_->summarize_gateway_links(shard); }}),
+                 [this](ShardId shard) { return shard_server_->summarize_gateway_links(shard); },
+             .get_cluster_uuid = [this] { return cluster_machine_.get_state().cluster_uuid; }}),
         server_(runtime) {}
 
   Task<Status> run(Disk& disk, Future<Status> termination) {
@@ -81,6 +81,8 @@ class MetadataNode {
     server_.handle(methods::kAnnounceLeader, [this](proto::AnnounceLeaderRequest request) {
       return record_leader(std::move(request));
     });
+    server_.handle(methods::kGetClusterSummary,
+                   [this](proto::Empty) { return get_cluster_summary(); });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
     log_info("metadata node started", {{"name", options_.name},
                                        {"address", options_.address},
@@ -174,7 +176,16 @@ class MetadataNode {
   Task<Result<proto::Empty>> record_leader(proto::AnnounceLeaderRequest request) {
     CO_ASSIGN_OR_RETURN(const Address leader, parse_address(request.leader_address()));
     cluster_.get_cluster_group().set_presumed_leader(leader);
+    cluster_group_->abandon_provisional_formation();  // The sender's group lacks this node.
     co_return proto::Empty();
+  }
+
+  Task<Result<proto::ClusterSummary>> get_cluster_summary() {
+    proto::ClusterSummary summary = make_cluster_summary(cluster_machine_.get_state());
+    for (const std::string& uuid : cluster_service_->list_foreign_clusters()) {
+      summary.add_foreign_cluster_uuids(uuid);
+    }
+    co_return summary;
   }
 
   Task<Status> confirm_leadership(ShardId shard) {

@@ -79,7 +79,9 @@ std::vector<ShardId> ClusterClient::get_shards() const {
   std::vector<ShardId> shards;
   shards.reserve(shards_.size());
   for (const auto& [shard, group] : shards_) {
-    shards.push_back(shard);
+    if (shard.value < group_layouts_.size()) {  // An earlier view may have had more shards.
+      shards.push_back(shard);
+    }
   }
   return shards;
 }

@@ -33,6 +33,11 @@ inline const proto::Member* find_member(const proto::Configuration& configuratio
   return member == configuration.members().end() ? nullptr : &*member;
 }
 
+inline bool has_replica(const proto::Configuration& configuration, uint64_t replica_id) {
+  return replica_id != 0 &&
+         std::ranges::count(configuration.members(), replica_id, &proto::Member::replica_id) != 0;
+}
+
 inline proto::Member make_member(const std::string& address, uint64_t replica_id,
                                  proto::Role role) {
   proto::Member member;

@@ -120,11 +120,26 @@ class Group {
   // member, or one that is being replaced, counts as a voter here.
   virtual Status advance_membership(const MembershipTarget& target) = 0;
 
-  // Soon empties this replica and its state machine, unless it leads or knows a target above
-  // `target_version`. The group must have committed the removal of this replica by that version.
-  virtual void discard_replica(uint64_t target_version) = 0;
+  // Asks the voters of `target`, which omits this process, for their state. Empties this replica
+  // and its state machine if one of them continues its history, and has committed its removal.
+  virtual void discard_if_removed(const MembershipTarget& target) = 0;
+
+  // Reports that this process belongs to an existing cluster. Soon empties this replica if it holds
+  // a group that has formed and never served, and for group 0 all such replicas of the process.
+  virtual void abandon_provisional_formation() = 0;
+
+  // Whether either of the two has ever emptied this replica.
+  virtual bool was_discarded() const = 0;
+
+  // Replaces the `initial_members` of Host::open_group().
+  virtual void set_initial_members(const std::vector<std::string>& addresses) = 0;
 
   virtual StateMachine& get_state_machine() = 0;
+
+  // Durably records that a recovery may start `generation`. Fails with kConflict unless that is
+  // above get_reserved_generation().
+  virtual Task<Status> reserve_generation(uint32_t generation) = 0;
+  virtual uint32_t get_reserved_generation() const = 0;
 
   // Makes this replica the only member of the group, whatever the others have committed, and
   // resumes once that is durable. Only a MembershipTarget above the generation's first index
@@ -132,7 +147,12 @@ class Group {
   // knows.
   virtual Task<Status> start_generation(GenerationStart start) = 0;
 
-  // Sets the address, or none, that kNotLeader errors name while this replica is empty.
+  // Sets the generation that the cluster group has recorded for this group, until the process ends.
+  // A replica is inactive, and so cannot lead, while it is of an earlier generation, or has started
+  // a later one that has neither served nor gained another voter.
+  virtual void set_recorded_generation(uint32_t generation) = 0;
+
+  // Sets the address, or none, that kNotLeader errors name while this replica knows no leader.
   virtual void set_leader_hint(std::string leader) = 0;
 };
 

@@ -37,7 +37,9 @@ class SharedLogHost final : public Host {
       return transport_.handle_checkpoint_piece(std::move(piece));
     });
     server.handle(kWatchPeer, [](proto::Empty) { return Transport::handle_watch(); });
-    server.handle(kGetHostReport, [this](proto::Empty) { return make_report(); });
+    server.handle(kGetHostReport, [this](proto::HostReportRequest request) {
+      return make_report(std::move(request));
+    });
     server.handle(kDeclareLost, [this](proto::LostReplicas replicas) {
       return declare_lost(std::move(replicas));
     });
@@ -50,7 +52,8 @@ class SharedLogHost final : public Host {
     }
     ASSIGN_OR_RETURN(const std::vector<std::string> members, format_members(initial_members));
     StoredGroup& stored = store_->get_stored_group(id);
-    if (stored.state.hard_state.was_damaged() && stored.state.log.empty() && members.size() == 1) {
+    if (stored.state.hard_state.was_damaged() && !stored.state.hard_state.was_discarded() &&
+        stored.state.log.empty() && members.size() == 1) {
       return make_error(ErrorCode::kCorrupt,
                         "the Raft log was damaged, and group {} has no other replica", id);
     }
@@ -72,14 +75,16 @@ class SharedLogHost final : public Host {
   Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
 
  private:
-  Task<Result<proto::HostReport>> make_report() const {
+  Task<Result<proto::HostReport>> make_report(proto::HostReportRequest request) const {
     proto::HostReport report;
     report.set_address(context_.address);
     if (const std::optional<Error>& damage = store_->get_damage()) {
       report.set_disk_damage(damage->message);
     }
     for (const auto& [id, client] : transport_.get_clients()) {
-      *report.add_replicas() = client->make_report();
+      if (!request.has_group() || request.group() == id) {
+        *report.add_replicas() = client->make_report();
+      }
     }
     co_return report;
   }

@@ -39,6 +39,7 @@ HostedGroup::HostedGroup(const HostContext& context, GroupId id, StateMachine& s
       timer_([this] { process_output_.schedule_last(); }) {
   apply_entries_.set_background(true);
   replica_.set_disk_damaged(context_.store.get_damage().has_value());
+  replica_.set_inactive(is_inactive(), get_time());
   context_.store.attach_client(id_, *this);
   context_.transport.attach_client(id_, *this);
   process_output_.schedule_last();
@@ -60,7 +61,7 @@ void HostedGroup::receive_message(const Message& message) {
   const bool is_storable = std::ranges::all_of(message.entries, [this](const Entry& entry) {
     return entry.get_type() != EntryType::kCommand || prepare_to_store(entry.get_data());
   });
-  if (!is_suspended_ && is_storable && admit_generation(message)) {
+  if (!is_suspended_ && is_storable && admit_generation(message) && admit_history(message)) {
     const std::string& conflict = replica_.get_state().conflict;
     const bool was_halted = !conflict.empty();
     replica_.receive_message(message, get_cached_time());
@@ -78,6 +79,7 @@ void HostedGroup::report_unreachable(const std::string& address) {
 }
 
 void HostedGroup::complete_write() {
+  ++durable_write_count_;
   replica_.complete_write(get_cached_time());
   process_output_.schedule_last();
 }
@@ -110,12 +112,19 @@ void HostedGroup::process_output() {
 
 bool HostedGroup::send_output(Instant now) {
   replica_.set_disk_damaged(context_.store.get_damage().has_value());
+  if (replica_.get_state().hard_state.has_predecessor() &&
+      (count_voters(get_configuration()) > 1 || !state_machine_.is_provisional())) {
+    replica_.forget_predecessor();
+  }
+  replica_.set_inactive(is_inactive(), now);
   Output output = replica_.take_output(now);
   for (Message& message : output.messages) {
-    message.header.generation = get_generation(replica_.get_state().log.get_last_index());
+    message.header.generation = get_own_generation();
+    message.header.is_provisional = is_provisional_formation();
     context_.transport.send_message(id_, message);
   }
   if (output.write) {
+    ++started_write_count_;
     context_.store.append_write(id_, *output.write);
   }
   return output.write.has_value();
@@ -275,38 +284,15 @@ void HostedGroup::install_checkpoint(ReceivedCheckpoint checkpoint) {
   context_.store.raise_format_version(state_machine_.get_format_version());
 }
 
-bool HostedGroup::may_discard(uint64_t target_version) const {
-  const Log& log = replica_.get_state().log;
-  return replica_.get_leadership() == nullptr && !log.empty() &&
-         replica_.get_state().conflict.empty() &&
-         log.get_configuration().target_version() <= target_version;
-}
-
-void HostedGroup::discard_replica(uint64_t target_version) {
-  if (may_discard(target_version) && !std::exchange(discard_version_, target_version)) {
-    context_.store.request_checkpoint();
-  }
-}
-
-void HostedGroup::discard_state(uint64_t removal_version) {
-  log_info("raft_replica_discarded", {{"group", id_}, {"index", applied_index_}});
-  replica_.discard_state(removal_version);
-  is_suspended_ = true;
-  applied_index_ = 0;
-  if (Status status = restore_state_machine(state_machine_, initial_pieces_); !status) {
-    context_.store.fail(std::move(status).error());
-  }
-}
-
 GroupCapture HostedGroup::capture_group() {
-  const std::optional<uint64_t> discard_version = std::exchange(discard_version_, std::nullopt);
   if (generation_start_) {
     install_generation(*std::exchange(generation_start_, std::nullopt));
   } else if (received_checkpoint_) {
     install_checkpoint(*std::exchange(received_checkpoint_, std::nullopt));
-  } else if (discard_version && may_discard(*discard_version)) {
-    discard_state(*discard_version);
+  } else {
+    discard_requested_state();
   }
+  removal_proof_.reset();
   const ReplicaState& state = replica_.get_state();
   return {.hard_state = state.hard_state,
           .commit_index = state.commit_index,

@@ -21,7 +21,8 @@ struct HostContext {
 };
 
 // Drives a Replica: connects it to the Store, the Transport, timers and the StateMachine. The
-// methods of Group are in hosted_group_requests.cc and hosted_group_generation.cc.
+// methods of Group are in hosted_group_requests.cc, hosted_group_generation.cc and
+// hosted_group_discard.cc.
 class HostedGroup final : public Group, private StoreClient, private TransportClient {
  public:
   // `state_machine` holds the state at the prefix index of `state`. `initial_pieces` are the
@@ -50,7 +51,17 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   GroupStatus get_status() const override;
   Task<Status> transfer_leadership(Address target) override;
   Status advance_membership(const MembershipTarget& target) override;
-  void discard_replica(uint64_t target_version) override;
+  void discard_if_removed(const MembershipTarget& target) override;
+  void abandon_provisional_formation() override;
+  bool was_discarded() const override { return replica_.get_state().hard_state.was_discarded(); }
+  void set_initial_members(const std::vector<std::string>& addresses) override {
+    replica_.set_initial_members(addresses);
+  }
+  Task<Status> reserve_generation(uint32_t generation) override;
+  uint32_t get_reserved_generation() const override {
+    return replica_.get_state().hard_state.reserved_generation();
+  }
+  void set_recorded_generation(uint32_t generation) override;
   StateMachine& get_state_machine() override { return state_machine_; }
   Task<Status> start_generation(GenerationStart start) override;
   void set_leader_hint(std::string leader) override { leader_hint_ = std::move(leader); }
@@ -90,14 +101,28 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void start_checkpoint_transfers(const Leadership& leadership, Instant now);
   Task<> transfer_checkpoint(std::string address);
   void install_checkpoint(ReceivedCheckpoint checkpoint);
-  bool may_discard(uint64_t target_version) const;
-  void discard_state(uint64_t removal_version);
+
+  bool is_provisional_formation() const;
+  bool admit_history(const Message& message);
+  void start_removal_check(std::vector<std::string> addresses);
+  Task<> check_removal(std::string address);
+  bool may_discard(const proto::ReplicaReport& other) const;
+  void discard_requested_state();
 
   void install_generation(GenerationStart start);
+  uint32_t get_own_generation() const {
+    return get_generation(replica_.get_state().log.get_last_index());
+  }
   uint32_t get_known_generation() const;
+  bool has_unrecorded_generation() const;
+  bool is_inactive() const;
+  void update_activity();
+  proto::Predecessor describe_log() const;
   bool admit_generation(const Message& message);
 
-  bool is_installing() const { return received_checkpoint_ || generation_start_ || is_suspended_; }
+  bool is_installing() const {
+    return received_checkpoint_ || generation_start_ || is_abandoning_ || is_suspended_;
+  }
   bool is_leader_in(uint64_t term) const { return is_leader() && get_term() == term; }
   Error make_unknown_outcome_error() const;
 
@@ -124,13 +149,19 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   bool is_suspended_ = false;
 
   // A discard takes effect in the same way.
-  std::optional<uint64_t> discard_version_;
+  std::optional<proto::ReplicaReport> removal_proof_;
+  bool is_abandoning_ = false;                   // It takes no message until then.
+  Instant removal_check_time_ = Instant::min();  // No check starts before it.
   std::vector<std::string> initial_pieces_;
   std::string leader_hint_;
 
   // So does the start of a generation.
   std::optional<GenerationStart> generation_start_;
   uint32_t announced_generation_ = 0;  // The highest one of any message.
+  uint32_t recorded_generation_ = 0;
+
+  uint64_t started_write_count_ = 0;
+  uint64_t durable_write_count_ = 0;
 
   std::set<std::string> transfer_targets_;
   Callback process_output_;
@@ -138,6 +169,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Callback timer_;
   Instant leader_deadline_ = Instant::max();  // Of `timer_`, if this replica leads.
   TaskScope transfers_;
+  TaskScope removal_checks_;
 };
 
 }  // namespace caldera::raft

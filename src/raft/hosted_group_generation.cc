@@ -3,6 +3,31 @@
 #include "raft/hosted_group.h"
 
 namespace caldera::raft {
+namespace {
+
+// A restore may start a generation while the earlier one works. Its command has this long to get
+// the generation recorded.
+constexpr Duration kRestoreTimeout = 1h;
+
+}  // namespace
+
+Task<Status> HostedGroup::reserve_generation(uint32_t generation) {
+  if (generation <= get_reserved_generation() || generation > kMaxGeneration) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "{} cannot reserve generation {}: reserved_generation={} max_generation={}",
+        context_.address, generation, get_reserved_generation(), kMaxGeneration);
+  }
+  if (const std::optional<Error>& damage = context_.store.get_damage()) {
+    co_return std::unexpected(*damage);
+  }
+  replica_.reserve_generation(generation);
+  process_output_.schedule_last();
+  for (const uint64_t count = started_write_count_; durable_write_count_ <= count;) {
+    co_await output_processed_.wait();
+  }
+  co_return Status();
+}
 
 Task<Status> HostedGroup::start_generation(GenerationStart start) {
   if (start.generation <= get_known_generation() || start.generation > kMaxGeneration) {
@@ -28,7 +53,11 @@ void HostedGroup::install_generation(GenerationStart start) {
                                           {"generation", start.generation},
                                           {"last_index", applied_index_ + entries.size()},
                                           {"is_restore", start.restorer != nullptr}});
-  replica_.start_generation(get_first_index(start.generation), get_time());
+  replica_.start_generation(get_first_index(start.generation),
+                            start.restorer == nullptr ? describe_log() : proto::Predecessor(),
+                            get_time());
+  removal_checks_.cancel_all();
+  removal_check_time_ = get_time() + (start.restorer == nullptr ? Duration() : kRestoreTimeout);
   update_leadership();
   is_suspended_ = true;
   if (start.restorer == nullptr) {
@@ -47,7 +76,46 @@ void HostedGroup::install_generation(GenerationStart start) {
 }
 
 uint32_t HostedGroup::get_known_generation() const {
-  return std::max(announced_generation_, get_generation(replica_.get_state().log.get_last_index()));
+  return std::max(announced_generation_, get_own_generation());
+}
+
+bool HostedGroup::has_unrecorded_generation() const {
+  return replica_.get_state().hard_state.has_predecessor() &&
+         get_own_generation() != recorded_generation_;
+}
+
+bool HostedGroup::is_inactive() const {
+  return is_abandoning_ || has_unrecorded_generation() ||
+         get_own_generation() < recorded_generation_;
+}
+
+void HostedGroup::update_activity() {
+  replica_.set_inactive(is_inactive(), get_time());
+  update_leadership();
+  process_output_.schedule_last();
+}
+
+void HostedGroup::set_recorded_generation(uint32_t generation) {
+  // A view of the earlier generation's leader must not interrupt a recovery that has been recorded.
+  const bool is_outdated =
+      generation < recorded_generation_ && recorded_generation_ == get_own_generation();
+  if (!is_outdated && std::exchange(recorded_generation_, generation) != generation) {
+    update_activity();
+  }
+}
+
+// A generation has no effect until it is recorded, not even on the choice of the newest replica.
+proto::Predecessor HostedGroup::describe_log() const {
+  const ReplicaState& state = replica_.get_state();
+  if (has_unrecorded_generation()) {
+    return state.hard_state.predecessor();
+  }
+  proto::Predecessor description;
+  description.set_replica_id(state.hard_state.replica_id());
+  *description.mutable_log_end() = state.log.get_prefix(state.log.get_last_index());
+  description.set_commit_index(state.commit_index);
+  description.set_confirmed_index(std::min(state_machine_.get_confirmed_index(), applied_index_));
+  return description;
 }
 
 // A replica of an earlier generation may answer, and so catch up, but nothing else.
@@ -55,6 +123,10 @@ bool HostedGroup::admit_generation(const Message& message) {
   if (message.header.generation > get_known_generation()) {
     announced_generation_ = message.header.generation;
     replica_.accept_new_generation();
+  }
+  if (message.header.generation <= get_own_generation() && message.has_body<AppendRequest>() &&
+      has_unrecorded_generation()) {
+    start_removal_check({message.peer});
   }
   return message.header.generation == get_known_generation() ||
          message.has_body<AppendResponse, VoteResponse, StaleTerm>();

@@ -33,8 +33,9 @@ bool HostedGroup::can_answer() const {
 }
 
 Error HostedGroup::make_not_leader_error() const {
-  const std::string& leader =
-      replica_.get_state().log.empty() ? leader_hint_ : replica_.get_leader_address();
+  const bool knows_leader =
+      !replica_.get_state().log.empty() && !replica_.get_leader_address().empty();
+  const std::string& leader = knows_leader ? replica_.get_leader_address() : leader_hint_;
   return {ErrorCode::kNotLeader,
           fmt::format("{} does not lead group {}: term={} leader={}", context_.address, id_,
                       get_term(), leader.empty() ? "unknown" : leader),
@@ -181,21 +182,29 @@ GroupStatus HostedGroup::get_status() const {
 
 proto::ReplicaReport HostedGroup::make_report() const {
   const ReplicaState& state = replica_.get_state();
+  const proto::Predecessor description = describe_log();
+  const proto::LogPrefix& log_end = description.log_end();
   proto::ReplicaReport report;
   report.set_group(id_);
   *report.mutable_hard_state() = state.hard_state;
-  report.set_last_index(state.log.get_last_index());
-  report.set_last_term(state.log.get_last_term());
-  report.set_commit_index(state.commit_index);
+  // An unrecorded restore ranks below every other replica that has an entry.
+  report.set_last_index(std::max<uint64_t>(log_end.index(), state.log.empty() ? 0 : 1));
+  report.set_last_term(log_end.term());
+  *report.mutable_term_starts() = log_end.term_starts();
+  *report.mutable_configuration() = log_end.configuration();
+  report.set_configuration_index(has_unrecorded_generation() ? description.commit_index()
+                                                             : state.log.get_configuration_index());
+  report.set_commit_index(description.commit_index());
+  report.set_confirmed_index(description.confirmed_index());
   report.set_is_recovering(state.is_recovering);
   report.set_leader_address(replica_.get_leader_address());
-  *report.mutable_configuration() = state.log.get_configuration();
-  std::ranges::move(list_recovery_members(state.log),
+  std::ranges::move(has_unrecorded_generation() ? list_recovery_members(Log(log_end))
+                                                : list_recovery_members(state.log),
                     RepeatedFieldBackInserter(report.mutable_recovery_members()));
   report.set_conflict(state.conflict);
   report.set_is_rolled_back(state.is_rolled_back);
-  *report.mutable_term_starts() = state.log.get_prefix(report.last_index()).term_starts();
-  report.set_confirmed_index(std::min(state_machine_.get_confirmed_index(), applied_index_));
+  report.set_is_provisional(state_machine_.is_provisional());
+  report.set_is_inactive(is_inactive());
   return report;
 }
 

@@ -66,7 +66,9 @@ struct MessageHeader {
   uint64_t replica_id = 0;
   uint64_t boot_nonce = 0;
   uint32_t generation = 0;  // Of its log. See generation.h.
-  uint16_t is_recovering = 0;
+  uint8_t is_recovering = 0;
+  // It has formed its group, and has never served. Release 0.2.0 reads this as `is_recovering`.
+  uint8_t is_provisional = 0;
   uint16_t is_rolled_back = 0;
 };
 

@@ -16,8 +16,8 @@ inline constexpr rpc::Method<proto::CheckpointPiece, proto::Empty> kSendCheckpoi
 // A long poll whose only purpose is to fail when the peer's process ends.
 inline constexpr rpc::Method<proto::Empty, proto::Empty> kWatchPeer{402};
 
-// For operators. It needs no quorum.
-inline constexpr rpc::Method<proto::Empty, proto::HostReport> kGetHostReport{403};
+// For operators, and for replicas that may have been removed. It needs no quorum.
+inline constexpr rpc::Method<proto::HostReportRequest, proto::HostReport> kGetHostReport{403};
 
 // For operators. See Replica::declare_lost().
 inline constexpr rpc::Method<proto::LostReplicas, proto::Empty> kDeclareLost{404};

@@ -49,9 +49,31 @@ Replica::Replica(const ReplicaOptions& options, std::string address,
     state_.hard_state.set_replica_id(draw_identifier(random));
     needs_write_ = true;
   }
-  for (const std::string& member : initial_members) {
-    *initial_configuration_.add_members() = make_member(member, 0, proto::ROLE_VOTER);
+  set_initial_members(initial_members);
+}
+
+void Replica::set_initial_members(const std::vector<std::string>& addresses) {
+  initial_configuration_.Clear();
+  for (const std::string& address : addresses) {
+    *initial_configuration_.add_members() = make_member(address, 0, proto::ROLE_VOTER);
   }
+}
+
+void Replica::set_inactive(bool is_inactive, Instant now) {
+  is_inactive_ = is_inactive;
+  if (is_inactive && (leadership_ || phase_ != Phase::kNone)) {
+    become_follower(now);
+  }
+}
+
+void Replica::reserve_generation(uint32_t generation) {
+  state_.hard_state.set_reserved_generation(generation);
+  needs_write_ = true;
+}
+
+void Replica::forget_predecessor() {
+  state_.hard_state.clear_predecessor();
+  needs_write_ = true;
 }
 
 void Replica::receive_message(const Message& message, Instant now) {
@@ -191,7 +213,7 @@ bool Replica::install_checkpoint(uint64_t term, const proto::LogPrefix& prefix) 
   }
   state_.log = Log(prefix);
   written_index_ = prefix.index();
-  needs_write_ = true;
+  forget_predecessor();
   return true;
 }
 
@@ -200,6 +222,8 @@ void Replica::discard_state(uint64_t removal_version) {
   state_.boot_nonce = draw_identifier(random_);
   state_.hard_state.set_replica_id(draw_identifier(random_));
   state_.hard_state.set_was_damaged(true);
+  state_.hard_state.set_was_discarded(true);
+  state_.hard_state.clear_predecessor();
   state_.hard_state.set_removal_version(removal_version);
   state_.log = Log();
   state_.commit_index = written_index_ = replicated_index_ = 0;
@@ -210,10 +234,25 @@ void Replica::discard_state(uint64_t removal_version) {
   election_.reset();
 }
 
-void Replica::start_generation(uint64_t first_index, Instant now) {
-  become_follower(now);
+void Replica::abandon_history(bool may_form_group) {
   accept_new_generation();
   discard_state(0);
+  state_.hard_state.set_was_damaged(!may_form_group);
+  state_.hard_state.clear_term();
+  state_.hard_state.clear_voted_for();
+  // These would be sent as messages of the next history.
+  deferred_messages_.clear();
+  ready_messages_.clear();
+  for (PendingWrite& write : pending_writes_) {
+    write.messages.clear();
+  }
+}
+
+void Replica::start_generation(uint64_t first_index, proto::Predecessor predecessor, Instant now) {
+  become_follower(now);
+  abandon_history(false);
+  state_.hard_state.clear_was_discarded();
+  *state_.hard_state.mutable_predecessor() = std::move(predecessor);
   set_term(first_index);
   proto::LogPrefix prefix;
   prefix.set_index(first_index);
@@ -223,12 +262,6 @@ void Replica::start_generation(uint64_t first_index, Instant now) {
       make_member(state_.address, state_.hard_state.replica_id(), proto::ROLE_VOTER);
   state_.log = Log(prefix);
   state_.commit_index = written_index_ = first_index;
-  // These would be sent as messages of the new generation.
-  deferred_messages_.clear();
-  ready_messages_.clear();
-  for (PendingWrite& write : pending_writes_) {
-    write.messages.clear();
-  }
 }
 
 void Replica::discard_entries(uint64_t applied_index, bool is_sending_checkpoint, Instant now) {

@@ -71,6 +71,15 @@ class Replica {
   // Lets the current recovery election end without `replica_id`. It has no effect on a later one.
   void declare_lost(uint64_t replica_id);
 
+  void set_initial_members(const std::vector<std::string>& addresses);
+
+  // An inactive replica steps down, and is no candidate.
+  void set_inactive(bool is_inactive, Instant now);
+
+  // These change the hard state, which the next Write stores.
+  void reserve_generation(uint32_t generation);
+  void forget_predecessor();
+
   void set_disk_damaged(bool is_damaged) { state_.is_disk_damaged = is_damaged; }
   void set_rolled_back(bool is_rolled_back) { state_.is_rolled_back = is_rolled_back; }
 
@@ -83,9 +92,13 @@ class Replica {
   // the next Write.
   void discard_state(uint64_t removal_version);
 
+  // As discard_state(), for a history that has never served. It also forgets the term, which would
+  // disturb the group that this replica joins next.
+  void abandon_history(bool may_form_group);
+
   // Makes this the only member, with a log and a term that start at `first_index`. The driver must
   // store the new state before the next Write.
-  void start_generation(uint64_t first_index, Instant now);
+  void start_generation(uint64_t first_index, proto::Predecessor predecessor, Instant now);
 
   // A later generation replaces a history that was rolled back, and both histories of a conflict.
   void accept_new_generation() {
@@ -139,6 +152,7 @@ class Replica {
   uint64_t replicated_index_ = 0;
 
   Phase phase_ = Phase::kNone;
+  bool is_inactive_ = false;
   ElectionTimer election_timer_;
   uint64_t empty_term_count_ = 0;  // The terms that have started since the last entry.
   std::optional<Election> election_;

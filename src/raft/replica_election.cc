@@ -65,7 +65,7 @@ void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
   leader_address_.clear();
   election_timer_.restart(now);
   const proto::Configuration* configuration = find_voting_configuration();
-  if (configuration == nullptr) {
+  if (configuration == nullptr || is_inactive_) {
     return;
   }
   phase_ = phase;

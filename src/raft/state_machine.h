@@ -66,6 +66,9 @@ class StateMachine {
   // forked from old or blank disks has no such command of its own, so a forced quorum can drop it.
   // An upper bound replaces an index that is unknown, and may exceed the applied index.
   virtual uint64_t get_confirmed_index() const { return 0; }
+
+  // Whether the group has served nothing since it formed, or since its generation started.
+  virtual bool is_provisional() const { return false; }
 };
 
 inline std::vector<std::string> read_all_pieces(Checkpoint& checkpoint) {

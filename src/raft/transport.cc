@@ -14,6 +14,7 @@ constexpr size_t kMaxBatchPayloadSize = 4 * kMiB;
 constexpr Duration kWatchDuration = 10s;
 constexpr Duration kWatchRetryDelay = 100ms;
 constexpr Duration kCheckpointPieceTimeout = 60s;
+constexpr Duration kReportTimeout = 3s;
 constexpr Backoff kKeepAliveInterval{.min_delay = 1s, .max_delay = 10s};
 
 }  // namespace
@@ -152,6 +153,20 @@ Task<Status> Transport::send_checkpoint_piece(std::string address, proto::Checkp
       co_await rpc_.call(parsed, kSendCheckpointPiece, piece, {},
                          {.timeout = kCheckpointPieceTimeout, .lane = rpc::Lane::kBulk}));
   co_return Status();
+}
+
+Task<Result<proto::ReplicaReport>> Transport::load_report(std::string address, GroupId id) {
+  CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+  proto::HostReportRequest request;
+  request.set_group(id);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_.call(parsed, kGetHostReport, request, {},
+                                                              {.timeout = kReportTimeout}));
+  const auto& replicas = response.body.replicas();
+  const auto replica = std::ranges::find(replicas, id, &proto::ReplicaReport::group);
+  if (replica == replicas.end() || !response.body.disk_damage().empty()) {
+    co_return make_error(ErrorCode::kNotFound, "{} has no intact replica of group {}", address, id);
+  }
+  co_return *replica;
 }
 
 Task<Result<proto::Empty>> Transport::handle_checkpoint_piece(proto::CheckpointPiece piece) {

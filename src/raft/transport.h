@@ -21,6 +21,7 @@ class TransportClient {
   virtual const proto::Configuration& get_configuration() const = 0;
   virtual proto::ReplicaReport make_report() const = 0;
   virtual void declare_lost(const proto::LostReplicas& replicas) = 0;
+  virtual void abandon_provisional_formation() = 0;
 };
 
 // Carries the messages of all groups of a Host: one batch for each peer and loop iteration.
@@ -36,6 +37,7 @@ class Transport {
   // The message may be lost.
   void send_message(GroupId id, const Message& message);
   Task<Status> send_checkpoint_piece(std::string address, proto::CheckpointPiece piece);
+  Task<Result<proto::ReplicaReport>> load_report(std::string address, GroupId id);
 
   // The handlers of the methods in methods.h. Messages for groups that are not open are dropped.
   void handle_batch(const rpc::IncomingMessage& batch);

@@ -124,6 +124,8 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {706, "ListLinks"},
     {707, "RestorePins"},
     {708, "SeverParents"},
+    {720, "GetClusterSummary"},
+    {721, "ReserveGeneration"},
 });
 
 constexpr auto kRulesById = [] {

@@ -30,7 +30,7 @@ Maintenance::~Maintenance() { store_.set_observers({}); }
 
 void Maintenance::track_shards() {
   const std::vector<ShardId> shards = cluster_.get_shards();
-  if (shards.size() == reconcilers_.size()) {
+  if (shards.size() == reconcilers_.size() || has_foreign_view()) {
     return;
   }
   // Nodes that start together begin with different shards.
@@ -41,6 +41,11 @@ void Maintenance::track_shards() {
                              may_lack_fragments_ || has_untracked_damage_);
   }
   may_lack_fragments_ = false;  // Any further shard was created after the node started.
+}
+
+bool Maintenance::has_foreign_view() const {
+  const std::string& uuid = cluster_.get_cluster_uuid();
+  return !uuid.empty() && uuid != store_.get_identity().cluster_uuid;
 }
 
 bool Maintenance::is_reconciled() const {

@@ -19,6 +19,9 @@ class Maintenance {
   // Starts to reconcile with the shards that are new in the cluster's view.
   void track_shards();
 
+  // Whether the view is that of a cluster that has formed on blank metadata disks.
+  bool has_foreign_view() const;
+
   // Whether every shard knows which of its fragments the node has found missing or damaged.
   bool is_reconciled() const;
 

@@ -117,6 +117,9 @@ class ClusterMembership {
     TaskScope tasks;
     tasks.spawn(store_view_changes());
     for (;;) {
+      if (maintenance.has_foreign_view()) {
+        std::ignore = co_await cluster_.refresh_view(get_time() + options_.heartbeat_interval);
+      }
       maintenance.track_shards();
       const Instant due_time =
           get_time() + cluster_.scale_heartbeat_interval(options_.heartbeat_interval);

@@ -53,14 +53,36 @@ Status run_verify_backup(const GlobalOptions& options, const Arguments& argument
   return {};
 }
 
+// Returns an empty string unless `path` is an intact metadata backup.
+Result<std::string> read_cluster_uuid(const std::string& path) {
+  if (std::error_code error; !is_present(path) || std::filesystem::is_empty(path, error)) {
+    return std::string();
+  }
+  ASSIGN_OR_RETURN(const MappedFile file, map_file(path));
+  const Result<MetadataBackup> backup = management::parse_metadata_backup(file.contents);
+  return backup ? backup->manifest.cluster_uuid() : std::string();
+}
+
+Task<Status> back_up_same_cluster(management::Context context, std::string path,
+                                  std::string replaced_uuid, management::BackupSink sink) {
+  CO_RETURN_IF_ERROR(co_await management::back_up_metadata(context, std::move(sink)));
+  if (!replaced_uuid.empty() && replaced_uuid != context.cluster.get_cluster_uuid()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "{} is a backup of another cluster, and is kept: choose another file",
+                         path);
+  }
+  co_return Status();
+}
+
 Status run_backup(const GlobalOptions& options, const Arguments& arguments) {
   if (std::error_code error;
       is_present(arguments.path) && !std::filesystem::is_regular_file(arguments.path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", arguments.path);
   }
+  ASSIGN_OR_RETURN(const std::string replaced_uuid, read_cluster_uuid(arguments.path));
   const auto write_backup = [&](const FileAppender& append) {
-    return run_operation_for(options.get_timeout(kTransferTimeout), options,
-                             management::back_up_metadata, append);
+    return run_operation_for(options.get_timeout(kTransferTimeout), options, back_up_same_cluster,
+                             arguments.path, replaced_uuid, append);
   };
   RETURN_IF_ERROR(stream_to_file(arguments.path, write_backup, kPrivateFileMode));
   return run_verify_backup(options, arguments);

@@ -177,6 +177,10 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
   if (reader.contains("shard_count")) {
     config.options.initial_shard_count = reader.get_count("shard_count", 1, kMaxShardCount);
   }
+  if (reader.contains("initial_storage_host_count")) {
+    config.options.cluster.initial_storage_host_count =
+        reader.get_count("initial_storage_host_count", 1, kFragmentCount);
+  }
   if (reader.contains("api_address")) {
     config.api = read_api_config(reader);
   }

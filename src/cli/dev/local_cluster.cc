@@ -139,6 +139,9 @@ Status LocalCluster::write_node_config(const LocalNode& node) const {
     entries.emplace_back("accept_data_loss", "yes");  // Reads do not wait for an emptied disk.
   } else if (node.role == NodeRole::kMetadata) {
     entries.emplace_back("shard_count", options_.shard_count);
+    if (options_.storage_node_count < kFragmentCount) {
+      entries.emplace_back("initial_storage_host_count", options_.storage_node_count);
+    }
     entries.emplace_back("api_address", format_address({node.host, kLocalApiPort}));
     entries.emplace_back("api_admin_token_file", "../credentials/admin.token");
     entries.emplace_back("api_read_only_token_file", "../credentials/read-only.token");

@@ -1,21 +1,42 @@
 #include "metadata/cluster/cluster_history.h"
 
+#include <ranges>
+
 namespace caldera {
 namespace {
 
 constexpr size_t kMaxForeignNodeCount = 1024;
 constexpr Duration kForeignNodeTimeout = 10s;
 
+// Blank storage disks confirm any history, so a few of them must not establish a new cluster.
+bool has_initial_hosts(const ClusterContext& context) {
+  if (!context.options.requires_witnesses || context.get_state().generation != 0 ||
+      !context.machine.is_provisional()) {
+    return true;
+  }
+  std::set<HostId> hosts;
+  for (const auto& [id, record] : context.get_state().nodes.get_storage_nodes()) {
+    hosts.insert(get_host_id(id));
+  }
+  return hosts.size() >= context.options.initial_storage_host_count;
+}
+
+Task<Status> propose_history_change(const ClusterContext& context,
+                                    proto::ChangeHistoryRequest change) {
+  while (change.has_needs_confirmation() && !change.needs_confirmation() &&
+         !has_initial_hosts(context)) {
+    co_await context.machine.wait_for_change();
+  }
+  proto::ClusterCommand command;
+  *command.mutable_change_history() = std::move(change);
+  co_return co_await propose_cluster_command(context.group, std::move(command));
+}
+
 HistoryGuard::GuardedGroup make_guarded_group(const ClusterContext& context) {
   return {.replica = context.group,
           .requires_witnesses = context.options.requires_witnesses,
           .get_history = [&context]() -> const History& { return context.get_state().history; },
-          .propose_change =
-              [&context](proto::ChangeHistoryRequest change) {
-                proto::ClusterCommand command;
-                *command.mutable_change_history() = std::move(change);
-                return propose_cluster_command(context.group, std::move(command));
-              }};
+          .propose_change = std::bind_front(propose_history_change, std::cref(context))};
 }
 
 }  // namespace
@@ -26,24 +47,62 @@ ClusterHistory::ClusterHistory(const ClusterContext& context)
 proto::HistoryStatus ClusterHistory::get_status() {
   forget_stopped_nodes();
   proto::HistoryStatus status = guard_.get_status();
-  for (const auto& [name, time] : foreign_nodes_) {
+  for (const auto& [name, node] : foreign_nodes_) {
     status.add_foreign_nodes(name);
   }
+  if (!check_established() && guard_.check_not_rolled_back()) {
+    status.set_state(proto::HistoryStatus::STATE_AWAITING_WITNESSES);
+  }
   return status;
+}
+
+Status ClusterHistory::check_current() const {
+  RETURN_IF_ERROR(guard_.check_current());
+  return check_established();
+}
+
+// Fails if this cluster may have formed on blank disks in place of another one.
+Status ClusterHistory::check_established() const {
+  const auto foreign_count =
+      std::ranges::count_if(std::views::values(foreign_nodes_), &ForeignNode::is_running);
+  if (!context_.machine.has_had_volume() && std::cmp_greater(foreign_count, kParityFragmentCount)) {
+    return make_error(ErrorCode::kOverloaded,
+                      "the metadata is blank, and {} storage nodes belong to another cluster: see "
+                      "'caldera status'",
+                      foreign_count);
+  }
+  if (!has_initial_hosts(context_)) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "a new cluster serves only once it has {} storage hosts: see 'caldera status'",
+        context_.options.initial_storage_host_count);
+  }
+  return {};
+}
+
+std::set<std::string> ClusterHistory::list_foreign_clusters() const {
+  std::set<std::string> uuids;
+  for (const auto& [name, node] : foreign_nodes_) {
+    if (node.is_running()) {
+      uuids.insert(node.cluster_uuid);
+    }
+  }
+  return uuids;
 }
 
 Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
   const ClusterState& state = context_.get_state();
   forget_stopped_nodes();
   // An empty disk may have its identity from old or blank metadata disks that ran for a while.
-  if (request.space().used_bytes() == 0 && guard_.check_current() &&
+  if (request.space().used_bytes() == 0 && check_current() &&
       (request.stored_cluster_uuid() != state.cluster_uuid ||
        state.nodes.find_disk(request.disk_uuid()) == nullptr)) {
     request.clear_stored_node();
   }
   if (request.stored_node() != 0 && request.stored_cluster_uuid() != state.cluster_uuid) {
     if (foreign_nodes_.size() < kMaxForeignNodeCount) {
-      foreign_nodes_[request.name()] = get_time();
+      foreign_nodes_[request.name()] = {request.stored_cluster_uuid(),
+                                        get_time() + kForeignNodeTimeout};
     }
     return make_error(ErrorCode::kConflict,
                       "the disk of storage node '{}' belongs to cluster {:02x}, but the metadata "
@@ -71,7 +130,7 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
     }
   }
   // A blank disk would get an identifier that another node has in the cluster of those disks.
-  if (!guard_.check_current() && foreign_nodes_.size() > kFragmentCount - kDataFragmentCount) {
+  if (!check_current() && foreign_nodes_.size() > kFragmentCount - kDataFragmentCount) {
     return make_error(ErrorCode::kConflict,
                       "storage node '{}' cannot join while {} others belong to another cluster: "
                       "see 'caldera status'",
@@ -91,8 +150,7 @@ Status ClusterHistory::admit_disk(proto::RegisterStorageNodeRequest& request) {
 }
 
 void ClusterHistory::forget_stopped_nodes() {
-  std::erase_if(foreign_nodes_,
-                [](const auto& entry) { return get_time() - entry.second > kForeignNodeTimeout; });
+  std::erase_if(foreign_nodes_, [](const auto& entry) { return !entry.second.is_running(); });
 }
 
 }  // namespace caldera

@@ -17,17 +17,29 @@ class ClusterHistory {
 
   proto::HistoryStatus get_status();
 
-  Status check_current() const { return guard_.check_current(); }
+  // Fails with kOverloaded unless this state may answer for the cluster.
+  Status check_current() const;
+
+  // Returns the cluster UUIDs on the disks of the running nodes that admit_disk() has refused.
+  std::set<std::string> list_foreign_clusters() const;
 
   // Fails with kConflict if the disk of `request` must not register. Otherwise it removes what the
   // log does not need from `request`: all of the stored identity, except an identifier to adopt.
   Status admit_disk(proto::RegisterStorageNodeRequest& request);
 
  private:
+  struct ForeignNode {
+    std::string cluster_uuid;
+    Instant expiry_time;  // Unless it tries to register again.
+
+    bool is_running() const { return get_time() <= expiry_time; }
+  };
+
+  Status check_established() const;
   void forget_stopped_nodes();
 
   const ClusterContext& context_;
-  std::map<std::string, Instant> foreign_nodes_;  // When each last tried to register.
+  std::map<std::string, ForeignNode> foreign_nodes_;  // By name.
   HistoryGuard guard_;
 };
 

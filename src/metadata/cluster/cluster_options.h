@@ -12,8 +12,11 @@ struct ClusterOptions {
   // The version with which a new cluster starts. Tests of upgrades lower it.
   FormatVersion initial_format_version = kNewestFormatVersion;
 
-  // A cluster serves only once it has 4 storage hosts: with fewer, it may have formed on blank
-  // disks in place of another one. Tests without storage nodes turn this off.
+  // A new cluster serves only once it has this many storage hosts, and at least 4: with fewer, it
+  // may have formed on blank disks in place of another one.
+  uint32_t initial_storage_host_count = 11;
+
+  // Tests without storage nodes turn that rule off.
   bool requires_witnesses = true;
 
   // How often a metadata node sends its heartbeat and loads the cluster view.

@@ -19,6 +19,11 @@ class ClusterService {
   // Fails with kNotLeader.
   Result<proto::HistoryStatus> get_history_status();
 
+  // See ClusterHistory. Empty unless this replica leads.
+  std::set<std::string> list_foreign_clusters() const {
+    return history_ ? history_->list_foreign_clusters() : std::set<std::string>();
+  }
+
  private:
   Task<> follow_leadership();
   Task<> lead_term();

@@ -29,9 +29,26 @@ class ClusterStateMachine final : public raft::StateMachine {
   FormatVersion get_format_version() const override { return state_->format_version; }
   FormatVersion get_command_version(std::string_view command) const override;
   uint64_t get_confirmed_index() const override {
-    const bool has_had_volume = state_->directory.get_creation_watermark() > VolumeId(1);
-    return has_had_volume ? state_->history.get_confirmed_index() : 0;
+    return has_had_volume() ? state_->history.get_confirmed_index() : 0;
   }
+
+  bool is_provisional() const override {
+    const History& history = state_->history;
+    if (state_->generation != 0) {
+      return history.is_reconciling() &&
+             raft::get_generation(history.get_position()) == state_->generation;
+    }
+    if (has_had_volume()) {
+      return false;
+    }
+    // The first timeline starts directly after the bootstrap.
+    const auto& gap_bounds = history.get_record().gap_bounds();
+    return gap_bounds.empty()
+               ? state_->nodes.get_storage_nodes().empty()
+               : history.needs_confirmation() && history.get_confirmed_index() <= gap_bounds[0];
+  }
+
+  bool has_had_volume() const { return state_->directory.get_creation_watermark() > VolumeId(1); }
 
  private:
   class Restorer;

@@ -32,7 +32,9 @@ Task<Status> ReplicaSupervisor::run() {
   while (true) {
     const uint64_t view_count = cluster_.get_view_count();
     bool is_changing = false;
-    for (const proto::GroupLayout& layout : std::vector(cluster_.get_group_layouts())) {
+    // Each step may suspend, and the next one must use the view that is_view_foreign() checks.
+    for (size_t index = 0; index < cluster_.get_group_layouts().size(); ++index) {
+      const proto::GroupLayout layout = cluster_.get_group_layouts()[index];
       CO_RETURN_IF_ERROR(co_await follow_layout(layout));
       is_changing |= !layout.is_converged();
     }
@@ -42,9 +44,18 @@ Task<Status> ReplicaSupervisor::run() {
   }
 }
 
+// Also true for a view that may be of a cluster that this process has abandoned.
+bool ReplicaSupervisor::is_view_foreign() const {
+  const std::string own_uuid = groups_.get_cluster_uuid();
+  return own_uuid.empty()
+             ? groups_.find_group(ShardId())->was_discarded() &&
+                   has_replica_at(cluster_.get_group_layouts().front(), format_address(address_))
+             : own_uuid != cluster_.get_cluster_uuid();
+}
+
 Task<Status> ReplicaSupervisor::follow_layout(const proto::GroupLayout& layout) {
   const ShardId id(layout.id());
-  raft::Group* const group = groups_.find_group(id);
+  raft::Group* group = groups_.find_group(id);
   if (group == nullptr || !group->is_leader()) {
     preferred_leader_times_.erase(id);
   }
@@ -55,16 +66,25 @@ Task<Status> ReplicaSupervisor::follow_layout(const proto::GroupLayout& layout) 
     group->set_leader_hint(
         is_member ? "" : format_address(cluster_.get_cluster_group().get_presumed_leader()));
   }
+  CO_ASSIGN_OR_RETURN(std::vector<Address> voters, parse_addresses(get_voter_addresses(layout)));
   if (!is_member) {
     if (group != nullptr) {
-      group->discard_replica(layout.layout_version());
+      group->discard_if_removed({layout.layout_version(), std::move(voters)});
     }
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(std::vector<Address> voters, parse_addresses(get_voter_addresses(layout)));
   if (group == nullptr) {
-    co_return groups_.open_shard(id, is_formed(layout) ? std::vector<Address>() : voters);
+    CO_RETURN_IF_ERROR(groups_.open_shard(id));
+    group = groups_.find_group(id);
   }
+  if (is_view_foreign()) {
+    co_return Status();
+  }
+  if (id != ShardId()) {
+    group->set_initial_members(is_formed(layout) ? std::vector<std::string>()
+                                                 : get_voter_addresses(layout));
+  }
+  group->set_recorded_generation(raft::get_generation(layout.layout_version()));
   if (group->is_leader() && layout.is_converged()) {
     co_await place_leader(*group, id, std::move(voters));
   } else if (group->is_leader()) {

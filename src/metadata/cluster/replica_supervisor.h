@@ -14,14 +14,16 @@ namespace caldera {
 // the members, and transfers leadership to the preferred leader, or to one that most gateways
 // reach.
 //
-// A stale view is harmless, because each group's log records the newest layout version.
+// A stale view is harmless, because each group's log records the newest layout version. A view may
+// also be that of another cluster, so only a group itself decides that a replica has left.
 class ReplicaSupervisor {
  public:
   struct Groups {
     // Returns nullptr if this process has not opened the group. Group 0 is always open.
     std::function<raft::Group*(ShardId)> find_group;
-    std::function<Status(ShardId, std::vector<Address> initial_members)> open_shard;
+    std::function<Status(ShardId)> open_shard;
     std::function<GatewayLinks::Summary(ShardId)> summarize_gateway_links;
+    std::function<std::string()> get_cluster_uuid;  // Of this process's replica of group 0.
   };
 
   ReplicaSupervisor(ClusterClient& cluster, Address address, Duration leader_return_delay,
@@ -38,6 +40,7 @@ class ReplicaSupervisor {
   Task<> transfer_all_leadership();
 
  private:
+  bool is_view_foreign() const;
   Task<Status> follow_layout(const proto::GroupLayout& layout);
   Task<> settle_group(raft::Group& group, ShardId id, raft::MembershipTarget target);
   Task<> place_leader(raft::Group& group, ShardId id, std::vector<Address> voters);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/recovery/cluster_summary.pb.h"
 #include "metadata/recovery/history_log.pb.h"
 #include "metadata/recovery/recovery.pb.h"
 #include "rpc/method.h"
@@ -10,6 +11,10 @@ namespace caldera::methods {
 inline constexpr rpc::Method<proto::ReadGroupStateRequest, proto::ReadGroupStateResponse>
     kReadGroupState{701};
 inline constexpr rpc::Method<proto::StartGenerationRequest, proto::Empty> kStartGeneration{702};
+
+// Of one metadata node, without a quorum. Release 0.2.0 lacks them.
+inline constexpr rpc::Method<proto::Empty, proto::ClusterSummary> kGetClusterSummary{720};
+inline constexpr rpc::Method<proto::ReserveGenerationRequest, proto::Empty> kReserveGeneration{721};
 
 // Of the cluster group.
 inline constexpr rpc::Method<proto::BeginRecoveryRequest, proto::Empty> kBeginRecovery{703};

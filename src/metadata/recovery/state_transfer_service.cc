@@ -33,6 +33,9 @@ std::unexpected<Error> make_sequence_error(uint64_t id, uint64_t page_index) {
 StateTransferService::StateTransferService(rpc::Server& server, Groups groups)
     : groups_(std::move(groups)) {
   server.handle(methods::kReadGroupState, std::bind_front(&StateTransferService::read_state, this));
+  server.handle(methods::kReserveGeneration, [this](proto::ReserveGenerationRequest request) {
+    return reserve_generation(request.generation());
+  });
   server.handle(methods::kStartGeneration,
                 std::bind_front(&StateTransferService::start_generation, this));
 }
@@ -66,15 +69,26 @@ Task<Result<proto::ReadGroupStateResponse>> StateTransferService::read_state(
   co_return response;
 }
 
+Task<Result<proto::Empty>> StateTransferService::reserve_generation(uint32_t generation) {
+  CO_RETURN_IF_ERROR(co_await groups_.find_group(ShardId())->reserve_generation(generation));
+  co_return proto::Empty();
+}
+
 Task<Result<proto::Empty>> StateTransferService::start_generation(
     proto::StartGenerationRequest request) {
   const ShardId id(request.group());
+  const uint32_t generation = request.recovery().generation();
+  const uint32_t reserved_generation = groups_.find_group(ShardId())->get_reserved_generation();
+  if (request.has_recovery() && generation < reserved_generation) {
+    co_return make_error(ErrorCode::kConflict, "generation {} is superseded by generation {}",
+                         generation, reserved_generation);
+  }
   if (id != ShardId()) {
     CO_RETURN_IF_ERROR(validate_shard_count(id.value));
     CO_RETURN_IF_ERROR(groups_.open_shard(id));
   }
   raft::Group& group = *groups_.find_group(id);
-  raft::GenerationStart start{.generation = request.recovery().generation()};
+  raft::GenerationStart start{.generation = generation};
   if (request.is_restore()) {
     CO_ASSIGN_OR_RETURN(Transfer* const transfer,
                         advance_transfer(request.transfer_id(), id, request.page_index()));
@@ -94,6 +108,9 @@ Task<Result<proto::Empty>> StateTransferService::start_generation(
   }
   start.command = encode_first_command(id, request.recovery());
   CO_RETURN_IF_ERROR(co_await group.start_generation(std::move(start)));
+  if (id == ShardId()) {
+    group.set_recorded_generation(generation);  // By its first command.
+  }
   co_return proto::Empty();
 }
 

@@ -32,6 +32,7 @@ class StateTransferService {
   };
 
   Task<Result<proto::ReadGroupStateResponse>> read_state(proto::ReadGroupStateRequest request);
+  Task<Result<proto::Empty>> reserve_generation(uint32_t generation);
   Task<Result<proto::Empty>> start_generation(proto::StartGenerationRequest request);
 
   // Creates the transfer `id` for page 0. Fails with kConflict if the page is out of sequence.

@@ -28,6 +28,12 @@ class ShardStateMachine final : public raft::StateMachine {
     const bool has_had_volume = state_.last_identifier != 0;
     return has_had_volume ? state_.history.get_confirmed_index() : 0;
   }
+  bool is_provisional() const override {
+    const History& history = state_.history;
+    return history.is_reconciling() || state_.applied_index == 0 ||
+           (state_.last_identifier == 0 && history.needs_confirmation() &&
+            history.get_confirmed_index() == 0);
+  }
 
  private:
   using Handler = std::move_only_function<std::string(std::string_view)>;

@@ -236,7 +236,8 @@ TEST_P(DiskReturnTest, ClusterOnBlankDisksOverwritesNoDiskThatIsMountedLate) {
     replace_metadata_disk(index, current_images);
   }
   run_for(10s);
-  expect_problem(Health::kUnavailable, "Stop all metadata nodes");
+  expect_healthy();
+  EXPECT_EQ(get_counter("log.raft_group_halted"), 0);
   restart_nodes(NodeRole::kMetadata);
   run_for(60s);
   ASSERT_THAT(get_status().problems, testing::IsEmpty());

@@ -187,9 +187,9 @@ class HostCluster {
     }
   }
 
-  void discard_replica(size_t index, uint64_t target_version) {
+  void discard_replica(size_t index, const MembershipTarget& target) {
     simulator.run_for(2s);
-    processes[index]->execute([&] { find_group(index)->discard_replica(target_version); });
+    processes[index]->execute([&] { find_group(index)->discard_if_removed(target); });
     simulator.run_for(1s);
   }
 
@@ -470,9 +470,9 @@ TEST(RaftHost, LeaderMovesToANewMemberAndDiscardsItsReplica) {
   EXPECT_TRUE(has_error(cluster.advance_membership(cluster.make_target(1, {0, 1, 2})),
                         ErrorCode::kConflict));
 
-  cluster.discard_replica(old_leader, 1);
+  cluster.discard_replica(old_leader, {1, target.voters});
   EXPECT_EQ(cluster.get_node(old_leader).states[1].commands.size(), 50);
-  cluster.discard_replica(old_leader, 2);
+  cluster.discard_replica(old_leader, target);
   EXPECT_TRUE(cluster.get_node(old_leader).states[1].commands.empty());
   cluster.processes[old_leader]->restart();
   cluster.commit_commands(50);
@@ -503,7 +503,7 @@ TEST(RaftHost, RemovedMemberAndOldDiskDoNotReviveTheirConfiguration) {
   const SimulatedDisk::Image old_image = cluster.disks[1]->save_image();
   cluster.processes[0]->crash();
   cluster.reach_target(cluster.make_target(1, {3, 4, 5}));
-  cluster.discard_replica(2, 1);
+  cluster.discard_replica(2, cluster.make_target(1, {3, 4, 5}));
   for (const size_t index : {1, 3, 4, 5}) {
     cluster.processes[index]->crash();
   }

@@ -1,0 +1,37 @@
+# A cluster on blank disks halted the real one, and answered for it
+
+Found by a model testing the metadata of release 0.2.0, on real processes, and by five simulation seeds.
+
+## Symptom
+
+- In a cluster that had grown from 3 to 7 replicas, the first three nodes returned on blank disks. All groups halted.
+- With blank metadata disks and 4 blank storage disks, a volume "did not exist", and `metadata backup`
+  replaced the good backup with an empty one.
+
+## Cause
+
+The nodes of `metadata_addresses` form a cluster whenever all of them are blank. Raft treated its entries as
+equal to the real ones, and any 4 storage hosts confirmed it for good.
+
+## Fix
+
+A group is provisional until the storage nodes first confirm it, and its messages say so. Other replicas ignore
+the requests of a provisional replica that is not their member. A provisional replica that gets a request from an
+established one outside its configuration empties itself, and its node never forms a cluster again.
+
+A new cluster needs 11 storage hosts, as a write does. One that has never had a volume answers nothing while over 3
+storage nodes hold another cluster's data. `metadata backup` does not replace a backup of another cluster.
+
+An explicit command to form a cluster was considered. Nodes have no writable state outside the disk that may be blank, so
+it would have to come from the operator, and would break every existing script that creates a cluster.
+
+## Tests
+
+`tests/unit/gateway/blank_cluster_test.cc` and `tests/integration/test_metadata_backup_identity.py`.
+
+## Cost
+
+A hand-configured new cluster with 4 to 10 storage hosts needs `initial_storage_host_count`.
+
+If the listed metadata nodes and 11 storage hosts are all blank, no metadata node with its own disk runs, and at most 3
+storage nodes with data run, the nodes cannot tell that from a new cluster, and answer as one.

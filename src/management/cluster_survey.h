@@ -1,0 +1,26 @@
+// Finds out which cluster the metadata nodes belong to, and where its groups are, without a leader.
+#pragma once
+
+#include "management/metadata_backup.h"
+#include "management/replica_survey.h"
+
+namespace caldera::management {
+
+struct ClusterSurvey {
+  std::string cluster_uuid;
+  // Whether a metadata node holds this cluster, or has seen it on a storage disk.
+  bool is_uuid_confirmed = false;
+  std::map<uint32_t, proto::GroupLayout> layouts;  // By group.
+  HashMap<NodeId, StorageNode> storage_nodes;
+  uint32_t last_generation = 0;  // The highest one that any node has reserved, started or recorded.
+  // It omits damaged disks, and the replicas of a cluster that has formed on blank disks.
+  ReplicaSurvey replicas;
+};
+
+// Describes the cluster of `backup`, or if that is null, of the newest replica of the cluster
+// group. Fails with kConflict if the nodes belong to another cluster than `backup`.
+Task<Result<ClusterSurvey>> survey_cluster(Context context, const MetadataBackup* backup);
+
+std::unexpected<Error> make_foreign_backup_error(const std::string& backup_uuid);
+
+}  // namespace caldera::management

@@ -1,0 +1,22 @@
+"""A scheduled metadata backup must not replace the backup of another cluster."""
+
+import shutil
+
+from harness.cluster import MIB
+
+
+def test_cluster_on_blank_disks_does_not_replace_the_backup(cluster):
+    backup = cluster.directory / "metadata.backup"
+    cluster.create_attached_volume("vm", MIB)
+    for _ in range(2):
+        assert cluster.run_json("metadata", "backup", backup)["volume_count"] == 1
+    contents = backup.read_bytes()
+
+    names = cluster.get_node_names("metadata") + cluster.get_node_names("storage")
+    cluster.stop_all()
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+    cluster.start_all()
+
+    assert "another cluster" in cluster.run("metadata", "backup", backup, expected_status=1).stderr
+    assert backup.read_bytes() == contents

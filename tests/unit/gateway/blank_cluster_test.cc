@@ -1,0 +1,74 @@
+// A cluster that forms on blank disks must not answer for, halt or replace the real one.
+#include "unit/gateway/grown_cluster_fixture.h"
+
+namespace caldera::management {
+namespace {
+
+class BlankClusterTest : public GrownClusterFixture {
+ protected:
+  // Only the metadata nodes and `count` storage nodes run afterwards.
+  void start_on_blank_disks(size_t count) {
+    restart_nodes(NodeRole::kMetadata, make_blank_images());
+    restart_nodes(NodeRole::kStorage, make_blank_images(count));
+    for (size_t index = count; index < cluster->get_configuration().storage_node_count; ++index) {
+      get_process(NodeRole::kStorage, index).crash();
+    }
+    run_for(10s);
+  }
+
+  void expect_no_answer() {
+    restart_client();
+    Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 5s;
+    EXPECT_FALSE(has_error(run(delete_volumes(context, {kVolume})), ErrorCode::kNotFound));
+    EXPECT_FALSE(try_back_up());
+  }
+};
+
+TEST_F(BlankClusterTest, FirstNodesOfAGrownClusterCatchUpAfterFormingAnotherOne) {
+  start_small_cluster();
+  execute(rebalance_metadata, 7);
+  execute(wait_until_groups_converged);
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  apply_to_nodes({0, 1, 2}, &Process::crash);
+  run_for(5s);
+  apply_to_nodes({3, 4, 5, 6}, &Process::pause);
+  replace_metadata_disks({0, 1, 2}, make_blank_images());
+  for (const size_t index : {0, 1, 2}) {
+    reconfigure_node(index, get_address(index), {get_address(0), get_address(1), get_address(2)});
+  }
+  run_for(5s);
+  apply_to_nodes({3, 4, 5, 6}, &Process::resume);
+  run_for(20s);
+  ASSERT_EQ(get_counter("log.raft_group_halted"), 0);
+  expect_healthy();
+  EXPECT_EQ(get_status().tolerated_metadata_failure_count, 3);
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+
+  EXPECT_EQ(run(survey_replicas(cluster->make_context())).find_newest_replicas().size(), 2);
+  add_shard(2, {0, 1, 2});  // The other cluster had a shard with this identifier.
+  create_volume("second");
+  EXPECT_TRUE(write_block(open_volume("second"), 0, 'b'));
+}
+
+TEST_F(BlankClusterTest, TooFewBlankStorageDisksForAStripeDoNotConfirmIt) {
+  start_cluster();
+  start_on_blank_disks(kFragmentCount - 1);
+  expect_no_answer();
+}
+
+TEST_F(BlankClusterTest, ItStopsAnsweringWhenTheStorageNodesOfTheRealClusterStart) {
+  GatewayFixture::start_cluster({.storage_node_count = kFragmentCount + 4});
+  nbd::Client& client = connect(volume_uri);
+  for (int count = 0; count < 8; ++count) {  // An empty disk would join any cluster.
+    ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, 0, kMiB, 'a')));
+  }
+  start_on_blank_disks(kFragmentCount);
+  restart_nodes(NodeRole::kStorage);
+  run_for(5s);
+  expect_no_answer();
+}
+
+}  // namespace
+}  // namespace caldera::management

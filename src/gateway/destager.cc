@@ -38,6 +38,10 @@ constexpr double kMaxPressureStep = (1 - kStartPressure) / 4;
 
 const Tail& get_tail(const AttachmentLease& lease) { return lease.view->get_tail(); }
 
+bool has_read_lease(const AttachmentLease& lease) {
+  return lease.session->get_session().has_lease();
+}
+
 uint64_t get_admitted_entry_count(const AttachmentLease& lease) {
   return get_tail(lease).get_usage().entry_count + lease.pending_entry_count;
 }
@@ -76,7 +80,7 @@ bool Destager::has_capacity(const AttachmentLease& lease) const {
 
 bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
   const uint64_t reserve = options_.max_tail_entry_count;
-  return is_out_of_space_ &&
+  return has_last_destage_failed_ &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count + reserve &&
          shared_usage_.entry_count <
              gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
@@ -143,7 +147,8 @@ bool Destager::is_due(const AttachmentLease& lease, Instant now) const {
 double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instant now) const {
   const Tail& tail = get_tail(*entry.lease);
   if (tail.get_items().empty() || entry.is_running || entry.lease->is_ended ||
-      now < entry.retry_time || !(is_under_pressure || is_due(*entry.lease, now))) {
+      now < entry.retry_time || !(is_under_pressure || is_due(*entry.lease, now)) ||
+      is_session_stalled(*entry.lease)) {
     return 0;
   }
   const Duration age = now - tail.get_items().front().append_time + 1ns;
@@ -151,8 +156,26 @@ double Destager::get_priority(const Entry& entry, bool is_under_pressure, Instan
   return static_cast<double>(age.count()) * static_cast<double>(size);
 }
 
+// A session without a read lease runs one destage at a time.
+bool Destager::is_session_stalled(const AttachmentLease& lease) const {
+  return !has_read_lease(lease) && std::ranges::any_of(running_entries_, [&](const Entry* entry) {
+    return entry->lease->session == lease.session;
+  });
+}
+
+void Destager::count_running_destages() {
+  running_count_ = 0;
+  running_pressure_ = 0;
+  for (const Entry* entry : running_entries_) {
+    if (has_read_lease(*entry->lease)) {
+      ++running_count_;
+      running_pressure_ += entry->pressure_step;
+    }
+  }
+}
+
 bool Destager::may_start_destage() const {
-  return destages_.size() < options_.max_concurrency &&
+  return running_count_ < options_.max_concurrency &&
          kStartPressure + running_pressure_ + kMaxPressureStep / 2 < 1;
 }
 
@@ -161,13 +184,21 @@ bool Destager::needs_another_destage() const {
          kStartPressure + running_pressure_;
 }
 
+// Each set of candidates has its own, so a scan that pacing leaves empty postpones no other.
+Destager::Ranking& Destager::get_ranking(bool is_under_pressure, Instant now) {
+  if (is_under_pressure) {
+    return rankings_[0];
+  }
+  return rankings_[now < next_deferrable_time_ ? 1 : 2];
+}
+
 void Destager::rank_entries(bool is_under_pressure, Instant now) {
   if (std::erase_if(entries_, [](const Entry& entry) {
         return entry.lease->is_ended && !entry.is_running;
       }) != 0) {
     rankings_ = {};
   }
-  Ranking& ranking = rankings_[is_under_pressure ? 1 : 0];
+  Ranking& ranking = get_ranking(is_under_pressure, now);
   auto& candidates = ranking.candidates;
   for (Entry& entry : entries_) {
     if (const double priority = get_priority(entry, is_under_pressure, now); priority > 0) {
@@ -186,7 +217,7 @@ void Destager::rank_entries(bool is_under_pressure, Instant now) {
 }
 
 Destager::Entry* Destager::take_best_entry(bool is_under_pressure, Instant now) {
-  Ranking& ranking = rankings_[is_under_pressure ? 1 : 0];
+  Ranking& ranking = get_ranking(is_under_pressure, now);
   for (bool may_scan = now >= ranking.next_scan_time;;) {
     if (ranking.candidates.empty() && std::exchange(may_scan, false)) {
       rank_entries(is_under_pressure, now);
@@ -252,16 +283,18 @@ Task<> Destager::run_destage(Entry& entry) {
             std::min<size_t>(get_tail(lease).get_items().size(), options_.max_block_count);
     pacing_callback_.schedule_at(next_deferrable_time_);
   }
-  const double pressure_step =
+  entry.pressure_step =
       std::min(get_pressure(get_tail(lease).get_usage(), journal_budget_.target_block_count),
                kMaxPressureStep);
-  running_pressure_ += pressure_step;
+  running_entries_.push_back(&entry);
+  count_running_destages();
   TailPrefix prefix = co_await choose_prefix(lease, is_tail_due);
   const size_t item_count = prefix.items.size();
   co_await lease.segments.seal_segments();
   const Status status = co_await destage_prefix(*lease.view, lease.session->get_session(),
                                                 std::move(prefix), run_job_);
   kDestageStage.add(get_time() - start_time);
+  has_last_destage_failed_ = !status;
   is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
   // A chunk that exceeds the reserve for destaging could fail for as long as the disks are full.
   fitting_block_count_ =
@@ -279,7 +312,8 @@ Task<> Destager::run_destage(Entry& entry) {
     }
   }
   entry.is_running = false;
-  running_pressure_ -= pressure_step;
+  std::erase(running_entries_, &entry);
+  count_running_destages();
   lease.capacity_changed.notify_all();
   if (is_out_of_space_ || get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1) {
     wake_throttled_writes();
@@ -317,6 +351,7 @@ Task<> Destager::run_timer() {
         compute_journal_budget(context_.io.nodes.get_space(),
                                gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio);
     update_budgets();
+    count_running_destages();
     start_destages();
     wake_throttled_writes();
     co_await sleep_for(kTimerInterval);

@@ -34,8 +34,8 @@ class Destager {
   // cannot starve it.
   bool has_capacity(const AttachmentLease& lease) const;
 
-  // Whether `lease` may write zeros without capacity. They need no buffer, and shrink the destage
-  // that has failed for lack of space.
+  // Whether `lease` may write zeros without capacity, because destages fail. Zeros need neither the
+  // buffer nor storage nodes, and shrink a destage that lacks space.
   bool has_reserve_for_zeros(const AttachmentLease& lease) const;
 
   // Resumes when has_capacity() or is_out_of_space() may have changed.
@@ -65,6 +65,7 @@ class Destager {
   struct Entry {
     std::shared_ptr<AttachmentLease> lease;
     bool is_running = false;
+    double pressure_step = 0;  // Of the running destage.
     Instant retry_time;
   };
 
@@ -81,8 +82,11 @@ class Destager {
   void update_budgets();
   bool is_due(const AttachmentLease& lease, Instant now) const;
   double get_priority(const Entry& entry, bool is_under_pressure, Instant now) const;
+  bool is_session_stalled(const AttachmentLease& lease) const;
+  void count_running_destages();
   bool may_start_destage() const;
   bool needs_another_destage() const;
+  Ranking& get_ranking(bool is_under_pressure, Instant now);
   void rank_entries(bool is_under_pressure, Instant now);
   Entry* take_best_entry(bool is_under_pressure, Instant now);
   void wake_throttled_writes();
@@ -103,13 +107,18 @@ class Destager {
   uint64_t buffer_block_budget_ = 0;
   JournalBudget journal_budget_;
   std::list<Entry> entries_;
-  double running_pressure_ = 0;  // The sum of the pressure steps of `destages_`.
+  std::vector<const Entry*> running_entries_;
+  // The count and the pressure steps of those whose session has a read lease. The others may wait
+  // for their shard without a limit.
+  size_t running_count_ = 0;
+  double running_pressure_ = 0;
+  bool has_last_destage_failed_ = false;
   bool is_out_of_space_ = false;
   uint64_t fitting_block_count_ = kMaxChunkBlockCount;  // Lower after a lack of space.
   Success last_success_;
   Instant next_pressure_scan_time_;
   Instant next_deferrable_time_;     // See is_due().
-  std::array<Ranking, 2> rankings_;  // Without and with pressure.
+  std::array<Ranking, 3> rankings_;  // See get_ranking().
   std::vector<std::weak_ptr<AttachmentLease>> waiting_leases_;
   Callback start_callback_{[this] { start_destages(); }};
   Callback pacing_callback_{[this] { start_destages(); }};

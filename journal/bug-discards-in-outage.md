@@ -1,0 +1,8 @@
+# Discards hung with 10 storage hosts
+
+- **Found by:** a model testing the gateway.
+- **Symptom:** Discards stopped at the gateway's journal budget, although they store nothing.
+- **Cause:** The reserve for zeros applied only after a destage had failed for lack of space.
+- **Fix:** It applies after any failed destage. Each discard is an entry in the memory of the gateway and of the
+  shard, so the reserve stays bounded.
+- **Test:** `DestageProgressTest.DiscardsNeedNoWriteBufferWithTenHosts`, which fails without the fix.

@@ -154,7 +154,7 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
                                                      AttachOptions options) {
   CO_ASSIGN_OR_RETURN(const Gateways gateways, co_await load_gateways(context));
   CO_ASSIGN_OR_RETURN(auto attachments, assign_gateways(gateways, targets, existing, options));
-  std::string secrets(targets.size() * kAttachmentSecretSize, '\0');
+  std::string secrets(2 * targets.size() * kAttachmentSecretSize, '\0');
   context.cluster.get_runtime().random.generate_secret(std::as_writable_bytes(std::span(secrets)));
   proto::AttachRequest prototype;
   prototype.set_is_shared(options.is_shared);
@@ -166,10 +166,15 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         *item.mutable_target() = targets[index].id;
         item.set_gateway(attachments[index].gateway);
         item.set_secret(secrets.substr(index * kAttachmentSecretSize, kAttachmentSecretSize));
+        item.set_client_key(secrets.substr((targets.size() + index) * kAttachmentSecretSize,
+                                           kAttachmentSecretSize));
       },
       [&](const proto::AttachResponse& response, int position, size_t index) -> Status {
         const auto& result = response.attachments(position);
         RETURN_IF_ERROR(check_item_status(targets[index], result.status()));
+        // Another attach may have run since `existing` was read.
+        RETURN_IF_ERROR(
+            check_compatible(targets[index], {result.gateway(), result.is_shared()}, options));
         // The response to a repeated request names the gateway that the first attempt chose.
         RETURN_IF_ERROR(check_gateway_exists(gateways, result.gateway()));
         attachments[index].gateway = result.gateway();

@@ -114,7 +114,8 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
   if (const auto position = volumes_.find(assignment->key); position != volumes_.end()) {
     open_volume = position->second.lock();
   } else if (volumes_.size() < kMaxOpenVolumeCount) {
-    open_volume = std::make_shared<OpenVolume>(name, assignment, cluster_.get_runtime().random);
+    open_volume = std::make_shared<OpenVolume>(name, assignment, cluster_.get_runtime().random,
+                                               !options_.group.name.empty());
     volume_tasks_.spawn(run_volume(open_volume));
   } else {
     co_return make_error(ErrorCode::kBusy,

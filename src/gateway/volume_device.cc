@@ -26,7 +26,8 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
             .allows_multiple_connections =
                 description.is_shared() || description.has_snapshot_version(),
             .disk = open_volume_->activity.disk},
-      connection_{.client = client} {
+      connection_{.client = client,
+                  .is_displaced = is_client_displaced(description.displaced_clients(), client)} {
   open_volume_->activity.set_name(description.name());
   open_volume_->activity.volume = description.volume();
 }
@@ -39,6 +40,20 @@ VolumeDevice::~VolumeDevice() {
 
 void VolumeDevice::publish_writer_presence() {
   open_volume_->activity.has_writer = open_volume_->arbiter.has_connected_writer();
+}
+
+Task<Status> VolumeDevice::claim_disk(Duration request_age) {
+  if (info_.allows_multiple_connections) {
+    co_return co_await BlockDevice::claim_disk(request_age);
+  }
+  const Status status = co_await open_volume_->arbiter.elect_claimant(connection_, request_age);
+  publish_writer_presence();
+  co_return status;
+}
+
+nbd::LivenessCheck VolumeDevice::get_liveness_check() const {
+  return info_.allows_multiple_connections ? nbd::LivenessCheck::kNone
+                                           : open_volume_->arbiter.get_liveness_check(connection_);
 }
 
 Duration VolumeDevice::admit_request(uint32_t payload_size) {
@@ -56,6 +71,7 @@ Buffer VolumeDevice::allocate_payload(uint32_t size) {
 
 void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
   if (may_write()) {
+    open_volume_->arbiter.record_write();
     open_volume_->writer.start_write(open_volume_->arbiter.get_term(), std::move(operation),
                                      std::move(data));
   } else {

@@ -15,9 +15,9 @@ namespace caldera {
 // The state that all connections to one attachment share. It migrates between threads with them.
 struct OpenVolume {
   OpenVolume(ExportName export_name, std::shared_ptr<ThreadGroup::Assignment> thread_assignment,
-             Random& random)
+             Random& random, bool may_be_proxied)
       : volume(std::move(export_name), random),
-        arbiter(volume),
+        arbiter(volume, may_be_proxied),
         writer(volume),
         assignment(std::move(thread_assignment)) {}
 
@@ -47,6 +47,8 @@ class VolumeDevice final : public nbd::BlockDevice {
   const nbd::DeviceInfo& get_info() const override { return info_; }
   void begin_transmission() override { open_volume_->arbiter.add_connection(connection_); }
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
+  Task<Status> claim_disk(Duration request_age) override;
+  nbd::LivenessCheck get_liveness_check() const override;
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
   void start_read(nbd::Operation operation) override { reader_.start_read(std::move(operation)); }

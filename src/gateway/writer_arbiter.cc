@@ -5,9 +5,25 @@
 #include "base/log.h"
 
 namespace caldera {
+namespace {
+
+// A first write that is at most this old may overtake the writes of another connection. Otherwise
+// no client could displace a busy one.
+constexpr Duration kMaxTakeoverDelay = 2s;
+
+Status log_refusal(const Volume& volume, Status status) {
+  if (!status) {
+    log_info("writer refused", {{"name", volume.get_description().name(), LogField::kQuoted},
+                                {"error", status.error()}});
+  }
+  return status;
+}
+
+}  // namespace
 
 void WriterArbiter::add_connection(Connection& connection) {
   connection.serial = ++last_serial_;
+  connection.open_time = get_cached_time();
   connections_.push_back(connection);
 }
 
@@ -17,6 +33,40 @@ bool WriterArbiter::has_connected_writer() const {
   });
 }
 
+bool WriterArbiter::is_outranked(const Connection& connection) const {
+  return connection.client == volume_.get_writing_client() && connection.serial < writer_serial_;
+}
+
+nbd::LivenessCheck WriterArbiter::get_liveness_check(const Connection& connection) const {
+  if (connection.has_written || connection.is_displaced || is_outranked(connection) ||
+      last_write_time_ < connection.open_time) {
+    return nbd::LivenessCheck::kNone;
+  }
+  return may_be_proxied_ && get_time() - connection.open_time > kMaxTakeoverDelay
+             ? nbd::LivenessCheck::kReconnection
+             : nbd::LivenessCheck::kAcknowledgement;
+}
+
+Task<Status> WriterArbiter::elect_claimant(Connection& connection, Duration request_age) {
+  // The client's clock may run faster than this one.
+  const Instant latest_request_time = get_time() - request_age * 9 / 10;
+  co_await claims_.join();
+  if (!connection.has_written) {
+    if (is_outranked(connection) ||
+        (last_write_time_ && get_time() - connection.open_time > kMaxTakeoverDelay)) {
+      co_return make_error(ErrorCode::kUnavailable, "the claim may have been delayed");
+    }
+    if (request_age > kMaxTakeoverDelay && last_write_time_ > latest_request_time) {
+      co_return log_refusal(
+          volume_,
+          make_error(ErrorCode::kPermissionDenied,
+                     "another client has written since client {} issued its first write, {} ms ago",
+                     connection.client, request_age / 1ms));
+    }
+  }
+  co_return co_await elect_writer(connection);
+}
+
 Task<Status> WriterArbiter::elect_writer(Connection& connection) {
   if (!connection.claim && connection.client != volume_.get_writing_client()) {
     claims_.spawn(claim_attachment(connection.client, connection.claim.emplace()));
@@ -24,11 +74,12 @@ Task<Status> WriterArbiter::elect_writer(Connection& connection) {
   if (connection.claim) {
     CO_RETURN_IF_ERROR(co_await connection.claim->wait());
   }
+  co_await claims_.join();
   if (connection.client != volume_.get_writing_client()) {
     co_return make_error(ErrorCode::kPermissionDenied, "client {} has been displaced",
                          connection.client);
   }
-  if (connection.serial < writer_serial_) {
+  if (is_outranked(connection)) {
     // This may be the destination of a live migration whose source has reconnected.
     const bool must_reconnect = !connection.has_written && may_writer_have_reconnected_;
     co_return make_error(must_reconnect ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
@@ -38,6 +89,7 @@ Task<Status> WriterArbiter::elect_writer(Connection& connection) {
     connection.has_written = true;
     writer_serial_ = connection.serial;
     ++term_;
+    last_write_time_.reset();
     // Besides the writer and the connection that it overtakes, there must be one that it replaced.
     may_writer_have_reconnected_ =
         !volume_.is_first_holder() || last_serial_ - disconnect_count_ > 2;
@@ -58,16 +110,18 @@ Task<> WriterArbiter::claim_attachment(ClientId client, Future<Status> result) {
       earlier_clients.insert(connection.client);
     }
   }
+  const std::optional<ClientId> previous_client = volume_.get_writing_client();
   Status status = co_await volume_.claim_attachment(client, std::move(earlier_clients));
   if (status) {
     writer_serial_ = 0;
+    last_write_time_.reset();
+    for (Connection& connection : connections_) {
+      connection.is_displaced |= connection.client < client || connection.client == previous_client;
+    }
     log_info("writer changed",
              {{"name", volume_.get_description().name(), LogField::kQuoted}, {"client", client}});
-  } else {
-    log_info("writer refused", {{"name", volume_.get_description().name(), LogField::kQuoted},
-                                {"error", status.error()}});
   }
-  result.set_value(std::move(status));
+  result.set_value(log_refusal(volume_, std::move(status)));
 }
 
 }  // namespace caldera

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "gateway/volume.h"
+#include "nbd/block_device.h"
 #include "runtime/future.h"
 
 namespace caldera {
@@ -13,23 +14,37 @@ namespace caldera {
 // the previous writer permanently. This class decides between the connections of the writing
 // client: the newest one that has written wins, because an older one may be dead and its request
 // delayed.
+//
+// A connection's first write may also have been delayed, past the writes of another client. Its own
+// client then states the write's age in a claim, or shows that it still awaits the reply.
 class WriterArbiter {
  public:
   struct Connection : ListHook {
     ClientId client;
     uint64_t serial = 0;  // Higher for a newer connection.
+    Instant open_time;
+    bool is_displaced = false;
     bool has_written = false;
     std::optional<Future<Status>> claim;
   };
 
-  explicit WriterArbiter(Volume& volume) : volume_(volume) {}
+  // `may_be_proxied`: a connection may pass through a load balancer or another gateway.
+  WriterArbiter(Volume& volume, bool may_be_proxied)
+      : volume_(volume), may_be_proxied_(may_be_proxied) {}
 
   void add_connection(Connection& connection);
 
   // Call when a client announces that it disconnects. It will not replace that connection.
   void record_disconnect() { ++disconnect_count_; }
 
-  bool is_writer(const Connection& connection) const { return connection.serial == writer_serial_; }
+  void record_write() { last_write_time_ = get_cached_time(); }
+
+  // False during a claim, so that no write is acknowledged between its checks and its result.
+  bool is_writer(const Connection& connection) const {
+    return connection.serial == writer_serial_ && is_idle();
+  }
+
+  nbd::LivenessCheck get_liveness_check(const Connection& connection) const;
 
   // Whether an open connection has written, and has not been displaced.
   bool has_connected_writer() const;
@@ -38,20 +53,27 @@ class WriterArbiter {
   // client must show that it is alive, by repeating the write on a new connection.
   Task<Status> elect_writer(Connection& connection);
 
+  // The same for a write that the client has held back for `request_age`. Also fails with
+  // kPermissionDenied if that is a long time, in which another connection has written.
+  Task<Status> elect_claimant(Connection& connection, Duration request_age);
+
   // Increases whenever the writer changes.
   uint64_t get_term() const { return term_; }
 
   bool is_idle() const { return claims_.empty(); }
 
  private:
+  bool is_outranked(const Connection& connection) const;
   Task<> claim_attachment(ClientId client, Future<Status> result);
 
   Volume& volume_;
+  bool may_be_proxied_;
   IntrusiveList<Connection> connections_;
   uint64_t last_serial_ = 0;
   uint64_t disconnect_count_ = 0;
   uint64_t writer_serial_ = 0;  // 0 until a connection of the writing client has written.
   uint64_t term_ = 0;
+  std::optional<Instant> last_write_time_;  // Of the current writer.
   bool may_writer_have_reconnected_ = false;
   Semaphore claim_lock_{1};
   TaskScope claims_;  // A claim outlives its connection, so its outcome is always known.

@@ -32,6 +32,13 @@ struct DirtyExtent {
   bool is_dirty = false;
 };
 
+// How a client shows that it still awaits the reply to a request, which may have been delayed.
+enum class LivenessCheck {
+  kNone,
+  kAcknowledgement,  // Its host acknowledges the first byte of the reply. So would a proxy.
+  kReconnection,     // The server closes the connection, and the client repeats the request.
+};
+
 // One connection's access to a disk. The server checks bounds and the read-only flag first, and
 // passes ranges of any alignment with a nonzero length. A modification is durable when it
 // completes, so there is no flush.
@@ -43,6 +50,15 @@ class BlockDevice {
 
   // Called before the first request. A device that only answers a negotiation gets no call.
   virtual void begin_transmission() {}
+
+  // Makes this connection the writer, for a modification that the client has held back for
+  // `request_age`. kUnavailable closes the connection.
+  virtual Task<Status> claim_disk(Duration /*request_age*/) {
+    co_return make_error(ErrorCode::kUnsupported, "the device accepts no claim");
+  }
+
+  // Returns the check that precedes the connection's first modification.
+  virtual LivenessCheck get_liveness_check() const { return LivenessCheck::kNone; }
 
   // Called when the client has sent DISC.
   virtual void record_disconnect() {}

@@ -35,6 +35,15 @@ Task<> send_probe(std::shared_ptr<Client> connection) {
 
 }  // namespace
 
+Result<Buffer> to_retry_result(Result<Buffer> result) {
+  if (has_error(result, ErrorCode::kPermissionDenied)) {
+    return make_error(ErrorCode::kIo,
+                      "a write may have been applied, and its retry was refused: {}",
+                      result.error());
+  }
+  return result;
+}
+
 ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls,
                                        ConnectTimeouts timeouts)
     : network_(network),
@@ -52,25 +61,57 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
       new ReconnectingClient(network, std::move(uri), std::move(start_tls), timeouts));
   CO_RETURN_IF_ERROR(co_await client->ensure_connection());
   client->descriptor_ = client->connection_->get_descriptor();
-  client->is_displaced_ = client->connection_->get_description().ends_with(kDisplacedSuffix);
   co_return client;
 }
 
 Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, uint32_t length,
                                               Buffer data) {
-  while (true) {
-    if (!connection_) {
-      CO_RETURN_IF_ERROR(co_await ensure_connection());
-    }
-    const std::shared_ptr<Client> connection = connection_;
-    Result<Buffer> result = co_await connection->call(command, offset, length, data);
-    if (!has_error(result, ErrorCode::kUnavailable)) {
-      co_return result;
-    }
-    if (connection == connection_) {
-      drop_connection(result.error());
+  for (bool may_be_applied = false;; may_be_applied = is_modification(command)) {
+    if (auto result = co_await attempt_call(command, offset, length, data)) {
+      co_return may_be_applied ? to_retry_result(*std::move(result)) : *std::move(result);
     }
   }
+}
+
+Task<Result<bool>> ReconnectingClient::claim_disk() {
+  const Instant start_time = get_time();
+  // The age of its connection bounds the time for which a claim has been in transit.
+  if (connection_) {
+    close_connection("replaced for a claim");
+  }
+  std::optional<Result<Buffer>> result;
+  while (!result) {
+    CO_RETURN_IF_ERROR(co_await ensure_connection());
+    if (is_displaced_) {
+      co_return false;
+    }
+    result = co_await attempt_call(Command::kClaim, (get_time() - start_time) / 1us, 0, {});
+  }
+  if (has_error(*result, ErrorCode::kPermissionDenied)) {
+    co_return false;
+  }
+  // A gateway of release 0.2.0 replies EINVAL, and takes the first write as the claim.
+  if (!has_error(*result, ErrorCode::kInvalidArgument)) {
+    CO_RETURN_IF_ERROR(*result);
+  }
+  co_return true;
+}
+
+Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command command,
+                                                                     uint64_t offset,
+                                                                     uint32_t length, Buffer data) {
+  if (!connection_) {
+    CO_RETURN_IF_ERROR(co_await ensure_connection());
+  }
+  const std::shared_ptr<Client> connection = connection_;
+  Result<Buffer> result = co_await connection->call(command, offset, length, std::move(data));
+  if (!has_error(result, ErrorCode::kUnavailable)) {
+    co_return result;
+  }
+  if (connection == connection_) {
+    drop_connection(result.error());
+  }
+  co_return std::nullopt;
 }
 
 Task<Status> ReconnectingClient::ensure_connection() {
@@ -84,6 +125,7 @@ Task<Status> ReconnectingClient::ensure_connection() {
     auto connection = co_await attempt_connection(kConnectBackoff.get_delay(attempt_count));
     if (connection) {
       connection_ = *std::move(connection);
+      is_displaced_ = connection_->get_description().ends_with(kDisplacedSuffix);
     } else if (connection.error().detail == kRefusedByPolicy) {
       co_return make_error(ErrorCode::kPermissionDenied, "{}", connection.error());
     } else {
@@ -109,9 +151,13 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection(Dur
 
 void ReconnectingClient::drop_connection(const Error& error) {
   log_warning("NBD connection lost, reconnecting", {{"server", uri_.address}, {"error", error}});
-  last_error_ = error.message;
+  close_connection(error.message);
+}
+
+void ReconnectingClient::close_connection(const std::string& reason) {
+  last_error_ = reason;
   connect_deadline_ = reconnection_timeout_ ? get_time() + *reconnection_timeout_ : Instant::max();
-  std::exchange(connection_, nullptr)->abort(error.message);
+  std::exchange(connection_, nullptr)->abort(reason);
 }
 
 // It counts intervals instead of reading the clock, so that a pause of this process is not silence.

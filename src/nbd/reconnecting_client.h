@@ -10,6 +10,10 @@ struct ConnectTimeouts {
   std::optional<Duration> reconnection;  // Absent: unlimited.
 };
 
+// kPermissionDenied promises that a modification changed nothing. It becomes kIo for a retry,
+// because an earlier attempt may have been applied.
+Result<Buffer> to_retry_result(Result<Buffer> result);
+
 // An NBD client that replaces a connection that has failed or fallen silent, and resends the
 // unanswered requests. The server must acknowledge only durable writes, and must fence a connection
 // once a newer one has written, as a gateway does.
@@ -24,17 +28,28 @@ class ReconnectingClient {
   // These describe the export as it was at the first connection.
   uint64_t get_size() const { return descriptor_.size; }
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
+
+  // As of the last connection.
   bool is_displaced() const { return is_displaced_; }
 
-  // Like Client::call(). If it has to reconnect, it can also fail like connect().
+  // Like Client::call(). If it has to reconnect, it can also fail like connect(). See
+  // to_retry_result() for a modification that it has resent.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
+
+  // Makes this client the writer, on a new connection. Returns false if it is displaced, or if
+  // another client has written while the call was delayed. Fails like call().
+  Task<Result<bool>> claim_disk();
 
  private:
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
 
+  // Returns nullopt if the connection fails before the reply.
+  Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
+                                                   uint32_t length, Buffer data);
   Task<Status> ensure_connection();
   Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
   void drop_connection(const Error& error);
+  void close_connection(const std::string& reason);
   Task<> detect_silence();
 
   Network& network_;

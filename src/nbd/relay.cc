@@ -23,8 +23,9 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> connect_to_target(Network& net
 
 class Relay::RemoteDevice final : public BlockDevice {
  public:
-  RemoteDevice(Relay& relay, std::unique_ptr<ReconnectingClient> client)
+  RemoteDevice(Relay& relay, RelayWriters::Guest guest, std::unique_ptr<ReconnectingClient> client)
       : relay_(relay),
+        guest_(std::move(guest)),
         client_(std::move(client)),
         info_{.size_bytes = client_->get_size(),
               .is_read_only = client_->has_flag(kExportReadOnly),
@@ -62,24 +63,35 @@ class Relay::RemoteDevice final : public BlockDevice {
   }
 
   Task<Status> run_as_writer(Task<Status> write) {
-    const Semaphore::Permit lock =
-        co_await relay_.write_lock_.acquire(writer_term_ ? 1 : UINT64_MAX);
-    if (writer_term_ && writer_term_ != relay_.writer_term_) {
-      co_return make_error(ErrorCode::kPermissionDenied, "another client of the relay has written");
+    if (!is_claim_decided_) {
+      CO_RETURN_IF_ERROR(co_await send_claim());
     }
-    CO_RETURN_IF_ERROR(co_await write);
-    if (!writer_term_) {
-      writer_term_ = ++relay_.writer_term_;
+    const Semaphore::Permit lock = co_await relay_.write_lock_.acquire();
+    if (writer_term_ != relay_.writer_term_) {
+      co_return make_error(ErrorCode::kPermissionDenied, "another client has written the volume");
     }
+    co_return co_await write;
+  }
+
+  Task<Status> send_claim() {
+    const Semaphore::Permit lock = co_await relay_.write_lock_.acquire(UINT64_MAX);
+    if (!is_claim_decided_ && !relay_.writers_.displaced.contains(guest_)) {
+      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await client_->claim_disk());
+      if (is_accepted) {
+        writer_term_ = ++relay_.writer_term_;
+      }
+      co_await relay_.record_claim(guest_, is_accepted);
+    }
+    is_claim_decided_ = true;
     co_return Status();
   }
 
   Task<Status> send_until_space_suffices(Command command, uint64_t offset, uint32_t length,
                                          Buffer data) {
-    while (true) {
+    for (bool is_retry = false;; is_retry = true) {
       const Result<Buffer> result = co_await client_->call(command, offset, length, data);
       if (!has_error(result, ErrorCode::kNoSpace)) {
-        CO_RETURN_IF_ERROR(result);
+        CO_RETURN_IF_ERROR(is_retry ? to_retry_result(result) : result);
         co_return Status();
       }
       if (get_time() >= next_no_space_log_time_) {
@@ -91,22 +103,25 @@ class Relay::RemoteDevice final : public BlockDevice {
   }
 
   Relay& relay_;
+  RelayWriters::Guest guest_;
   std::unique_ptr<ReconnectingClient> client_;
   DeviceInfo info_;
-  std::optional<uint64_t> writer_term_;  // Absent until a write has succeeded.
+  bool is_claim_decided_ = false;
+  std::optional<uint64_t> writer_term_;  // Absent unless the claim was accepted.
   Instant next_no_space_log_time_;
   TaskScope tasks_;
 };
 
-Task<Status> Relay::serve_client(Stream& client) {
+Task<Status> Relay::serve_client(Stream& client, std::string process) {
   CO_ASSIGN_OR_RETURN(Handshake handshake, co_await begin_handshake(client));
   // Only the limits of the connection apply, so a client that is paused is never disconnected.
-  co_return co_await serve_connection(client, std::move(handshake),
-                                      std::bind_front(&Relay::open_device, this),
-                                      {.memory = std::make_shared<MemoryBudget>(kTiB)});
+  co_return co_await serve_connection(
+      client, std::move(handshake), std::bind_front(&Relay::open_device, this, std::move(process)),
+      {.memory = std::make_shared<MemoryBudget>(kTiB)});
 }
 
-Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string export_name) {
+Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string process,
+                                                              std::string export_name) {
   CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(export_name));
   CO_ASSIGN_OR_RETURN(auto client, co_await connect_to_target(network_, target, kOpenTimeout));
   // The start of a guest, or a migration to this host, then fails instead of its first write.
@@ -115,7 +130,28 @@ Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string export
                          "another client has written the volume since these settings were printed: "
                          "run 'caldera volume attach' again for this host");
   }
-  co_return std::make_unique<RemoteDevice>(*this, std::move(client));
+  co_return std::make_unique<RemoteDevice>(
+      *this, RelayWriters::Guest{std::move(process), target.uri.export_name}, std::move(client));
+}
+
+Task<> Relay::record_claim(RelayWriters::Guest guest, bool is_accepted) {
+  if (is_accepted && guest == writers_.current) {
+    co_return;
+  }
+  const RelayWriters::Guest displaced_guest =
+      is_accepted ? std::exchange(writers_.current, guest) : guest;
+  if (!displaced_guest.process.empty()) {
+    writers_.displaced.insert(displaced_guest);
+  }
+  // A relay's only guest does not depend on the host's free space.
+  Status status = store_writers_(writers_);
+  if (!status) {
+    log_warning("relay writers not stored", {{"error", status.error()}});
+  }
+  while (!status && !writers_.displaced.empty()) {
+    co_await sleep_for(kNoSpaceRetryDelay);
+    status = store_writers_(writers_);
+  }
 }
 
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {

@@ -2,6 +2,8 @@
 // connection stays open, and its requests wait.
 #pragma once
 
+#include <set>
+
 #include "nbd/block_device.h"
 #include "nbd/uri.h"
 #include "runtime/semaphore.h"
@@ -17,30 +19,57 @@ struct RelayTarget {
 // Returns the target for the export name that the local client has asked for.
 using RelayTargetFinder = std::function<Result<RelayTarget>(const std::string& export_name)>;
 
+// The state of a Relay that outlasts its process.
+struct RelayWriters {
+  struct Guest {
+    std::string process;      // Empty if it is unknown.
+    std::string export_name;  // That of its RelayTarget.
+
+    friend auto operator<=>(const Guest&, const Guest&) = default;
+  };
+
+  Guest current;
+  std::set<Guest> displaced;
+};
+
+// May remove the displaced guests that have exited.
+using RelayWritersStore = std::function<Status(RelayWriters& writers)>;
+
 // Serves the local clients of one attachment.
 //
 // A gateway ranks the connections of one URI by age, which a reconnection changes. So the relay
 // orders its clients too, unless the attachment is shared: the first write of one waits for the
-// writes of the others, and displaces those that have written.
+// writes of the others, and displaces those that have written. The relay sends that write only
+// after the gateway has accepted a claim, so that it cannot take the volume after a delay.
 class Relay {
  public:
-  Relay(Network& network, RelayTargetFinder find_target)
-      : network_(network), find_target_(std::move(find_target)) {}
+  Relay(
+      Network& network, RelayTargetFinder find_target, RelayWriters writers = {},
+      RelayWritersStore store_writers = [](RelayWriters&) { return Status(); })
+      : network_(network),
+        find_target_(std::move(find_target)),
+        writers_(std::move(writers)),
+        store_writers_(std::move(store_writers)) {}
 
-  // Returns when `client` ends its connection. It has its own connection to the target, so that the
-  // gateway tells clients apart. A write that gets ENOSPC is repeated until there is space.
-  Task<Status> serve_client(Stream& client);
+  // Returns when `client`, which belongs to `process`, ends its connection. It has its own
+  // connection to the target, so that the gateway tells clients apart. A write that gets ENOSPC is
+  // repeated until there is space.
+  Task<Status> serve_client(Stream& client, std::string process = {});
 
  private:
   class RemoteDevice;
 
-  Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string export_name);
+  Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process,
+                                                         std::string export_name);
+  Task<> record_claim(RelayWriters::Guest guest, bool is_accepted);
 
   Network& network_;
   RelayTargetFinder find_target_;
-  // A client's first write takes all units, and each later write takes one.
+  RelayWriters writers_;
+  RelayWritersStore store_writers_;
+  // A claim takes all units, and a write takes one.
   Semaphore write_lock_{UINT64_MAX};
-  uint64_t writer_term_ = 0;  // Increases when a client's first write succeeds.
+  uint64_t writer_term_ = 0;  // Increases with each accepted claim.
 };
 
 // Whether the server of `target` answers, and refuses the export as revoked.

@@ -35,9 +35,22 @@ void ReplyWriter::send_status(Command command, uint64_t cookie, ReplyError error
     send_records(make_chunk_header(cookie, ChunkType::kError, sizeof(ErrorDescriptor)),
                  ErrorDescriptor{.error = std::to_underlying(error), .message_length = 0});
   } else {
-    send_records(SimpleReplyHeader{.error = std::to_underlying(error), .cookie = cookie});
+    const SimpleReplyHeader header{.error = std::to_underlying(error), .cookie = cookie};
+    if (is_status_incomplete()) {
+      stream_.write(Buffer::copy_from(
+          get_record_bytes(header).subspan(std::exchange(status_prefix_size_, 0))));
+    } else {
+      send_records(header);
+    }
   }
   record_queued_reply();
+}
+
+void ReplyWriter::send_status_prefix() {
+  status_prefix_size_ = 1;
+  stream_.write(
+      Buffer::copy_from(get_record_bytes(SimpleReplyHeader{}).first(status_prefix_size_)));
+  stream_.flush();
 }
 
 void ReplyWriter::send_read_header(const Request& request) {

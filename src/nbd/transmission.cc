@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "nbd/block_status.h"
+#include "runtime/backoff.h"
 
 namespace caldera::nbd {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 // A connection starts no further read while it holds this many bytes for earlier ones.
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
 constexpr size_t kMaxReadOperationCount = 128;
+constexpr Backoff kAcknowledgementBackoff{1ms, 20ms};
 
 ReplyError to_reply_error(ErrorCode code) {
   switch (code) {
@@ -20,6 +22,10 @@ ReplyError to_reply_error(ErrorCode code) {
     default:
       return ReplyError::kIo;
   }
+}
+
+bool requires_reconnection(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kConflict;
 }
 
 // Rejects the headers after which the stream cannot be parsed any further.
@@ -110,6 +116,10 @@ Task<Status> Transmission::receive_requests() {
       device_.record_disconnect();
       co_return co_await finish_requests();
     }
+    if (command == Command::kClaim && header.length == 0) {
+      CO_RETURN_IF_ERROR(co_await answer_claim(header));
+      continue;
+    }
 
     const ReplyError error = validate_request(header, info_, extensions_);
     const bool is_valid = error == ReplyError::kNone;
@@ -121,11 +131,7 @@ Task<Status> Transmission::receive_requests() {
       }
     }
     if (command == Command::kFlush || (!is_valid && payload_size == 0)) {
-      if (streamed_read_ == nullptr) {
-        replies_.send_status(command, header.cookie, error);
-      } else {
-        finished_requests_.push_back(requests_->add_request(header, error));
-      }
+      send_status(header, error);
       continue;
     }
     Request& request = requests_->add_request(header, error);
@@ -150,7 +156,13 @@ Task<Status> Transmission::receive_requests() {
               co_await receive_payload(data.get_bytes().subspan(byte_count), length));
         }
       }
+      if (is_valid && !std::exchange(has_received_modification_, true)) {
+        CO_RETURN_IF_ERROR(co_await verify_client_liveness());
+      }
       start_modification(request, std::move(data));
+    }
+    while (replies_.is_status_incomplete() && !outcome_) {
+      co_await state_changed_.wait();
     }
   }
   co_return *outcome_;
@@ -184,6 +196,56 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
     }
   }
   co_return Status();
+}
+
+Task<Status> Transmission::answer_claim(RequestHeader header) {
+  constexpr uint64_t kMaxAgeMicroseconds = std::chrono::years(10) / 1us;
+  const Status status = co_await device_.claim_disk(
+      std::chrono::microseconds(std::min(header.offset.value(), kMaxAgeMicroseconds)));
+  if (status) {
+    send_status(header, ReplyError::kNone);
+  } else if (requires_reconnection(status.error().code)) {
+    co_return status;
+  } else {
+    send_status(header, has_error(status, ErrorCode::kUnsupported)
+                            ? ReplyError::kInvalid
+                            : to_reply_error(status.error().code));
+  }
+  co_return Status();
+}
+
+Task<Status> Transmission::verify_client_liveness() {
+  const LivenessCheck check = device_.get_liveness_check();
+  if (check == LivenessCheck::kNone) {
+    co_return Status();
+  }
+  if (check == LivenessCheck::kReconnection) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the connection's first write may have been delayed");
+  }
+  while (requests_->get_request_count() > 1) {
+    co_await state_changed_.wait();
+  }
+  replies_.send_status_prefix();
+  const Instant deadline = get_time() + limits_.stall_timeout;
+  for (size_t poll_count = 1; stream_.get_queued_bytes() > 0 || !stream_.is_output_acknowledged();
+       ++poll_count) {
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "the host of the NBD client acknowledged no byte for {} s",
+                           limits_.stall_timeout / 1s);
+    }
+    co_await sleep_for(kAcknowledgementBackoff.get_delay(poll_count));
+  }
+  co_return Status();
+}
+
+void Transmission::send_status(const RequestHeader& header, ReplyError error) {
+  if (streamed_read_ == nullptr) {
+    replies_.send_status(header.get_command(), header.cookie, error);
+  } else {
+    finished_requests_.push_back(requests_->add_request(header, error));
+  }
 }
 
 void Transmission::start_modification(Request& request, Buffer data) {
@@ -268,8 +330,7 @@ void Transmission::handle_result(Request& request, uint64_t offset, const Error*
   const ReplyError result = error == nullptr ? ReplyError::kNone : to_reply_error(error->code);
   request.may_be_applied |= result != ReplyError::kPermission;
   if (error != nullptr) {
-    if (error->code == ErrorCode::kUnavailable || error->code == ErrorCode::kConflict ||
-        &request == streamed_read_) {
+    if (requires_reconnection(error->code) || &request == streamed_read_) {
       end_connection(std::unexpected(*error));
     }
     request.is_fenced |= error->code == ErrorCode::kFenced;

@@ -38,6 +38,9 @@ class Transmission {
   Task<Status> receive_requests();
   bool may_receive_request() const;
   Task<Status> receive_payload(MutableByteSpan missing_bytes, size_t allocated_size);
+  Task<Status> answer_claim(RequestHeader header);
+  Task<Status> verify_client_liveness();
+  void send_status(const RequestHeader& header, ReplyError error);
   void start_modification(Request& request, Buffer data);
   Task<Status> finish_requests();
 
@@ -64,6 +67,7 @@ class Transmission {
   bool is_paused_ = false;
   bool is_parsing_request_ = false;
   bool is_receiving_payload_ = false;
+  bool has_received_modification_ = false;
   IntrusiveList<Request> waiting_reads_;  // Only the first may have started.
   // A read whose reply is partly sent. The finished requests wait for it.
   Request* streamed_read_ = nullptr;

@@ -125,6 +125,8 @@ enum class Command : uint16_t {
   kTrim = 4,
   kWriteZeroes = 6,
   kBlockStatus = 7,
+  // An extension for BlockDevice::claim_disk(). The offset is `request_age` in microseconds.
+  kClaim = 0x4343,
 };
 
 constexpr bool is_modification(Command command) {

@@ -102,7 +102,8 @@ Status Relay::set_socket_owner(uid_t owner) const {
 }
 
 void Relay::remove_files() const {
-  for (const auto& path : {get_socket_path(), get_log_path(), get_pid_path(), get_config_path()}) {
+  for (const auto& path :
+       {get_socket_path(), get_log_path(), get_pid_path(), get_writers_path(), get_config_path()}) {
     unlink(path.c_str());
   }
 }

@@ -1,5 +1,5 @@
 // A relay is a process on a hypervisor that serves one attachment on a Unix socket. Its files are
-// NAME.json, NAME.sock, NAME.pid and NAME.log in the relay directory.
+// NAME.json, NAME.writers, NAME.sock, NAME.pid and NAME.log in the relay directory.
 #pragma once
 
 #include <filesystem>
@@ -37,6 +37,7 @@ struct Relay {
   static std::vector<Relay> list_all();
 
   std::filesystem::path get_config_path() const { return get_path(".json"); }
+  std::filesystem::path get_writers_path() const { return get_path(".writers"); }
   std::filesystem::path get_socket_path() const { return get_path(".sock"); }
   std::filesystem::path get_pid_path() const { return get_path(".pid"); }
   std::filesystem::path get_log_path() const { return get_path(".log"); }

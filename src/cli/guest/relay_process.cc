@@ -5,11 +5,13 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "cli/guest/relay_writers.h"
 #include "cli/pid_file.h"
 #include "nbd/relay.h"
 #include "rpc/tls_network.h"
 #include "runtime/acceptor.h"
 #include "runtime/uring/event_loop.h"
+#include "runtime/uring/socket_stream.h"
 
 namespace caldera::cli {
 namespace {
@@ -37,7 +39,8 @@ class RelayServer {
   RelayServer(const Relay& relay, Network& network)
       : relay_(relay),
         network_(network),
-        nbd_relay_(network, std::bind_front(load_target, relay)) {}
+        nbd_relay_(network, std::bind_front(load_target, relay), load_writers(relay),
+                   std::bind_front(store_writers, relay)) {}
 
   // `signals` must be blocked.
   Task<> serve_until_idle_exit(Listener& listener, sigset_t signals) {
@@ -51,7 +54,8 @@ class RelayServer {
 
  private:
   Task<> serve_client(std::unique_ptr<Stream> stream) {
-    const Status status = co_await nbd_relay_.serve_client(*stream);
+    const pid_t pid = dynamic_cast<uring::SocketStream&>(*stream).get_peer_process_id();
+    const Status status = co_await nbd_relay_.serve_client(*stream, identify_process(pid));
     if (!status && !has_error(status, ErrorCode::kUnavailable)) {
       log_warning("client disconnected", {{"error", status.error()}});
     }

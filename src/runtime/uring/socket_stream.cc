@@ -162,7 +162,22 @@ void SocketStream::send_output() {
 
 bool SocketStream::is_output_acknowledged() const {
   int byte_count = 0;
-  return ::ioctl(get_descriptor(), SIOCOUTQ, &byte_count) == 0 && byte_count == 0;
+  if (has_output_failed_ || ::ioctl(get_descriptor(), SIOCOUTQ, &byte_count) != 0) {
+    return false;
+  }
+  // A Unix socket counts the bytes that its peer has received and not read.
+  int domain = 0;
+  socklen_t size = sizeof(domain);
+  return byte_count == 0 ||
+         (::getsockopt(get_descriptor(), SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 &&
+          domain == AF_UNIX);
+}
+
+pid_t SocketStream::get_peer_process_id() const {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  ::getsockopt(get_descriptor(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials.pid;
 }
 
 uint32_t SocketStream::count_lost_packets() const {

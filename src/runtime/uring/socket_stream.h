@@ -25,6 +25,9 @@ class SocketStream final : public Stream {
   Task<> end_output() override;
   std::string get_peer_name() const override { return peer_name_; }
 
+  // Returns 0 unless this is a Unix socket whose peer is visible in this PID namespace.
+  pid_t get_peer_process_id() const;
+
  private:
   struct Polls;
 

@@ -54,7 +54,11 @@ TEST_F(GatewayGroupTest, ForwardsConnectionsToTheHolder) {
   EXPECT_EQ(read_block(forwarded, 0), make_block('a'));
   run_for(60s);
   EXPECT_TRUE(write_block(direct, 0, 'b'));
-  EXPECT_TRUE(write_block(forwarded, 0, 'c'));
+  EXPECT_EQ(read_block(forwarded, 0), make_block('b'));
+  // The holder cannot tell this write from one that a dead client sent before 'b'.
+  EXPECT_TRUE(has_error(write_block(forwarded, 0, 'c'), ErrorCode::kUnavailable));
+  EXPECT_EQ(read_block(direct, 0), make_block('b'));
+  EXPECT_TRUE(write_block(connect_to_member(1), 0, 'c'));
   EXPECT_TRUE(has_error(write_block(direct, 0, 'd'), ErrorCode::kPermissionDenied));
   EXPECT_EQ(read_block(direct, 0), make_block('c'));
 }

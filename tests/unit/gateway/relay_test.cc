@@ -61,6 +61,7 @@ TEST_F(RelayTest, ResentWriteDoesNotReplaceTheDataOfTheNextGuest) {
 
 TEST_F(RelayTest, RefusedWriteDisplacesNobody) {
   nbd::Client& first = connect(relay_uri);
+  volume_uri = attach_volume(kVolume);
   nbd::Client& second = connect(relay_uri);
   ASSERT_TRUE(write_block(second, 0, 'a'));
   EXPECT_TRUE(has_error(write_block(first, 0, 'b'), ErrorCode::kPermissionDenied));

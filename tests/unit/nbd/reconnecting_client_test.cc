@@ -138,6 +138,9 @@ TEST_F(ReconnectingClientTest, RetriesARefusalUnlessTheExportIsRevoked) {
   EXPECT_LT(state.connection_count, 70);
   state.refusal = ErrorCode::kFenced;
   ASSERT_TRUE(wait_for_result(5s));
+  EXPECT_TRUE(has_error(*result, ErrorCode::kIo));  // The server may have applied it.
+  start_write();
+  ASSERT_TRUE(wait_for_result(5s));
   EXPECT_TRUE(has_error(*result, ErrorCode::kPermissionDenied));
 }
 

@@ -1,0 +1,68 @@
+#include "cli/guest/relay_writers.h"
+
+#include <charconv>
+#include <sstream>
+
+#include "cli/files.h"
+#include "cli/terminal.h"
+
+namespace caldera::cli {
+namespace {
+
+// Counted from the end of the command name in /proc/PID/stat.
+constexpr int kStartTimeFieldNumber = 20;
+
+bool has_exited(const nbd::RelayWriters::Guest& guest) {
+  pid_t pid = 0;
+  std::from_chars(guest.process.data(), guest.process.data() + guest.process.size(), pid);
+  return identify_process(pid) != guest.process;
+}
+
+Json encode_guest(const nbd::RelayWriters::Guest& guest) {
+  return {{"process", guest.process}, {"export_name", guest.export_name}};
+}
+
+nbd::RelayWriters::Guest decode_guest(const Json& object) {
+  return {.process = object.at("process"), .export_name = object.at("export_name")};
+}
+
+}  // namespace
+
+std::string identify_process(pid_t pid) {
+  const Result<std::string> statistics = read_file(fmt::format("/proc/{}/stat", pid));
+  const Result<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
+  if (!statistics || !boot_id) {
+    return {};
+  }
+  std::istringstream fields(statistics->substr(statistics->rfind(')') + 1));
+  std::string start_time;
+  for (int number = 1; number <= kStartTimeFieldNumber; ++number) {
+    fields >> start_time;
+  }
+  return fmt::format("{} {} {}", pid, start_time, boot_id->substr(0, boot_id->find('\n')));
+}
+
+nbd::RelayWriters load_writers(const Relay& relay) {
+  try {
+    const Json document = Json::parse(read_file(relay.get_writers_path()).value_or(""));
+    nbd::RelayWriters writers{.current = decode_guest(document.at("current"))};
+    for (const Json& guest : document.at("displaced")) {
+      writers.displaced.insert(decode_guest(guest));
+    }
+    return writers;
+  } catch (const Json::exception&) {
+    return {};
+  }
+}
+
+Status store_writers(const Relay& relay, nbd::RelayWriters& writers) {
+  std::erase_if(writers.displaced, has_exited);
+  Json document = {{"current", encode_guest(writers.current)}, {"displaced", Json::array()}};
+  for (const nbd::RelayWriters::Guest& guest : writers.displaced) {
+    document["displaced"].push_back(encode_guest(guest));
+  }
+  return write_file(relay.get_writers_path(), document.dump(2), kPrivateFileMode,
+                    FileSync::kDeferred);
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,20 @@
+// The file in which a relay records the processes that write through it.
+#pragma once
+
+#include "cli/guest/relay_files.h"
+#include "nbd/relay.h"
+
+namespace caldera::cli {
+
+// Returns a text that no other process of this host has, in any boot. It is empty if `pid` does not
+// exist.
+std::string identify_process(pid_t pid);
+
+// The file is not synchronized, because its processes end with the host. If it is missing or
+// damaged, the result is therefore empty.
+nbd::RelayWriters load_writers(const Relay& relay);
+
+// First removes the displaced processes that have exited from `writers`.
+Status store_writers(const Relay& relay, nbd::RelayWriters& writers);
+
+}  // namespace caldera::cli

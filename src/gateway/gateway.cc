@@ -12,6 +12,7 @@ constexpr size_t kMaxConnectionCount = 65536;
 constexpr size_t kMaxOpenVolumeCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;
+constexpr Duration kAbandonedOpenPollInterval = 1s;
 // A migration is abandoned if the volume's requests are still unanswered after this time. On an
 // overloaded thread they take longer, and the migration matters most.
 constexpr Duration kQuiescenceTimeout = 100ms;
@@ -44,6 +45,13 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
                                   std::ref(io_), std::cref(thread_.executor)),
                   options_) {
   thread_.group.add_thread(thread_.index, *this, thread_.executor);
+  if (const TlsStarter start_tls = options_.start_forwarding_tls) {
+    options_.start_forwarding_tls = [this, start_tls](std::unique_ptr<Stream> transport,
+                                                      const TlsServerRequirements& server) {
+      return start_tls(std::move(transport),
+                       {server.host, cluster_.get_runtime().network.get_revocations()});
+    };
+  }
 }
 
 void Gateway::add_connection(DetachedStream attach_stream, nbd::Handshake handshake,
@@ -107,7 +115,7 @@ Task<> Gateway::serve_requests(std::unique_ptr<Stream> stream, nbd::NegotiatedEx
 Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string export_name) {
   CO_ASSIGN_OR_RETURN(ExportName name, parse_export_name(export_name));
   const auto assignment = thread_.group.get_assignment(export_name, thread_.index);
-  if (assignment->thread_index != thread_.index) {
+  if (assignment->thread_index != thread_.index || assignment->is_in_transit) {
     co_return make_error(ErrorCode::kUnsupported, "use a new connection for each export");
   }
   std::shared_ptr<OpenVolume> open_volume;
@@ -116,7 +124,7 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
   } else if (volumes_.size() < kMaxOpenVolumeCount) {
     open_volume = std::make_shared<OpenVolume>(name, assignment, cluster_.get_runtime().random,
                                                !options_.group.name.empty());
-    volume_tasks_.spawn(run_volume(open_volume));
+    volume_tasks_.spawn(run_new_volume(open_volume));
   } else {
     co_return make_error(ErrorCode::kBusy,
                          "the gateway thread has reached its limit of {} open volumes",
@@ -124,6 +132,23 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
   }
   CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.refresh_description());
   co_return std::make_unique<VolumeDevice>(std::move(open_volume), name.client, description);
+}
+
+// The first open has no deadline, and its secret may be wrong. It ends with the last handshake that
+// waits for it.
+Task<> Gateway::run_new_volume(std::shared_ptr<OpenVolume> open_volume) {
+  const std::weak_ptr<OpenVolume> reference = open_volume;
+  const OpenVolume& new_volume = *open_volume;
+  TaskScope task;
+  task.spawn(run_volume(std::move(open_volume)));
+  while (!task.empty() && new_volume.volume.get_description().epoch() == 0) {
+    if (reference.use_count() == 1) {
+      volumes_.erase(new_volume.assignment->key);
+      co_return;
+    }
+    co_await task.wait_for_next(get_time() + kAbandonedOpenPollInterval);
+  }
+  co_await task.join();
 }
 
 // Each device and each open_device() in progress holds another reference to `open_volume`.
@@ -210,6 +235,7 @@ Task<bool> Gateway::try_migrate_volume(std::shared_ptr<OpenVolume>& open_volume)
     open_volume->volume.leave_thread();
     return [volume = std::move(open_volume),
             connections = std::move(connections)](Gateway& target) mutable {
+      volume->assignment->is_in_transit = false;
       if (!target.is_stopped_) {
         target.volume_tasks_.spawn(target.run_volume(std::move(volume)));
         target.resume_connections(std::move(connections));

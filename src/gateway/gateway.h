@@ -40,6 +40,7 @@ class Gateway {
                           std::shared_ptr<ThreadGroup::Assignment> assignment);
   Task<> serve_requests(std::unique_ptr<Stream> stream, nbd::NegotiatedExport negotiated);
   Task<Result<std::unique_ptr<nbd::BlockDevice>>> open_device(std::string export_name);
+  Task<> run_new_volume(std::shared_ptr<OpenVolume> open_volume);
   Task<> run_volume(std::shared_ptr<OpenVolume> open_volume);
 
   Task<> balance_load();

@@ -29,6 +29,12 @@ Task<> wait_for_holder_change(nbd::DeviceOpener& open_device, const std::string&
   } while (co_await find_holder(open_device, export_name) == holder);
 }
 
+void log_verification_failure(const std::string& holder, const auto& result) {
+  if (has_error(result, ErrorCode::kPermissionDenied)) {
+    log_warning("NBD server not verified", {{"server", holder}, {"error", result.error()}});
+  }
+}
+
 // Returns null if `holder` does not answer.
 Task<std::unique_ptr<Stream>> connect_to_holder(Network& network, const TlsStarter& start_tls,
                                                 std::string holder,
@@ -39,6 +45,9 @@ Task<std::unique_ptr<Stream>> connect_to_holder(Network& network, const TlsStart
   }
   auto stream = co_await run_until_deadline(
       nbd::replay_handshake(network, *address, handshake, start_tls), get_time() + kConnectTimeout);
+  if (stream) {
+    log_verification_failure(holder, *stream);
+  }
   co_return stream && *stream ? **std::move(stream) : nullptr;
 }
 
@@ -58,7 +67,13 @@ Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stre
                              const nbd::Handshake& handshake, nbd::DeviceOpener open_device) {
   const Instant deadline = get_time() + nbd::kDefaultHandshakeTimeout;
   size_t failure_count = 0;
-  while (const auto holder = co_await find_holder(open_device, handshake.export_name)) {
+  while (const auto lookup =
+             co_await nbd::run_until_hangup(find_holder(open_device, handshake.export_name), client,
+                                            get_time() + nbd::kExportOpenTimeout)) {
+    const std::optional<std::string>& holder = *lookup;
+    if (!holder) {
+      co_return false;
+    }
     const auto watch_holder = std::bind_front(wait_for_holder_change, std::ref(open_device),
                                               std::cref(handshake.export_name), *holder);
     std::optional<std::unique_ptr<Stream>> server;
@@ -69,6 +84,7 @@ Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stre
       log_info("NBD connection forwarded", {{"peer", client.get_peer_name()}, {"holder", *holder}});
       co_await run_until_holder_change(nbd::relay_streams(client, **server),
                                        watch_holder(kHolderPollInterval));
+      log_verification_failure(*holder, (*server)->peek_input());
       co_return true;
     }
     if (get_time() >= deadline) {
@@ -81,7 +97,7 @@ Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stre
       co_await sleep_for(kConnectBackoff.get_delay(++failure_count));
     }
   }
-  co_return false;
+  co_return true;
 }
 
 }  // namespace caldera

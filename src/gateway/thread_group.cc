@@ -41,6 +41,7 @@ bool ThreadGroup::try_reassign(const std::shared_ptr<Assignment>& assignment, si
     return false;
   }
   assignment->thread_index = target_index;
+  assignment->is_in_transit = true;
   post_message(target_index, make_message());
   return true;
 }

@@ -23,6 +23,7 @@ class ThreadGroup {
   struct Assignment {
     std::string key;  // The export name of client 0.
     size_t thread_index = 0;
+    bool is_in_transit = false;  // Whether that thread has yet to receive the volume.
   };
 
   using Message = std::move_only_function<void(Gateway&)>;

@@ -19,7 +19,7 @@ Task<Result<std::unique_ptr<Stream>>> connect_to_server(Network& network, Addres
   if (const Status status = co_await negotiate_option(*stream, Option::kStartTls, {}); !status) {
     co_return make_error(status.error().code, "{} did not start TLS: {}", address, status.error());
   }
-  co_return start_tls(std::move(stream));
+  co_return start_tls(std::move(stream), {.host = address.host});
 }
 
 void send_option(Stream& stream, Option option, std::string_view payload) {

@@ -128,8 +128,11 @@ Task<Status> ReconnectingClient::ensure_connection() {
       is_displaced_ = connection_->get_description().ends_with(kDisplacedSuffix);
     } else if (connection.error().detail == kRefusedByPolicy) {
       co_return make_error(ErrorCode::kPermissionDenied, "{}", connection.error());
-    } else {
-      last_error_ = connection.error().message;
+    } else if (std::exchange(last_error_, connection.error().message) !=
+                   connection.error().message &&
+               has_error(connection, ErrorCode::kPermissionDenied)) {
+      log_warning("NBD server not verified",
+                  {{"server", uri_.address}, {"error", connection.error()}});
     }
   }
   co_return Status();

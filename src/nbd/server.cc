@@ -29,6 +29,17 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_export(const Handshake& handshak
 
 }  // namespace
 
+Task<> wait_for_hangup(Stream& client) {
+  co_await sleep_for(1s);
+  while (const Result<ByteSpan> input = client.peek_input(Stream::kMaxPeekSize)) {
+    if (input->size() < Stream::kMaxPeekSize) {
+      co_await client.wait_readable();
+    } else {
+      co_await sleep_for(kExportOpenTimeout);
+    }
+  }
+}
+
 Task<Result<Handshake>> begin_handshake(Stream& stream, Duration timeout) {
   Handshake handshake;
   CO_RETURN_IF_ERROR(co_await run_handshake_step(exchange_greeting(stream, handshake), timeout));
@@ -42,7 +53,7 @@ Task<Result<Handshake>> begin_tls_handshake(std::unique_ptr<Stream>& stream,
   Handshake handshake{.uses_tls = true};
   CO_RETURN_IF_ERROR(co_await run_handshake_step(exchange_greeting(*stream, handshake), timeout));
   CO_RETURN_IF_ERROR(co_await run_handshake_step(negotiate_until_tls(*stream), timeout));
-  stream = start_tls(std::move(stream));
+  stream = start_tls(std::move(stream), {});
   CO_RETURN_IF_ERROR(
       co_await run_handshake_step(negotiate_until_export(*stream, handshake), timeout));
   co_return handshake;
@@ -50,8 +61,16 @@ Task<Result<Handshake>> begin_tls_handshake(std::unique_ptr<Stream>& stream,
 
 Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handshake,
                                                 DeviceOpener open_device, Duration timeout) {
+  const Instant open_deadline = get_time() + kExportOpenTimeout;
   while (true) {
-    Result<std::unique_ptr<BlockDevice>> device = co_await open_export(handshake, open_device);
+    auto opened =
+        co_await run_until_hangup(open_export(handshake, open_device), stream, open_deadline);
+    if (!opened) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the NBD client left, or its export did not open within {} s",
+                           kExportOpenTimeout / 1s);
+    }
+    Result<std::unique_ptr<BlockDevice>>& device = *opened;
     if (device) {
       accept_export(stream, handshake, (*device)->get_info());
       if (handshake.pending_option != Option::kInfo) {

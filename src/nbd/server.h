@@ -13,16 +13,20 @@
 #include "nbd/handshake.h"
 #include "nbd/memory_budget.h"
 #include "nbd/request_validation.h"
+#include "runtime/task_scope.h"
 #include "runtime/tls_starter.h"
 
 namespace caldera::nbd {
 
 inline constexpr Duration kDefaultHandshakeTimeout = 10s;
 
+// The total time for which a connection may wait for its DeviceOpener.
+inline constexpr Duration kExportOpenTimeout = 5min;
+
 // How long the server waits, after its last reply, for the client to close the connection.
 inline constexpr Duration kCloseTimeout = 5s;
 
-// Opens the export `export_name`. No timeout applies to it, and the message of its error is sent to
+// Opens the export `export_name`. It may be cancelled, and the message of its error is sent to
 // the client. It is called for each INFO, GO and EXPORT_NAME option, so a connection may call it
 // several times, and with other names than the first. A device is destroyed before the next call.
 using DeviceOpener =
@@ -48,6 +52,23 @@ struct NegotiatedExport {
   std::unique_ptr<BlockDevice> device;
   Extensions extensions;
 };
+
+// Resumes once `client` has ended its output, but not in the first second, so that a client can
+// send all of its requests without waiting for a reply. Consumes no input.
+Task<> wait_for_hangup(Stream& client);
+
+// Returns the result of `task`. Cancels it, and returns nullopt, at `deadline` or after a hangup.
+template <typename T>
+Task<std::optional<T>> run_until_hangup(Task<T> task, Stream& client, Instant deadline) {
+  std::optional<T> result;
+  TaskScope tasks;
+  tasks.spawn(store_result(std::move(task), result));
+  if (!result) {
+    tasks.spawn(wait_for_hangup(client));
+    co_await tasks.wait_for_next(deadline);
+  }
+  co_return result;
+}
 
 // Greets the client and answers its options until it first names an export. Fails with kTimeout
 // after `timeout`, kInvalidArgument on a protocol violation, and kUnavailable if the client leaves.

@@ -94,12 +94,6 @@ Result<std::shared_ptr<SSL_CTX>> create_context(const ParsedCredentials& credent
   return context;
 }
 
-TlsStarter make_starter(std::shared_ptr<SSL_CTX> context, TlsStream::Side side) {
-  return [context = std::move(context), side](std::unique_ptr<Stream> transport) {
-    return std::make_unique<TlsStream>(*context, side, std::move(transport));
-  };
-}
-
 }  // namespace
 
 Result<TlsStarter> create_server_tls_starter(const Credentials& credentials) {
@@ -110,7 +104,9 @@ Result<TlsStarter> create_server_tls_starter(const Credentials& credentials) {
       SSL_CTX_set_cipher_list(context.get(), kTls12CipherSuites) != 1) {
     return take_openssl_error(ErrorCode::kInvalidArgument, "configure TLS 1.2");
   }
-  return make_starter(std::move(context), TlsStream::Side::kServer);
+  return [context](std::unique_ptr<Stream> transport, const TlsServerRequirements& /*server*/) {
+    return std::make_unique<TlsStream>(*context, TlsStream::Side::kServer, std::move(transport));
+  };
 }
 
 Result<TlsStarter> create_client_tls_starter(const std::string& authority_certificate) {
@@ -119,7 +115,13 @@ Result<TlsStarter> create_client_tls_starter(const std::string& authority_certif
     return take_openssl_error(ErrorCode::kInvalidArgument, "parse authority_certificate");
   }
   ASSIGN_OR_RETURN(auto context, create_context(parsed, ClientCertificates::kRequired));
-  return make_starter(std::move(context), TlsStream::Side::kClient);
+  return [context](std::unique_ptr<Stream> transport, const TlsServerRequirements& server) {
+    auto stream =
+        std::make_unique<TlsStream>(*context, TlsStream::Side::kClient, std::move(transport),
+                                    std::make_shared<TlsPeers>(server.revocations), server.host);
+    stream->require_peer_role(kPrivilegedRoles | to_role_set(Role::kGateway));
+    return stream;
+  };
 }
 
 Result<std::unique_ptr<TlsNetwork>> TlsNetwork::create(Network& transport,

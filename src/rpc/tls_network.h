@@ -43,8 +43,9 @@ class TlsNetwork final : public Network {
 };
 
 // For protocols that start TLS inside a connection. The server requests no certificate, and also
-// accepts TLS 1.2, as NBD requires. The client accepts any server that the authority signed. Both
-// fail with kInvalidArgument for unusable PEM text.
+// accepts TLS 1.2, as NBD requires. The client accepts a server that the authority signed, that
+// meets its requirements, and whose role may act as a gateway. Both fail with kInvalidArgument for
+// unusable PEM text.
 Result<TlsStarter> create_server_tls_starter(const Credentials& credentials);
 Result<TlsStarter> create_client_tls_starter(const std::string& authority_certificate);
 

@@ -35,7 +35,7 @@ Error take_read_error() {
 }  // namespace
 
 TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport,
-                     std::shared_ptr<TlsPeers> peers)
+                     std::shared_ptr<TlsPeers> peers, const std::optional<std::string>& peer_host)
     : transport_(std::move(transport)), ssl_(SSL_new(&context)), peers_(std::move(peers)) {
   BIO* bio = BIO_new(get_bio_method());
   CALDERA_ASSERT(ssl_ != nullptr && bio != nullptr);
@@ -45,6 +45,10 @@ TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transp
   if (peers_) {
     peers_->streams.push_back(*this);
     SSL_set_verify(ssl_.get(), SSL_get_verify_mode(ssl_.get()), verify_certificate);
+  }
+  if (peer_host && (peer_host->empty() || SSL_set1_host(ssl_.get(), peer_host->c_str()) != 1)) {
+    set_failure(take_openssl_error(ErrorCode::kInvalidArgument, "set peer_host").error());
+    return;
   }
   if (side == Side::kClient) {
     SSL_set_connect_state(ssl_.get());
@@ -216,6 +220,12 @@ void TlsStream::advance_handshake() {
     request_flush();
   } else if (ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
     set_failure(take_openssl_error(ErrorCode::kUnsupported, "the peer runs an incompatible release")
+                    .error());
+  } else if (SSL_get_verify_result(ssl_.get()) == X509_V_ERR_HOSTNAME_MISMATCH ||
+             SSL_get_verify_result(ssl_.get()) == X509_V_ERR_IP_ADDRESS_MISMATCH) {
+    set_failure(take_openssl_error(ErrorCode::kPermissionDenied,
+                                   "the peer's certificate does not name its host: see 'caldera "
+                                   "credentials create --hosts'")
                     .error());
   } else if (peers_ && SSL_get_verify_result(ssl_.get()) != X509_V_OK) {
     set_failure(take_openssl_error(ErrorCode::kPermissionDenied,

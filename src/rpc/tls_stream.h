@@ -18,9 +18,11 @@ class TlsStream final : public Stream, public ListHook {
  public:
   enum class Side { kClient, kServer };
 
-  // With `peers`, the stream checks the identity of its peer, and cannot be detached.
+  // With `peers`, the stream checks the identity of its peer, and cannot be detached. The peer's
+  // certificate must name `peer_host`, if that is set.
   TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport,
-            std::shared_ptr<TlsPeers> peers = nullptr);
+            std::shared_ptr<TlsPeers> peers = nullptr,
+            const std::optional<std::string>& peer_host = {});
 
   void notify_when_readable(Runnable& reader) override { transport_->notify_when_readable(reader); }
   size_t get_queued_bytes() const override;

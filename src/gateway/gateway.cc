@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "gateway/group_forwarding.h"
+#include "protocol/client_tag.h"
 
 namespace caldera {
 namespace {
@@ -131,7 +132,9 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
                          kMaxOpenVolumeCount);
   }
   CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.refresh_description());
-  co_return std::make_unique<VolumeDevice>(std::move(open_volume), name.client, description);
+  const ClientKey key{description.client_key(), ClientId(description.first_tagged_client())};
+  CO_ASSIGN_OR_RETURN(const ClientId client, key.verify_tag(name.client));
+  co_return std::make_unique<VolumeDevice>(std::move(open_volume), client, description);
 }
 
 // The first open has no deadline, and its secret may be wrong. It ends with the last handshake that

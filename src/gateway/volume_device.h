@@ -45,7 +45,9 @@ class VolumeDevice final : public nbd::BlockDevice {
   bool is_migratable() const { return !dirty_bitmap_.is_open(); }
 
   const nbd::DeviceInfo& get_info() const override { return info_; }
-  void begin_transmission() override { open_volume_->arbiter.add_connection(connection_); }
+  Task<Status> begin_transmission() override {
+    return open_volume_->arbiter.add_connection(connection_);
+  }
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Task<Status> claim_disk(Duration request_age) override;
   nbd::LivenessCheck get_liveness_check() const override;

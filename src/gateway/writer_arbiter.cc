@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/shard_methods.h"
 
 namespace caldera {
 namespace {
@@ -10,6 +11,22 @@ namespace {
 // A first write that is at most this old may overtake the writes of another connection. Otherwise
 // no client could displace a busy one.
 constexpr Duration kMaxTakeoverDelay = 2s;
+constexpr size_t kMaxConnectedClientCount = 256;
+
+Task<Status> record_connection(Volume& volume, ClientId client) {
+  proto::ClaimAttachmentRequest request;
+  request.set_client(client.value);
+  request.set_is_connection_only(true);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto lease, co_await volume.wait_for_lease());
+    request.mutable_lease()->set_attachment(lease->attachment.value);
+    request.mutable_lease()->set_epoch(lease->epoch.value);
+    if (co_await lease->session->get_session().call(methods::kClaimAttachment, request)) {
+      co_return Status();
+    }
+    lease->end();
+  }
+}
 
 Status log_refusal(const Volume& volume, Status status) {
   if (!status) {
@@ -21,10 +38,39 @@ Status log_refusal(const Volume& volume, Status status) {
 
 }  // namespace
 
-void WriterArbiter::add_connection(Connection& connection) {
+Task<Status> WriterArbiter::add_connection(Connection& connection) {
+  if (is_listed_as_unused(connection.client)) {
+    const Semaphore::Permit lock = co_await claim_lock_.acquire();
+    CO_RETURN_IF_ERROR(co_await record_connection(volume_, connection.client));
+  }
+  connected_clients_.insert(connection.client);
+  if (connected_clients_.size() > kMaxConnectedClientCount) {
+    connected_clients_.erase(connected_clients_.begin());
+  }
   connection.serial = ++last_serial_;
   connection.open_time = get_cached_time();
   connections_.push_back(connection);
+  co_return Status();
+}
+
+bool WriterArbiter::is_listed_as_unused(ClientId client) const {
+  return std::ranges::count(volume_.get_description().unused_clients(), client.value) != 0;
+}
+
+// A later client that has not written may be the destination of a live migration.
+std::set<ClientId> WriterArbiter::list_earlier_used_clients(ClientId client) const {
+  const bool knows_all_connections =
+      volume_.is_first_holder() && connected_clients_.size() < kMaxConnectedClientCount;
+  std::set<ClientId> clients(connected_clients_.begin(), connected_clients_.lower_bound(client));
+  for (size_t count = 0;
+       !knows_all_connections && client.value > 0 && count < kMaxDisplacedClientCount;) {
+    --client.value;
+    if (!is_listed_as_unused(client)) {
+      clients.insert(client);
+      ++count;
+    }
+  }
+  return clients;
 }
 
 bool WriterArbiter::has_connected_writer() const {
@@ -103,15 +149,8 @@ Task<> WriterArbiter::claim_attachment(ClientId client, Future<Status> result) {
     result.set_value({});
     co_return;
   }
-  // A later client that has not written may be the destination of a live migration.
-  std::set<ClientId> earlier_clients;
-  for (const Connection& connection : connections_) {
-    if (connection.client < client) {
-      earlier_clients.insert(connection.client);
-    }
-  }
   const std::optional<ClientId> previous_client = volume_.get_writing_client();
-  Status status = co_await volume_.claim_attachment(client, std::move(earlier_clients));
+  Status status = co_await volume_.claim_attachment(client, list_earlier_used_clients(client));
   if (status) {
     writer_serial_ = 0;
     last_write_time_.reset();

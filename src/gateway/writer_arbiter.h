@@ -11,9 +11,9 @@ namespace caldera {
 // Decides which connection of an attachment writes, unless the attachment is shared.
 //
 // The shard decides between clients: a client's first write claims the attachment, and displaces
-// the previous writer permanently. This class decides between the connections of the writing
-// client: the newest one that has written wins, because an older one may be dead and its request
-// delayed.
+// the previous writer and the earlier clients that have ever connected, permanently. This class
+// decides between the connections of the writing client: the newest one that has written wins,
+// because an older one may be dead and its request delayed.
 //
 // A connection's first write may also have been delayed, past the writes of another client. Its own
 // client then states the write's age in a claim, or shows that it still awaits the reply.
@@ -32,7 +32,8 @@ class WriterArbiter {
   WriterArbiter(Volume& volume, bool may_be_proxied)
       : volume_(volume), may_be_proxied_(may_be_proxied) {}
 
-  void add_connection(Connection& connection);
+  // First records in the shard that its client has connected, and may have a write in flight.
+  Task<Status> add_connection(Connection& connection);
 
   // Call when a client announces that it disconnects. It will not replace that connection.
   void record_disconnect() { ++disconnect_count_; }
@@ -63,12 +64,15 @@ class WriterArbiter {
   bool is_idle() const { return claims_.empty(); }
 
  private:
+  bool is_listed_as_unused(ClientId client) const;
+  std::set<ClientId> list_earlier_used_clients(ClientId client) const;
   bool is_outranked(const Connection& connection) const;
   Task<> claim_attachment(ClientId client, Future<Status> result);
 
   Volume& volume_;
   bool may_be_proxied_;
   IntrusiveList<Connection> connections_;
+  std::set<ClientId> connected_clients_;  // The highest that have connected to this object.
   uint64_t last_serial_ = 0;
   uint64_t disconnect_count_ = 0;
   uint64_t writer_serial_ = 0;  // 0 until a connection of the writing client has written.

@@ -48,8 +48,8 @@ class BlockDevice {
 
   virtual const DeviceInfo& get_info() const = 0;
 
-  // Called before the first request. A device that only answers a negotiation gets no call.
-  virtual void begin_transmission() {}
+  // Called before the reply that ends the negotiation, but not for INFO.
+  virtual Task<Status> begin_transmission() { co_return Status(); }
 
   // Makes this connection the writer, for a modification that the client has held back for
   // `request_age`. kUnavailable closes the connection.

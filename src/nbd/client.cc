@@ -13,13 +13,14 @@ struct ExportInfo {
   std::string description;
 };
 
-Task<Result<ExportInfo>> negotiate(Stream& stream, const std::string& export_name) {
+Task<Result<ExportInfo>> negotiate(Stream& stream, const std::string& export_name,
+                                   Option option_type) {
   std::string option;
   append_record(option, BigUint32(export_name.size()));
   option += export_name;
   append_record(option, BigUint16(1));
   append_record(option, BigUint16(std::to_underlying(InfoType::kDescription)));
-  send_option(stream, Option::kGo, option);
+  send_option(stream, option_type, option);
 
   for (ExportInfo info;;) {
     OptionReplyHeader header;
@@ -53,6 +54,15 @@ Task<Result<ExportInfo>> negotiate(Stream& stream, const std::string& export_nam
   }
 }
 
+Task<Result<std::unique_ptr<Stream>>> connect_to_uri(Network& network, const Uri& uri,
+                                                     TlsStarter start_tls) {
+  if (uri.uses_tls && !start_tls) {
+    co_return make_error(ErrorCode::kInvalidArgument, "an nbds:// URI needs credentials");
+  }
+  co_return co_await connect_to_server(network, uri.address, kHandshakeFixedNewstyle,
+                                       uri.uses_tls ? std::move(start_tls) : nullptr);
+}
+
 std::unexpected<Error> make_reply_error(uint32_t number) {
   switch (static_cast<ReplyError>(number)) {
     case ReplyError::kPermission:
@@ -70,20 +80,22 @@ std::unexpected<Error> make_reply_error(uint32_t number) {
 
 Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri,
                                                       TlsStarter start_tls) {
-  if (uri.uses_tls && !start_tls) {
-    co_return make_error(ErrorCode::kInvalidArgument, "an nbds:// URI needs credentials");
-  }
-  CO_ASSIGN_OR_RETURN(auto stream,
-                      co_await connect_to_server(network, uri.address, kHandshakeFixedNewstyle,
-                                                 uri.uses_tls ? std::move(start_tls) : nullptr));
+  CO_ASSIGN_OR_RETURN(auto stream, co_await connect_to_uri(network, uri, std::move(start_tls)));
   co_return co_await open_export(std::move(stream), std::move(uri.export_name));
 }
 
 Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream> stream,
                                                           std::string export_name) {
-  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await negotiate(*stream, export_name));
+  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await negotiate(*stream, export_name, Option::kGo));
   co_return std::make_unique<Client>(std::move(stream), info.descriptor,
                                      std::move(info.description));
+}
+
+Task<Status> Client::query_export(Network& network, Uri uri, TlsStarter start_tls) {
+  CO_ASSIGN_OR_RETURN(const auto stream,
+                      co_await connect_to_uri(network, uri, std::move(start_tls)));
+  CO_RETURN_IF_ERROR(co_await negotiate(*stream, uri.export_name, Option::kInfo));
+  co_return Status();
 }
 
 Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description)

@@ -32,6 +32,9 @@ class Client {
   static Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream,
                                                            std::string export_name);
 
+  // Fails like connect(), but does not enter the transmission phase.
+  static Task<Status> query_export(Network& network, Uri uri, TlsStarter start_tls);
+
   Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description);
 
   const ExportDescriptor& get_descriptor() const { return descriptor_; }

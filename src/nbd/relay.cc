@@ -9,15 +9,7 @@ namespace {
 
 // A guest can start during a failover, but its start does not hang during a longer outage.
 constexpr Duration kOpenTimeout = 60s;
-constexpr Duration kRevocationCheckTimeout = 1s;
 constexpr Duration kNoSpaceRetryDelay = 1s;
-
-Task<Result<std::unique_ptr<ReconnectingClient>>> connect_to_target(Network& network,
-                                                                    const RelayTarget& target,
-                                                                    Duration timeout) {
-  return ReconnectingClient::connect(network, target.uri, target.start_tls,
-                                     {.first_connection = timeout});
-}
 
 }  // namespace
 
@@ -123,7 +115,9 @@ Task<Status> Relay::serve_client(Stream& client, std::string process) {
 Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string process,
                                                               std::string export_name) {
   CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(export_name));
-  CO_ASSIGN_OR_RETURN(auto client, co_await connect_to_target(network_, target, kOpenTimeout));
+  CO_ASSIGN_OR_RETURN(auto client,
+                      co_await ReconnectingClient::connect(network_, target.uri, target.start_tls,
+                                                           {.first_connection = kOpenTimeout}));
   // The start of a guest, or a migration to this host, then fails instead of its first write.
   if (client->is_displaced()) {
     co_return make_error(ErrorCode::kPermissionDenied,
@@ -155,8 +149,9 @@ Task<> Relay::record_claim(RelayWriters::Guest guest, bool is_accepted) {
 }
 
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {
-  co_return has_error(co_await connect_to_target(network, target, kRevocationCheckTimeout),
-                      ErrorCode::kPermissionDenied);
+  const std::optional<Status> status = co_await run_until_deadline(
+      Client::query_export(network, target.uri, target.start_tls), get_time() + kOpenTimeout);
+  co_return status.has_value() && !*status && status->error().detail == kRefusedByPolicy;
 }
 
 }  // namespace caldera::nbd

@@ -24,6 +24,9 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_export(const Handshake& handshak
   if (const std::optional<std::string> bitmap = handshake.get_active_contexts().dirty_bitmap) {
     CO_RETURN_IF_ERROR(co_await device->open_dirty_bitmap(*bitmap));
   }
+  if (handshake.pending_option != Option::kInfo) {
+    CO_RETURN_IF_ERROR(co_await device->begin_transmission());
+  }
   co_return device;
 }
 
@@ -74,7 +77,6 @@ Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handsh
     if (device) {
       accept_export(stream, handshake, (*device)->get_info());
       if (handshake.pending_option != Option::kInfo) {
-        (*device)->begin_transmission();
         const ContextSelection contexts = handshake.get_active_contexts();
         co_return NegotiatedExport{*std::move(device),
                                    {.has_structured_replies = handshake.uses_structured_replies,

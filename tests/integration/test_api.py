@@ -29,8 +29,11 @@ def test_volume_lifecycle(cluster: Cluster) -> None:
     api = ApiClient(cluster)
     api.call("POST", "/v1/volumes", name="vm", size_bytes=MIB)
     attachment = api.call("POST", f"{VOLUME}/attach", gateway="gateway-1")
-    second_client_uri = "-1-".join(attachment["uri"].rsplit("-", 1))
-    assert [attachment | {"uri": second_client_uri}] == cluster.run_json("volume", "attach", "vm")
+    (second_client,) = cluster.run_json("volume", "attach", "vm")
+    prefix, first_number, secret = attachment["uri"].rsplit("-", 2)
+    second_number = second_client["uri"].split("-")[-2]
+    assert (int(first_number) % 2**32, int(second_number) % 2**32) == (0, 1)
+    assert second_client == attachment | {"uri": f"{prefix}-{second_number}-{secret}"}
     data = generate_data(MIB, "first")
     Client(attachment["uri"]).write(0, data)
     api.call("POST", f"{VOLUME}/snapshots", name="first")

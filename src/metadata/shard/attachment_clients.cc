@@ -3,6 +3,21 @@
 #include "metadata/shard/shard_log.pb.h"
 
 namespace caldera {
+namespace {
+
+constexpr size_t kMaxUnusedClientCount = 16;
+
+}  // namespace
+
+void AttachmentClients::add_unused_client(const std::string& new_key) {
+  unused.insert(last);
+  if (unused.size() > kMaxUnusedClientCount) {
+    unused.erase(unused.begin());
+  }
+  if (key.bytes.empty()) {
+    key = {new_key, last};
+  }
+}
 
 bool AttachmentClients::try_set_writer(ClientId client) {
   if ((is_last_known && client > last) || is_client_displaced(displaced, client)) {
@@ -31,6 +46,11 @@ proto::shard_log::ClientsRecord encode_clients(const AttachmentClients& clients)
   for (const ClientId client : clients.displaced) {
     record.add_displaced(client.value);
   }
+  for (const ClientId client : clients.unused) {
+    record.add_unused(client.value);
+  }
+  record.set_key(clients.key.bytes);
+  record.set_first_tagged(clients.key.first_tagged.value);
   return record;
 }
 
@@ -43,6 +63,10 @@ AttachmentClients decode_clients(const proto::shard_log::ClientsRecord& record) 
   for (const uint64_t client : record.displaced()) {
     clients.displaced.emplace(client);
   }
+  for (const uint64_t client : record.unused()) {
+    clients.unused.emplace(client);
+  }
+  clients.key = {record.key(), ClientId(record.first_tagged())};
   return clients;
 }
 

@@ -92,11 +92,17 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
   if (is_from_previous_release(state, request)) {
     attachment->clients = {.last = attachment->clients.last};
   } else if (!attachment->is_shared && attachment->target.snapshot.empty()) {
+    AttachmentClients& clients = attachment->clients;
+    const bool is_later_client = attachment->secret != item.secret();
     if (is_new) {
-      attachment->clients = {.is_last_known = true, .writer = std::nullopt};
-    } else if (attachment->secret != item.secret()) {
-      result.set_client(++attachment->clients.last.value);
+      clients = {.is_last_known = true, .writer = std::nullopt};
+    } else if (is_later_client) {
+      ++clients.last.value;
     }
+    if (state.format_version >= kFormatVersion3 && (is_new || is_later_client)) {
+      clients.add_unused_client(item.client_key().substr(0, kAttachmentSecretSize));
+    }
+    result.set_client(clients.key.add_tag(is_later_client ? clients.last : ClientId()).value);
   }
   result.set_attachment(field->value);
   result.set_secret(attachment->secret);
@@ -142,6 +148,11 @@ proto::OpenAttachmentResponse describe_lease(const ShardState& state,
   for (const ClientId client : attachment.clients.displaced) {
     response.add_displaced_clients(client.value);
   }
+  for (const ClientId client : attachment.clients.unused) {
+    response.add_unused_clients(client.value);
+  }
+  response.set_client_key(attachment.clients.key.bytes);
+  response.set_first_tagged_client(attachment.clients.key.first_tagged.value);
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
     response.set_size_bytes(snapshot->size_bytes);
     response.set_map(snapshot->map.value);
@@ -260,7 +271,9 @@ Result<proto::Empty> claim_attachment(ShardState& state,
                       session, lease.attachment, lease.epoch);
   }
   AttachmentState& attachment = state.attachments.get_mutable(lease.attachment);
-  if (client == attachment.clients.writer) {
+  attachment.clients.unused.erase(client);
+  if (client == attachment.clients.writer ||
+      (request.is_connection_only() && state.format_version >= kFormatVersion3)) {
     return proto::Empty();
   }
   if (!attachment.clients.try_set_writer(client)) {

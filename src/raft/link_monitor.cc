@@ -31,6 +31,9 @@ constexpr uint32_t kStarvedWaitPercent = 70;
 // If all nodes lack CPU, the pauses follow the leadership. This limits how often that moves.
 constexpr Duration kMinIntervalBetweenStarvedNodes = 20s;
 
+// A peer whose links have a higher weighted round trip has a fault too.
+constexpr Duration kMaxReferenceRoundTrip = 100ms;
+
 const Counter kComparisons("raft_link_comparisons");
 
 bool has_much_worse_links(const proto::LinkMeasurement& own, const proto::LinkMeasurement& other) {
@@ -219,7 +222,12 @@ Task<> LinkMonitor::compare_with_peer(std::vector<std::string> peers, Symptom sy
   const bool is_starved = result.cpu_wait_percent() >= kStarvedWaitPercent &&
                           other->body.cpu_wait_percent() < kStarvedWaitPercent / 3 &&
                           (is_slow_ || !has_recent_slow_peer());
-  const bool is_slow = is_starved || has_much_worse_links(result, other->body);
+  // The measurements start at different times, so one of them may miss a fault of most nodes.
+  const bool is_comparable =
+      std::max(result.longest_pause_us(), other->body.longest_pause_us()) * 1us < max_delay_ &&
+      other->body.weighted_round_trip_us() * 1us < kMaxReferenceRoundTrip;
+  const bool is_slow =
+      is_starved || ((is_slow_ || is_comparable) && has_much_worse_links(result, other->body));
   if (std::exchange(is_slow_, is_slow) != is_slow) {
     log_warning("raft_node_speed_changed",
                 {{"is_slow", is_slow},

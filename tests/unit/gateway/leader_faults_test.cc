@@ -219,7 +219,11 @@ TEST_P(LastingLeaderFaultTest, NoNodeIsSlowWhileAllWaitForACpu) {
   EXPECT_EQ(get_term(), term);
 }
 
-TEST_P(LastingLeaderFaultTest, PausesOfItsPeersMakeNoNodeSlow) {
+class PausedPeersTest : public LeaderFaultTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedPeersTest, testing::Range(1, 13));
+
+TEST_P(PausedPeersTest, PausesOfItsPeersMakeNoNodeSlow) {
   start_writes();
   for (Duration duration = 700ms; duration < 2s; duration += 200ms) {
     // The delay starts comparisons, during which most links of the other nodes then fall silent.

@@ -4,6 +4,7 @@
 
 #include "api/json_text.h"
 #include "base/percent_encoding.h"
+#include "protocol/request_id.h"
 
 namespace caldera::api {
 namespace {
@@ -45,6 +46,8 @@ HttpResponse make_error_response(const Error& error) {
       return make_error_response(HttpStatus::kConflict, "already_exists", error.message);
     case ErrorCode::kConflict:
       return make_error_response(HttpStatus::kConflict, "conflict", error.message);
+    case kRequestExpired:
+      return make_error_response(HttpStatus::kGone, "outcome_unknown", error.message);
     case ErrorCode::kNoSpace:
       return make_error_response(HttpStatus::kInsufficientStorage, "no_space", error.message);
     case ErrorCode::kBusy:

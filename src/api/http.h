@@ -20,6 +20,7 @@ enum class HttpStatus : uint16_t {
   kNotFound = 404,
   kMethodNotAllowed = 405,
   kConflict = 409,
+  kGone = 410,
   kContentTooLarge = 413,
   kHeaderTooLarge = 431,
   kInternalError = 500,

@@ -4,23 +4,32 @@
 // kConflict name the offending argument and mean that nothing was changed, unless a concurrent
 // operation interfered after the validation. Requests are batched for each shard, and take effect
 // once however often they are retried. At the deadline an operation fails with kUnavailable, and
-// its outcome is unknown.
+// its outcome is unknown. So is that of kRequestExpired.
 #pragma once
 
 #include <algorithm>
 #include <map>
 
 #include "protocol/cluster_client.h"
+#include "protocol/request_id.h"
 
 namespace caldera::management {
 
 // Makes an operation take effect once, although several processes attempt it. Each attempt sends
 // the same request identifiers, so the groups answer a later one from their recorded outcomes.
 struct Attempt {
+  struct Sequence {
+    ShardId shard;  // 0 for the cluster group.
+    uint16_t method_id = 0;
+    uint64_t content_hash = 0;  // For requests whose number or contents differ between attempts.
+
+    friend auto operator<=>(const Sequence&, const Sequence&) = default;
+  };
+
   std::string request_id_prefix;  // Equal in all attempts.
   // Another attempt may have taken effect, so the operation skips the checks that this would fail.
   bool is_repeated = false;
-  std::map<std::pair<ShardId, uint16_t>, uint32_t> request_counts;  // By shard and method.
+  std::map<Sequence, uint32_t> request_counts;
 };
 
 inline constexpr Duration kDefaultQueryTimeout = 5s;
@@ -33,6 +42,10 @@ struct Context {
   Duration query_timeout = kDefaultQueryTimeout;
 
   bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
+  // All attempts resolve names as of this index, so they never find different volumes.
+  uint64_t get_attempt_index() const {
+    return attempt == nullptr ? 0 : get_request_index(attempt->request_id_prefix);
+  }
   RetryOptions get_retry_options() const {
     return {.deadline = deadline, .lane = rpc::Lane::kControl};
   }

@@ -1,7 +1,5 @@
 #include "management/idempotency.h"
 
-#include <openssl/sha.h>
-
 #include "management/requests.h"
 #include "protocol/idempotency_methods.h"
 
@@ -19,11 +17,17 @@ Status validate_key(const std::string& key) {
   return {};
 }
 
-std::string compute_fingerprint(const std::string& description) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(description.data()), description.size(),
-         digest.data());
-  return {digest.begin(), digest.end()};
+bool is_success(const proto::IdempotentResponse& response) { return response.status() / 100 == 2; }
+
+Task<Status> close_requests(Context context, std::string prefix, ShardId shard) {
+  proto::CloseRequestsRequest request;
+  request.set_request_id(std::move(prefix));
+  const auto response = co_await context.cluster.call_shard(shard, methods::kCloseRequests, request,
+                                                            context.get_retry_options());
+  if (!has_error(response, kRequestExpired)) {
+    CO_RETURN_IF_ERROR(response);
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -35,7 +39,7 @@ Task<Result<proto::IdempotentResponse>> run_idempotently(Context context, std::s
   proto::RecordAttemptRequest request;
   request.set_key(key);
   request.set_fingerprint(compute_fingerprint(description));
-  request.set_attempt(generate_request_id(context));
+  CO_ASSIGN_OR_RETURN(*request.mutable_attempt(), co_await reserve_request_id(context));
   // The operation runs a second time if another attempt began during the first.
   while (true) {
     CO_ASSIGN_OR_RETURN(const proto::IdempotencyRecord record,
@@ -47,6 +51,13 @@ Task<Result<proto::IdempotentResponse>> run_idempotently(Context context, std::s
                     .is_repeated = record.is_repeated()};
     CO_ASSIGN_OR_RETURN(*request.mutable_response(),
                         co_await operation({context.cluster, context.deadline, &attempt}));
+    // Another attempt may have passed the check that this one has failed. The cluster group refuses
+    // its requests once the response is recorded.
+    if (record.is_repeated() && !is_success(request.response()) &&
+        get_request_index(record.first_attempt()) != 0) {
+      CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+          context, std::bind_front(close_requests, context, record.first_attempt())));
+    }
     request.set_is_aware_of_repetition(record.is_repeated());
     // Only the message of an invalid argument is this long, and every attempt repeats it.
     if (request.ByteSizeLong() > kMaxAttemptRecordSize) {

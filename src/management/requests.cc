@@ -1,5 +1,7 @@
 #include "management/requests.h"
 
+#include "protocol/idempotency_methods.h"
+
 namespace caldera::management {
 
 std::string generate_request_id(Context context) {
@@ -8,12 +10,23 @@ std::string generate_request_id(Context context) {
   return std::string(to_string_view(bytes));
 }
 
-std::string assign_request_id(Context context, ShardId shard, uint16_t method_id) {
-  if (context.attempt == nullptr) {
-    return generate_request_id(context);
+Task<Result<std::string>> reserve_request_id(Context context) {
+  const auto response = co_await call_cluster_group(context, methods::kReserveRequestIndex, {});
+  if (has_error(response, ErrorCode::kUnsupported)) {
+    co_return generate_request_id(context);
   }
-  return fmt::format("{}/{}/{}", context.attempt->request_id_prefix, method_id,
-                     context.attempt->request_counts[{shard, method_id}]++);
+  CO_RETURN_IF_ERROR(response);
+  co_return make_request_prefix(response->index(), context.cluster.get_runtime().random());
+}
+
+Task<Result<std::string>> assign_request_id(Context context, Attempt::Sequence sequence) {
+  if (context.attempt == nullptr) {
+    co_return co_await reserve_request_id(context);
+  }
+  const std::string id =
+      fmt::format("{}/{}/{}", context.attempt->request_id_prefix, sequence.method_id,
+                  context.attempt->request_counts[sequence]++);
+  co_return sequence.content_hash == 0 ? id : fmt::format("{}/{:x}", id, sequence.content_hash);
 }
 
 }  // namespace caldera::management

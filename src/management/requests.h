@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "management/context.h"
+#include "protocol/cluster_management.pb.h"
+#include "protocol/request_id.h"
 #include "protocol/volume_methods.h"
 #include "runtime/retry.h"
 
@@ -29,24 +31,41 @@ std::vector<std::span<const T>> split_into_batches(std::span<const T> items,
 
 std::string generate_request_id(Context context);
 
-// Returns the identifier of the operation's next request of `method_id` to `shard`, which is 0 for
-// the cluster group. It is random unless `context` has an Attempt.
-std::string assign_request_id(Context context, ShardId shard, uint16_t method_id);
+// Returns a new prefix as in protocol/request_id.h, or random bytes below format version 3.
+Task<Result<std::string>> reserve_request_id(Context context);
 
+// Returns the identifier of the operation's next request in `sequence`. It is new unless `context`
+// has an Attempt. All attempts must send the requests of one sequence in the same order.
+Task<Result<std::string>> assign_request_id(Context context, Attempt::Sequence sequence);
+
+// Gives `request` a new request identifier, if it has that field and it is empty.
 template <typename Request, typename Response>
 Task<Result<Response>> call_cluster_group(Context context, rpc::Method<Request, Response> method,
                                           Request request) {
+  if constexpr (requires { request.request_id(); }) {
+    if (request.request_id().empty()) {
+      CO_ASSIGN_OR_RETURN(const std::string id,
+                          co_await assign_request_id(context, {ShardId(), method.id}));
+      // Release 0.2.0 would store the unknown field of another request with its settings.
+      if (std::is_same_v<Request, proto::ChangeVolumesRequest> || get_request_index(id) != 0) {
+        request.set_request_id(id);
+      }
+    }
+  }
   co_return co_await retry_while_busy(context.deadline, [&] {
     return context.cluster.get_cluster_group().call(method, request, context.get_retry_options());
   });
 }
 
-// Gives `request` a new request identifier, if it has that field.
+// Gives `request` a new request identifier, if it is a change with that field.
 template <typename Request, typename Response>
 Task<Result<Response>> call_shard(Context context, ShardId shard,
                                   rpc::Method<Request, Response> method, Request request) {
   if constexpr (requires { request.request_id(); }) {
-    request.set_request_id(assign_request_id(context, shard, method.id));
+    if (method.id != methods::kGetSnapshots.id) {
+      CO_ASSIGN_OR_RETURN(*request.mutable_request_id(),
+                          co_await assign_request_id(context, {shard, method.id}));
+    }
   }
   co_return co_await retry_while_busy(context.deadline, [&] {
     return context.cluster.call_shard(shard, method, request, context.get_retry_options());

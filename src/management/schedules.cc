@@ -76,6 +76,8 @@ Task<Status> attempt_change(Context context, const ScheduleChange& change) {
   proto::SnapshotSchedule::Settings request = make_settings(schedule);
   if (previous != schedules.end() && context.cluster.get_format_version() >= kFormatVersion2) {
     *request.mutable_expected() = make_settings(*previous);
+  } else if (context.cluster.get_format_version() >= kFormatVersion3) {
+    request.mutable_expected();
   }
   CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetSchedule, request));
   co_return Status();

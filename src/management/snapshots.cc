@@ -67,7 +67,8 @@ Task<Status> run_in_shards_staggered(Context context, Function make_task) {
 Task<Status> create_snapshots_across_shards(Context context, const proto::VolumeGroup& group,
                                             std::string snapshot) {
   proto::ChangeVolumesRequest request = make_group_snapshot_request(group, snapshot);
-  request.set_request_id(assign_request_id(context, ShardId(), methods::kChangeVolumes.id));
+  const Attempt::Sequence sequence{ShardId(), methods::kChangeVolumes.id, hash_members(group)};
+  CO_ASSIGN_OR_RETURN(*request.mutable_request_id(), co_await assign_request_id(context, sequence));
   CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kChangeVolumes, request));
   co_return Status();
 }

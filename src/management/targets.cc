@@ -29,6 +29,7 @@ Task<Result<std::vector<proto::VolumeLocation>>> find_volumes(Context context,
   locations.reserve(names.size());
   for (const auto batch : split_into_batches(names)) {
     proto::FindVolumesRequest request;
+    request.set_request_index(context.get_attempt_index());
     request.mutable_names()->Add(batch.begin(), batch.end());
     CO_ASSIGN_OR_RETURN(
         const auto response,

@@ -79,6 +79,15 @@ Task<Status> call_one_shard(Context context, ShardId shard, std::span<const size
     }
     CO_ASSIGN_OR_RETURN(Response response,
                         co_await call_shard(context, shard, method, std::move(request)));
+    // The volume groups have changed since another attempt sent this request.
+    if constexpr (requires { response.statuses_size(); }) {
+      if (std::cmp_not_equal(response.statuses_size(), batch.size())) {
+        co_return make_error(
+            kRequestExpired,
+            "the outcome is unknown: another attempt has sent shard {} {} targets instead of {}",
+            shard, response.statuses_size(), batch.size());
+      }
+    }
     for (size_t position = 0; position < batch.size(); ++position) {
       CO_RETURN_IF_ERROR(read_item(response, position, batch[position]));
     }

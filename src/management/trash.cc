@@ -31,9 +31,11 @@ Task<Result<std::vector<TrashEntry>>> resolve_entries(Context context,
     if (match_count == 0 && !context.is_repeated()) {
       co_return make_error(ErrorCode::kNotFound, "volume {:?} is not in the trash", name);
     }
-    // The cluster group answers a repeated request with its first outcome, or with kNotFound.
+    // The cluster group answers a repeated request with its first outcome, or with kNotFound: no
+    // stored name ends with a colon.
     entries.push_back(match_count == 0
-                          ? TrashEntry{.volume = {.name = std::string(kTrashPrefix) + name}}
+                          ? TrashEntry{.former_name = name,
+                                       .volume = {.name = fmt::format("{}{}:", kTrashPrefix, name)}}
                           : *index.find(name)->second);
   }
   co_return entries;

@@ -27,7 +27,6 @@ Task<Status> change_volumes(Context context, std::span<const std::string> names,
                             proto::ChangeVolumesRequest prototype) {
   for (const auto batch : split_into_batches(names, kMaxVolumeBatchSize)) {
     proto::ChangeVolumesRequest request = prototype;
-    request.set_request_id(assign_request_id(context, ShardId(), methods::kChangeVolumes.id));
     request.mutable_names()->Add(batch.begin(), batch.end());
     CO_RETURN_IF_ERROR(
         co_await call_cluster_group(context, methods::kChangeVolumes, std::move(request)));

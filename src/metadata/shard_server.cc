@@ -9,6 +9,7 @@
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/idempotency_methods.h"
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
@@ -178,6 +179,7 @@ void ShardServer::register_management_methods() {
   route_query(methods::kGetVolumes, queries::get_volumes);
   route_query(methods::kListVolumes, queries::list_volumes);
   route_method(methods::kResizeVolumes, &Shard::resize_volumes);
+  route_command(methods::kCloseRequests, commands::kCloseRequests);
   route_command(methods::kRenameVolumes, commands::kRenameVolumes);
   route_command(methods::kSetVolumeLimits, commands::kSetVolumeLimits);
   route_command(methods::kProtectVolumes, commands::kProtectVolumes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/idempotency.pb.h"
+#include "protocol/map.pb.h"
 #include "rpc/method.h"
 
 namespace caldera {
@@ -12,6 +13,9 @@ namespace methods {
 
 inline constexpr rpc::Method<proto::RecordAttemptRequest, proto::IdempotencyRecord> kRecordAttempt{
     350};
+// Both fail with kUnsupported below format version 3.
+inline constexpr rpc::Method<proto::Empty, proto::RequestIndex> kReserveRequestIndex{351};
+inline constexpr rpc::Method<proto::CloseRequestsRequest, proto::Empty> kCloseRequests{352};
 
 }  // namespace methods
 }  // namespace caldera

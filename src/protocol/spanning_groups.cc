@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "protocol/request_id.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
@@ -59,6 +61,11 @@ Task<Status> SpanningGroups::run_for_each(
     tasks.push_back(run_with_permit(semaphore, make_task(group)));
   }
   co_return co_await run_all(std::move(tasks));
+}
+
+uint64_t hash_members(proto::VolumeGroup group) {
+  group.clear_name();
+  return load_record<uint64_t>(to_bytes(compute_fingerprint(group.SerializeAsString())));
 }
 
 proto::ChangeVolumesRequest make_group_snapshot_request(const proto::VolumeGroup& group,

@@ -33,6 +33,9 @@ class SpanningGroups {
   std::vector<proto::VolumeGroup> groups_;
 };
 
+// Depends on the names and identifiers of the volumes alone, and is equal in all processes.
+uint64_t hash_members(proto::VolumeGroup group);
+
 // Returns the request, without an identifier, that takes `snapshot` of the volumes of `group`.
 proto::ChangeVolumesRequest make_group_snapshot_request(const proto::VolumeGroup& group,
                                                         const std::string& snapshot);

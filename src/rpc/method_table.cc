@@ -66,6 +66,8 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {342, "DeleteSchedule"},
     {343, "ListSchedules"},
     {350, "RecordAttempt"},
+    {351, "ReserveRequestIndex"},
+    {352, "CloseRequests"},
     {370, "RevokeCredentials"},
     {390, "ActivateClusterFormat"},
     {391, "ActivateShardFormat"},

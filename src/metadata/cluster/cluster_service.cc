@@ -121,6 +121,7 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kListVolumeGroups, &ClusterService::list_volume_groups);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
+  add_handler(methods::kReserveRequestIndex, &ClusterService::reserve_request_index);
   add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
   add_handler(methods::kActivateClusterFormat, &ClusterService::activate_format);
 
@@ -128,6 +129,9 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   const auto add_command = [&]<typename Method>(Method method, auto get_field) {
     server.handle(method, [this, method, get_field](typename Method::Request request) {
       Command command;
+      if constexpr (requires { request.request_id(); }) {
+        command.set_request_id(request.request_id());
+      }
       *(command.*get_field)() = std::move(request);
       return guard_request(method.id, propose_command(std::move(command)));
     });
@@ -399,6 +403,7 @@ Result<proto::HistoryStatus> ClusterService::get_history_status() {
 
 Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenanceRequest request) {
   Command command;
+  command.set_request_id(request.request_id());
   *command.mutable_set_maintenance()->mutable_request() = std::move(request);
   command.mutable_set_maintenance()->set_time(get_wall_time().time_since_epoch() / 1s);
   return propose_command(std::move(command));
@@ -406,6 +411,12 @@ Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenance
 
 Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesRequest request) {
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  // A later node may be running under a removed name.
+  if (const auto* const outcome =
+          context_.get_state().directory.find_outcome(request.request_id())) {
+    CO_RETURN_IF_ERROR(from_item_status(*outcome));
+    co_return proto::Empty();
+  }
   for (const std::string& name : request.names()) {
     // For a storage node that is not retired, the command fails with the more useful reason.
     const auto* const record = context_.get_state().nodes.find_storage_node(name);
@@ -417,8 +428,24 @@ Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesReques
     }
   }
   Command command;
+  command.set_request_id(request.request_id());
   *command.mutable_remove_nodes() = std::move(request);
   co_return co_await propose_command(std::move(command));
+}
+
+// The command makes the index higher than that of every request that has been sent.
+Task<Result<proto::RequestIndex>> ClusterService::reserve_request_index(proto::Empty /*request*/) {
+  if (context_.get_state().format_version < kFormatVersion3) {
+    CO_RETURN_IF_ERROR(co_await confirm_leadership());
+    CO_RETURN_IF_ERROR(require_format_version(context_.get_state().format_version, kFormatVersion3,
+                                              "a request index"));
+  }
+  Command command;
+  command.mutable_reserve_request_index();
+  CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
+  proto::RequestIndex response;
+  response.set_index(context_.group.get_applied_index());
+  co_return response;
 }
 
 Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
@@ -463,9 +490,7 @@ Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(
       co_return make_error(ErrorCode::kBusy, "another operation on volume '{}' is unfinished",
                            name);
     }
-    const auto position = directory.get_volumes().find(name);
-    *response.add_locations() =
-        to_proto(position == directory.get_volumes().end() ? VolumeLocation() : position->second);
+    *response.add_locations() = to_proto(directory.find_volume(name, request.request_index()));
   }
   co_return response;
 }
@@ -481,6 +506,9 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
     CO_RETURN_IF_ERROR(
         require_format_version(context_.get_state().format_version, kFormatVersion2, "the trash"));
     assign_trash_name(request, static_cast<uint32_t>(context_.cluster.get_runtime().random()));
+  }
+  if (request.has_rename() && request.rename().new_name().empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the new name of the volume is empty");
   }
   const std::string request_id = request.request_id();
   const Instant deadline = get_time() + kOperationWaitTimeout;

@@ -55,6 +55,7 @@ class ClusterService {
   Task<Result<proto::Empty>> activate_format(proto::ActivateFormatRequest request);
   Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);
   Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
+  Task<Result<proto::RequestIndex>> reserve_request_index(proto::Empty request);
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);
   Task<Result<proto::Empty>> set_schedule(proto::SnapshotSchedule::Settings request);
   Task<Result<proto::ScheduleList>> list_schedules(proto::Empty request);

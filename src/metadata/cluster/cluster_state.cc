@@ -3,6 +3,8 @@
 #include "base/checksum.h"
 #include "metadata/cluster/group_layouts.h"
 #include "metadata/cluster/recovery_commands.h"
+#include "protocol/request_id.h"
+#include "protocol/volume_methods.h"
 #include "rpc/revocation_list.h"
 
 namespace caldera {
@@ -39,6 +41,18 @@ Status revoke_credentials(ClusterState& state, Revocations revocations) {
   return {};
 }
 
+// Once a key has its response, its other attempts can change nothing in this group.
+Status record_attempt(ClusterState& state, const proto::RecordAttemptRequest& request) {
+  RETURN_IF_ERROR(state.idempotency_keys.record_attempt(request));
+  const proto::IdempotencyRecord& record = *state.idempotency_keys.find_record(request.key());
+  const std::string prefix(get_request_prefix(record.first_attempt()));
+  if (record.has_response() && record.is_repeated() && !prefix.empty() &&
+      state.directory.find_outcome(prefix) == nullptr) {
+    state.directory.add_outcome(prefix, {});
+  }
+  return {};
+}
+
 }  // namespace
 
 Status validate_shard_count(uint32_t shard_count) {
@@ -61,6 +75,22 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
   } else {
     history.advance_to_index(index);
   }
+  const std::string& request_id = command.request_id();
+  if (request_id.empty()) {
+    return dispatch_command(index, command);
+  }
+  if (const proto::ItemStatus* const outcome = directory.find_outcome(request_id)) {
+    return from_item_status(*outcome);
+  }
+  RETURN_IF_ERROR(directory.check_unexpired(request_id));
+  Status status = dispatch_command(index, command);
+  if (!has_error(status, ErrorCode::kBusy)) {
+    directory.add_outcome(request_id, to_item_status(status));
+  }
+  return status;
+}
+
+Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
   switch (command.command_case()) {
     case Command::kBootstrap:
       return bootstrap_cluster(*this, command.bootstrap());
@@ -84,8 +114,8 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
     case Command::kSetSchedule:
       return schedules.set_schedule(index, command.set_schedule());
     case Command::kDeleteSchedule:
-      schedules.delete_schedule(command.delete_schedule().name());
-      return {};
+      return schedules.delete_schedule(command.delete_schedule().name(),
+                                       get_request_index(command.request_id()));
     case Command::kAdvanceSchedule:
       schedules.advance_schedule(index, command.advance_schedule());
       return {};
@@ -126,7 +156,8 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
       return directory.begin_operation(index, command.begin_operation(), shards.size());
     case Command::kSetVolumeGroup:
       RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion2, "a volume group"));
-      return directory.set_group(command.set_volume_group());
+      return directory.set_group(command.set_volume_group(),
+                                 get_request_index(command.request_id()));
     case Command::kAdvanceSnapshot:
       directory.advance_snapshot(index, command.advance_snapshot());
       return {};
@@ -134,10 +165,12 @@ Status ClusterState::apply_command(uint64_t index, const Command& command) {
       directory.abort_operation(command.abort_operation());
       return {};
     case Command::kFinishOperation:
-      directory.finish_operation(command.finish_operation());
+      directory.finish_operation(command.finish_operation(), format_version);
       return {};
     case Command::kRecordAttempt:
-      return idempotency_keys.record_attempt(command.record_attempt());
+      return record_attempt(*this, command.record_attempt());
+    case Command::kReserveRequestIndex:
+      return {};
     case Command::COMMAND_NOT_SET:
       break;
   }

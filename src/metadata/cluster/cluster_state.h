@@ -31,8 +31,11 @@ struct ClusterState {
 
   bool is_bootstrapped() const { return !cluster_uuid.empty(); }
 
-  // Deterministic. A command that fails changes nothing.
+  // Deterministic. A command that fails changes nothing but the record of its outcome.
   Status apply_command(uint64_t index, const proto::ClusterCommand& command);
+
+ private:
+  Status dispatch_command(uint64_t index, const proto::ClusterCommand& command);
 };
 
 }  // namespace caldera

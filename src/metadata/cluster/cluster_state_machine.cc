@@ -69,7 +69,10 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                         [&](const auto& entry) {
                           Piece::Volume& volume = *piece.add_volumes();
                           volume.set_name(entry.first);
-                          volume.set_group(state_->directory.get_group(entry.first));
+                          const GroupMembership group = state_->directory.get_group(entry.first);
+                          volume.set_group(group.name);
+                          volume.set_group_index(group.request_index);
+                          volume.set_name_index(entry.second.name_index);
                           *volume.mutable_location() = to_proto(entry.second);
                         }) ||
            take_records(operations_, 1,
@@ -169,7 +172,7 @@ std::string ClusterStateMachine::apply(uint64_t index, std::string_view command)
   state_->format_version = std::max(state_->format_version, message.format_version());
   const Status status = state_->apply_command(index, message);
   if (!message.has_begin_operation() && !message.has_finish_operation() &&
-      !message.has_record_attempt()) {
+      !message.has_record_attempt() && !message.has_reserve_request_index()) {
     ++membership_change_count_;
   }
   state_changed_.notify_all();

@@ -22,6 +22,8 @@ class FifoTable {
   }
   Value* find_mutable(const std::string& key) { return const_cast<Value*>(find(key)); }
 
+  bool is_full() const { return values_.size() == Capacity; }
+
   // Adds a value with a new key, and evicts the oldest one if the table is full.
   void add_value(Value value) {
     serials_.emplace((value.*GetKey)(), first_serial_ + values_.size());

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "metadata/cluster/operation_steps.h"
 #include "metadata/cluster/snapshot_operation.h"
+#include "protocol/request_id.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -57,6 +58,7 @@ class OperationStep {
 
   Task<Result<proto::PinSnapshotsResponse>> pin_source() {
     proto::PinSnapshotsRequest request;
+    request.set_request_index(get_request_index(request_.request_id()));
     for (const proto::VolumeLocation& location : operation_.locations()) {
       auto& item = *request.add_items();
       item.mutable_snapshot()->set_volume(operation_.source().volume());
@@ -99,6 +101,7 @@ class OperationStep {
 
   Task<Result<Refusals>> delete_volumes() {
     proto::DeleteVolumesRequest prototype;
+    prototype.set_operation(operation_.id());
     prototype.set_request_id(request_.request_id());
     prototype.set_creation_watermark(context_.get_state().directory.get_creation_watermark().value);
     return call_shards(context_.cluster, operation_, methods::kDeleteVolumes, std::move(prototype),
@@ -109,6 +112,7 @@ class OperationStep {
 
   Task<Result<Refusals>> rename_volume() {
     proto::RenameVolumesRequest prototype;
+    prototype.set_operation(operation_.id());
     prototype.set_request_id(request_.request_id());
     return call_shards(context_.cluster, operation_, methods::kRenameVolumes, std::move(prototype),
                        [this](proto::RenameVolumesRequest& request, int index) {

@@ -87,6 +87,8 @@ Result<Command> make_set_schedule_command(const Schedule::Settings& settings) {
   RETURN_IF_ERROR(validate_schedule(settings));
   Command command;
   *command.mutable_set_schedule()->mutable_settings() = settings;
+  command.mutable_set_schedule()->mutable_settings()->clear_request_id();
+  command.set_request_id(settings.request_id());
   command.mutable_set_schedule()->set_next_time(get_next_due_time(settings, get_wall_seconds()));
   return command;
 }

@@ -1,5 +1,7 @@
 #include "metadata/cluster/schedule_table.h"
 
+#include "protocol/request_id.h"
+
 namespace caldera {
 namespace {
 
@@ -30,10 +32,10 @@ Status validate_schedule(const proto::SnapshotSchedule::Settings& settings) {
 Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule& command) {
   const proto::SnapshotSchedule::Settings& settings = command.settings();
   RETURN_IF_ERROR(validate_schedule(settings));
-  if (const auto current = schedules_.find(settings.name());
-      settings.has_expected() &&
-      (current == schedules_.end() ||
-       current->second.settings().SerializeAsString() != settings.expected().SerializeAsString())) {
+  const auto current = schedules_.find(settings.name());
+  const std::string current_settings =
+      current == schedules_.end() ? "" : current->second.settings().SerializeAsString();
+  if (settings.has_expected() && current_settings != settings.expected().SerializeAsString()) {
     return make_error(ErrorCode::kConflict, "schedule '{}' has changed concurrently",
                       settings.name());
   }
@@ -53,6 +55,16 @@ Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule
   }
   *schedule.mutable_settings() = settings;
   schedule.mutable_settings()->clear_expected();
+  return {};
+}
+
+Status ScheduleTable::delete_schedule(const std::string& name, uint64_t request_index) {
+  const auto position = schedules_.find(name);
+  if (position != schedules_.end() &&
+      is_after_request(position->second.last_run().schedule(), request_index)) {
+    return make_error(ErrorCode::kConflict, "a later request has created schedule '{}'", name);
+  }
+  schedules_.erase(name);
   return {};
 }
 

@@ -21,7 +21,8 @@ class ScheduleTable {
   const std::map<std::string, proto::SnapshotSchedule>& get_schedules() const { return schedules_; }
 
   Status set_schedule(uint64_t index, const proto::SnapshotSchedule& command);
-  void delete_schedule(const std::string& name) { schedules_.erase(name); }
+  // kConflict: it was created after `request_index`.
+  Status delete_schedule(const std::string& name, uint64_t request_index);
   void advance_schedule(uint64_t index, const proto::ClusterCommand::AdvanceSchedule& command);
   void finish_run(const proto::ScheduleRun& run);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/request_id.h"
 #include "protocol/trash_name.h"
 #include "protocol/volume_methods.h"
 
@@ -79,6 +80,18 @@ VolumeDirectory::get_trashed_volumes() const {
   return {volumes_.lower_bound(prefix), volumes_.lower_bound(prefix + '\x7f')};
 }
 
+VolumeLocation VolumeDirectory::find_volume(const std::string& name, uint64_t request_index) const {
+  const auto position = volumes_.find(name);
+  return position == volumes_.end() || is_after_request(position->second.name_index, request_index)
+             ? VolumeLocation()
+             : position->second;
+}
+
+Status VolumeDirectory::check_unexpired(const std::string& request_id) const {
+  const bool is_closed = find_outcome(std::string(get_request_prefix(request_id))) != nullptr;
+  return check_request_unexpired(get_request_index(request_id), evicted_request_index_, is_closed);
+}
+
 const proto::ItemStatus* VolumeDirectory::find_outcome(const std::string& request_id) const {
   const Outcome* const outcome = outcomes_.find(request_id);
   return outcome == nullptr ? nullptr : &outcome->status();
@@ -106,6 +119,7 @@ Status VolumeDirectory::begin_operation(uint64_t index,
   if (operations_.contains(request.request_id()) || find_outcome(request.request_id()) != nullptr) {
     return {};
   }
+  RETURN_IF_ERROR(check_unexpired(request.request_id()));
   if (operations_.size() >= kMaxOperationCount) {
     return make_error(ErrorCode::kBusy, "{} volume operations are unfinished", operations_.size());
   }
@@ -136,8 +150,10 @@ Status VolumeDirectory::begin_operation(uint64_t index,
 }
 
 Status VolumeDirectory::check_names(const Request& request) const {
-  const auto check_name = [this](const std::string& name, bool must_exist) -> Status {
-    if (volumes_.contains(name) == must_exist) {
+  const uint64_t request_index = get_request_index(request.request_id());
+  const auto check_name = [&](const std::string& name, bool must_exist) -> Status {
+    if (must_exist ? find_volume(name, request_index).volume != VolumeId()
+                   : !volumes_.contains(name)) {
       return {};
     }
     return must_exist ? make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name)
@@ -201,7 +217,8 @@ void VolumeDirectory::advance_snapshot(uint64_t index,
   }
 }
 
-void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperation& command) {
+void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperation& command,
+                                       FormatVersion version) {
   const auto entry = operations_.extract(command.request_id());
   if (entry.empty()) {
     return;
@@ -212,14 +229,15 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
                                             command.unchanged_volumes().end());
   for (int index = 0; index < request.names_size(); ++index) {
     const std::string& name = request.names(index);
-    const VolumeLocation location = from_proto(operation.locations(index));
+    VolumeLocation location = from_proto(operation.locations(index));
+    location.name_index = version >= kFormatVersion3 ? operation.id() : 0;
     if (is_creation(request)) {
       --volume_counts_[location.shard];
       if (!operation.has_abort_reason()) {
         add_volume(name, location);
       }
     } else if (!request.has_snapshot() && !unchanged_volumes.contains(location.volume.value)) {
-      const std::string group = get_group(name);
+      const GroupMembership group = get_group(name);
       remove_volume(name);
       if (request.has_rename()) {
         add_volume(request.rename().new_name(), location, group);
@@ -245,7 +263,7 @@ void VolumeDirectory::start_generation(VolumeId last_volume) {
     for (const proto::VolumeLocation& location : operation.locations()) {
       command.add_unchanged_volumes(location.volume());
     }
-    finish_operation(command);
+    finish_operation(command, kFormatVersion1);  // It assigns no name.
   }
   last_volume_ = last_volume;
 }
@@ -274,9 +292,9 @@ void VolumeDirectory::add_operation(proto::VolumeOperation operation) {
 }
 
 void VolumeDirectory::add_volume(const std::string& name, VolumeLocation location,
-                                 const std::string& group) {
+                                 const GroupMembership& group) {
   volumes_.emplace(name, location);
-  if (!group.empty()) {
+  if (!group.name.empty()) {
     groups_.emplace(name, group);
   }
   ++volume_counts_[location.shard];
@@ -288,6 +306,10 @@ void VolumeDirectory::remove_volume(const std::string& name) {
 }
 
 void VolumeDirectory::add_outcome(const std::string& request_id, const proto::ItemStatus& status) {
+  if (outcomes_.is_full()) {
+    evicted_request_index_ =
+        std::max(evicted_request_index_, get_request_index(get_outcomes().front().request_id()));
+  }
   Outcome outcome;
   outcome.set_request_id(request_id);
   *outcome.mutable_status() = status;
@@ -296,16 +318,20 @@ void VolumeDirectory::add_outcome(const std::string& request_id, const proto::It
 
 void VolumeDirectory::save_header(proto::ClusterCheckpointPiece::Header& header) const {
   header.set_last_volume(last_volume_.value);
+  header.set_evicted_request_index(evicted_request_index_);
   header.set_filling_shard(filling_shard_.value);
 }
 
 void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) {
   if (piece.has_header()) {
     last_volume_ = VolumeId(piece.header().last_volume());
+    evicted_request_index_ = piece.header().evicted_request_index();
     filling_shard_ = ShardId(piece.header().filling_shard());
   }
   for (const auto& volume : piece.volumes()) {
-    add_volume(volume.name(), from_proto(volume.location()), volume.group());
+    VolumeLocation location = from_proto(volume.location());
+    location.name_index = volume.name_index();
+    add_volume(volume.name(), location, {volume.group(), volume.group_index()});
   }
   for (const proto::VolumeOperation& operation : piece.operations()) {
     add_operation(operation);

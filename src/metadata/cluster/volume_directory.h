@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "base/hash_map.h"
 #include "base/result.h"
 #include "metadata/cluster/cluster_state.pb.h"
@@ -17,6 +18,13 @@ namespace caldera {
 struct VolumeLocation {
   VolumeId volume;
   ShardId shard;
+  // In the directory: the operation that gave the volume its name, or 0 before format version 3.
+  uint64_t name_index = 0;
+};
+
+struct GroupMembership {
+  std::string name;            // Empty for a volume without a group.
+  uint64_t request_index = 0;  // Of the request that set the group.
 };
 
 proto::VolumeLocation to_proto(VolumeLocation location);
@@ -41,6 +49,8 @@ class VolumeDirectory {
   // The part of get_volumes() that is in the trash.
   std::ranges::subrange<std::map<std::string, VolumeLocation>::const_iterator> get_trashed_volumes()
       const;
+  // Returns volume 0 if there is none, or if it got `name` after `request_index`.
+  VolumeLocation find_volume(const std::string& name, uint64_t request_index) const;
   bool is_locked(const std::string& name) const { return locked_names_.contains(name); }
 
   // The unfinished operations, by request identifier.
@@ -54,6 +64,11 @@ class VolumeDirectory {
   // Returns nullptr unless the request has ended.
   const proto::ItemStatus* find_outcome(const std::string& request_id) const;
 
+  // Both require that `request_id` has no outcome. An outcome of a bare prefix also closes the
+  // other identifiers with that prefix. See protocol/request_id.h.
+  Status check_unexpired(const std::string& request_id) const;
+  void add_outcome(const std::string& request_id, const proto::ItemStatus& status);
+
   // Every creation of a volume with a lower identifier has finished or been aborted.
   VolumeId get_creation_watermark() const;
 
@@ -64,15 +79,16 @@ class VolumeDirectory {
 
   // Both have no effect on a request that has ended. The first reason to abort is kept.
   void abort_operation(const proto::ClusterCommand::AbortOperation& command);
-  void finish_operation(const proto::ClusterCommand::FinishOperation& command);
+  void finish_operation(const proto::ClusterCommand::FinishOperation& command,
+                        FormatVersion version);
 
   // Starts the next attempt of a snapshot operation, or records that the current one is confirmed.
   void advance_snapshot(uint64_t index, const proto::ClusterCommand::AdvanceSnapshot& command);
 
   // A volume keeps its group through a rename, and leaves it when it is deleted. While it is in
-  // the trash, list_groups() omits it.
-  Status set_group(const proto::SetVolumeGroupRequest& request);
-  std::string get_group(const std::string& volume_name) const;  // Empty if it has none.
+  // the trash, list_groups() omits it. A group that was set after `request_index` is not deleted.
+  Status set_group(const proto::SetVolumeGroupRequest& request, uint64_t request_index);
+  GroupMembership get_group(const std::string& volume_name) const;
   proto::VolumeGroupList list_groups(const proto::FindVolumesRequest& selection = {}) const;
 
   // Ends the unfinished operations without effect, and continues with identifiers above
@@ -90,14 +106,15 @@ class VolumeDirectory {
   void assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
                         uint32_t max_shard_imbalance);
   void add_operation(proto::VolumeOperation operation);
-  void add_volume(const std::string& name, VolumeLocation location, const std::string& group = "");
+  void add_volume(const std::string& name, VolumeLocation location,
+                  const GroupMembership& group = {});
   void remove_volume(const std::string& name);
-  void add_outcome(const std::string& request_id, const proto::ItemStatus& status);
 
   std::map<std::string, VolumeLocation> volumes_;
-  std::map<std::string, std::string> groups_;  // By volume name.
+  std::map<std::string, GroupMembership> groups_;  // By volume name.
   std::map<std::string, proto::VolumeOperation> operations_;
   FifoTable<Outcome, &Outcome::request_id, kMaxOutcomeCount> outcomes_;
+  uint64_t evicted_request_index_ = 0;  // The highest of the evicted outcomes.
   VolumeId last_volume_;
   ShardId filling_shard_{1};  // Where the last volume was created.
 

@@ -2,13 +2,21 @@
 #include <algorithm>
 
 #include "metadata/cluster/volume_directory.h"
+#include "protocol/request_id.h"
 #include "protocol/trash_name.h"
 
 namespace caldera {
 
-Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request) {
-  const size_t remaining_count = std::ranges::count_if(
-      groups_, [&](const auto& entry) { return entry.second != request.name(); });
+Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request,
+                                  uint64_t request_index) {
+  const auto is_member = [&](const auto& entry) { return entry.second.name == request.name(); };
+  if (request.volumes().empty() && std::ranges::any_of(groups_, [&](const auto& entry) {
+        return is_member(entry) && is_after_request(entry.second.request_index, request_index);
+      })) {
+    return make_error(ErrorCode::kConflict, "a later request has set volume group '{}'",
+                      request.name());
+  }
+  const size_t remaining_count = std::ranges::count_if(groups_, std::not_fn(is_member));
   if (request.name().empty() || request.name().size() > kMaxNameLength ||
       std::cmp_greater(request.volumes_size(), kMaxGroupSize) ||
       remaining_count + request.volumes_size() > kMaxGroupedVolumeCount) {
@@ -22,37 +30,37 @@ Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request) {
     if (!volumes_.contains(name)) {
       return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
     }
-    if (const std::string group = get_group(name); !group.empty() && group != request.name()) {
+    if (const std::string group = get_group(name).name; !group.empty() && group != request.name()) {
       return make_error(ErrorCode::kConflict, "volume '{}' is already in group '{}'", name, group);
     }
   }
-  std::erase_if(groups_, [&](const auto& entry) { return entry.second == request.name(); });
+  std::erase_if(groups_, is_member);
   for (const std::string& name : request.volumes()) {
-    groups_[name] = request.name();
+    groups_[name] = {request.name(), request_index};
   }
   return {};
 }
 
-std::string VolumeDirectory::get_group(const std::string& volume_name) const {
+GroupMembership VolumeDirectory::get_group(const std::string& volume_name) const {
   const auto position = groups_.find(volume_name);
-  return position == groups_.end() ? "" : position->second;
+  return position == groups_.end() ? GroupMembership() : position->second;
 }
 
 proto::VolumeGroupList VolumeDirectory::list_groups(
     const proto::FindVolumesRequest& selection) const {
-  std::map<std::string, std::string> selected;
+  std::map<std::string, GroupMembership> selected;
   for (const std::string& name : selection.names()) {
     if (const auto position = groups_.find(name); position != groups_.end()) {
       selected.insert(*position);
     }
   }
   std::map<std::string, proto::VolumeGroup> groups_by_name;
-  for (const auto& [volume_name, group_name] : selection.names().empty() ? groups_ : selected) {
+  for (const auto& [volume_name, membership] : selection.names().empty() ? groups_ : selected) {
     if (is_trash_name(volume_name)) {
       continue;
     }
-    proto::VolumeGroup& group = groups_by_name[group_name];
-    group.set_name(group_name);
+    proto::VolumeGroup& group = groups_by_name[membership.name];
+    group.set_name(membership.name);
     group.add_volumes(volume_name);
     *group.add_locations() = to_proto(volumes_.at(volume_name));
   }

@@ -17,6 +17,7 @@ void restore_globals(ShardState& state, const records::Globals& record) {
   if (!record.has_history()) {
     state.history.include_until(record.applied_index());
   }
+  state.evicted_request_index = record.evicted_request_index();
   state.last_identifier = record.last_identifier();
   state.creation_watermark = VolumeId(record.creation_watermark());
   for (const uint64_t volume : record.volume_tombstones()) {
@@ -136,7 +137,9 @@ SnapshotState parse_snapshot(const records::VolumeRecord::Snapshot& snapshot) {
           .size_bytes = snapshot.size_bytes(),
           .created_at_ms = snapshot.created_at_ms(),
           .attachment = AttachmentId(snapshot.attachment()),
-          .schedule = snapshot.schedule()};
+          .schedule = snapshot.schedule(),
+          .request_index = snapshot.request_index(),
+          .attach_index = snapshot.attach_index()};
 }
 
 void restore_volume(ShardState& state, const records::VolumeRecord& record) {
@@ -152,6 +155,8 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
   for (const auto& snapshot : record.snapshots()) {
     volume.snapshots.push_back(parse_snapshot(snapshot));
   }
+  volume.last_operation = record.last_operation();
+  volume.attach_index = record.attach_index();
   volume.snapshot_attempt = record.snapshot_attempt();
   if (record.has_prepared_snapshot()) {
     volume.prepared_snapshot =

@@ -22,6 +22,7 @@ CheckpointRecord make_globals_record(const ShardTables& tables) {
   }
   *output.mutable_history() = tables.history.get_record();
   output.set_applied_index(tables.applied_index);
+  output.set_evicted_request_index(tables.evicted_request_index);
   output.set_last_identifier(tables.last_identifier);
   output.set_creation_watermark(tables.creation_watermark.value);
   for (const VolumeId volume : tables.volume_tombstones) {
@@ -109,6 +110,8 @@ void write_snapshot(const SnapshotState& snapshot,
   element.set_created_at_ms(snapshot.created_at_ms);
   element.set_attachment(snapshot.attachment.value);
   element.set_schedule(snapshot.schedule);
+  element.set_request_index(snapshot.request_index);
+  element.set_attach_index(snapshot.attach_index);
 }
 
 CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
@@ -126,6 +129,8 @@ CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
   for (const SnapshotState& snapshot : volume.snapshots) {
     write_snapshot(snapshot, *output.add_snapshots());
   }
+  output.set_last_operation(volume.last_operation);
+  output.set_attach_index(volume.attach_index);
   output.set_snapshot_attempt(volume.snapshot_attempt);
   if (volume.prepared_snapshot) {
     write_snapshot(*volume.prepared_snapshot, *output.mutable_prepared_snapshot());

@@ -6,11 +6,13 @@
 #include <tuple>
 
 #include "metadata/recovery/recovery.pb.h"
+#include "metadata/shard/attach_order.h"
 #include "metadata/shard/prepared_snapshots.h"
 #include "metadata/shard/shard_log.pb.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/cluster_management.pb.h"
 #include "protocol/commit_message.h"
+#include "protocol/idempotency.pb.h"
 #include "protocol/shard.pb.h"
 #include "protocol/volume.pb.h"
 
@@ -87,6 +89,9 @@ Result<proto::BatchResponse> retire_nodes(ShardState& state,
 Result<proto::Empty> retain_sources(ShardState& state, const proto::ChunkSources& request);
 Result<proto::Empty> release_sources(ShardState& state, const proto::ReleaseSources& request);
 
+// response_cache.cc
+Result<proto::Empty> close_requests(ShardState& state, const proto::CloseRequestsRequest& request);
+
 // volume_commands.cc
 Result<proto::BatchResponse> create_volumes(ShardState& state,
                                             const proto::CreateVolumesRequest& request);
@@ -137,8 +142,8 @@ inline constexpr Command kActivateFormat{100, activate_format};
 inline constexpr Command kOpenSession{1, open_session};
 inline constexpr Command kAdvanceWatermark{2, advance_watermark};
 inline constexpr Command kCloseSession{3, close_session};
-inline constexpr Command kAttach{4, attach_targets};
-inline constexpr Command kDetach{5, detach_targets};
+inline constexpr Command kAttach{4, attach_in_order};
+inline constexpr Command kDetach{5, detach_in_order};
 inline constexpr Command kOpenAttachment{6, open_attachment};
 inline constexpr Command kReleaseLease{7, release_lease};
 inline constexpr Command kExpireLeases{8, expire_leases};
@@ -174,6 +179,7 @@ inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
 inline constexpr Command kSeverParents{53, sever_parents, kFormatVersion2};
 inline constexpr Command kRetainSources{60, retain_sources};
 inline constexpr Command kReleaseSources{61, release_sources};
+inline constexpr Command kCloseRequests{70, close_requests, kFormatVersion3};
 inline constexpr Command kRecordUsage{80, record_usage, kFormatVersion2};
 inline constexpr Command kFlattenMaps{81, flatten_maps, kFormatVersion2};
 inline constexpr Command kProtectVolumes{82, protect_volumes, kFormatVersion2};
@@ -186,6 +192,7 @@ inline constexpr std::tuple kAllCommands{
     kAttach,
     kChangeHistory,
     kClaimAttachment,
+    kCloseRequests,
     kCloseSession,
     kCompact,
     kConfirmUnpins,

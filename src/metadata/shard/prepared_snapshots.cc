@@ -24,6 +24,9 @@ Status prepare_snapshot(ShardState& state, VolumeId id,
                                             {.name = request.snapshot().name(),
                                              .created_at_ms = request.created_at_ms(),
                                              .schedule = request.snapshot().schedule()});
+  if (state.format_version >= kFormatVersion3) {
+    snapshot.request_index = request.attempt();
+  }
   state.volumes.get_mutable(id).prepared_snapshot =
       std::make_shared<SnapshotState>(std::move(snapshot));
   return {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/request_id.h"
 #include "protocol/trash_name.h"
 
 namespace caldera {
@@ -96,7 +97,8 @@ Result<const VolumeState*> ShardState::get_volume(VolumeId id) const {
 
 Result<const SnapshotState*> ShardState::get_snapshot(const proto::Target& target) const {
   ASSIGN_OR_RETURN(const VolumeState* const volume, get_volume(VolumeId(target.volume())));
-  if (const SnapshotState* const snapshot = volume->find_snapshot(target.snapshot())) {
+  if (const SnapshotState* const snapshot = volume->find_snapshot(target.snapshot());
+      snapshot != nullptr && !is_after_request(snapshot->request_index, request_index)) {
     return snapshot;
   }
   return make_error(ErrorCode::kNotFound, "snapshot {}@{} does not exist", volume->name,

@@ -29,6 +29,9 @@ struct SnapshotState {
   int64_t created_at_ms = 0;
   AttachmentId attachment;  // 0 if detached.
   uint64_t schedule = 0;    // The schedule that took it, if any.
+  // The request indexes of its creation and of its newest attach, or 0. See protocol/request_id.h.
+  uint64_t request_index = 0;
+  uint64_t attach_index = 0;
 };
 
 struct VolumeState {
@@ -42,6 +45,8 @@ struct VolumeState {
   // The newest attempt of a snapshot in several shards, and its snapshot until it is resolved.
   uint64_t snapshot_attempt = 0;
   std::shared_ptr<const SnapshotState> prepared_snapshot;
+  uint64_t last_operation = 0;  // The newest rename or deletion, also if it was refused.
+  uint64_t attach_index = 0;    // As in SnapshotState.
 
   const SnapshotState* find_snapshot(std::string_view snapshot_name) const;
 };
@@ -120,6 +125,7 @@ struct ShardTables {
   std::set<NodeId> retired_nodes;
   std::map<uint64_t, uint64_t> schedule_runs;  // The newest run of each snapshot schedule.
   std::deque<std::shared_ptr<const CachedResponse>> responses;  // Oldest first.
+  uint64_t evicted_request_index = 0;  // The highest among the evicted responses.
 };
 
 // Receives events while a command is applied. It must not read or modify the state's maps.
@@ -140,6 +146,7 @@ struct ShardState : ShardTables {
 
   ShardId shard;
   ShardObserver* observer = nullptr;
+  uint64_t request_index = 0;  // Of the command that is being applied, or 0.
 
   // Derived from the tables.
   ReferenceIndex references;
@@ -172,7 +179,8 @@ struct ShardState : ShardTables {
   // Fails with kSessionClosed.
   Result<const SessionState*> get_session(SessionId id) const;
 
-  // These fail with kNotFound. An unused map and a volume in the trash count as absent.
+  // These fail with kNotFound. An unused map and a volume in the trash count as absent, and so
+  // does a snapshot that was taken after `request_index`.
   Result<const MapState*> get_map(MapId id) const;
   Result<const VolumeState*> get_volume(VolumeId id) const;
   Result<const SnapshotState*> get_snapshot(const proto::Target& target) const;

@@ -3,16 +3,15 @@
 #include <algorithm>
 
 #include "base/protobuf.h"
+#include "base/scope_exit.h"
 #include "metadata/shard/checkpoint.h"
+#include "metadata/shard/response_cache.h"
+#include "protocol/request_id.h"
 
 namespace caldera {
 namespace {
 
 constexpr size_t kCommandHeaderSize = 2;
-
-// These bound the replicated response cache, so they are part of the log format.
-constexpr size_t kMaxCachedResponseCount = 4096;
-constexpr size_t kMaxCachedResponseBytes = 16 * kMiB;
 
 constexpr uint8_t kWrapperType = commands::kExpireLeases.type;
 
@@ -60,25 +59,16 @@ std::string apply_commit(ShardState& state, std::string_view command) {
   return result;
 }
 
-// Returns the cached result of `request_id`, or calls `apply_command` and caches its result.
-std::string apply_once(ShardState& state, std::string request_id,
-                       const std::function<std::string()>& apply_command) {
-  size_t cached_bytes = 0;
-  for (const auto& cached : state.responses) {
-    if (cached->request_id == request_id) {
-      return cached->response;
-    }
-    cached_bytes += cached->request_id.size() + cached->response.size();
+// A step of the cluster group's operation must never expire, so its `operation` orders it instead.
+template <typename Request>
+uint64_t find_request_index(const Request& request) {
+  if constexpr (requires { request.request_index(); }) {
+    return request.request_index();
+  } else if constexpr (requires { request.request_id(); } && !requires { request.operation(); }) {
+    return get_request_index(request.request_id());
+  } else {
+    return 0;
   }
-  while (state.responses.size() >= kMaxCachedResponseCount ||
-         cached_bytes > kMaxCachedResponseBytes) {
-    cached_bytes -=
-        state.responses.front()->request_id.size() + state.responses.front()->response.size();
-    state.responses.pop_front();
-  }
-  state.responses.push_back(
-      std::make_shared<CachedResponse>(std::move(request_id), apply_command()));
-  return state.responses.back()->response;
 }
 
 }  // namespace
@@ -100,11 +90,14 @@ void ShardStateMachine::add_handler(commands::Command<Request, Response> command
     if (const Status status = parse_message(to_bytes(body), request); !status) {
       return encode_error(status.error());
     }
+    state_.request_index =
+        state_.format_version >= kFormatVersion3 ? find_request_index(request) : 0;
+    const ScopeExit reset_request_index([this] { state_.request_index = 0; });
     const auto apply_command = [&] { return encode_result(command.apply(state_, request)); };
     if constexpr (requires { request.request_id(); }) {
       if (!request.request_id().empty()) {
-        return apply_once(state_, static_cast<char>(command.type) + request.request_id(),
-                          apply_command);
+        auto result = apply_once(state_, command.type, request.request_id(), apply_command);
+        return result ? *std::move(result) : encode_error(result.error());
       }
     }
     return apply_command();

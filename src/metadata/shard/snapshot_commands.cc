@@ -4,6 +4,7 @@
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/queries.h"
+#include "protocol/request_id.h"
 #include "protocol/trash_name.h"
 
 namespace caldera::commands {
@@ -43,7 +44,7 @@ Status delete_snapshot(ShardState& state, const proto::Target& target) {
 }
 
 // Appends the snapshots of `volume` that `request` selects to `targets`.
-void select_snapshots(VolumeId id, const VolumeState& volume,
+void select_snapshots(const ShardState& state, VolumeId id, const VolumeState& volume,
                       const proto::DeleteSnapshotSetRequest& request,
                       std::vector<proto::Target>& targets) {
   if (is_trash_name(volume.name)) {
@@ -54,7 +55,8 @@ void select_snapshots(VolumeId id, const VolumeState& volume,
   for (const SnapshotState& snapshot : std::views::reverse(volume.snapshots)) {
     if (request.has_expired()
             ? snapshot.schedule == expired.run().schedule() && ++newer_count > expired.keep_count()
-            : snapshot.name == request.name()) {
+            : snapshot.name == request.name() &&
+                  !is_after_request(snapshot.request_index, state.request_index)) {
       targets.push_back(to_proto(AttachmentTarget{id, snapshot.name}));
     }
   }
@@ -100,6 +102,7 @@ SnapshotState capture_snapshot(ShardState& state, VolumeId id, SnapshotState sna
   snapshot.map = volume.map;
   snapshot.version = state.maps.get(volume.map).version;
   snapshot.size_bytes = volume.size_bytes;
+  snapshot.request_index = state.request_index;
   retain_version(state, snapshot.map, snapshot.version);
   return snapshot;
 }
@@ -168,7 +171,7 @@ Result<proto::DeleteSnapshotSetResponse> delete_snapshot_set(
       queries::visit_page(state.volumes, VolumeId(request.start_after()), request.page_size(),
                           [&](VolumeId id, const VolumeState& volume) {
                             const size_t previous_count = targets.size();
-                            select_snapshots(id, volume, request, targets);
+                            select_snapshots(state, id, volume, request, targets);
                             return std::max<size_t>(targets.size() - previous_count, 1);
                           }));
   for (const proto::Target& target : targets) {

@@ -76,9 +76,27 @@ Status check_deletable(const ShardState& state, const VolumeState& volume) {
   return {};
 }
 
-Status delete_volume(ShardState& state, uint64_t identifier) {
+// Fails for a copy of a request that the volume has refused, and for one that a later operation has
+// superseded. A former leader of the cluster group can send either at any time.
+Status admit_operation(ShardState& state, VolumeId id, uint64_t operation) {
+  if (state.format_version < kFormatVersion3 || operation == 0) {
+    return {};
+  }
+  VolumeState& volume = state.volumes.get_mutable(id);
+  if (operation <= volume.last_operation) {
+    return make_error(ErrorCode::kConflict,
+                      "volume '{}' has refused operation {}: last_operation={}", volume.name,
+                      operation, volume.last_operation);
+  }
+  volume.last_operation = operation;
+  return {};
+}
+
+Status delete_volume(ShardState& state, uint64_t identifier, uint64_t operation) {
   const VolumeId id(identifier);
-  if (const VolumeState* const volume = state.volumes.find(id)) {
+  if (state.volumes.contains(id)) {
+    RETURN_IF_ERROR(admit_operation(state, id, operation));
+    const VolumeState* const volume = &state.volumes.get(id);
     RETURN_IF_ERROR(check_deletable(state, *volume));
     for (const SnapshotState& snapshot : volume->snapshots) {
       release_version(state, snapshot.map, snapshot.version);
@@ -104,11 +122,17 @@ Status resize_volume(ShardState& state, const proto::ResizeVolumesRequest::Item&
   return {};
 }
 
-Status rename_volume(ShardState& state, const proto::RenameVolumesRequest::Item& item) {
+Status rename_volume(ShardState& state, const proto::RenameVolumesRequest::Item& item,
+                     uint64_t operation) {
   const VolumeId id(item.volume());
   if (!state.volumes.contains(id)) {
     return make_error(ErrorCode::kNotFound, "volume {} does not exist", id);
   }
+  if (const VolumeState& volume = state.volumes.get(id);
+      operation != 0 && volume.last_operation == operation && volume.name == item.name()) {
+    return {};
+  }
+  RETURN_IF_ERROR(admit_operation(state, id, operation));
   if (is_trash_name(item.name())) {
     RETURN_IF_ERROR(check_deletable(state, state.volumes.get(id)));
   }
@@ -131,6 +155,7 @@ Status rollback_volume(ShardState& state, const proto::Target& target) {
   const VolumeId id(target.volume());
   ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(target));
   RETURN_IF_ERROR(state.check_detached(state.volumes.get(id).attachment));
+  RETURN_IF_ERROR(check_no_later_attach(state, {.volume = id}));
   const MapReference parent{state.shard, snapshot->map, snapshot->version};
   const uint64_t size_bytes = snapshot->size_bytes;
   state.volumes.get_mutable(id).size_bytes = size_bytes;
@@ -152,7 +177,10 @@ Result<proto::BatchResponse> create_volumes(ShardState& state,
 
 Result<proto::BatchResponse> delete_volumes(ShardState& state,
                                             const proto::DeleteVolumesRequest& request) {
-  proto::BatchResponse response = apply_batch(state, request.volumes(), delete_volume);
+  proto::BatchResponse response =
+      apply_batch(state, request.volumes(), [&](ShardState& modified, uint64_t volume) {
+        return delete_volume(modified, volume, request.operation());
+      });
   state.creation_watermark =
       std::max(state.creation_watermark, VolumeId(request.creation_watermark()));
   for (std::set<VolumeId>* const tombstones : {&state.volume_tombstones, &state.pin_tombstones}) {
@@ -173,7 +201,9 @@ Result<proto::BatchResponse> resize_volumes(ShardState& state,
 
 Result<proto::BatchResponse> rename_volumes(ShardState& state,
                                             const proto::RenameVolumesRequest& request) {
-  return apply_batch(state, request.items(), rename_volume);
+  return apply_batch(state, request.items(), [&](ShardState& modified, const auto& item) {
+    return rename_volume(modified, item, request.operation());
+  });
 }
 
 Result<proto::BatchResponse> protect_volumes(ShardState& state,

@@ -7,6 +7,7 @@
 
 #include "management/targets.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/snapshot_set.h"
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/spanning_groups.h"
 #include "protocol/staggered_calls.h"
@@ -24,20 +25,25 @@ proto::CreateSnapshotsRequest make_create_request() {
   return request;
 }
 
-Task<Status> check_snapshots_absent(Context context, const Targets& targets) {
+// Calls `visit` with the index of each target that exists.
+Task<Status> visit_existing_snapshots(Context context, const Targets& targets,
+                                      std::function<Status(size_t)> visit) {
   return call_in_batches(
       context, targets, methods::kGetSnapshots, {},
       [&targets](proto::TargetsRequest& request, size_t index) {
         *request.add_targets() = targets[index].id;
       },
-      [&targets](const proto::GetSnapshotsResponse& response, int position,
-                 size_t index) -> Status {
-        if (from_item_status(response.statuses(position))) {
-          return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
-                            targets[index].name);
-        }
-        return {};
+      [visit = std::move(visit)](const proto::GetSnapshotsResponse& response, int position,
+                                 size_t index) {
+        return from_item_status(response.statuses(position)) ? visit(index) : Status();
       });
+}
+
+Task<Status> check_snapshots_absent(Context context, const Targets& targets) {
+  return visit_existing_snapshots(context, targets, [&targets](size_t index) -> Status {
+    return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
+                      targets[index].name);
+  });
 }
 
 // Returns a volume that has the snapshot, and prefers one whose snapshot is attached.
@@ -77,18 +83,23 @@ bool spans_shards(const Targets& targets) {
   return std::ranges::adjacent_find(targets, std::not_equal_to(), &Target::shard) != targets.end();
 }
 
+Task<Result<proto::VolumeGroupList>> load_groups(Context context, const Targets& targets) {
+  proto::FindVolumesRequest selection;
+  for (const Target& target : targets) {
+    selection.add_names(parse_snapshot_name(target.name)->volume);
+  }
+  return call_cluster_group(context, methods::kListVolumeGroups, std::move(selection));
+}
+
 // Takes the snapshots of the groups whose volumes among `targets` are in several shards. Returns
 // the other targets.
-Task<Result<Targets>> create_group_snapshots(Context context, Targets targets) {
-  proto::FindVolumesRequest selection;
+Task<Result<Targets>> create_group_snapshots(Context context,
+                                             const proto::VolumeGroupList& all_groups,
+                                             Targets targets) {
   std::map<std::string, std::set<std::string>> volumes_by_snapshot;
   for (const Target& target : targets) {
-    const std::string volume = parse_snapshot_name(target.name)->volume;
-    selection.add_names(volume);
-    volumes_by_snapshot[target.id.snapshot()].insert(volume);
+    volumes_by_snapshot[target.id.snapshot()].insert(parse_snapshot_name(target.name)->volume);
   }
-  CO_ASSIGN_OR_RETURN(const auto all_groups,
-                      co_await call_cluster_group(context, methods::kListVolumeGroups, selection));
   std::erase_if(volumes_by_snapshot, [](const auto& entry) { return entry.second.size() == 1; });
   std::set<std::string> created_names;
   for (const auto& [snapshot, volumes] : volumes_by_snapshot) {
@@ -105,64 +116,110 @@ Task<Result<Targets>> create_group_snapshots(Context context, Targets targets) {
   co_return targets;
 }
 
-struct SnapshotSetCounts {
-  uint64_t created_count = 0;
-  uint64_t existing_count = 0;
-};
+// Returns the requests of each shard. A group's snapshots of one name are in the same request.
+std::map<ShardId, std::vector<Targets>> pack_batches(const proto::VolumeGroupList& all_groups,
+                                                     const Targets& targets) {
+  const auto group_names = index_group_names(all_groups);
+  std::vector<Targets> units;
+  std::map<std::pair<std::string, std::string>, size_t> unit_indexes;  // By group and snapshot.
+  for (const Target& target : targets) {
+    size_t index = units.size();
+    if (const auto group = group_names.find(target.id.volume()); group != group_names.end()) {
+      index = unit_indexes.try_emplace({group->second, target.id.snapshot()}, index).first->second;
+    }
+    (index == units.size() ? units.emplace_back() : units[index]).push_back(target);
+  }
+  std::map<ShardId, std::vector<Targets>> batches_by_shard;
+  for (Targets& unit : units) {
+    std::vector<Targets>& batches = batches_by_shard[unit.front().shard];
+    if (batches.empty() || batches.back().size() + unit.size() > kMaxBatchSize) {
+      batches.emplace_back();
+    }
+    std::ranges::move(unit, std::back_inserter(batches.back()));
+  }
+  return batches_by_shard;
+}
 
-Task<Status> create_set_in_shard(Context context, ShardId shard,
-                                 proto::CreateSnapshotSetRequest request,
-                                 SnapshotSetCounts& counts) {
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call_shard(context, shard, methods::kCreateSnapshotSet, request));
-  counts.created_count += response.created_count();
-  counts.existing_count += response.existing_count();
+Task<Status> create_batches(Context context, std::vector<Targets> batches) {
+  for (const Targets& batch : batches) {
+    CO_RETURN_IF_ERROR(co_await apply_to_targets(context, batch, methods::kCreateSnapshots,
+                                                 make_create_request()));
+  }
   co_return Status();
 }
 
-// Fails if only some of the volumes have the snapshot, because the others can no longer match it.
-Task<Status> create_set_in_group(Context context, const proto::VolumeGroup& group,
-                                 std::string snapshot, SnapshotSetCounts& counts) {
-  const Status status = co_await create_snapshots_across_shards(context, group, snapshot);
-  if (has_error(status, ErrorCode::kAlreadyExists)) {
-    std::vector<SnapshotName> names;
-    for (const std::string& volume : group.volumes()) {
-      names.push_back({volume, snapshot});
+// Returns the groups within one shard of which only some volumes have `snapshot`.
+Task<Result<std::vector<proto::VolumeGroup>>> find_partial_groups(
+    Context context, const proto::VolumeGroupList& all_groups, std::string snapshot) {
+  Targets targets;
+  std::vector<int> group_indexes;  // One for each target.
+  for (int index = 0; index < all_groups.groups_size(); ++index) {
+    Targets members;
+    for (const proto::VolumeLocation& location : all_groups.groups(index).locations()) {
+      Target& member = members.emplace_back();
+      member.shard = ShardId(location.shard());
+      member.id.set_volume(location.volume());
+      member.id.set_snapshot(snapshot);
     }
-    CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, names));
-    if (co_await get_snapshots(context, targets)) {
-      counts.existing_count += group.volumes_size();
-      co_return Status();
+    if (!spans_shards(members)) {
+      std::ranges::move(members, std::back_inserter(targets));
+      group_indexes.resize(targets.size(), index);
     }
   }
-  CO_RETURN_IF_ERROR(status);
-  counts.created_count += group.volumes_size();
-  co_return Status();
+  std::map<int, int> snapshot_counts;  // By group index.
+  CO_RETURN_IF_ERROR(co_await visit_existing_snapshots(context, targets, [&](size_t index) {
+    ++snapshot_counts[group_indexes[index]];
+    return Status();
+  }));
+  std::vector<proto::VolumeGroup> groups;
+  for (const auto& [index, count] : snapshot_counts) {
+    if (count != all_groups.groups(index).volumes_size()) {
+      groups.push_back(all_groups.groups(index));
+    }
+  }
+  co_return groups;
 }
 
-Task<Result<SnapshotSetCounts>> create_snapshot_set(Context context, const std::string& snapshot) {
+Task<Result<SnapshotSetProgress>> create_snapshot_set(Context context, const std::string& snapshot,
+                                                      bool is_resumed) {
   proto::CreateSnapshotSetRequest request;
   request.set_name(snapshot);
   request.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
-  SnapshotSetCounts counts;
+  CO_ASSIGN_OR_RETURN(
+      *request.mutable_request_id(),
+      co_await assign_request_id(context, {ShardId(), methods::kCreateSnapshotSet.id}));
   CO_ASSIGN_OR_RETURN(const auto all_groups,
                       co_await call_cluster_group(context, methods::kListVolumeGroups, {}));
-  const SpanningGroups groups(all_groups, [](const std::string&) { return true; });
-  std::vector<Task<Status>> tasks;
-  tasks.push_back(run_in_shards_staggered(context, [&](ShardId shard) {
-    return create_set_in_shard(context, shard, groups.exclude_volumes(request, shard), counts);
-  }));
-  tasks.push_back(groups.run_for_each([&](const proto::VolumeGroup& group) {
-    return create_set_in_group(context, group, snapshot, counts);
-  }));
-  const Status status = co_await run_all(std::move(tasks));
-  if (!status) {
-    co_return make_error(
-        status.error().code,
-        "snapshot '{}' may be incomplete; repeat the request with 'resume' to finish it: {}",
-        snapshot, status.error());
+  SnapshotSetProgress progress;
+  SnapshotSet set(context.cluster, context.get_retry_options(), request, all_groups, progress);
+  if (is_resumed || context.is_repeated()) {
+    CO_ASSIGN_OR_RETURN(auto groups, co_await find_partial_groups(context, all_groups, snapshot));
+    for (proto::VolumeGroup& group : groups) {
+      set.add_separate_group(std::move(group));
+    }
   }
-  co_return counts;
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(run_staggered(context.cluster.get_group_layouts(),
+                                std::bind_front(&SnapshotSet::snapshot_shard, &set)));
+  tasks.push_back(set.snapshot_groups());
+  if (const Status status = co_await run_all(std::move(tasks)); !status) {
+    progress.errors.insert(progress.errors.begin(), status.error());
+  }
+  for (const Error& error : progress.errors) {
+    if (error.code != ErrorCode::kAlreadyExists) {
+      co_return make_error(
+          error.code,
+          "snapshot '{}' may be incomplete; repeat the request with 'resume' to finish it: {}",
+          snapshot, error);
+    }
+  }
+  if (!progress.errors.empty()) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "all volumes have the snapshot, except in {} groups; {}",
+                         progress.errors.size(), progress.errors.front());
+  }
+  co_return progress;
 }
 
 Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volume,
@@ -189,11 +246,17 @@ Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) 
   if (!context.is_repeated()) {
     CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
   }
-  if (spans_shards(targets)) {
-    CO_ASSIGN_OR_RETURN(targets, co_await create_group_snapshots(context, std::move(targets)));
+  proto::VolumeGroupList groups;
+  if (spans_shards(targets) || targets.size() > kMaxBatchSize) {
+    CO_ASSIGN_OR_RETURN(groups, co_await load_groups(context, targets));
+    CO_ASSIGN_OR_RETURN(targets,
+                        co_await create_group_snapshots(context, groups, std::move(targets)));
   }
-  co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots,
-                                      make_create_request());
+  std::vector<Task<Status>> tasks;
+  for (auto& [shard, batches] : pack_batches(groups, targets)) {
+    tasks.push_back(create_batches(context, std::move(batches)));
+  }
+  co_return co_await run_all(std::move(tasks));
 }
 
 Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> names) {
@@ -229,8 +292,8 @@ Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::stri
         "snapshot '{}' already exists; with 'resume', only the missing ones are taken",
         format_snapshot_name({found.volume(), snapshot}));
   }
-  CO_ASSIGN_OR_RETURN(const SnapshotSetCounts counts,
-                      co_await create_snapshot_set(context, snapshot));
+  CO_ASSIGN_OR_RETURN(const SnapshotSetProgress counts,
+                      co_await create_snapshot_set(context, snapshot, /*is_resumed=*/false));
   if (counts.existing_count != 0) {
     co_return make_error(ErrorCode::kAlreadyExists,
                          "{} volumes got a snapshot '{}' from a concurrent operation",
@@ -241,8 +304,8 @@ Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::stri
 
 Task<Result<uint64_t>> resume_snapshot_of_all_volumes(Context context, std::string snapshot) {
   CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot));
-  CO_ASSIGN_OR_RETURN(const SnapshotSetCounts counts,
-                      co_await create_snapshot_set(context, snapshot));
+  CO_ASSIGN_OR_RETURN(const SnapshotSetProgress counts,
+                      co_await create_snapshot_set(context, snapshot, /*is_resumed=*/true));
   co_return counts.created_count + counts.existing_count;
 }
 

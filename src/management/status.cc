@@ -83,8 +83,8 @@ Task<> warn_of_skipped_snapshots(Context context, ClusterStatus& status) {
     if (schedule.last_run().skipped_count() != 0) {
       status.warnings.push_back(
           fmt::format("The last run of schedule '{}' took no snapshot of {} volumes, usually "
-                      "because its name was "
-                      "in use. Take them with 'caldera snapshot create'.",
+                      "because its name was in use or a shard was unavailable. "
+                      "Take them with 'caldera snapshot create'.",
                       schedule.settings().name(), schedule.last_run().skipped_count()));
     }
   }

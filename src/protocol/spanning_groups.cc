@@ -10,9 +10,6 @@
 namespace caldera {
 namespace {
 
-// Each delays commits in its shards for a few round trips.
-constexpr size_t kMaxConcurrentGroupCount = 64;
-
 Task<Status> run_with_permit(Semaphore& semaphore, Task<Status> task) {
   const Semaphore::Permit permit = co_await semaphore.acquire();
   co_return co_await task;
@@ -39,19 +36,6 @@ SpanningGroups::SpanningGroups(const proto::VolumeGroupList& all_groups,
   }
 }
 
-proto::CreateSnapshotSetRequest SpanningGroups::exclude_volumes(
-    proto::CreateSnapshotSetRequest request, ShardId shard) const {
-  for (const proto::VolumeGroup& group : groups_) {
-    for (const proto::VolumeLocation& location : group.locations()) {
-      if (location.shard() == shard.value) {
-        request.add_excluded_volumes(location.volume());
-      }
-    }
-  }
-  std::ranges::sort(*request.mutable_excluded_volumes());
-  return request;
-}
-
 Task<Status> SpanningGroups::run_for_each(
     std::function<Task<Status>(const proto::VolumeGroup&)> make_task) const {
   Semaphore semaphore(kMaxConcurrentGroupCount);
@@ -61,6 +45,16 @@ Task<Status> SpanningGroups::run_for_each(
     tasks.push_back(run_with_permit(semaphore, make_task(group)));
   }
   co_return co_await run_all(std::move(tasks));
+}
+
+HashMap<uint64_t, std::string> index_group_names(const proto::VolumeGroupList& groups) {
+  HashMap<uint64_t, std::string> names;
+  for (const proto::VolumeGroup& group : groups.groups()) {
+    for (const proto::VolumeLocation& location : group.locations()) {
+      names[location.volume()] = group.name();
+    }
+  }
+  return names;
 }
 
 uint64_t hash_members(proto::VolumeGroup group) {

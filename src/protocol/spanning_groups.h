@@ -5,13 +5,15 @@
 #include <string_view>
 #include <vector>
 
+#include "base/hash_map.h"
 #include "base/result.h"
-#include "protocol/identifiers.h"
-#include "protocol/snapshot_set.pb.h"
 #include "protocol/volume_group.pb.h"
 #include "runtime/task.h"
 
 namespace caldera {
+
+// Each delays commits in its shards for a few round trips.
+inline constexpr size_t kMaxConcurrentGroupCount = 64;
 
 class SpanningGroups {
  public:
@@ -22,16 +24,15 @@ class SpanningGroups {
 
   const std::vector<proto::VolumeGroup>& get_groups() const { return groups_; }
 
-  // Returns `request` for `shard`, without the volumes of these groups.
-  proto::CreateSnapshotSetRequest exclude_volumes(proto::CreateSnapshotSetRequest request,
-                                                  ShardId shard) const;
-
   // Runs `make_task` for each group, a few at a time, and returns the first error.
   Task<Status> run_for_each(std::function<Task<Status>(const proto::VolumeGroup&)> make_task) const;
 
  private:
   std::vector<proto::VolumeGroup> groups_;
 };
+
+// Returns the name of the group of each volume, by its identifier.
+HashMap<uint64_t, std::string> index_group_names(const proto::VolumeGroupList& groups);
 
 // Depends on the names and identifiers of the volumes alone, and is equal in all processes.
 uint64_t hash_members(proto::VolumeGroup group);

@@ -153,6 +153,8 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       if (history.is_reconciling()) {
         return make_error(ErrorCode::kBusy, "the recovery of the metadata is unfinished");
       }
+      RETURN_IF_ERROR(
+          schedules.check_running(command.begin_operation().request().snapshot().run()));
       return directory.begin_operation(index, command.begin_operation(), shards.size());
     case Command::kSetVolumeGroup:
       RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion2, "a volume group"));

@@ -17,23 +17,36 @@ constexpr Duration kRetryDelay = 500ms;
 // came from a wrong clock, and would otherwise suspend the schedule until then.
 constexpr int64_t kMaxClockSkewSeconds = 3600;
 
+// A run that has made no progress for this long, or for half its interval, yields to the next.
+constexpr Duration kMaxStallDuration = 5s;
+
+struct ActiveRun {
+  Schedule schedule;
+  SnapshotSetProgress progress;
+  bool has_failed = false;
+  TaskScope task;
+};
+
+using ActiveRuns = std::map<uint64_t, ActiveRun>;
+
 int64_t get_wall_seconds() { return get_wall_time().time_since_epoch() / 1s; }
 
-Task<> execute_run(const ClusterContext& context, Schedule schedule) {
+Task<> execute_run(const ClusterContext& context, ActiveRun& run) {
   while (true) {
-    const Status status = co_await attempt_schedule_run(context, schedule);
+    run.progress = {.update_time = get_time()};
+    const Status status = co_await attempt_schedule_run(context, run.schedule, run.progress);
     if (status) {
       co_return;
     }
+    run.has_failed = true;
     log_warning("scheduled snapshots will be retried",
-                {{"name", format_snapshot_name(schedule)}, {"error", status.error()}});
+                {{"name", format_snapshot_name(run.schedule)}, {"error", status.error()}});
     co_await sleep_for(kRetryDelay);
   }
 }
 
 // Cancels the runs that are superseded, or whose schedule was deleted.
-Task<> execute_runs(const ClusterContext& context) {
-  std::map<uint64_t, TaskScope> runs;
+Task<> execute_runs(const ClusterContext& context, ActiveRuns& runs) {
   while (true) {
     std::map<uint64_t, Schedule> unfinished;
     for (const auto& [name, schedule] : context.get_state().schedules.get_schedules()) {
@@ -44,7 +57,9 @@ Task<> execute_runs(const ClusterContext& context) {
     std::erase_if(runs, [&](const auto& entry) { return !unfinished.contains(entry.first); });
     for (const auto& [run, schedule] : unfinished) {
       if (!runs.contains(run)) {
-        runs[run].spawn(execute_run(context, schedule));
+        ActiveRun& active = runs[run];
+        active.schedule = schedule;
+        active.task.spawn(execute_run(context, active));
       }
     }
     co_await context.machine.wait_for_change();
@@ -69,15 +84,35 @@ std::vector<Command> list_due_commands(const ScheduleTable& schedules) {
   return commands;
 }
 
+// Cancelling a run that makes progress would omit the same volume groups from every run.
+Task<Status> advance_schedule(const ClusterContext& context, const ActiveRuns& runs,
+                              Command command) {
+  const auto position = std::ranges::find_if(runs, [&](const auto& entry) {
+    return entry.second.schedule.settings().name() == command.advance_schedule().name();
+  });
+  if (position != runs.end() && command.advance_schedule().starts_run()) {
+    const ActiveRun& run = position->second;
+    const Duration timeout =
+        std::min<Duration>(run.schedule.settings().interval_seconds() * 500ms, kMaxStallDuration);
+    if (!run.has_failed && get_time() < run.progress.update_time + timeout) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(
+        co_await abandon_schedule_run(context, run.schedule, run.progress.created_count));
+  }
+  co_return co_await propose_cluster_command(context.group, std::move(command));
+}
+
 }  // namespace
 
 Task<> execute_snapshot_schedules(ClusterContext context) {
+  ActiveRuns runs;
   TaskScope tasks;
-  tasks.spawn(execute_runs(context));
+  tasks.spawn(execute_runs(context, runs));
   while (true) {
     for (Command& command : list_due_commands(context.get_state().schedules)) {
       // After a failure the schedule is still due.
-      std::ignore = co_await propose_cluster_command(context.group, std::move(command));
+      std::ignore = co_await advance_schedule(context, runs, std::move(command));
     }
     co_await sleep_for(1s - get_wall_time().time_since_epoch() % 1s);
   }

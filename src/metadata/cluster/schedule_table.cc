@@ -1,5 +1,7 @@
 #include "metadata/cluster/schedule_table.h"
 
+#include <algorithm>
+
 #include "protocol/request_id.h"
 
 namespace caldera {
@@ -55,6 +57,15 @@ Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule
   }
   *schedule.mutable_settings() = settings;
   schedule.mutable_settings()->clear_expected();
+  return {};
+}
+
+Status ScheduleTable::check_running(uint64_t run) const {
+  if (run != 0 && std::ranges::none_of(schedules_, [run](const auto& entry) {
+        return entry.second.is_running() && entry.second.last_run().run() == run;
+      })) {
+    return make_error(ErrorCode::kConflict, "schedule run {} has ended", run);
+  }
   return {};
 }
 

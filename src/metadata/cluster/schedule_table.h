@@ -21,6 +21,9 @@ class ScheduleTable {
   const std::map<std::string, proto::SnapshotSchedule>& get_schedules() const { return schedules_; }
 
   Status set_schedule(uint64_t index, const proto::SnapshotSchedule& command);
+  // Fails with kConflict unless `run` is 0 or unfinished.
+  Status check_running(uint64_t run) const;
+
   // kConflict: it was created after `request_index`.
   Status delete_schedule(const std::string& name, uint64_t request_index);
   void advance_schedule(uint64_t index, const proto::ClusterCommand::AdvanceSchedule& command);

@@ -150,6 +150,15 @@ Status VolumeDirectory::begin_operation(uint64_t index,
 }
 
 Status VolumeDirectory::check_names(const Request& request) const {
+  if (!request.snapshot().volumes().empty()) {
+    const auto find_identifier = [this](const std::string& name) {
+      return find_volume(name, 0).volume.value;
+    };
+    if (!std::ranges::equal(request.names(), request.snapshot().volumes(), {}, find_identifier)) {
+      return make_error(ErrorCode::kNotFound, "one of the volumes was renamed or deleted");
+    }
+    return {};
+  }
   const uint64_t request_index = get_request_index(request.request_id());
   const auto check_name = [&](const std::string& name, bool must_exist) -> Status {
     if (must_exist ? find_volume(name, request_index).volume != VolumeId()

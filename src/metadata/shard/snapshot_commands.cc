@@ -62,9 +62,33 @@ void select_snapshots(const ShardState& state, VolumeId id, const VolumeState& v
   }
 }
 
+bool is_selected(const VolumeState& volume, const proto::CreateSnapshotSetRequest& request) {
+  return !is_trash_name(volume.name) && volume.name.starts_with(request.volume_prefix());
+}
+
 bool is_newest_run(const ShardState& state, const proto::ScheduleRun& run) {
   const auto position = state.schedule_runs.find(run.schedule());
   return position != state.schedule_runs.end() && position->second == run.run();
+}
+
+// Replaces the evicted response to a run that has taken effect.
+proto::CreateSnapshotSetResponse describe_run(const ShardState& state,
+                                              const proto::CreateSnapshotSetRequest& request) {
+  proto::CreateSnapshotSetResponse response;
+  for (const auto& [id, volume] : state.volumes) {
+    if (!is_selected(*volume, request)) {
+      continue;
+    }
+    const SnapshotState* const snapshot = volume->find_snapshot(request.name());
+    if (snapshot == nullptr || std::ranges::binary_search(request.excluded_volumes(), id.value)) {
+      response.add_excluded_volumes(id.value);
+    } else if (snapshot->schedule == request.run().schedule()) {
+      response.set_created_count(response.created_count() + 1);
+    } else {
+      response.set_existing_count(response.existing_count() + 1);
+    }
+  }
+  return response;
 }
 
 Result<const PinState*> pin_snapshot(ShardState& state,
@@ -132,6 +156,9 @@ Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
   proto::CreateSnapshotSetResponse response;
   if (request.has_run()) {
     uint64_t& newest_run = state.schedule_runs[request.run().schedule()];
+    if (request.run().run() == newest_run && state.format_version >= kFormatVersion3) {
+      return describe_run(state, request);
+    }
     if (request.run().run() <= newest_run) {
       return response;
     }
@@ -142,11 +169,14 @@ Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
                                                   : check_snapshot_count(state, *volume));
     }
   }
+  if (state.format_version >= kFormatVersion3) {
+    *response.mutable_excluded_volumes() = request.excluded_volumes();
+  }
   const SnapshotState snapshot{.name = request.name(),
                                .created_at_ms = request.created_at_ms(),
                                .schedule = request.run().schedule()};
   for (const auto& [id, volume] : state.volumes) {
-    if (is_trash_name(volume->name) || !volume->name.starts_with(request.volume_prefix()) ||
+    if (!is_selected(*volume, request) ||
         std::ranges::binary_search(request.excluded_volumes(), id.value)) {
       continue;
     }

@@ -44,6 +44,7 @@ proto::SnapshotInfo describe_snapshot(const ShardState& state, VolumeId volume,
   info.set_volume_name(state.volumes.get(volume).name);
   info.set_name(snapshot.name);
   info.set_created_at_ms(snapshot.created_at_ms);
+  info.set_request_index(snapshot.request_index);
   info.set_size_bytes(snapshot.size_bytes);
   if (const AttachmentState* const attachment = state.attachments.find(snapshot.attachment)) {
     info.set_gateway(attachment->gateway);

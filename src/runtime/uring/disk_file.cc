@@ -13,6 +13,7 @@
 
 #include "base/buffer.h"
 #include "base/units.h"
+#include "runtime/uring/release_wait.h"
 
 namespace caldera::uring {
 namespace {
@@ -45,8 +46,13 @@ Result<std::shared_ptr<DiskFile>> DiskFile::open_path(const std::filesystem::pat
 
 Result<std::shared_ptr<DiskFile>> DiskFile::open_locked(const std::filesystem::path& path,
                                                         int flags) {
-  FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | flags, 0600));
-  if (!descriptor.is_open() || ::flock(descriptor.get_value(), LOCK_EX | LOCK_NB) != 0) {
+  FileDescriptor descriptor;
+  const auto open_and_lock = [&] {
+    descriptor = FileDescriptor();  // It may be an exclusive open of a device.
+    descriptor = FileDescriptor(::open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | flags, 0600));
+    return descriptor.is_open() && ::flock(descriptor.get_value(), LOCK_EX | LOCK_NB) == 0;
+  };
+  if (!acquire_when_released(open_and_lock)) {
     if (errno == EBUSY || errno == EWOULDBLOCK) {
       return make_error(ErrorCode::kConflict, "disk {} is already in use", path.string());
     }

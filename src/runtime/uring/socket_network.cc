@@ -1,12 +1,15 @@
 #include "runtime/uring/socket_network.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
 
+#include "runtime/uring/release_wait.h"
 #include "runtime/uring/socket_stream.h"
 
 namespace caldera::uring {
@@ -76,6 +79,18 @@ bool is_connected_to_itself(const FileDescriptor& socket, const SocketAddress& t
          convert_to_address(local) == convert_to_address(target);
 }
 
+// The highest quarter of the descriptors is kept for the files and connections that the process
+// opens itself. The kernel always assigns the lowest free one.
+Status check_unreserved_descriptor(const FileDescriptor& socket) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const FileDescriptor lowest(::fcntl(socket.get_value(), F_DUPFD_CLOEXEC, 0));
+  if (!lowest.is_open() || std::cmp_greater_equal(lowest.get_value(), limit.rlim_cur / 4 * 3)) {
+    return make_system_error(EMFILE, "accept connection");
+  }
+  return {};
+}
+
 class SocketListener final : public Listener {
  public:
   SocketListener(Ring& ring, FileDescriptor socket, Address address)
@@ -93,6 +108,7 @@ class SocketListener final : public Listener {
 
   Task<Result<std::unique_ptr<Stream>>> accept() override {
     while (true) {
+      CO_RETURN_IF_ERROR(check_unreserved_descriptor(*socket_));
       SocketAddress peer;
       FileDescriptor socket(
           ::accept4(socket_->get_value(), peer.get_pointer(), &peer.length, SOCK_CLOEXEC));
@@ -130,13 +146,15 @@ Task<> run_connection_attempt(Task<Result<FileDescriptor>> attempt,
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address) {
   ASSIGN_OR_RETURN(SocketAddress local, resolve_listen_address(address));
   ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(local.get_family(), SOCK_NONBLOCK));
-  if (address.is_unix_socket()) {
-    remove_stale_socket(address.host, local);
-  }
+  const auto bind_socket = [&] {
+    if (address.is_unix_socket()) {
+      remove_stale_socket(address.host, local);
+    }
+    return ::bind(socket.get_value(), local.get_pointer(), local.length) == 0;
+  };
   // bind() gives the file of a Unix socket the mode of the descriptor, without the umask.
   if ((address.is_unix_socket() && ::fchmod(socket.get_value(), 0660) != 0) ||
-      ::bind(socket.get_value(), local.get_pointer(), local.length) != 0 ||
-      ::listen(socket.get_value(), kListenBacklog) != 0 ||
+      !acquire_when_released(bind_socket) || ::listen(socket.get_value(), kListenBacklog) != 0 ||
       ::getsockname(socket.get_value(), local.get_pointer(), &local.length) != 0) {
     const int error_number = errno;
     return make_system_error(error_number, fmt::format("listen on {}", address));

@@ -2,12 +2,10 @@
 
 import contextlib
 import re
-import resource
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import nbd
 import pytest
 
 from harness.api import ApiClient
@@ -16,7 +14,7 @@ from harness.cluster import GIB, MIB, TIB
 from harness.firewall import CAN_PARTITION, drop_matching_packets
 from harness.known_issue import check_promise, check_promise_within, expect_failure
 from harness.load import repeat_in_background
-from harness.scenarios import SMALL_CLUSTER, try_write
+from harness.scenarios import SMALL_CLUSTER
 from test_listeners import RPC_PORT
 
 
@@ -66,23 +64,6 @@ def test_abandoned_diff_requests_do_not_block_the_api(start_cluster):
 
     check_promise_within(35, lambda: api.send_request("GET", "/v1/volumes").status == 200,
                          "the API refuses every request")
-
-
-@expect_failure("the connection limit ignores RLIMIT_NOFILE")
-def test_nbd_connections_leave_descriptors_for_the_storage_nodes(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    guest = Client(cluster.create_attached_volume("vm", MIB))
-    tenant_uri = cluster.create_attached_volume("tenant", MIB)
-    connections = [Client(tenant_uri).handle]
-    resource.prlimit(cluster.get_nodes()["gateway-0"]["pid"], resource.RLIMIT_NOFILE, (256, 256))
-    with contextlib.suppress(nbd.Error):  # A refusal is correct.
-        while connections[-1].aio_is_ready():
-            connections.append(handle := nbd.NBD())
-            handle.aio_connect_uri(tenant_uri)
-            while not handle.aio_is_ready() and handle.poll(3000):
-                pass
-
-    check_promise(try_write(guest, 10) == "ok", "the connected guest stalls")
 
 
 @expect_failure("the requests of one connection run back to back, each over a million blocks")

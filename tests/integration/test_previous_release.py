@@ -1,15 +1,14 @@
-"""Runs release 0.1.0, from CALDERA_PREVIOUS_BINARY, on the same disks as this release."""
+"""Runs release 0.1.0 on the same disks as this release."""
 
 import hashlib
-import os
 import shutil
-from pathlib import Path
 
 import pytest
 
 from harness.client import Client, expect_nbd_error
-from harness.cluster import DEFAULT_OPTIONS, Cluster, run_caldera
+from harness.cluster import Cluster, run_caldera
 from harness.load import create_populated_volume
+from harness.releases import run_release
 from harness.waiting import wait_until
 from test_credentials import list_accepting_nodes
 from test_disaster_recovery import move_metadata_disks, start_without_waiting, wait_for_problem
@@ -20,11 +19,8 @@ pytestmark = pytest.mark.previous_release
 
 @pytest.fixture
 def old(scratch_directory):
-    cluster = Cluster(scratch_directory, Path(os.environ["CALDERA_PREVIOUS_BINARY"]))
-    cluster.start_all(**DEFAULT_OPTIONS)
-    yield cluster
-    cluster.stop_all()
-    assert not cluster.get_crash_reports()
+    with run_release("0.1.0", scratch_directory) as cluster:
+        yield cluster
     assert not any("formatting" in log for log in cluster.read_logs().values())
 
 

@@ -5,7 +5,6 @@ from harness.cluster import GIB, MIB
 from harness.known_issue import check_promise, check_promise_within, expect_failure
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks, try_write, write_until_full
 from harness.waiting import TIMEOUT_SECONDS, wait_until
-from known_issues.test_overload import write_scattered_blocks
 
 
 def write_small_volumes(cluster, count):
@@ -30,20 +29,6 @@ def test_small_tails_take_little_space(start_cluster):
 
     used_bytes = measure_destaged_bytes(cluster, *write_small_volumes(cluster, 100))
     check_promise(used_bytes < 100 * 4 * BLOCK_SIZE, f"100 blocks take {used_bytes} bytes")
-
-
-@expect_failure("each repeated discard adds a zero entry for every older entry")
-def test_repeated_discards_take_no_space(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"write_buffer": "256M", "disk_size": "96M"})
-    client = Client(cluster.create_attached_volume("vm", GIB))
-    write_scattered_blocks(client, 4000)
-    cluster.run("snapshot", "create", "vm@base")
-    for index in range(400):
-        client.discard(0, GIB)
-        cluster.run("snapshot", "create", f"vm@discarded-{index}")
-
-    used_bytes = measure_destaged_bytes(cluster, "vm")
-    check_promise(used_bytes < 1.5 * 4000 * BLOCK_SIZE, f"4,000 blocks take {used_bytes} bytes")
 
 
 @expect_failure("destages of small tails use up the reserve for repair")

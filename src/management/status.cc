@@ -90,15 +90,28 @@ Task<> warn_of_skipped_snapshots(Context context, ClusterStatus& status) {
   }
 }
 
-Status check_ready(const ClusterStatus& status, std::span<const std::string> node_names) {
+Status check_ready(const ClusterStatus& status,
+                   const std::map<std::string, std::string>& rpc_addresses) {
   if (!status.is_metadata_available) {
     return make_error(ErrorCode::kUnavailable, "the cluster is not ready. {}",
                       fmt::join(status.problems, " "));
   }
-  std::set<std::string_view> missing_names(node_names.begin(), node_names.end());
+  std::multimap<std::string_view, std::string_view> running_addresses;  // By name.
   for (const NodeInfo& node : status.nodes) {
     if (node.is_up) {
-      missing_names.erase(node.name);
+      running_addresses.emplace(node.name, node.rpc_address);
+    }
+  }
+  std::vector<std::string> missing_names;
+  for (const auto& [name, address] : rpc_addresses) {
+    const auto [first, last] = running_addresses.equal_range(name);
+    if (first == last) {
+      missing_names.push_back(name);
+    } else if (!address.empty() && std::none_of(first, last, [&](const auto& entry) {
+                 return entry.second == address;
+               })) {
+      missing_names.push_back(
+          fmt::format("{} at {} (it runs at {})", name, address, first->second));
     }
   }
   if (!missing_names.empty()) {
@@ -157,9 +170,18 @@ Task<ClusterStatus> get_status(Context context) {
 }
 
 Task<Status> wait_until_ready(Context context, std::vector<std::string> node_names) {
+  std::map<std::string, std::string> rpc_addresses;
+  for (std::string& name : node_names) {
+    rpc_addresses.try_emplace(std::move(name));
+  }
+  return wait_until_ready_at_addresses(context, std::move(rpc_addresses));
+}
+
+Task<Status> wait_until_ready_at_addresses(Context context,
+                                           std::map<std::string, std::string> rpc_addresses) {
   context.query_timeout = kDefaultQueryTimeout;  // A later attempt may find other replicas.
   while (true) {
-    const Status readiness = check_ready(co_await get_status(context), node_names);
+    const Status readiness = check_ready(co_await get_status(context), rpc_addresses);
     if (readiness ||
         get_time() + kReadinessPollInterval + kMinReadinessAttemptDuration >= context.deadline) {
       co_return readiness;

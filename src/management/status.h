@@ -65,4 +65,8 @@ Task<ClusterStatus> get_status(Context context);
 // error at the deadline says what is still missing.
 Task<Status> wait_until_ready(Context context, std::vector<std::string> node_names);
 
+// The same for the names in `rpc_addresses`. Each must be up at its address, unless that is empty.
+Task<Status> wait_until_ready_at_addresses(Context context,
+                                           std::map<std::string, std::string> rpc_addresses);
+
 }  // namespace caldera::management

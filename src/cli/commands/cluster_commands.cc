@@ -1,3 +1,5 @@
+#include <iostream>
+
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
@@ -31,6 +33,30 @@ Json make_files_json(const NodeFiles& files) {
           {"config", files.config_path.string()}};
 }
 
+Status print_changes(const GlobalOptions& options, const std::vector<NodeFiles>& changes) {
+  print_list(options, changes, {"NAME", "ROLE", "FILES", "CONFIG"}, make_files_row,
+             make_files_json);
+  if (!std::cout.flush()) {
+    return make_error(ErrorCode::kIo, "cannot write the list of files to stdout");
+  }
+  return {};
+}
+
+Result<std::vector<NodeFiles>> write_initial_files(const GlobalOptions& options,
+                                                   const std::string& directory,
+                                                   const Inventory& inventory) {
+  ASSIGN_OR_RETURN(auto changes, create_deployment(directory, inventory));
+  RETURN_IF_ERROR(print_changes(options, changes));
+  return changes;
+}
+
+Result<std::vector<NodeFiles>> write_changed_files(const GlobalOptions& options,
+                                                   const std::string& directory,
+                                                   const Inventory& inventory) {
+  return update_deployment(directory, inventory,
+                           std::bind_front(print_changes, std::cref(options)));
+}
+
 template <auto write_deployment>
 Status run_deployment(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(arguments.inventory_path));
@@ -42,9 +68,7 @@ Status run_deployment(const GlobalOptions& options, const Arguments& arguments) 
   };
   ASSIGN_OR_RETURN(const std::vector<std::string> warnings,
                    check_layout(inventory.nodes, resolve_host));
-  ASSIGN_OR_RETURN(const auto changes, write_deployment(arguments.directory, inventory));
-  print_list(options, changes, {"NAME", "ROLE", "FILES", "CONFIG"}, make_files_row,
-             make_files_json);
+  ASSIGN_OR_RETURN(const auto changes, write_deployment(options, arguments.directory, inventory));
   for (const std::string& warning : warnings) {
     print_notice("Warning: " + warning);
   }
@@ -59,9 +83,13 @@ Status run_deployment(const GlobalOptions& options, const Arguments& arguments) 
 Status run_wait(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(arguments.inventory_path));
   std::vector<std::string> names;
-  std::ranges::transform(inventory.nodes, std::back_inserter(names), &InventoryNode::name);
+  std::map<std::string, std::string> addresses;
+  for (const InventoryNode& node : inventory.nodes) {
+    names.push_back(node.name);
+    addresses[node.name] = format_address(node.address);
+  }
   RETURN_IF_ERROR(run_operation_for(options.get_timeout(kStartupTimeout), options,
-                                    management::wait_until_ready, names));
+                                    management::wait_until_ready_at_addresses, addresses));
   print_change(options, "Up:", "node", names);
   return {};
 }
@@ -94,10 +122,10 @@ void add_cluster_commands(Command& program) {
   };
 
   add_command("init", "Write the credentials and configuration files of a new cluster",
-              run_deployment<create_deployment>)
+              run_deployment<write_initial_files>)
       .add_text("--dir", arguments.directory, "The output directory");
   add_command("join", "Write the files of the nodes that were added to the inventory, or changed",
-              run_deployment<update_deployment>)
+              run_deployment<write_changed_files>)
       .add_text("--dir", arguments.directory, "The output directory of 'cluster init'");
   add_command("wait", "Return when every node of the inventory is up", run_wait);
   group

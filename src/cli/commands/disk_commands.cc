@@ -1,4 +1,8 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include "cli/commands/commands.h"
+#include "cli/files.h"
 #include "cli/terminal.h"
 #include "runtime/uring/event_loop.h"
 #include "storage/records.h"
@@ -31,9 +35,38 @@ Task<std::string> describe_contents(Disk& disk, Random& random) {
                         fmt::join(to_bytes(identity->cluster_uuid), ""));
 }
 
+// A loop device and its backing file have separate locks. Fails if `path` backs a loop device. If
+// it is a loop device, the result locks the backing file.
+Result<FileDescriptor> exclude_loop_aliases(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::weakly_canonical(path, error);
+  FileDescriptor locked_file;
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/block", error)) {
+    const Result<std::string> line = read_file(entry.path() / "loop/backing_file");
+    if (!line || line->empty()) {
+      continue;
+    }
+    const std::filesystem::path backing_path = line->substr(0, line->size() - 1);
+    const std::filesystem::path device_path = "/dev" / entry.path().filename();
+    if (backing_path == target || std::filesystem::equivalent(backing_path, target, error)) {
+      return make_error(ErrorCode::kConflict, "disk {} is already in use by the loop device {}",
+                        path.string(), device_path.string());
+    }
+    if (device_path == target && is_present(backing_path)) {
+      ASSIGN_OR_RETURN(locked_file, open_file(backing_path, O_RDONLY));
+      if (flock(locked_file.get_value(), LOCK_EX | LOCK_NB) != 0) {
+        return make_error(ErrorCode::kConflict, "disk {} is already in use as the file {}",
+                          path.string(), backing_path.string());
+      }
+    }
+  }
+  return locked_file;
+}
+
 Status run_erase(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk, loop->open_disk(arguments.path, 0));
+  ASSIGN_OR_RETURN(const FileDescriptor backing_file, exclude_loop_aliases(arguments.path));
   const bool is_blank = loop->run(wal::check_disk_is_blank(*disk)).has_value();
   if (!is_blank) {
     const std::string contents = loop->run(describe_contents(*disk, loop->get_random()));

@@ -16,7 +16,7 @@ namespace {
 
 using management::Interruption;
 
-// The Task returns the bytes that it has copied. SIGTERM and SIGINT set the Interruption.
+// The Task returns the bytes that it has copied. SIGTERM, SIGINT and SIGHUP set the Interruption.
 using TransferFactory =
     std::function<Task<Result<uint64_t>>(management::Context, Network& nbd_network, Interruption)>;
 
@@ -31,8 +31,19 @@ struct Arguments {
   bool is_raw = false;
 };
 
+// Both the kernel and the shell send SIGHUP when a terminal closes, so only the first one counts.
+void handle_hangup(int /*signal_number*/) {
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
+    std::raise(SIGTERM);
+  }
+}
+
 Task<> report_signal(EventLoop& loop, Interruption interruption) {
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {  // It stays ignored under nohup.
+    std::signal(SIGHUP, handle_hangup);
+  }
   co_await loop.wait_for_termination_signal();
+  std::signal(SIGHUP, SIG_IGN);
   // The cleanup needs the cluster. A second signal ends the process without it.
   std::signal(SIGINT, SIG_DFL);
   std::signal(SIGTERM, SIG_DFL);

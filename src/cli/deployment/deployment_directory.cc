@@ -1,6 +1,8 @@
 #include "cli/deployment/deployment_directory.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "cli/config/cluster_access.h"
 #include "cli/credential_directory.h"
@@ -13,6 +15,7 @@ namespace {
 using std::filesystem::path;
 
 constexpr std::string_view kClientFileName = "client.toml";
+constexpr std::string_view kPendingFileName = "pending-changes";
 constexpr std::string_view kCredentialsDirectoryName = "credentials";
 
 // The keys whose hosts a node's certificate names.
@@ -93,6 +96,18 @@ Status add_tokens(FileSet& files, const path& source_directory, const path& host
   return {};
 }
 
+// The file has the line "new NAME" or "changed NAME" for each node.
+Result<std::set<std::string>> read_pending_changes(const path& file_path) {
+  std::set<std::string> lines;
+  if (is_present(file_path)) {
+    ASSIGN_OR_RETURN(const std::string text, read_file(file_path));
+    for (const auto line : std::views::split(text, '\n')) {
+      lines.emplace(line.begin(), line.end());
+    }
+  }
+  return lines;
+}
+
 Result<std::vector<NodeFiles>> write_node_files(const path& directory, const Inventory& inventory,
                                                 bool keeps_credentials) {
   const path credentials_directory = directory / kCredentialsDirectoryName;
@@ -107,16 +122,21 @@ Result<std::vector<NodeFiles>> write_node_files(const path& directory, const Inv
       files.add_file(file_path, rpc::format_credentials(client), kPrivateFileMode);
     }
   }
+  ASSIGN_OR_RETURN(const auto previous_changes, read_pending_changes(directory / kPendingFileName));
+  std::string pending_changes;
   std::vector<NodeFiles> changes;
   for (const InventoryNode& node : inventory.nodes) {
     const path host_directory = directory / "hosts" / node.address.host;
     const path config_path = host_directory / (node.name + ".toml");
     const path credentials_path = host_directory / (node.name + ".pem");
     std::string config = format_toml(node.settings);
-    const bool is_new = !keeps_credentials || !is_present(credentials_path);
+    const bool has_credentials = keeps_credentials && is_present(credentials_path);
+    const bool is_new = !has_credentials || previous_changes.contains("new " + node.name);
     const std::string previous_config = read_file(config_path).value_or("");
-    const bool is_valid = !is_new && has_role(credentials_path, get_credential_role(node.role));
-    if (is_valid && previous_config == config) {
+    const bool is_valid =
+        has_credentials && has_role(credentials_path, get_credential_role(node.role));
+    if (is_valid && previous_config == config && !is_new &&
+        !previous_changes.contains("changed " + node.name)) {
       continue;
     }
     if (!is_valid || needs_new_certificate(node, previous_config)) {
@@ -127,6 +147,10 @@ Result<std::vector<NodeFiles>> write_node_files(const path& directory, const Inv
     }
     files.add_file(config_path, std::move(config), 0644);
     changes.push_back({&node, config_path, is_new});
+    pending_changes += fmt::format("{} {}\n", is_new ? "new" : "changed", node.name);
+  }
+  if (keeps_credentials && !changes.empty()) {
+    RETURN_IF_ERROR(write_file(directory / kPendingFileName, pending_changes));
   }
   RETURN_IF_ERROR(files.write_files(directory));
   return changes;
@@ -154,6 +178,27 @@ Status check_metadata_addresses(const path& directory, const Inventory& inventor
   return {};
 }
 
+// Whichever of the initial metadata nodes leads first creates the shards.
+Status check_shard_counts(const Inventory& inventory) {
+  const auto find_count = [](const InventoryNode& node) {
+    const auto entry =
+        std::ranges::find(node.settings, "shard_count", &TomlEntries::value_type::first);
+    return entry == node.settings.end() ? std::nullopt : std::optional(entry->second);
+  };
+  const auto first = std::ranges::find_if(
+      inventory.nodes, [&](const InventoryNode& node) { return find_count(node).has_value(); });
+  for (const InventoryNode& node : inventory.nodes) {
+    if (first != inventory.nodes.end() && find_count(node) != find_count(*first) &&
+        std::ranges::count(inventory.metadata_addresses, format_address(node.address)) != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}: expected the same shard_count as at {}, because any metadata node may "
+                        "create the shards",
+                        node.location, first->location);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<NodeFiles>> create_deployment(const path& directory,
@@ -163,14 +208,16 @@ Result<std::vector<NodeFiles>> create_deployment(const path& directory,
                       "{} already holds a cluster: add nodes with 'caldera cluster join'",
                       directory.string());
   }
+  RETURN_IF_ERROR(check_shard_counts(inventory));
   RETURN_IF_ERROR(create_credential_files(directory / kCredentialsDirectoryName, {}));
   ASSIGN_OR_RETURN(auto changes, write_node_files(directory, inventory, false));
   RETURN_IF_ERROR(write_client_config(directory, inventory));
   return changes;
 }
 
-Result<std::vector<NodeFiles>> update_deployment(const path& directory,
-                                                 const Inventory& inventory) {
+Result<std::vector<NodeFiles>> update_deployment(
+    const path& directory, const Inventory& inventory,
+    const std::function<Status(const std::vector<NodeFiles>&)>& report_changes) {
   if (!is_present(directory / kClientFileName)) {
     return make_error(ErrorCode::kNotFound,
                       "{} holds no cluster: create one with 'caldera cluster init'",
@@ -179,6 +226,13 @@ Result<std::vector<NodeFiles>> update_deployment(const path& directory,
   RETURN_IF_ERROR(check_metadata_addresses(directory, inventory));
   ASSIGN_OR_RETURN(auto changes, write_node_files(directory, inventory, true));
   RETURN_IF_ERROR(write_client_config(directory, inventory));
+  if (report_changes) {
+    RETURN_IF_ERROR(report_changes(changes));
+  }
+  if (const path pending_path = directory / kPendingFileName;
+      unlink(pending_path.c_str()) != 0 && errno != ENOENT) {
+    return make_file_error("delete", pending_path);
+  }
   return changes;
 }
 

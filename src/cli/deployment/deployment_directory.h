@@ -3,7 +3,10 @@
 //   hosts/HOST/NAME.toml, NAME.pem   To copy to HOST.
 //   client.toml, admin.pem           For client commands. client.toml marks a complete directory.
 //   credentials/                     The certificate authority and the tokens of the API.
+//   pending-changes                  The nodes that an unfinished update has not reported yet.
 #pragma once
+
+#include <functional>
 
 #include "cli/deployment/inventory.h"
 
@@ -21,8 +24,10 @@ Result<std::vector<NodeFiles>> create_deployment(const std::filesystem::path& di
                                                  const Inventory& inventory);
 
 // Writes and returns the files that are missing or outdated, and keeps all existing credentials.
+// It passes them to `report_changes`, if set. After a failure, the next call includes them again.
 // kNotFound: `directory` holds no cluster.
-Result<std::vector<NodeFiles>> update_deployment(const std::filesystem::path& directory,
-                                                 const Inventory& inventory);
+Result<std::vector<NodeFiles>> update_deployment(
+    const std::filesystem::path& directory, const Inventory& inventory,
+    const std::function<Status(const std::vector<NodeFiles>&)>& report_changes = nullptr);
 
 }  // namespace caldera::cli

@@ -28,6 +28,16 @@ std::unexpected<Error> make_line_error(std::string_view location,
                     fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+bool is_list_key(std::string_view key) { return key.ends_with("_addresses"); }
+
+// Whether an unquoted `character` after `word` may be meant to end a value. As a part of it, it
+// would silently name another rack, host or directory.
+bool is_ambiguous_punctuation(std::string_view word, char character) {
+  const std::string_view key = word.substr(0, word.find('='));
+  return key != word &&
+         (character == ';' || character == '#' || (character == ',' && !is_list_key(key)));
+}
+
 // Splits at whitespace outside quotes, and stops at a word that starts with '#'.
 Result<std::vector<std::string>> split_words(std::string_view location, std::string_view line) {
   std::vector<std::string> words;
@@ -49,6 +59,11 @@ Result<std::vector<std::string>> split_words(std::string_view location, std::str
     }
     if (character == open_quote || (open_quote == 0 && (character == '"' || character == '\''))) {
       open_quote = open_quote == 0 ? character : '\0';
+    } else if (open_quote == 0 && is_ambiguous_punctuation(words.back(), character)) {
+      return make_line_error(location,
+                             "setting {:?}: expected a space before the next setting or a comment, "
+                             "or quotes around a value with {:?}",
+                             words.back() + character, character);
     } else {
       words.back() += character;
     }
@@ -60,7 +75,7 @@ Result<std::vector<std::string>> split_words(std::string_view location, std::str
 }
 
 TomlValue parse_value(std::string_view key, std::string_view text) {
-  if (key.ends_with("_addresses")) {
+  if (is_list_key(key)) {
     return split_list(text);
   }
   int64_t integer = 0;
@@ -169,6 +184,20 @@ Status validate_settings(InventoryNode& node) {
   return reader.finish();
 }
 
+// Whichever metadata node leads first creates the shards, so the first `shard_count` is the
+// default.
+void add_default_shard_count(std::span<InventoryNode> nodes) {
+  constexpr std::string_view kKey = "shard_count";
+  const auto first = std::ranges::find_if(
+      nodes, [&](const InventoryNode& node) { return has_setting(node, kKey); });
+  for (InventoryNode& node : nodes) {
+    if (first != nodes.end() && node.role == NodeRole::kMetadata && !has_setting(node, kKey)) {
+      node.settings.push_back(
+          *std::ranges::find(first->settings, kKey, &TomlEntries::value_type::first));
+    }
+  }
+}
+
 // Returns a Unix socket path or an invalid address unchanged.
 std::string canonicalize_address(const std::string& text) {
   const Result<Address> address = parse_address(text);
@@ -248,6 +277,7 @@ Result<Inventory> load_inventory(const std::filesystem::path& path) {
           node, fmt::format("disk {} of host {}", node.disk_path.string(), node.host)));
     }
   }
+  add_default_shard_count(inventory.nodes);
   return inventory;
 }
 

@@ -8,7 +8,7 @@ Result<RawImageReader::Extent> RawImageReader::read_next_extent() {
   const uint64_t data_start = file_.find_data(next_offset_);
   if (data_start >= get_size()) {
     // A truncation looks like a hole, and a download in progress like a small image.
-    RETURN_IF_ERROR(file_.check_size_is_unchanged());
+    RETURN_IF_ERROR(file_.check_is_unchanged());
     return Extent();
   }
   if (data_start >= data_end_) {

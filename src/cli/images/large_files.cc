@@ -38,6 +38,17 @@ bool rename_without_replacing(const std::filesystem::path& from, const std::file
   return errno == EINVAL && !is_present(to) && rename(from.c_str(), to.c_str()) == 0;
 }
 
+// Returns seconds and nanoseconds, or zeros for a device, whose time udev sets without a write.
+Result<std::pair<int64_t, int64_t>> read_modification_time(const FileDescriptor& file,
+                                                           const std::filesystem::path& path) {
+  struct stat status{};
+  if (fstat(file.get_value(), &status) != 0) {
+    return make_file_error("stat", path);
+  }
+  const timespec time = S_ISREG(status.st_mode) ? status.st_mtim : timespec{};
+  return std::pair(time.tv_sec, time.tv_nsec);
+}
+
 }  // namespace
 
 Result<InputFile> InputFile::open(const std::filesystem::path& path) {
@@ -54,6 +65,7 @@ Result<InputFile> InputFile::open(const std::filesystem::path& path) {
     return make_file_error("seek in", path);
   }
   input.size_bytes_ = size_bytes;
+  ASSIGN_OR_RETURN(input.modification_time_, read_modification_time(input.file_, path));
   return input;
 }
 
@@ -88,11 +100,15 @@ Status InputFile::read(uint64_t offset, MutableByteSpan destination) const {
   return {};
 }
 
-Status InputFile::check_size_is_unchanged() const {
+Status InputFile::check_is_unchanged() const {
   if (const off_t size = lseek(file_.get_value(), 0, SEEK_END);
       std::cmp_not_equal(size, size_bytes_)) {
     return make_error(ErrorCode::kIo, "{} has changed from {} to {} bytes while it was read",
                       path_.string(), size_bytes_, size);
+  }
+  ASSIGN_OR_RETURN(const auto modification_time, read_modification_time(file_, path_));
+  if (modification_time != modification_time_) {
+    return make_error(ErrorCode::kIo, "{} was modified while it was read", path_.string());
   }
   return {};
 }

@@ -23,13 +23,15 @@ class InputFile {
   // Bytes past get_size() read as zeros.
   Status read(uint64_t offset, MutableByteSpan destination) const;
 
-  // Fails if the file no longer has get_size() bytes.
-  Status check_size_is_unchanged() const;
+  // Fails if the file no longer has get_size() bytes, or is a regular file that was written since
+  // open().
+  Status check_is_unchanged() const;
 
  private:
   std::filesystem::path path_;
   FileDescriptor file_;
   uint64_t size_bytes_ = 0;
+  std::pair<int64_t, int64_t> modification_time_;
 };
 
 // A new file with mode 0600, which has the name of make_partial_path() until commit().

@@ -29,13 +29,20 @@ constexpr Duration kPlacementRetryInterval = 100ms;
 
 constexpr uint32_t kUnknownRackIndex = UINT32_MAX;
 
+// A stripe must stay readable when the nodes that are in maintenance stop.
+SpreadSelection make_stripe_selection() {
+  SpreadSelection stripe(kFragmentCount);
+  stripe.set_limits_stopped_nodes(true);
+  return stripe;
+}
+
 }  // namespace
 
 Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
                                                  std::span<const NodeId> excluded) {
   table_.update(cluster_, failures_.get_probed_nodes());
   const Constraints constraints{space_class, excluded};
-  SpreadSelection selection(kFragmentCount);
+  SpreadSelection selection = make_stripe_selection();
   if (!table_.get_copysets().empty()) {
     fill_from_copysets(selection, choose_copyset(constraints), constraints);
   }
@@ -91,13 +98,17 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
     return make_error(ErrorCode::kInvalidArgument, "placement [{}] repeats a host",
                       fmt::join(placement, ", "));
   }
-  SpreadSelection selection(kFragmentCount);
+  SpreadSelection selection = make_stripe_selection();
   for (const NodeId node : placement) {
     if (node != placement[index]) {
       const auto entry = table_.get_nodes().find(node);
       const bool is_active = entry != table_.get_nodes().end();
-      selection.add_unchecked(is_active ? entry->second.location
-                                        : NodeLocation{node, kUnknownRackIndex});
+      const StorageNode* const known = cluster_.find_storage_node(node);
+      const NodeLocation inactive{
+          .node = node,
+          .rack_index = kUnknownRackIndex,
+          .counts_as_stopped = known != nullptr && counts_as_stopped(known->info)};
+      selection.add_unchecked(is_active ? entry->second.location : inactive);
     }
   }
   std::vector<NodeId> all_excluded(excluded.begin(), excluded.end());
@@ -112,7 +123,7 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
 
 bool NodeSelector::is_well_spread(const Placement& placement) const {
   table_.update(cluster_, failures_.get_probed_nodes());
-  SpreadSelection selection(kFragmentCount);
+  SpreadSelection selection = make_stripe_selection();
   for (const NodeId node : placement) {
     if (const auto entry = table_.get_nodes().find(node); entry != table_.get_nodes().end()) {
       selection.try_add(entry->second.location, get_rack_limit());
@@ -207,6 +218,9 @@ void NodeSelector::fill_from_nodes(SpreadSelection& selection, std::span<const N
     }
   }
   selection.fill(candidates, get_rack_limit(), max_rack_limit);
+  if (max_rack_limit == kFragmentCount) {
+    selection.fill_by_exchange(candidates);
+  }
 }
 
 void NodeSelector::fill_from_copysets(SpreadSelection& selection, size_t copyset_index,
@@ -241,7 +255,9 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
   }
   constraints.allows_unresponsive = true;
   size_t host_count = 0;
-  for (const bool allows_down : {false, true}) {
+  for (const auto& [limits_stopped_nodes, allows_down] :
+       {std::pair(true, false), {false, false}, {false, true}}) {
+    selection.set_limits_stopped_nodes(limits_stopped_nodes);
     constraints.allows_down = allows_down;
     constraints.allows_full = false;
     fill_from_nodes(selection, nodes, constraints, kFragmentCount);

@@ -56,6 +56,7 @@ void NodeTable::update(const ClusterClient& cluster, std::span<const NodeId> sus
     const auto [position, is_new] = nodes_.try_emplace(id);
     Node& node = position->second;
     node.is_up = info.is_up();
+    node.location.counts_as_stopped = counts_as_stopped(info);
     node.is_provisional = info.is_provisional();
     if (now >= node.report_expiry && info.space().capacity_bytes() > 0) {
       node.space = info.space();
@@ -82,7 +83,7 @@ void NodeTable::update_members(const ClusterClient& cluster) {
     const proto::StorageNodeInfo& info = cluster.find_storage_node(id)->info;
     node.rack = info.rack();
     node.location = {id, rack_indexes.emplace(node.rack, rack_indexes.size()).first->second,
-                     get_host_domain(id, info)};
+                     get_host_domain(id, info), counts_as_stopped(info)};
     node.copyset_capacity_bytes = node.space.capacity_bytes();
     members.push_back({node.location, node.copyset_capacity_bytes});
   }

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
-#include "chunk/failure_domain_map.h"
+#include "management/drain_check.h"
 #include "management/membership.h"
 #include "management/requests.h"
-#include "management/status.h"
 #include "management/usage_guards.h"
 #include "protocol/cluster_management_methods.h"
-#include "protocol/cluster_space.h"
 
 namespace caldera::management {
 namespace {
@@ -28,60 +25,6 @@ int64_t get_stop_poll_count(const ClusterClient& cluster) {
   return 5 * cluster.scale_heartbeat_interval(1s) / kStopPollInterval;
 }
 
-// The cluster group checks the hosts and racks of the active nodes. This adds what is volatile.
-Status check_remaining_nodes(const proto::Membership& membership, const Names& drained_names,
-                             uint64_t dead_bytes) {
-  const std::set<std::string> names(drained_names.begin(), drained_names.end());
-  std::set<HostDomain> usable_hosts;
-  HostSpaces spaces;
-  bool drains_usable_node = false;
-  uint64_t required_bytes = 0;
-  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
-    const proto::StorageNodeInfo& info = node.info();
-    const bool is_usable = info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
-    if (info.state() == proto::NODE_STATE_RETIRED || node.is_replaced()) {
-      continue;
-    }
-    if (info.state() == proto::NODE_STATE_DRAINING || names.contains(info.name())) {
-      required_bytes += info.space().used_bytes();
-      drains_usable_node |= is_usable;
-    } else if (is_in_service(info)) {
-      const HostDomain host = get_host_domain(NodeId(info.id()), info);
-      usable_hosts.insert(host);
-      spaces.add_node(host, info.space());
-      required_bytes += info.space().used_bytes();
-    }
-  }
-  required_bytes = subtract_saturating(required_bytes, to_raw_bytes(dead_bytes));
-  // Draining a node that is down removes no usable host and no usable space.
-  if (drains_usable_node && usable_hosts.size() < kFragmentCount) {
-    return make_error(ErrorCode::kConflict,
-                      "cannot drain: {} hosts with a node that is active, up and not in "
-                      "maintenance would remain, and writes need {}",
-                      usable_hosts.size(), kFragmentCount);
-  }
-  if (const uint64_t capacity_bytes = spaces.compute_balanced_capacity();
-      drains_usable_node && !has_working_space(required_bytes, capacity_bytes)) {
-    return make_error(ErrorCode::kConflict,
-                      "cannot drain: the remaining nodes would hold {} bytes, and have space for "
-                      "{} in stripes of {} hosts, which leaves too little for writes",
-                      required_bytes, capacity_bytes, kFragmentCount);
-  }
-  return {};
-}
-
-// The cluster group does not know which of its hosts and racks are the same.
-Status check_remaining_racks(std::span<const NodeInfo> nodes, const Names& drained_names) {
-  const auto remains = [&](const NodeInfo& node) {
-    return std::ranges::count(drained_names, node.name) == 0;
-  };
-  const Status status = make_active_spread(nodes, remains).check_placement(true);
-  if (!status && make_active_spread(nodes).can_survive_rack_failure()) {
-    return make_error(ErrorCode::kConflict, "cannot drain: afterwards, {}", status.error());
-  }
-  return {};
-}
-
 template <typename Request>
 Task<Result<Names>> change_nodes(Context context, rpc::Method<Request, proto::Empty> method,
                                  Names names) {
@@ -91,32 +34,28 @@ Task<Result<Names>> change_nodes(Context context, rpc::Method<Request, proto::Em
   co_return names;
 }
 
-Task<Status> add_fragment_counts(Context context, ShardId shard,
-                                 std::map<NodeId, uint64_t>& fragment_counts) {
-  proto::GetShardStatisticsRequest request;
-  request.set_skips_maps(true);
-  CO_ASSIGN_OR_RETURN(const proto::ShardStatistics statistics,
-                      co_await call_shard(context, shard, methods::kGetShardStatistics, request));
-  for (const proto::ShardStatistics::NodeReferences& references : statistics.nodes()) {
-    fragment_counts[NodeId(references.node())] += references.fragment_count();
-  }
-  co_return Status();
-}
-
 }  // namespace
 
 Task<Result<Names>> start_drain(Context context, NodeSelection selection) {
-  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_fresh_membership(context));
-  const std::vector<NodeInfo> all_nodes = make_node_list(membership, {});
-  CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
-  const Names names = list_node_names(nodes);
-  // A cluster under load keeps most of its spare space as garbage.
-  if (!check_remaining_nodes(membership, names, /*dead_bytes=*/0)) {
-    const ClusterStatus status = co_await get_status(context);
-    CO_RETURN_IF_ERROR(check_remaining_nodes(membership, names, status.dead_bytes));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const proto::Membership membership,
+                        co_await load_fresh_membership(context));
+    const std::vector<NodeInfo> all_nodes = make_node_list(membership, {});
+    CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
+    Names names = list_node_names(nodes);
+    CO_ASSIGN_OR_RETURN(const auto shards, co_await load_shard_statistics(context, {}));
+    CO_RETURN_IF_ERROR(check_drain(membership, shards, names));
+    proto::DrainNodesRequest request;
+    request.mutable_names()->Add(names.begin(), names.end());
+    *request.mutable_assumed_nodes() = make_assumed_nodes(all_nodes);
+    const auto response = co_await call_cluster_group(context, methods::kDrainNodes, request);
+    if (response) {
+      co_return names;
+    }
+    if (!co_await has_outdated_assumptions(context, response.error(), request.assumed_nodes())) {
+      co_return std::unexpected(response.error());
+    }
   }
-  CO_RETURN_IF_ERROR(check_remaining_racks(all_nodes, names));
-  co_return co_await change_nodes(context, methods::kDrainNodes, names);
 }
 
 Task<Result<Names>> cancel_drain(Context context, NodeSelection selection) {
@@ -132,17 +71,34 @@ Task<Result<Names>> cancel_drain(Context context, NodeSelection selection) {
 
 Task<Result<std::vector<DrainProgress>>> list_drains(Context context) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
-  std::map<NodeId, uint64_t> fragment_counts;
-  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
-    return add_fragment_counts(context, shard, fragment_counts);
-  }));
-  std::vector<DrainProgress> drains;
-  for (const NodeInfo& node : make_node_list(membership, {})) {
-    if (node.state != NodeState::kActive) {
-      drains.push_back({node.name, node.state, fragment_counts[node.id]});
+  proto::GetShardStatisticsRequest request;
+  request.set_skips_maps(true);
+  CO_ASSIGN_OR_RETURN(const auto shards, co_await load_shard_statistics(context, request));
+  co_return make_drain_list(membership, NodeUsage(shards));
+}
+
+std::vector<DrainProgress> make_drain_list(const proto::Membership& membership,
+                                           const NodeUsage& usage) {
+  std::map<std::string, std::vector<NodeId>> needed_disks;  // By name.
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    if (const NodeId disk(node.info().id()); usage.is_needed(disk)) {
+      needed_disks[node.info().name()].push_back(disk);
     }
   }
-  co_return drains;
+  std::vector<DrainProgress> drains;
+  for (const NodeInfo& node : make_node_list(membership, {})) {
+    if (node.state == NodeState::kActive) {
+      continue;
+    }
+    DrainProgress& drain = drains.emplace_back(node.name, node.state);
+    for (const NodeId disk : needed_disks[node.name]) {
+      drain.fragment_count += usage.get_fragment_count(disk);
+      drain.has_retained_sources |= usage.has_retained_sources(disk);
+      // A retired disk can take the name of a needed one.
+      drain.state = disk == node.id ? drain.state : NodeState::kDraining;
+    }
+  }
+  return drains;
 }
 
 Task<Status> wait_until_drained(Context context, Names names,

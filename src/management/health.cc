@@ -116,21 +116,14 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
 }
 
 void assess_storage(ClusterStatus& status) {
-  std::set<HostDomain> usable_hosts;
-  std::set<HostId>
-      usable_host_ids;  // A stripe needs both distinct. They differ if a disk has moved.
   for (const NodeInfo& node : status.nodes) {
     if (node.role != NodeRole::kStorage || node.state == NodeState::kRetired) {
       continue;
     }
     status.raw_capacity_bytes += node.capacity_bytes;
     status.raw_used_bytes += node.used_bytes;
-    if (node.is_up && node.state == NodeState::kActive) {
-      usable_hosts.insert(node.host_domain);
-      usable_host_ids.insert(get_host_id(node.id));
-    }
   }
-  status.usable_host_count = std::min(usable_hosts.size(), usable_host_ids.size());
+  status.usable_host_count = make_active_spread(status.nodes, &NodeInfo::is_up).get_host_count();
   status.tolerated_write_failure_count =
       subtract_saturating(status.usable_host_count, kFragmentCount);
   if (status.usable_host_count < kFragmentCount) {
@@ -247,6 +240,7 @@ ClusterStatus assess_health(const ClusterReports& reports) {
   assess_space(reports, status);
   assess_failure_domains(reports, status);
   assess_replaced_disks(reports, status);
+  assess_drains(reports, status);
   assess_racks(status);
   assess_nodes(reports, status);
   assess_metadata_links(reports, status);

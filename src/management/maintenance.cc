@@ -17,6 +17,7 @@ namespace {
 using Names = std::vector<std::string>;
 
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kViewInterval = 1s;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kAssessmentTimeout = 5s;  // No assessment starts with less time left.
 
@@ -44,6 +45,10 @@ class StopForecast {
       }
     }
     for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+      // No selection includes a node that has lost its name, so it may stop with any host.
+      if (node.is_replaced() && node.info().is_up()) {
+        request.add_down_nodes(node.info().id());
+      }
       if (const proto::StorageNodeInfo& info = node.info();
           is_in_service(info) && std::ranges::count(request.down_nodes(), info.id()) == 0) {
         remaining_hosts_.add_node(get_host_domain(NodeId(info.id()), info), info.space());
@@ -76,6 +81,14 @@ class StopForecast {
       assessment.warnings.emplace_back("No worker would be left to repair and to reclaim space.");
     }
     return assessment;
+  }
+
+  Status check_maintenance() const {
+    if (const StopAssessment assessment = make_assessment(); !assessment.is_safe()) {
+      return make_error(ErrorCode::kConflict, "cannot start maintenance. {}",
+                        fmt::join(assessment.problems, " "));
+    }
+    return {};
   }
 
  private:
@@ -197,8 +210,41 @@ Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> a
       request.add_assumed_names(node.name);
     }
   }
+  if (duration != 0s) {
+    *request.mutable_assumed_nodes() = make_assumed_nodes(all_nodes);
+  }
   CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetMaintenance, request));
   co_return names;
+}
+
+// Writers see a maintenance only with their next view, and may put 4 fragments of a stripe on its
+// nodes until then. This assesses the stop again afterwards. If it is not safe, it ends the
+// maintenance of those of `names` that had none in `previous_nodes`.
+Task<Status> confirm_maintenance(Context context, NodeSelection selection, Names names,
+                                 std::vector<NodeInfo> previous_nodes) {
+  std::set<HostDomain> stopped_hosts;
+  for (const NodeInfo& node : previous_nodes) {
+    if (node.role == NodeRole::kStorage && node.state != NodeState::kRetired && !node.is_up) {
+      stopped_hosts.insert(node.host_domain);
+    }
+    if (node.maintenance_end_time) {
+      std::erase(names, node.name);
+    }
+  }
+  if (stopped_hosts.size() <= kParityFragmentCount || names.empty()) {
+    co_return Status();
+  }
+  co_await sleep_for(2 * context.cluster.scale_heartbeat_interval(kViewInterval));
+  // The change is made, so its confirmation must not be cut short.
+  context.deadline = std::max(context.deadline, get_time() + 2 * kAssessmentTimeout);
+  StopForecast forecast;
+  CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
+  const Status status = forecast.check_maintenance();
+  if (!status) {
+    const NodeSelection started{.names = std::move(names)};
+    CO_RETURN_IF_ERROR(co_await set_maintenance(context, forecast.get_nodes(), started, 0s));
+  }
+  co_return status;
 }
 
 }  // namespace
@@ -242,13 +288,20 @@ Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, 
                          "the maintenance duration is {} seconds, expected 1 to {}", duration / 1s,
                          kMaxMaintenanceDuration / 1s);
   }
-  StopForecast forecast;
-  CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
-  if (const StopAssessment assessment = forecast.make_assessment(); !assessment.is_safe()) {
-    co_return make_error(ErrorCode::kConflict, "cannot start maintenance. {}",
-                         fmt::join(assessment.problems, " "));
+  while (true) {
+    StopForecast forecast;
+    CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
+    CO_RETURN_IF_ERROR(forecast.check_maintenance());
+    const std::vector<NodeInfo>& nodes = forecast.get_nodes();
+    Result<Names> names = co_await set_maintenance(context, nodes, selection, duration);
+    if (names) {
+      CO_RETURN_IF_ERROR(co_await confirm_maintenance(context, selection, *names, nodes));
+      co_return names;
+    }
+    if (!co_await has_outdated_assumptions(context, names.error(), make_assumed_nodes(nodes))) {
+      co_return names;
+    }
   }
-  co_return co_await set_maintenance(context, forecast.get_nodes(), selection, duration);
 }
 
 Task<Result<Names>> end_maintenance(Context context, NodeSelection selection) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <tuple>
 
 #include "chunk/failure_domain_map.h"
@@ -63,6 +64,19 @@ NodeInfo make_metadata_node(const std::string& address, bool is_up) {
           .is_up = is_up};
 }
 
+bool is_active_storage_node(const NodeInfo& node) {
+  return node.role == NodeRole::kStorage && node.state == NodeState::kActive;
+}
+
+Task<Status> append_shard_statistics(Context context, ShardId shard,
+                                     proto::GetShardStatisticsRequest request,
+                                     std::vector<proto::ShardStatistics>& shards) {
+  CO_ASSIGN_OR_RETURN(proto::ShardStatistics statistics,
+                      co_await call_shard(context, shard, methods::kGetShardStatistics, request));
+  shards.push_back(std::move(statistics));
+  co_return Status();
+}
+
 }  // namespace
 
 Task<proto::Membership> confirm_membership(Context context, proto::Membership membership,
@@ -99,6 +113,7 @@ Task<Result<proto::Membership>> load_fresh_membership(Context context) {
       if (first_counts.emplace(node.info().id(), count).first->second == count &&
           node.info().is_up()) {
         node.mutable_info()->set_is_up(false);
+        node.set_is_reconciling(true);
         is_fresh = false;
       }
     }
@@ -133,14 +148,56 @@ proto::GetShardStatisticsRequest make_statistics_request(const proto::Membership
   return request;
 }
 
+Task<Result<std::vector<proto::ShardStatistics>>> load_shard_statistics(
+    Context context, proto::GetShardStatisticsRequest request) {
+  std::vector<proto::ShardStatistics> shards;
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+    return append_shard_statistics(context, shard, request, shards);
+  }));
+  co_return shards;
+}
+
+proto::AssumedNodes make_assumed_nodes(std::span<const NodeInfo> nodes) {
+  proto::AssumedNodes assumed;
+  for (const NodeInfo& node : nodes | std::views::filter(is_active_storage_node)) {
+    assumed.add_active_nodes(node.id.value);
+    if (node.maintenance_end_time) {
+      assumed.add_maintenance_nodes(node.id.value);
+    }
+  }
+  return assumed;
+}
+
+Task<bool> has_outdated_assumptions(Context context, Error error, proto::AssumedNodes assumed) {
+  if (error.code != ErrorCode::kConflict) {
+    co_return false;
+  }
+  const auto membership = co_await load_membership(context);
+  co_return membership.has_value() &&
+      make_assumed_nodes(make_node_list(*membership, {})).SerializeAsString() !=
+          assumed.SerializeAsString();
+}
+
 RackSpread make_active_spread(std::span<const NodeInfo> nodes,
                               const std::function<bool(const NodeInfo&)>& is_included) {
-  RackSpread spread;
-  for (const NodeInfo& node : nodes) {
-    if (node.role == NodeRole::kStorage && node.state == NodeState::kActive &&
-        (!is_included || is_included(node))) {
-      spread.add_host(node.rack, std::to_string(node.host_domain.value));
+  struct Candidate {
+    NodeLocation location;
+  };
+  std::vector<Candidate> candidates;
+  HashMap<std::string_view, uint32_t> rack_indexes;  // Of one of its elements of `nodes`.
+  for (uint32_t index = 0; index < nodes.size(); ++index) {
+    if (const NodeInfo& node = nodes[index];
+        is_active_storage_node(node) && (!is_included || is_included(node))) {
+      candidates.push_back(
+          {{node.id, rack_indexes.emplace(node.rack, index).first->second, node.host_domain}});
     }
+  }
+  SpreadSelection selection(candidates.size());
+  selection.fill(candidates, kParityFragmentCount, kParityFragmentCount);
+  selection.fill_by_exchange(candidates);
+  RackSpread spread;
+  for (const NodeLocation& location : selection.get_nodes()) {
+    spread.add_host(nodes[location.rack_index].rack, std::to_string(location.host.value));
   }
   return spread;
 }

@@ -37,14 +37,25 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
 
 // Waits for the next heartbeat or the timeout of each storage node, so that none is up on the word
 // of a process that had stopped before this call. Shortly before the deadline, the others count as
-// down.
+// down and as reconciling.
 Task<Result<proto::Membership>> load_fresh_membership(Context context);
 
 // Returns a request for a shard's figures under the liveness and the failure domains of
 // `membership`.
 proto::GetShardStatisticsRequest make_statistics_request(const proto::Membership& membership);
 
-// Returns the hosts of the active storage nodes, or of those for which `is_included` holds.
+// Returns the response of every shard.
+Task<Result<std::vector<proto::ShardStatistics>>> load_shard_statistics(
+    Context context, proto::GetShardStatisticsRequest request);
+
+proto::AssumedNodes make_assumed_nodes(std::span<const NodeInfo> nodes);
+
+// Whether a request with `assumed` has failed with `error` because a concurrent command changed the
+// nodes. Its checks must then be repeated.
+Task<bool> has_outdated_assumptions(Context context, Error error, proto::AssumedNodes assumed);
+
+// Returns the hosts that placement can use at once, with the active storage nodes or with those for
+// which `is_included` holds.
 RackSpread make_active_spread(std::span<const NodeInfo> nodes,
                               const std::function<bool(const NodeInfo&)>& is_included = {});
 

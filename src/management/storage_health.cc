@@ -4,7 +4,11 @@
 #include <map>
 #include <set>
 
+#include "chunk/failure_domain_map.h"
+#include "management/drain.h"
 #include "management/membership.h"
+#include "protocol/cluster_space.h"
+#include "protocol/node_usage.h"
 
 namespace caldera::management {
 namespace {
@@ -84,18 +88,13 @@ void assess_failure_domains(const ClusterReports& reports, ClusterStatus& status
 }
 
 void assess_replaced_disks(const ClusterReports& reports, ClusterStatus& status) {
-  std::set<uint32_t> referenced_nodes;
-  for (const proto::ShardStatistics& shard : reports.shards) {
-    for (const proto::ShardStatistics::NodeReferences& references : shard.nodes()) {
-      referenced_nodes.insert(references.node());
-    }
-  }
+  const NodeUsage usage(reports.shards);
   std::vector<std::string> running_names;
   std::set<std::string> referenced_names;
   for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
     if (node.is_replaced() && node.info().is_up()) {
       running_names.push_back(fmt::format("{} at {}", node.info().name(), node.info().address()));
-    } else if (node.is_replaced() && referenced_nodes.contains(node.info().id())) {
+    } else if (node.is_replaced() && usage.get_fragment_count(NodeId(node.info().id())) != 0) {
       referenced_names.insert(node.info().name());
     }
   }
@@ -113,6 +112,46 @@ void assess_replaced_disks(const ClusterReports& reports, ClusterStatus& status)
                             "under any name. If it is lost, accept_data_loss = \"yes\" on the node "
                             "makes reads that need it fail instead of waiting.",
                             format_name_list(names)));
+  }
+}
+
+void assess_drains(const ClusterReports& reports, ClusterStatus& status) {
+  const NodeUsage usage(reports.shards);
+  std::vector<std::string> retaining_names;
+  std::vector<std::string> referenced_names;
+  for (const DrainProgress& drain : make_drain_list(reports.membership, usage)) {
+    if (drain.fragment_count != 0) {
+      referenced_names.push_back(drain.name);
+    } else if (drain.has_retained_sources) {
+      retaining_names.push_back(drain.name);
+    }
+  }
+  std::vector<std::string> unconfirmed_names;
+  HostSpaces hosts;
+  for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
+    const proto::StorageNodeInfo& info = node.info();
+    if (info.state() == proto::NODE_STATE_ACTIVE && (is_unconfirmed(info) || !info.is_up())) {
+      unconfirmed_names.push_back(info.name());
+    }
+    if (info.state() == proto::NODE_STATE_ACTIVE && info.is_up()) {
+      hosts.add_node(get_host_domain(NodeId(info.id()), info), info.space());
+    }
+  }
+  if (!retaining_names.empty() && !unconfirmed_names.empty()) {
+    status.warnings.push_back(fmt::format(
+        "These draining nodes keep the previous copy of data that was moved onto unconfirmed "
+        "disks: "
+        "{}. These nodes are down, or run on disks that have replaced others: {}. Start them on "
+        "their original disks if those exist. Otherwise the drain ends within 7 days.",
+        format_name_list(retaining_names), format_name_list(unconfirmed_names)));
+  }
+  if (!referenced_names.empty() && hosts.get_host_count() >= kFragmentCount &&
+      !has_working_space(to_raw_bytes(status.stored_bytes - status.dead_bytes),
+                         hosts.compute_balanced_capacity())) {
+    status.warnings.push_back(
+        fmt::format("The active nodes lack the space for the data of these draining nodes: {}. "
+                    "Start or add storage nodes, delete data, or cancel the drain.",
+                    format_name_list(referenced_names)));
   }
 }
 

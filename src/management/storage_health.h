@@ -11,4 +11,7 @@ void assess_failure_domains(const ClusterReports& reports, ClusterStatus& status
 // Reports the replaced disks that are running, or that maps still reference.
 void assess_replaced_disks(const ClusterReports& reports, ClusterStatus& status);
 
+// Reports the drains that wait for retained sources or for space.
+void assess_drains(const ClusterReports& reports, ClusterStatus& status);
+
 }  // namespace caldera::management

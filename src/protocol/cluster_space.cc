@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 namespace caldera {
 namespace {
@@ -36,6 +37,13 @@ void HostSpaces::add_node(HostDomain host, const proto::NodeSpace& space) {
   }
 }
 
+void HostSpaces::add_node(HostDomain host, const proto::NodeSpace& space, const std::string& rack) {
+  add_node(host, space);
+  if (hosts_.contains(host)) {
+    racks_.try_emplace(host, rack);
+  }
+}
+
 ClusterSpace HostSpaces::measure_space(size_t failure_count) const {
   std::vector<ClusterSpace> hosts;
   for (const auto& [id, host] : hosts_) {
@@ -60,6 +68,25 @@ uint64_t HostSpaces::compute_balanced_capacity() const {
   return compute_stripe_capacity(std::move(total_bytes));
 }
 
+// If one fragment of every stripe takes `share_bytes`, a host holds at most one share, and a
+// rack 3. The fraction of the 11 shares that fits never rises with `share_bytes`.
+uint64_t HostSpaces::compute_rack_tolerant_capacity() const {
+  const auto can_hold_shares = [&](uint64_t share_bytes) {
+    HashMap<std::string_view, uint64_t> bytes_by_rack;
+    for (const auto& [host, rack] : racks_) {
+      bytes_by_rack[rack] += std::min(hosts_.at(host).get_total_bytes(), share_bytes);
+    }
+    uint64_t total_bytes = 0;
+    for (const auto& [rack, rack_bytes] : bytes_by_rack) {
+      total_bytes += std::min(rack_bytes, kParityFragmentCount * share_bytes);
+    }
+    return total_bytes >= kFragmentCount * share_bytes;
+  };
+  const auto shares =
+      std::views::iota(uint64_t{0}, compute_balanced_capacity() / kFragmentCount + 1);
+  return kFragmentCount * *std::ranges::prev(std::ranges::partition_point(shares, can_hold_shares));
+}
+
 ClusterSpace measure_cluster_space(const HashMap<NodeId, StorageNode>& nodes) {
   HostSpaces hosts;
   for (const auto& [id, node] : nodes) {
@@ -78,16 +105,18 @@ AbsentNodes find_absent_nodes(const HashMap<NodeId, StorageNode>& nodes) {
     }
   }
   AbsentNodes absent;
-  size_t unretired_count = 0;
+  HashSet<std::string_view> unretired_names;
   for (const auto& [id, node] : nodes) {
     if (!is_present(node.info) && !present_names.contains(node.info.name())) {
       absent.nodes.push_back(id);
-      unretired_count += node.info.state() != proto::NODE_STATE_RETIRED ? 1 : 0;
+      if (node.info.state() != proto::NODE_STATE_RETIRED) {
+        unretired_names.insert(node.info.name());
+      }
     }
   }
   std::ranges::sort(absent.nodes);
-  absent.fraction = static_cast<double>(unretired_count) /
-                    std::max<size_t>(unretired_count + present_names.size(), 1);
+  absent.fraction = static_cast<double>(unretired_names.size()) /
+                    std::max<size_t>(unretired_names.size() + present_names.size(), 1);
   return absent;
 }
 

@@ -16,6 +16,9 @@ class HostSpaces {
   // Ignores a node that has not reported its space.
   void add_node(HostDomain host, const proto::NodeSpace& space);
 
+  // A host whose nodes disagree on its rack counts in the first one.
+  void add_node(HostDomain host, const proto::NodeSpace& space, const std::string& rack);
+
   size_t get_host_count() const { return hosts_.size(); }
 
   // Omits the `failure_count` hosts with the most available bytes.
@@ -24,8 +27,12 @@ class HostSpaces {
   // The raw bytes that client data can occupy once the hosts are balanced.
   uint64_t compute_balanced_capacity() const;
 
+  // The same with at most 3 fragments of a stripe in a rack. It omits the hosts without a rack.
+  uint64_t compute_rack_tolerant_capacity() const;
+
  private:
   HashMap<HostDomain, ClusterSpace> hosts_;
+  HashMap<HostDomain, std::string> racks_;
 };
 
 // Of the nodes that are active and up. It is unknown if they have fewer than 11 hosts.
@@ -35,7 +42,7 @@ ClusterSpace measure_cluster_space(const HashMap<NodeId, StorageNode>& nodes);
 // unless a disk that is both has replaced them.
 struct AbsentNodes {
   std::vector<NodeId> nodes;  // Ascending.
-  double fraction = 0;        // Of the nodes that are not retired.
+  double fraction = 0;        // Of the node names that have a disk which is not retired.
 };
 
 AbsentNodes find_absent_nodes(const HashMap<NodeId, StorageNode>& nodes);

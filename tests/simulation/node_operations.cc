@@ -5,6 +5,7 @@
 
 #include "management/drain.h"
 #include "management/maintenance.h"
+#include "management/membership.h"
 #include "management/nodes.h"
 #include "management/rebalance.h"
 #include "simulation/random_choice.h"
@@ -73,6 +74,34 @@ Task<Result<NodeId>> get_node_id(management::Context operation, std::string name
   co_return node->id;
 }
 
+// Whether the drain of `name` has moved every fragment, and must keep their sources because more
+// than 3 disks are substitutes. That can last for 7 days.
+Task<Result<bool>> is_waiting_for_substitutes(management::Context operation, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto drains, co_await management::list_drains(operation));
+  CO_ASSIGN_OR_RETURN(const auto membership, co_await management::load_membership(operation));
+  const auto is_substitute = [](const proto::Membership::StorageNode& node) {
+    return !node.is_replaced() && node.info().substitution_time() != 0;
+  };
+  const auto drain = std::ranges::find(drains, name, &management::DrainProgress::name);
+  co_return drain != drains.end() && drain->fragment_count == 0 &&
+      drain->has_retained_sources&& std::ranges::count_if(membership.storage_nodes(),
+                                                          is_substitute) > kParityFragmentCount;
+}
+
+Task<Status> wait_for_drain(management::Context operation, std::string name) {
+  constexpr Duration kCheckInterval = 30s;
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(store_result(management::wait_until_drained(operation, {name}), status));
+  while (!status) {
+    co_await scope.wait_for_next(get_time() + kCheckInterval);
+    if (!status && (co_await is_waiting_for_substitutes(operation, name)).value_or(false)) {
+      co_return Status();
+    }
+  }
+  co_return *status;
+}
+
 // Only a change of its disk ends a drain early: the node then joins under its name with another
 // identifier, and is drained again.
 Task<Status> drain_completely(WorkloadContext& context, management::NodeSelection selection) {
@@ -83,7 +112,7 @@ Task<Status> drain_completely(WorkloadContext& context, management::NodeSelectio
     const uint32_t return_count = node.disk_return_count;
     CO_ASSIGN_OR_RETURN(const NodeId drained_id, co_await get_node_id(operation, name));
     CO_RETURN_IF_ERROR(co_await start_drain_with_retries(context, selection));
-    const Status status = co_await management::wait_until_drained(operation, selection.names);
+    const Status status = co_await wait_for_drain(operation, name);
     CO_ASSIGN_OR_RETURN(const NodeId current_id, co_await get_node_id(operation, name));
     if (!has_error(status, ErrorCode::kConflict) ||
         (current_id == drained_id && node.disk_return_count == return_count)) {

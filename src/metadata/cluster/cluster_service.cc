@@ -20,6 +20,7 @@
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
 #include "rpc/revocation_list.h"
+#include "runtime/semaphore.h"
 
 namespace caldera {
 namespace {
@@ -86,6 +87,21 @@ void add_group_layouts(const ClusterState& state, proto::Membership& membership)
   membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
 }
 
+// Passes `request` to `propose`. Until the state machine checks its AssumedNodes, this does, and
+// `mutex` keeps another such request from taking effect in between.
+template <typename Request, typename Function>
+Task<Result<proto::Empty>> propose_with_assumed_nodes(ClusterContext context,
+                                                      std::shared_ptr<Semaphore> mutex,
+                                                      Request request, Function propose) {
+  const Semaphore::Permit permit = co_await mutex->acquire();
+  CO_RETURN_IF_ERROR(co_await context.group.read_barrier());
+  request.mutable_assumed_nodes()->set_time(get_wall_time().time_since_epoch() / 1s);
+  if (const ClusterState& state = context.get_state(); state.format_version < kFormatVersion3) {
+    CO_RETURN_IF_ERROR(state.nodes.check_assumed_nodes(request.assumed_nodes(), request.names()));
+  }
+  co_return co_await propose(std::move(request));
+}
+
 }  // namespace
 
 template <typename Response>
@@ -114,7 +130,6 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   });
   add_handler(methods::kRevokeCredentials, &ClusterService::revoke_credentials);
   add_handler(methods::kGetMembership, &ClusterService::get_membership);
-  add_handler(methods::kSetMaintenance, &ClusterService::set_maintenance);
   add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes);
   add_handler(methods::kSetSchedule, &ClusterService::set_schedule);
   add_handler(methods::kListSchedules, &ClusterService::list_schedules);
@@ -136,7 +151,6 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
       return guard_request(method.id, propose_command(std::move(command)));
     });
   };
-  add_command(methods::kDrainNodes, &Command::mutable_drain_nodes);
   add_command(methods::kCancelDrain, &Command::mutable_cancel_drain);
   add_command(methods::kSetRebalance, &Command::mutable_set_rebalance);
   add_command(methods::kSetGroupLayouts, &Command::mutable_set_group_layouts);
@@ -145,6 +159,22 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_command(methods::kSettleGroup, &Command::mutable_settle_group);
   add_command(methods::kSetVolumeGroup, &Command::mutable_set_volume_group);
   add_command(methods::kDeleteSchedule, &Command::mutable_delete_schedule);
+
+  const auto mutex = std::make_shared<Semaphore>(1);
+  const auto add_node_change = [&]<typename Method>(Method method, auto propose) {
+    server.handle(method, [this, method, mutex, propose](typename Method::Request request) {
+      return guard_request(
+          method.id, propose_with_assumed_nodes(context_, mutex, std::move(request), propose));
+    });
+  };
+  add_node_change(methods::kSetMaintenance,
+                  std::bind_front(&ClusterService::set_maintenance, this));
+  add_node_change(methods::kDrainNodes, [this](proto::DrainNodesRequest request) {
+    Command command;
+    command.set_request_id(request.request_id());
+    *command.mutable_drain_nodes() = std::move(request);
+    return propose_command(std::move(command));
+  });
 
   tasks_.spawn(follow_leadership());
 }
@@ -410,13 +440,15 @@ Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenance
 }
 
 Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesRequest request) {
-  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
   // A later node may be running under a removed name.
   if (const auto* const outcome =
           context_.get_state().directory.find_outcome(request.request_id())) {
     CO_RETURN_IF_ERROR(from_item_status(*outcome));
     co_return proto::Empty();
   }
+  CO_RETURN_IF_ERROR(co_await check_previous_disks_unneeded(context_, request.names()));
+  CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
   for (const std::string& name : request.names()) {
     // For a storage node that is not retired, the command fails with the more useful reason.
     const auto* const record = context_.get_state().nodes.find_storage_node(name);

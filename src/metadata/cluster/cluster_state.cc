@@ -53,6 +53,13 @@ Status record_attempt(ClusterState& state, const proto::RecordAttemptRequest& re
   return {};
 }
 
+// Before format version 3, only the leader checks this.
+Status check_assumed_nodes(const ClusterState& state, const auto& request) {
+  return state.format_version < kFormatVersion3
+             ? Status()
+             : state.nodes.check_assumed_nodes(request.assumed_nodes(), request.names());
+}
+
 }  // namespace
 
 Status validate_shard_count(uint32_t shard_count) {
@@ -129,10 +136,12 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
     case Command::kRemoveNodes:
       return nodes.remove_nodes(command.remove_nodes());
     case Command::kDrainNodes:
+      RETURN_IF_ERROR(check_assumed_nodes(*this, command.drain_nodes()));
       return nodes.start_drain(command.drain_nodes());
     case Command::kCancelDrain:
       return nodes.cancel_drain(command.cancel_drain());
     case Command::kSetMaintenance:
+      RETURN_IF_ERROR(check_assumed_nodes(*this, command.set_maintenance().request()));
       return nodes.set_maintenance(command.set_maintenance());
     case Command::kSetRebalance:
       nodes.set_rebalancing(command.set_rebalance().is_running());
@@ -141,7 +150,7 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       nodes.set_substitution_time(command.set_substitution_time());
       return {};
     case Command::kBeginRetirement:
-      nodes.begin_retirement(command.begin_retirement());
+      nodes.begin_retirement(command.begin_retirement(), format_version);
       return {};
     case Command::kRecordRetirement:
       for (const uint32_t node : command.record_retirement().nodes()) {

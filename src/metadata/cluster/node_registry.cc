@@ -83,6 +83,22 @@ const proto::StorageNodeRecord* NodeRegistry::find_disk(const std::string& disk_
   return position == newest_nodes_by_disk_.end() ? nullptr : &nodes_.at(position->second);
 }
 
+std::vector<NodeId> NodeRegistry::list_previous_disks(const proto::StorageNodeRecord& node) const {
+  const auto belongs_to_node = [&](const proto::RegisterStorageNodeRequest& disk) {
+    const proto::StorageNodeRecord* const successor = find_storage_node(disk.name());
+    return disk.name() == node.registration().name() ||
+           (disk.host() == node.registration().host() &&
+            (successor == nullptr || successor->registration().host() != disk.host()));
+  };
+  std::vector<NodeId> disks;
+  for (const auto& [id, record] : nodes_) {
+    if (record.is_replaced() && !node.is_replaced() && belongs_to_node(record.registration())) {
+      disks.push_back(id);
+    }
+  }
+  return disks;
+}
+
 Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeRequest& request,
                                            FormatVersion version) {
   RETURN_IF_ERROR(validate_registration(request));
@@ -208,6 +224,28 @@ RackSpread NodeRegistry::get_active_spread(const std::set<NodeId>& excluded) con
   return spread;
 }
 
+Status NodeRegistry::check_assumed_nodes(const proto::AssumedNodes& assumed,
+                                         const NameList& names) const {
+  ASSIGN_OR_RETURN(const std::set<NodeId> named_ids, find_node_ids(names));
+  for (const uint32_t node : assumed.active_nodes()) {
+    const auto position = nodes_.find(NodeId(node));
+    if (position == nodes_.end()) {
+      return make_error(ErrorCode::kConflict, "storage node {} is unknown: try again", node);
+    }
+    const auto& [id, record] = *position;
+    const bool has_new_maintenance = record.maintenance_end_time() > assumed.time() &&
+                                     std::ranges::count(assumed.maintenance_nodes(), node) == 0;
+    if (!named_ids.contains(id) && (record.state() != proto::NODE_STATE_ACTIVE ||
+                                    record.is_replaced() || has_new_maintenance)) {
+      return make_error(ErrorCode::kConflict,
+                        "storage node '{}' was drained, replaced or put into maintenance "
+                        "concurrently: try again",
+                        record.registration().name());
+    }
+  }
+  return {};
+}
+
 Status NodeRegistry::start_drain(const proto::DrainNodesRequest& request) {
   ASSIGN_OR_RETURN(std::set<NodeId> ids, find_node_ids(request.names()));
   std::erase_if(ids, [&](NodeId id) { return nodes_.at(id).state() != proto::NODE_STATE_ACTIVE; });
@@ -288,11 +326,14 @@ void NodeRegistry::set_substitution_time(
   }
 }
 
-void NodeRegistry::begin_retirement(const proto::ClusterCommand::BeginRetirement& command) {
+void NodeRegistry::begin_retirement(const proto::ClusterCommand::BeginRetirement& command,
+                                    FormatVersion version) {
   for (const uint32_t node : command.nodes()) {
     const auto position = nodes_.find(NodeId(node));
-    if (position != nodes_.end() && position->second.state() == proto::NODE_STATE_DRAINING) {
-      position->second.set_is_retiring(true);
+    if (position != nodes_.end() &&
+        (position->second.state() == proto::NODE_STATE_DRAINING ||
+         (position->second.is_replaced() && version >= kFormatVersion3))) {
+      resume_retirement(position->first);
     }
   }
 }

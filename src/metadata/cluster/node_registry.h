@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/format_version.h"
 #include "base/result.h"
@@ -22,6 +23,8 @@ inline ServiceKey get_service_key(const proto::ServiceHeartbeatRequest& service)
 // The replicated part of the membership. A failed call changes nothing.
 class NodeRegistry {
  public:
+  using NameList = google::protobuf::RepeatedPtrField<std::string>;
+
   // Includes retired and replaced nodes, because maps may still name them.
   const std::map<NodeId, proto::StorageNodeRecord>& get_storage_nodes() const { return nodes_; }
   const std::map<ServiceKey, proto::ServiceHeartbeatRequest>& get_services() const {
@@ -34,6 +37,10 @@ class NodeRegistry {
   // Returns the newest node of a disk, or nullptr.
   const proto::StorageNodeRecord* find_disk(const std::string& disk_uuid) const;
 
+  // Returns the replaced disks that an operator gives up with `node`: those that had its name, and
+  // those of its host whose name has left that host. A replaced `node` has none.
+  std::vector<NodeId> list_previous_disks(const proto::StorageNodeRecord& node) const;
+
   // Follows the contract of RegisterStorageNodeRequest, except for the nodes' liveness.
   Status register_storage_node(const proto::RegisterStorageNodeRequest& request,
                                FormatVersion version = kNewestFormatVersion);
@@ -44,6 +51,9 @@ class NodeRegistry {
   // Applies validate_domain_name() to the host and the rack, unless a node already has them.
   Status validate_new_domains(const proto::RegisterStorageNodeRequest& request) const;
 
+  // Follows the contract of AssumedNodes, for a request with `names`.
+  Status check_assumed_nodes(const proto::AssumedNodes& assumed, const NameList& names) const;
+
   // These follow the contracts of their requests, except for the nodes' liveness.
   Status start_drain(const proto::DrainNodesRequest& request);
   Status cancel_drain(const proto::CancelDrainRequest& request);
@@ -52,7 +62,8 @@ class NodeRegistry {
   void set_rebalancing(bool is_running);
   void set_substitution_time(const proto::ClusterCommand::SetSubstitutionTime& command);
 
-  void begin_retirement(const proto::ClusterCommand::BeginRetirement& command);
+  void begin_retirement(const proto::ClusterCommand::BeginRetirement& command,
+                        FormatVersion version = kNewestFormatVersion);
 
   // Records that shards 1 to `shard_count` have retired `node`. A draining node becomes retired
   // only if that is all `total_shard_count` shards.
@@ -75,8 +86,6 @@ class NodeRegistry {
   void restore_storage_node(const proto::StorageNodeRecord& record);
 
  private:
-  using NameList = google::protobuf::RepeatedPtrField<std::string>;
-
   // Adds a node that the registry has forgotten, as a replaced one, which may then return.
   void adopt_stored_node(const proto::RegisterStorageNodeRequest& request);
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "metadata/cluster/shard_calls.h"
+#include "protocol/node_usage.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -24,25 +25,43 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
   return request;
 }
 
-Task<Result<std::set<uint32_t>>> list_referenced_nodes(const ClusterContext& context) {
+Task<Result<NodeUsage>> load_node_usage(const ClusterContext& context) {
   proto::GetShardStatisticsRequest request;
   request.set_skips_maps(true);
   CO_ASSIGN_OR_RETURN(const auto responses,
                       co_await call_every_shard(context, methods::kGetShardStatistics, request));
-  std::set<uint32_t> nodes;
-  for (const proto::ShardStatistics& statistics : responses) {
-    for (const proto::ShardStatistics::NodeReferences& references : statistics.nodes()) {
-      nodes.insert(references.node());
-    }
-  }
+  co_return NodeUsage(responses);
+}
+
+bool has_needed_previous_disk(const NodeRegistry& registry, const NodeUsage& usage,
+                              const proto::StorageNodeRecord& record) {
+  return std::ranges::any_of(registry.list_previous_disks(record),
+                             [&](NodeId disk) { return usage.is_needed(disk); });
+}
+
+Task<Result<std::set<uint32_t>>> select_unneeded_nodes(const ClusterContext& context,
+                                                       std::set<uint32_t> nodes) {
+  CO_ASSIGN_OR_RETURN(const NodeUsage usage, co_await load_node_usage(context));
+  const NodeRegistry& registry = context.get_state().nodes;
+  std::erase_if(nodes, [&](uint32_t node) {
+    const auto entry = registry.get_storage_nodes().find(NodeId(node));
+    return entry == registry.get_storage_nodes().end() || usage.is_needed(entry->first) ||
+           has_needed_previous_disk(registry, usage, entry->second);
+  });
   co_return nodes;
 }
 
 // A shard never reverts a retirement. So that a drain can be cancelled while it moves data, no
 // shard retires a node before all have stopped referencing it.
 Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t> nodes) {
-  CO_ASSIGN_OR_RETURN(const auto referenced_nodes, co_await list_referenced_nodes(context));
-  std::erase_if(nodes, [&](uint32_t node) { return referenced_nodes.contains(node); });
+  CO_ASSIGN_OR_RETURN(nodes, co_await select_unneeded_nodes(context, nodes));
+  // A replaced disk that runs would register again once it is retired, and take the name back.
+  std::erase_if(nodes, [&](uint32_t id) {
+    const StorageNode* const node = context.cluster.find_storage_node(NodeId(id));
+    return context.get_state().nodes.get_storage_nodes().at(NodeId(id)).state() ==
+               proto::NODE_STATE_ACTIVE &&
+           (node == nullptr || node->info.is_up());
+  });
   if (nodes.empty()) {
     co_return Status();
   }
@@ -51,10 +70,22 @@ Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t>
   co_return co_await propose_cluster_command(context.group, std::move(command));
 }
 
-std::set<uint32_t> list_cancellable_drains(const ClusterState& state) {
+// Whether `record` is a replaced disk whose name is drained or unused. Unless it is retired, it
+// counts as an outage for ever.
+bool is_abandoned_disk(const ClusterState& state, const proto::StorageNodeRecord& record) {
+  if (!record.is_replaced() || record.state() != proto::NODE_STATE_ACTIVE ||
+      state.format_version < kFormatVersion3) {
+    return false;
+  }
+  const auto* const successor = state.nodes.find_storage_node(record.registration().name());
+  return successor == nullptr || successor->is_retiring();
+}
+
+std::set<uint32_t> list_retirement_candidates(const ClusterState& state) {
   std::set<uint32_t> nodes;
   for (const auto& [id, record] : state.nodes.get_storage_nodes()) {
-    if (record.state() == proto::NODE_STATE_DRAINING && !record.is_retiring()) {
+    if ((record.state() == proto::NODE_STATE_DRAINING && !record.is_retiring()) ||
+        is_abandoned_disk(state, record)) {
       nodes.insert(id.value);
     }
   }
@@ -64,28 +95,60 @@ std::set<uint32_t> list_cancellable_drains(const ClusterState& state) {
 Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesRequest request) {
   CO_ASSIGN_OR_RETURN(const auto responses,
                       co_await call_every_shard(context, methods::kRetireNodes, request));
-  proto::ClusterCommand command;
-  auto& retirement = *command.mutable_record_retirement();
-  retirement.set_shard_count(responses.size());
+  std::set<uint32_t> nodes;
   for (int index = 0; index < request.nodes_size(); ++index) {
     if (std::ranges::all_of(responses, [&](const auto& response) {
           return response.statuses(index).error_code() == 0;
         })) {
-      retirement.add_nodes(request.nodes(index));
+      nodes.insert(request.nodes(index));
     }
   }
-  if (retirement.nodes().empty()) {
+  // A fragment that was committed after begin_retirements() may have become a retained source.
+  if (request.only_if_unreferenced()) {
+    CO_ASSIGN_OR_RETURN(nodes, co_await select_unneeded_nodes(context, nodes));
+  }
+  if (nodes.empty()) {
     co_return Status();
   }
+  proto::ClusterCommand command;
+  auto& retirement = *command.mutable_record_retirement();
+  retirement.set_shard_count(responses.size());
+  retirement.mutable_nodes()->Add(nodes.begin(), nodes.end());
   log_info("storage nodes retired in every shard", {{"nodes", fmt::join(retirement.nodes(), ",")}});
   co_return co_await propose_cluster_command(context.group, std::move(command));
 }
 
 }  // namespace
 
+Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry::NameList names) {
+  std::map<NodeId, std::string> names_by_disk;
+  for (const std::string& name : names) {
+    const NodeRegistry& registry = context.get_state().nodes;
+    if (const proto::StorageNodeRecord* const record = registry.find_storage_node(name);
+        record != nullptr && record->state() == proto::NODE_STATE_RETIRED) {
+      for (const NodeId disk : registry.list_previous_disks(*record)) {
+        names_by_disk.emplace(disk, name);
+      }
+    }
+  }
+  if (names_by_disk.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const NodeUsage usage, co_await load_node_usage(context));
+  for (const auto& [disk, name] : names_by_disk) {
+    if (usage.is_needed(disk)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "a previous disk of storage node '{}' holds needed fragments: 'caldera "
+                           "status' shows any obstacle to their repair",
+                           name);
+    }
+  }
+  co_return Status();
+}
+
 Task<> retire_nodes_in_shards(ClusterContext context) {
   while (true) {
-    const std::set<uint32_t> draining_nodes = list_cancellable_drains(context.get_state());
+    const std::set<uint32_t> draining_nodes = list_retirement_candidates(context.get_state());
     bool has_pending_nodes = !draining_nodes.empty();
     if (has_pending_nodes) {
       if (const Status status = co_await begin_retirements(context, draining_nodes); !status) {

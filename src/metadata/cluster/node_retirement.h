@@ -5,7 +5,11 @@
 namespace caldera {
 
 // Until it is cancelled, makes every shard reject new references to the retired nodes, and retires
-// each draining node once no shard references it. Run it while this replica leads.
+// each draining node, and then its previous disks, once no shard needs any of them. Run it while
+// this replica leads.
 Task<> retire_nodes_in_shards(ClusterContext context);
+
+// Fails with kConflict if a shard needs a previous disk of one of the retired nodes among `names`.
+Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry::NameList names);
 
 }  // namespace caldera

@@ -133,11 +133,10 @@ RepairPlanner::Diagnosis RepairPlanner::limit_to_space(const Chunk& chunk, Fragm
     displaced |= cluster_.get_node(chunk.placement[index]).is_absent ? to_fragment_mask(index) : 0;
   }
   const bool has_capacity = cluster_.can_hold_all_data();
-  const FragmentMask affordable = has_capacity ? targets : targets & ~(displaced & unavailable);
   const FragmentMask critical =
       count_fragments(unavailable) >= kParityFragmentCount ? targets & unavailable : 0;
   const std::initializer_list<std::pair<FragmentMask, proto::SpaceClass>> rules = {
-      {(affordable & displaced) != 0 ? affordable : 0, proto::SPACE_CLASS_MOVE},
+      {has_capacity && displaced != 0 ? targets : 0, proto::SPACE_CLASS_MOVE},
       {targets & ~displaced, proto::SPACE_CLASS_REPAIR},
       {std::bit_floor(critical),
        has_capacity ? proto::SPACE_CLASS_REPAIR : proto::SPACE_CLASS_PARTIAL_REPAIR}};

@@ -114,7 +114,8 @@ void SourceTable::add_sources(ShardId shard, const proto::ChunkSources& addition
     }
     *record.add_sources() = source;
     byte_count_ += source.ByteSizeLong();
-    for_each_retained_fragment(shard, source, [&](NodeId /*node*/, const FragmentId& fragment) {
+    for_each_retained_fragment(shard, source, [&](NodeId node, const FragmentId& fragment) {
+      ++source_counts_by_node_[node];
       ++(is_retained(fragment) ? source_counts_.get_mutable(fragment)
                                : source_counts_.insert(fragment, 0));
     });
@@ -123,6 +124,9 @@ void SourceTable::add_sources(ShardId shard, const proto::ChunkSources& addition
 
 void SourceTable::release_sources(const ShardState& state, const proto::ReleaseSources& request) {
   const auto release_fragment = [&](NodeId node, const FragmentId& fragment) {
+    if (--source_counts_by_node_.at(node) == 0) {
+      source_counts_by_node_.erase(node);
+    }
     if (--source_counts_.get_mutable(fragment) == 0) {
       source_counts_.erase(fragment);
       if (state.observer != nullptr) {

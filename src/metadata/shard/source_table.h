@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <ranges>
+
 #include "metadata/shard/copy_on_write_table.h"
 #include "protocol/map_types.h"
 #include "protocol/sources.pb.h"
@@ -17,6 +20,9 @@ class SourceTable {
   size_t get_byte_count() const { return byte_count_; }
   bool is_retained(const FragmentId& fragment) const { return source_counts_.contains(fragment); }
 
+  // The nodes that have a retained fragment.
+  auto get_nodes() const { return std::views::keys(source_counts_by_node_); }
+
   // Both are idempotent. They read `state`, and report released fragments to its observer.
   Status retain_sources(const ShardState& state, const proto::ChunkSources& request);
   void release_sources(const ShardState& state, const proto::ReleaseSources& request);
@@ -29,6 +35,7 @@ class SourceTable {
 
   CopyOnWriteTable<Key, proto::ChunkSources> records_;
   CopyOnWriteTable<FragmentId, uint32_t> source_counts_;
+  std::map<NodeId, uint64_t> source_counts_by_node_;
   size_t byte_count_ = 0;
 };
 

@@ -77,6 +77,9 @@ proto::ShardStatistics get_counts(const ShardState& state) {
     references.set_node(node.value);
     references.set_fragment_count(fragment_count);
   }
+  for (const NodeId node : state.sources.get_nodes()) {
+    statistics.add_source_nodes(node.value);
+  }
   return statistics;
 }
 

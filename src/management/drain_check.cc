@@ -1,0 +1,149 @@
+#include "management/drain_check.h"
+
+#include <algorithm>
+#include <set>
+
+#include "chunk/failure_domain_map.h"
+#include "management/membership.h"
+#include "protocol/cluster_space.h"
+#include "protocol/node_usage.h"
+
+namespace caldera::management {
+namespace {
+
+// Returns the raw bytes of all data at full redundancy, without the garbage that compaction has
+// found. A disk that is down or replaced reports no current space, so its fragments are assumed to
+// have the mean size of the others.
+uint64_t estimate_required_bytes(const proto::Membership& membership,
+                                 std::span<const proto::ShardStatistics> shards,
+                                 const NodeUsage& usage) {
+  uint64_t used_bytes = 0;
+  uint64_t fragment_count = 0;
+  uint64_t measured_fragment_count = 0;
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    const uint64_t count = usage.get_fragment_count(NodeId(node.info().id()));
+    fragment_count += count;
+    if (node.info().is_up() && count != 0) {
+      measured_fragment_count += count;
+      used_bytes += node.info().space().used_bytes();
+    }
+  }
+  uint64_t stored_bytes = 0;
+  uint64_t dead_bytes = 0;
+  for (const proto::ShardStatistics& shard : shards) {
+    stored_bytes += shard.stored_bytes();
+    dead_bytes += shard.dead_bytes();
+  }
+  const uint64_t mean_size = used_bytes / std::max<uint64_t>(measured_fragment_count, 1);
+  return std::max(mean_size * fragment_count, to_raw_bytes(stored_bytes)) -
+         to_raw_bytes(dead_bytes);
+}
+
+class DrainCheck {
+ public:
+  DrainCheck(const proto::Membership& membership, std::span<const proto::ShardStatistics> shards,
+             std::span<const std::string> names)
+      : nodes_(make_node_list(membership, {})), names_(names.begin(), names.end()) {
+    const NodeUsage usage(shards);
+    required_bytes_ = estimate_required_bytes(membership, shards, usage);
+    for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+      if (node.info().state() == proto::NODE_STATE_ACTIVE) {
+        add_active_node(node, usage);
+      }
+    }
+  }
+
+  Status check_hosts() const {
+    const size_t host_count =
+        make_active_spread(nodes_, [&](const NodeInfo& node) {
+          return is_remaining(node) &&
+                 (!removes_usable_node_ || (node.is_up && !node.maintenance_end_time));
+        }).get_host_count();
+    if (removes_active_node_ && host_count < kFragmentCount) {
+      return make_error(
+          ErrorCode::kConflict,
+          "cannot drain: {} hosts with a node that is active{} would remain, and writes need {}",
+          host_count, removes_usable_node_ ? ", up and not in maintenance" : "", kFragmentCount);
+    }
+    return {};
+  }
+
+  // A node that is down may return. Its drain must fit once the other nodes have returned too.
+  Status check_space() const {
+    const uint64_t capacity_bytes =
+        (removes_usable_node_ ? usable_hosts_ : remaining_hosts_).compute_balanced_capacity();
+    if (needs_space_ && !has_working_space(required_bytes_, capacity_bytes)) {
+      return make_error(ErrorCode::kConflict,
+                        "cannot drain: the remaining nodes would hold {} bytes, and have space for "
+                        "{} in stripes of {} hosts, which leaves too little for writes",
+                        required_bytes_, capacity_bytes, kFragmentCount);
+    }
+    return {};
+  }
+
+  // The cluster group also counts the racks, but does not know which hosts and racks are the same.
+  Status check_racks() const {
+    if (!make_active_spread(nodes_).can_survive_rack_failure()) {
+      return {};
+    }
+    const RackSpread spread =
+        make_active_spread(nodes_, [&](const NodeInfo& node) { return is_remaining(node); });
+    if (const Status status = spread.check_placement(true); !status) {
+      return make_error(ErrorCode::kConflict, "cannot drain: afterwards, {}", status.error());
+    }
+    const uint64_t current_bytes = active_hosts_.compute_rack_tolerant_capacity();
+    const uint64_t remaining_bytes = remaining_hosts_.compute_rack_tolerant_capacity();
+    if (needs_space_ && required_bytes_ <= current_bytes && remaining_bytes < current_bytes &&
+        !has_working_space(required_bytes_, remaining_bytes)) {
+      return make_error(ErrorCode::kConflict,
+                        "cannot drain: the remaining nodes would hold {} bytes, and have space for "
+                        "{} with at most {} fragments in a rack, so a rack failure would lose data",
+                        required_bytes_, remaining_bytes, kParityFragmentCount);
+    }
+    return {};
+  }
+
+ private:
+  bool is_remaining(const NodeInfo& node) const { return !names_.contains(node.name); }
+
+  void add_active_node(const proto::Membership::StorageNode& node, const NodeUsage& usage) {
+    const proto::StorageNodeInfo& info = node.info();
+    const NodeId id(info.id());
+    const HostDomain host = get_host_domain(id, info);
+    active_hosts_.add_node(host, info.space(), info.rack());
+    if (names_.contains(info.name())) {
+      removes_active_node_ = true;
+      // Gateways write to a node that reconciles, and to a flapping one if they lack hosts.
+      removes_usable_node_ |= info.is_up() || node.is_reconciling() || node.is_flapping();
+      needs_space_ |= removes_usable_node_ || usage.get_fragment_count(id) != 0;
+      return;
+    }
+    remaining_hosts_.add_node(host, info.space(), info.rack());
+    if (is_in_service(info)) {
+      usable_hosts_.add_node(host, info.space());
+    }
+  }
+
+  std::vector<NodeInfo> nodes_;
+  std::set<std::string> names_;
+  uint64_t required_bytes_ = 0;
+  HostSpaces active_hosts_;
+  HostSpaces remaining_hosts_;
+  HostSpaces usable_hosts_;  // The remaining ones that are in service.
+  bool removes_active_node_ = false;
+  bool removes_usable_node_ = false;
+  bool needs_space_ = false;
+};
+
+}  // namespace
+
+Status check_drain(const proto::Membership& membership,
+                   std::span<const proto::ShardStatistics> shards,
+                   std::span<const std::string> names) {
+  const DrainCheck check(membership, shards, names);
+  RETURN_IF_ERROR(check.check_hosts());
+  RETURN_IF_ERROR(check.check_space());
+  return check.check_racks();
+}
+
+}  // namespace caldera::management

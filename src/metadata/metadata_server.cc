@@ -9,6 +9,7 @@
 #include "metadata/recovery/cluster_summary.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/state_transfer_service.h"
+#include "metadata/request_forwarding.h"
 #include "metadata/shard_server.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/history_methods.h"
@@ -77,6 +78,10 @@ class MetadataNode {
     });
     server_.handle(methods::kGetHistoryStatus, [this](proto::GetHistoryStatusRequest request) {
       return get_history_status(ShardId(request.shard()));
+    });
+    server_.handle(methods::kForwardRequest, [this](rpc::Received<proto::ForwardRequest> request) {
+      raft::Group* const group = find_group(ShardId(request.body.shard()));
+      return forward_request(group, cluster_.get_rpc(), std::move(request));
     });
     server_.handle(methods::kAnnounceLeader, [this](proto::AnnounceLeaderRequest request) {
       return record_leader(std::move(request));

@@ -1,6 +1,9 @@
 #include "metadata/request_forwarding.h"
 
 #include "base/counters.h"
+#include "base/protobuf.h"
+#include "metadata/cluster/service_role.h"
+#include "protocol/cluster_methods.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
@@ -40,20 +43,30 @@ Task<> fail_after_election(raft::Group& group, std::string leader, ForwardedCall
             group.find_leader()}));
 }
 
+// The leader sees only the role of this node.
+Status check_caller_role(const proto::ForwardRequest& request, Role caller_role) {
+  if (!methods::is_forwardable(ShardId(request.shard()), request.method_id()) ||
+      (rpc::get_caller_roles(request.method_id()) & to_role_set(caller_role)) == 0) {
+    return make_error(ErrorCode::kPermissionDenied, "method_id {} is not forwarded for the role {}",
+                      request.method_id(), format_role(caller_role));
+  }
+  if (request.method_id() != methods::kServiceHeartbeat.id) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto heartbeat,
+                   parse_message<proto::ServiceHeartbeatRequest>(to_bytes(request.request())));
+  return check_service_role(heartbeat, caller_role);
+}
+
 }  // namespace
 
 Task<Result<rpc::Reply<proto::ForwardResponse>>> forward_request(
     raft::Group* group, rpc::Client& rpc, rpc::Received<proto::ForwardRequest> request) {
   const proto::ForwardRequest& body = request.body;
   const rpc::RawMethod method{static_cast<uint16_t>(body.method_id())};
-  if (!methods::is_forwardable(body.method_id()) ||
-      (rpc::get_caller_roles(method.id) & to_role_set(request.caller_role)) == 0) {
-    co_return make_error(ErrorCode::kPermissionDenied,
-                         "method_id {} is not forwarded for the role {}", body.method_id(),
-                         format_role(request.caller_role));
-  }
+  CO_RETURN_IF_ERROR(check_caller_role(body, request.caller_role));
   if (group == nullptr) {
-    co_return make_error(ErrorCode::kNotLeader, "shard {} is not open", body.shard());
+    co_return make_error(ErrorCode::kNotLeader, "group {} is not open", body.shard());
   }
   ForwardedCall call;
   TaskScope tasks;
@@ -72,7 +85,9 @@ Task<Result<rpc::Reply<proto::ForwardResponse>>> forward_request(
       .start_call(call, method, {.body = to_bytes(body.request())}, body.timeout_ms() * 1ms);
   tasks.spawn(fail_after_election(*group, leader, call));
   while (!call.result) {
-    group->suspect_leader();
+    if (methods::is_on_data_path(method.id)) {
+      group->suspect_leader();
+    }
     co_await call.finished.wait_for(kSuspicionInterval);
   }
   rpc::Reply<proto::ForwardResponse> reply;

@@ -6,7 +6,7 @@
 
 namespace caldera {
 
-// The handler of methods::kForwardRequest. `group` is this process's replica of the shard, or null.
+// The handler of methods::kForwardRequest. `group` is this process's replica of the group, or null.
 Task<Result<rpc::Reply<proto::ForwardResponse>>> forward_request(
     raft::Group* group, rpc::Client& rpc, rpc::Received<proto::ForwardRequest> request);
 

@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "metadata/recovery/recovery_methods.h"
-#include "metadata/request_forwarding.h"
 #include "metadata/shard/edit_admission.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
@@ -142,10 +141,6 @@ void ShardServer::route_query(rpc::Method<Request, Response> method, Query query
 }
 
 void ShardServer::register_data_methods() {
-  server_.handle(methods::kForwardRequest, [this](rpc::Received<proto::ForwardRequest> request) {
-    raft::Group* const group = find_group(ShardId(request.body.shard()));
-    return forward_request(group, cluster_.get_rpc(), std::move(request));
-  });
   route_command(methods::kOpenSession, commands::kOpenSession);
   route_method(methods::kRenewSession, &Shard::renew_session);
   route_command(methods::kCloseSession, commands::kCloseSession);

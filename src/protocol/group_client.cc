@@ -110,14 +110,16 @@ class GroupClient::Call {
   // Returns nothing if `replica` gets the request itself.
   std::optional<proto::ForwardRequest> make_forward_request(const Address& replica,
                                                             Duration timeout) const {
-    if (replica == group_.known_leader_ || group_.shard_ == ShardId() ||
-        !methods::is_forwardable(method_.id)) {
+    if (replica == group_.known_leader_ || !methods::is_forwardable(group_.shard_, method_.id)) {
       return std::nullopt;
     }
     std::vector<std::string> silent = group_.unreachable_replicas_.list_addresses();
     std::ranges::transform(failed_replicas_, std::back_inserter(silent), format_address);
-    std::ranges::transform(attempts_, std::back_inserter(silent), format_address,
-                           &Attempt::replica);
+    // Copies of other requests would add to the load of a leader that is only busy.
+    if (methods::is_on_data_path(method_.id)) {
+      std::ranges::transform(attempts_, std::back_inserter(silent), format_address,
+                             &Attempt::replica);
+    }
     if (silent.empty()) {
       return std::nullopt;
     }
@@ -165,6 +167,12 @@ class GroupClient::Call {
   void finish_attempt(Attempt& attempt, const Result<rpc::IncomingMessage>& reply) {
     Result<std::string> result =
         reply ? accept_response(attempt, reply->body) : std::unexpected(reply.error());
+    // Release 0.2.0 forwards only the data path.
+    if (attempt.is_forwarded && !methods::is_on_data_path(method_.id) &&
+        has_error(result, ErrorCode::kPermissionDenied)) {
+      result.error().code = ErrorCode::kNotLeader;
+      failed_replicas_.clear();
+    }
     const Address replica = std::move(attempt.replica);
     const bool was_held =
         attempt.is_forwarded && get_cached_time() - attempt.start_time > group_.mean_latency_ + 1ms;

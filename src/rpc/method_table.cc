@@ -83,7 +83,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {403, "GetHostReport"},
     {404, "DeclareLost"},
     {405, "MeasureLinks"},
-    {410, "ForwardRequest", kGateway | kWorker},
+    {410, "ForwardRequest", kAnyRole},
 
     {500, "CreateVolumes"},
     {501, "DeleteVolumes"},

@@ -5,7 +5,6 @@
 #include "management/attachments.h"
 #include "management/check.h"
 #include "management/snapshots.h"
-#include "simulation/nbd_requests.h"
 #include "unit/gateway/fault_fixture.h"
 
 namespace caldera {
@@ -82,31 +81,14 @@ TEST_F(KnownIssueTest, RepairAvoidsADiskThatFailsEveryRead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_corrupt_fragments(), 0), "corrupt");
 }
 
-TEST_F(KnownIssueTest, GatewayStartsWhileItIsCutFromTheClusterLeader) {
+TEST_F(KnownIssueTest, StatusTellsACutLinkFromAStoppedMetadataNode) {
   start_with_data({.metadata_node_count = 7});
   run_for(1min);
-  get_links().partition({"gateway-0"}, {find_leader(0)});
-  get_process(NodeRole::kGateway).crash();
-  get_process(NodeRole::kGateway).restart();
-  Process& process = cluster->get_client();
-  auto& client = process.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
-  process.spawn(store_result(
-      simulation::connect_with_retries(process.get_runtime().network, volume_uri), client));
-  run_for(1min);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client && *client), "client");
-}
-
-TEST_F(KnownIssueTest, ShardRepairsWhileItIsCutFromTheClusterLeader) {
-  start_with_data({.metadata_node_count = 7});
-  run_for(1min);
-  ASSERT_NE(find_leader(0), find_leader(1));
   get_links().partition({find_leader(0)}, {find_leader(1)});
-  find_node_with_data().process.crash();
-  run_for(2min);
+  run_for(1min);
 
-  const auto report = run(management::check_cluster(cluster->make_context(), {})).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.missing_fragment_count, 0), "missing");
+  const std::string problems = fmt::format("{}", fmt::join(get_status().problems, " "));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(problems.contains("Start them")), "problems");
 }
 
 TEST_F(KnownIssueTest, FiveIntactReplicasHaveAQuorumAfterVacancies) {
@@ -122,6 +104,24 @@ TEST_F(KnownIssueTest, FiveIntactReplicasHaveAQuorumAfterVacancies) {
 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered(client, nbd::Command::kWrite, 0, kBlockSize)),
                           "is_answered");
+}
+
+TEST_F(KnownIssueTest, RepeatedDiscardsOfFreeSpaceTakeNoSpace) {
+  constexpr uint64_t kBlockCount = 2000;
+  start_cluster();
+  nbd::Client& client = *connect_new_volumes("discarded-", 1, 32 * kMiB).front();
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    ASSERT_TRUE(write_block(client, 2 * block, 'a'));
+  }
+  for (int index = 0; index < 400; ++index) {
+    ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(),
+                                                 {{"discarded-0", std::to_string(index)}})));
+    ASSERT_TRUE(is_answered(client, nbd::Command::kTrim, 0, 32 * kMiB));
+  }
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_status().raw_used_bytes, kBlockCount * kBlockSize * 3 / 2),
+                          "raw_used_bytes");
 }
 
 class NarrowingKnownIssueTest : public FaultFixture {

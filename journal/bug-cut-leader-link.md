@@ -1,0 +1,12 @@
+# One cut link to a leader stopped a gateway, repair or commands
+
+- **Found by:** two models, testing recorded histories and the metadata.
+- **Symptom:** A gateway that was cut from the cluster group's leader served nothing after a restart. A shard leader
+  in that position stopped compaction and repair, and `volume create` timed out.
+- **Cause:** Followers forwarded only a gateway's requests to a shard.
+- **Fix:** They forward every method of a group's leader, for every role, and check the caller's role first. Off the
+  data path they do so only after an attempt has failed, and without suspecting the leader, so a busy leader gets no
+  copies and no election. A follower of release 0.2.0 refuses, and the client then tries the leader again. `status`
+  still calls two metadata nodes with a cut link down.
+- **Test:** `CutLeaderLinkTest`. The start of a gateway and the repair were seen to fail without the fix.
+- **Cost:** A node that loses this link counts as down for about 5 s.

@@ -1,0 +1,79 @@
+#include "management/check.h"
+#include "management/volumes.h"
+#include "simulation/nbd_requests.h"
+#include "unit/gateway/fault_fixture.h"
+
+namespace caldera {
+namespace {
+
+class CutLeaderLinkTest : public FaultFixture {
+ protected:
+  void SetUp() override {
+    start_cluster({.storage_node_count = 12, .metadata_node_count = 7});
+    ASSERT_TRUE(is_answered(connect(volume_uri), nbd::Command::kWrite, 0, kMiB));
+    run_for(1min);
+    cluster_leader = find_leader(0);
+    shard_leader = find_leader(1);
+    ASSERT_NE(cluster_leader, shard_leader);
+  }
+
+  void expect_repair() {
+    std::ranges::max(cluster->get_nodes(NodeRole::kStorage), {}, [](auto* node) {
+      return node->disk->get_counters().written_bytes;
+    })->process.crash();
+    run_for(2min);
+    const auto report = run(management::check_cluster(cluster->make_context(), {}));
+    EXPECT_EQ(report.value().missing_fragment_count, 0);
+  }
+
+  std::string cluster_leader;
+  std::string shard_leader;
+};
+
+TEST_F(CutLeaderLinkTest, GatewayStartsWithoutTheClusterLeader) {
+  get_links().partition({"gateway-0"}, {cluster_leader});
+  get_process(NodeRole::kGateway).crash();
+  get_process(NodeRole::kGateway).restart();
+  Process& process = cluster->get_client();
+  auto& client = process.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
+  process.spawn(store_result(
+      simulation::connect_with_retries(process.get_runtime().network, volume_uri), client));
+  run_for(1min);
+
+  ASSERT_TRUE(client && *client);
+  EXPECT_EQ(read_block(***client, 0), make_block('a'));
+}
+
+TEST_F(CutLeaderLinkTest, NodesStayUpWithoutTheClusterLeader) {
+  get_links().partition({"gateway-0", "storage-0", "worker-0"}, {cluster_leader});
+  run_for(1min);
+
+  for (int index = 0; index < 60; ++index) {
+    ASSERT_EQ(get_status().problems, std::vector<std::string>());
+    run_for(1s);
+  }
+  EXPECT_EQ(find_leader(0), cluster_leader);
+}
+
+TEST_F(CutLeaderLinkTest, ShardRepairsWithoutTheClusterLeader) {
+  get_links().partition({shard_leader}, {cluster_leader});
+  expect_repair();
+}
+
+TEST_F(CutLeaderLinkTest, WorkerRepairsWithoutTheShardLeader) {
+  get_links().partition({"worker-0"}, {shard_leader});
+  expect_repair();
+}
+
+TEST_F(CutLeaderLinkTest, VolumeIsCreatedWithoutTheLinkBetweenTheLeaders) {
+  get_links().partition({shard_leader}, {cluster_leader});
+  auto& status = cluster->get_client().create<std::optional<Status>>();
+  cluster->get_client().spawn(
+      store_result(management::create_volumes(cluster->make_context(), {"new"}, kMiB), status));
+  run_for(30s);
+
+  EXPECT_TRUE(status && *status);
+}
+
+}  // namespace
+}  // namespace caldera

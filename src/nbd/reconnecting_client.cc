@@ -1,6 +1,7 @@
 #include "nbd/reconnecting_client.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "nbd/client_negotiation.h"
 #include "runtime/backoff.h"
 
@@ -66,11 +67,27 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
 
 Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, uint32_t length,
                                               Buffer data) {
+  Modification modification{.offset = offset, .end = offset + length};
+  const ScopeExit notify_successors([&] { modification_ended_.notify_all(); });
+  if (is_modification(command)) {
+    modifications_.push_back(modification);
+    while (overlaps_earlier_modification(modification)) {
+      co_await modification_ended_.wait();
+    }
+  }
   for (bool may_be_applied = false;; may_be_applied = is_modification(command)) {
     if (auto result = co_await attempt_call(command, offset, length, data)) {
       co_return may_be_applied ? to_retry_result(*std::move(result)) : *std::move(result);
     }
   }
+}
+
+bool ReconnectingClient::overlaps_earlier_modification(const Modification& modification) const {
+  const auto first = std::ranges::find_if(modifications_, [&](const Modification& other) {
+    return &other == &modification ||
+           (other.offset < modification.end && modification.offset < other.end);
+  });
+  return &*first != &modification;
 }
 
 Task<Result<bool>> ReconnectingClient::claim_disk() {

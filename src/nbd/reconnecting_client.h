@@ -16,7 +16,8 @@ Result<Buffer> to_retry_result(Result<Buffer> result);
 
 // An NBD client that replaces a connection that has failed or fallen silent, and resends the
 // unanswered requests. The server must acknowledge only durable writes, and must fence a connection
-// once a newer one has written, as a gateway does.
+// once a newer one has written, as a gateway does. Overlapping modifications are sent one at a
+// time, because resending several could reverse an order that a reader has already seen.
 class ReconnectingClient {
  public:
   // Fails with kPermissionDenied if the server has revoked the export, and otherwise retries until
@@ -41,11 +42,17 @@ class ReconnectingClient {
   Task<Result<bool>> claim_disk();
 
  private:
+  struct Modification : ListHook {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+  };
+
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
 
   // Returns nullopt if the connection fails before the reply.
   Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
                                                    uint32_t length, Buffer data);
+  bool overlaps_earlier_modification(const Modification& modification) const;
   Task<Status> ensure_connection();
   Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
   void drop_connection(const Error& error);
@@ -58,7 +65,9 @@ class ReconnectingClient {
   std::optional<Duration> reconnection_timeout_;
   ExportDescriptor descriptor_{};
   bool is_displaced_ = false;
-  std::shared_ptr<Client> connection_;  // Null while disconnected.
+  std::shared_ptr<Client> connection_;         // Null while disconnected.
+  IntrusiveList<Modification> modifications_;  // The unanswered ones, oldest first.
+  WaitQueue modification_ended_;
   Semaphore connect_lock_{1};
   Instant connect_deadline_;
   Instant next_attempt_time_;

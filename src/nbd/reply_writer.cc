@@ -23,34 +23,34 @@ ReplyWriter::ReplyWriter(Stream& stream, bool uses_structured_replies, MemoryPoo
 template <Record... Records>
 void ReplyWriter::send_records(const Records&... records) {
   record_sent_bytes();
-  MutableByteSpan output = stream_.append_output((sizeof(Records) + ...));
-  for (const ByteSpan bytes : {get_record_bytes(records)...}) {
+  MutableByteSpan output = stream_.append_output((sizeof(Records) + ...) - prefix_size_);
+  for (const ByteSpan record : {get_record_bytes(records)...}) {
+    const ByteSpan bytes = record.subspan(std::exchange(prefix_size_, 0));
     copy_bytes(bytes, output);
     output = output.subspan(bytes.size());
   }
 }
 
 void ReplyWriter::send_status(Command command, uint64_t cookie, ReplyError error) {
-  if (uses_structured_replies_ && (command == Command::kRead || command == Command::kBlockStatus)) {
+  if (!uses_structured_replies_ ||
+      (command != Command::kRead && command != Command::kBlockStatus && prefix_size_ == 0)) {
+    send_records(SimpleReplyHeader{.error = std::to_underlying(error), .cookie = cookie});
+  } else if (error == ReplyError::kNone) {
+    send_records(make_chunk_header(cookie, ChunkType::kNone, 0));
+  } else {
     send_records(make_chunk_header(cookie, ChunkType::kError, sizeof(ErrorDescriptor)),
                  ErrorDescriptor{.error = std::to_underlying(error), .message_length = 0});
-  } else {
-    const SimpleReplyHeader header{.error = std::to_underlying(error), .cookie = cookie};
-    if (is_status_incomplete()) {
-      stream_.write(Buffer::copy_from(
-          get_record_bytes(header).subspan(std::exchange(status_prefix_size_, 0))));
-    } else {
-      send_records(header);
-    }
   }
   record_queued_reply();
 }
 
-void ReplyWriter::send_status_prefix() {
-  status_prefix_size_ = 1;
-  stream_.write(
-      Buffer::copy_from(get_record_bytes(SimpleReplyHeader{}).first(status_prefix_size_)));
-  stream_.flush();
+void ReplyWriter::send_reply_prefix() {
+  if (prefix_size_ == 0) {
+    const BigUint32 magic = uses_structured_replies_ ? kChunkMagic : kSimpleReplyMagic;
+    prefix_size_ = 1;
+    copy_bytes(get_record_bytes(magic).first(prefix_size_), stream_.append_output(prefix_size_));
+    stream_.flush();
+  }
 }
 
 void ReplyWriter::send_read_header(const Request& request) {

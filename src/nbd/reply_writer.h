@@ -22,9 +22,9 @@ class ReplyWriter {
   // Sends a reply without a payload.
   void send_status(Command command, uint64_t cookie, ReplyError error);
 
-  // Sends the first byte of a simple reply. The next reply must be a modification's send_status().
-  void send_status_prefix();
-  bool is_status_incomplete() const { return status_prefix_size_ != 0; }
+  // Sends the first byte of the next reply in advance, unless it is already sent. With structured
+  // replies, that reply is then structured for any command.
+  void send_reply_prefix();
 
   // Sends the part of a successful read's reply that precedes the data.
   void send_read_header(const Request& request);
@@ -49,7 +49,7 @@ class ReplyWriter {
 
   Stream& stream_;
   bool uses_structured_replies_;
-  size_t status_prefix_size_ = 0;
+  size_t prefix_size_ = 0;  // The bytes of the next reply that are already sent.
   uint64_t backlog_size_ = 0;
   size_t backlog_reply_count_ = 0;
   MemoryPool& memory_;

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
 constexpr size_t kMaxReadOperationCount = 128;
 constexpr Backoff kAcknowledgementBackoff{1ms, 20ms};
+constexpr Duration kHangupCheckInterval = 200ms;
 
 ReplyError to_reply_error(ErrorCode code) {
   switch (code) {
@@ -99,6 +100,7 @@ Task<Status> Transmission::receive_requests() {
       state_changed_.notify_all();
     }
     if (!may_receive_request()) {
+      start_hangup_checks();
       co_await state_changed_.wait();
       continue;
     }
@@ -113,6 +115,7 @@ Task<Status> Transmission::receive_requests() {
     CO_RETURN_IF_ERROR(check_framing(header));
     const Command command = header.get_command();
     if (command == Command::kDisconnect) {
+      is_disconnecting_ = true;
       device_.record_disconnect();
       co_return co_await finish_requests();
     }
@@ -127,6 +130,7 @@ Task<Status> Transmission::receive_requests() {
     const uint32_t payload_size = has_payload ? header.length.value() : 0;
     if (command != Command::kFlush) {
       if (const Duration delay = device_.admit_request(payload_size); delay > Duration::zero()) {
+        start_hangup_checks();
         co_await device_.wait_for_admission(payload_size, delay);
       }
     }
@@ -143,6 +147,7 @@ Task<Status> Transmission::receive_requests() {
     for (uint32_t remaining_length = header.length; remaining_length > 0;) {
       // Each notification admits one slice of every waiting connection, so that none starves.
       if (!requests_->admits_modification()) {
+        start_hangup_checks();
         co_await info_.disk->write_memory_released.wait();
       }
       const uint32_t length = request.get_slice_length();
@@ -160,9 +165,6 @@ Task<Status> Transmission::receive_requests() {
         CO_RETURN_IF_ERROR(co_await verify_client_liveness());
       }
       start_modification(request, std::move(data));
-    }
-    while (replies_.is_status_incomplete() && !outcome_) {
-      co_await state_changed_.wait();
     }
   }
   co_return *outcome_;
@@ -200,6 +202,7 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
 
 Task<Status> Transmission::answer_claim(RequestHeader header) {
   constexpr uint64_t kMaxAgeMicroseconds = std::chrono::years(10) / 1us;
+  start_hangup_checks();
   const Status status = co_await device_.claim_disk(
       std::chrono::microseconds(std::min(header.offset.value(), kMaxAgeMicroseconds)));
   if (status) {
@@ -223,10 +226,11 @@ Task<Status> Transmission::verify_client_liveness() {
     co_return make_error(ErrorCode::kUnavailable,
                          "the connection's first write may have been delayed");
   }
-  while (requests_->get_request_count() > 1) {
+  start_hangup_checks();
+  while (streamed_read_ != nullptr) {
     co_await state_changed_.wait();
   }
-  replies_.send_status_prefix();
+  replies_.send_reply_prefix();
   const Instant deadline = get_time() + limits_.stall_timeout;
   for (size_t poll_count = 1; stream_.get_queued_bytes() > 0 || !stream_.is_output_acknowledged();
        ++poll_count) {
@@ -261,9 +265,11 @@ void Transmission::start_modification(Request& request, Buffer data) {
 }
 
 Task<Status> Transmission::finish_requests() {
+  start_hangup_checks();
   while (requests_->get_request_count() > 0) {
     co_await state_changed_.wait();
   }
+  hangup_checker_.cancel_all();
   co_await stream_.wait_writable(0);
   co_await stream_.close_gracefully(kCloseTimeout);
   co_return Status();
@@ -388,6 +394,29 @@ void Transmission::send_partial_reply(Request& request) {
   CALDERA_ASSERT(streamed_read_ == &request);
   replies_.send_slices(request);
   requests_->release_read_memory(request);
+}
+
+void Transmission::start_hangup_checks() {
+  if (hangup_checker_.empty()) {
+    hangup_checker_.spawn(check_for_hangup());
+  }
+}
+
+// A client that has only ended its output still gets its replies.
+Task<> Transmission::check_for_hangup() {
+  while (true) {
+    co_await sleep_for(kHangupCheckInterval);
+    if (outcome_ ||
+        (requests_->get_request_count() == 0 && (!is_parsing_request_ || is_disconnecting_))) {
+      co_return;
+    }
+    const Stream::PeerState state = stream_.get_peer_state();
+    if (state == Stream::PeerState::kClosed) {
+      end_connection(make_error(ErrorCode::kUnavailable, "the peer closed the connection"));
+    } else if (state == Stream::PeerState::kOutputEnded && streamed_read_ == nullptr) {
+      replies_.send_reply_prefix();
+    }
+  }
 }
 
 void Transmission::restart_stall_timer() {

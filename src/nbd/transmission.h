@@ -54,6 +54,10 @@ class Transmission {
   void send_reply(Request& request);
   void send_partial_reply(Request& request);
 
+  // Call before the parser waits for anything but input, since only input shows it a hangup.
+  void start_hangup_checks();
+  Task<> check_for_hangup();
+
   void restart_stall_timer();
   void handle_stall_timeout();
   void resume_waiting_requests();
@@ -68,6 +72,7 @@ class Transmission {
   bool is_parsing_request_ = false;
   bool is_receiving_payload_ = false;
   bool has_received_modification_ = false;
+  bool is_disconnecting_ = false;
   IntrusiveList<Request> waiting_reads_;  // Only the first may have started.
   // A read whose reply is partly sent. The finished requests wait for it.
   Request* streamed_read_ = nullptr;
@@ -81,6 +86,7 @@ class Transmission {
   LazyTimer stall_timer_{[this] { handle_stall_timeout(); }};
   BulkScheduler::Queue bulk_queue_{device_};
   TaskScope block_status_tasks_;
+  TaskScope hangup_checker_;
 };
 
 }  // namespace caldera::nbd

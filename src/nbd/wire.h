@@ -151,7 +151,12 @@ enum class ReplyError : uint32_t {
 
 inline constexpr uint16_t kChunkDone = 1 << 0;
 
-enum class ChunkType : uint16_t { kOffsetData = 1, kBlockStatus = 5, kError = (1 << 15) | 1 };
+enum class ChunkType : uint16_t {
+  kNone = 0,
+  kOffsetData = 1,
+  kBlockStatus = 5,
+  kError = (1 << 15) | 1
+};
 
 // Flags of an ExtentDescriptor in the context kAllocationContextName.
 inline constexpr uint32_t kExtentHole = 1 << 0;

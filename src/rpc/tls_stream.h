@@ -27,6 +27,7 @@ class TlsStream final : public Stream, public ListHook {
   void notify_when_readable(Runnable& reader) override { transport_->notify_when_readable(reader); }
   size_t get_queued_bytes() const override;
   bool is_output_acknowledged() const override { return transport_->is_output_acknowledged(); }
+  PeerState get_peer_state() const override { return transport_->get_peer_state(); }
   uint32_t count_lost_packets() const override { return transport_->count_lost_packets(); }
   void enable_abortive_close() override { transport_->enable_abortive_close(); }
   Task<> wait_writable(size_t queued_bytes_limit) override;

@@ -90,6 +90,11 @@ class Stream {
   // Whether the peer's host has acknowledged all sent bytes. Its process need not have read them.
   virtual bool is_output_acknowledged() const = 0;
 
+  // What the host knows about the peer's end, even while earlier input is unread. TCP reports a
+  // closed socket as kOutputEnded, until a byte has been sent to it.
+  enum class PeerState { kOpen, kOutputEnded, kClosed };
+  virtual PeerState get_peer_state() const { return PeerState::kOpen; }
+
   // The number of sent packets that the host has had to retransmit, if it is known.
   virtual uint32_t count_lost_packets() const { return 0; }
 

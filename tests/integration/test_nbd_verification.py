@@ -15,7 +15,7 @@ from harness.client import Client
 from harness.cluster import BINARY, Cluster
 from harness.gateway_group import NBD_PORT, run_gateway_group
 from harness.load import run_tool
-from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.waiting import TIMEOUT_SECONDS
 
 OPTION_STARTTLS, OPTION_GO, REPLY_ACK = 5, 7, 1
 OPTION_REPLY_MAGIC = 0x3E889045565A9

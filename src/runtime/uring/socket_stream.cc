@@ -173,6 +173,14 @@ bool SocketStream::is_output_acknowledged() const {
           domain == AF_UNIX);
 }
 
+Stream::PeerState SocketStream::get_peer_state() const {
+  pollfd request{.fd = get_descriptor(), .events = POLLRDHUP};
+  if (::poll(&request, 1, 0) <= 0) {
+    return PeerState::kOpen;
+  }
+  return request.revents == POLLRDHUP ? PeerState::kOutputEnded : PeerState::kClosed;
+}
+
 pid_t SocketStream::get_peer_process_id() const {
   ucred credentials{};
   socklen_t size = sizeof(credentials);

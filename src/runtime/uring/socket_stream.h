@@ -19,6 +19,7 @@ class SocketStream final : public Stream {
 
   void notify_when_readable(Runnable& reader) override;
   bool is_output_acknowledged() const override;
+  PeerState get_peer_state() const override;
   uint32_t count_lost_packets() const override;
   void enable_abortive_close() override;
   Task<> wait_writable(size_t queued_bytes_limit) override;

@@ -12,14 +12,13 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness.client import Client
-from harness.cluster import BINARY, GIB, MIB, run_caldera
+from harness.cluster import BINARY, MIB, run_caldera
 from harness.firewall import CAN_PARTITION, drop_packets
 from harness.gateway_group import GROUP_NAME, NBD_PORT, find_holder, run_load_balancer
 from harness.known_issue import check_promise, expect_failure
 from harness.load import run_tool
 from harness.qemu_process import run_qemu
-from harness.scenarios import (SMALL_CLUSTER, get_outcome, reconfigure_nodes, try_write,
-                               write_until_full)
+from harness.scenarios import SMALL_CLUSTER, get_outcome, reconfigure_nodes, try_write
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_hypervisor_settings import attach_through_relay
 
@@ -207,15 +206,42 @@ def test_guest_continues_after_the_authority_is_replaced(start_cluster, scratch_
     check_promise(try_write(guest, 20) == "ok", "the running guest hangs")
 
 
-@expect_failure("a relay holds its write lock while a guest's first write waits for space")
-def test_restarted_guest_can_discard_on_a_full_cluster(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    size = write_until_full(Client(cluster.create_attached_volume("vm", GIB)), TIMEOUT_SECONDS)
-    guest = Client(attach_through_relay(cluster, "vm"))
-    try_write(guest, 2, GIB - 8 * MIB, 8 * MIB)
+@expect_failure("after a metadata pause, a forwarder's poll can precede the holder's renewal")
+def test_metadata_pause_closes_no_connection_of_a_running_holder(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with run_routed_group(cluster) as route_to:
+        uri = cluster.attach("vm")
+        clients = [Client(uri)]
+        route_to("gateway-1")
+        clients += [Client(uri) for _ in range(8)]
+        for _ in range(8):
+            cluster.pause_nodes(*cluster.get_node_names("metadata"))
+            time.sleep(2)
+            cluster.resume_nodes(*cluster.get_node_names("metadata"))
+            time.sleep(2)
+            check_promise(try_write(clients[0], TIMEOUT_SECONDS) == "ok",
+                          "the connection was closed")
 
-    check_promise(get_outcome(guest, guest.handle.aio_trim(size, 0), 20) == "ok",
-                  "the discard waits")
+
+@expect_failure("a restarted gateway does not know the time of the source's last write")
+def test_running_destination_does_not_overwrite_a_resumed_source(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source_uri = cluster.create_attached_volume("vm", MIB)
+    Client(source_uri).write(0, b"before")
+    with run_load_balancer(cluster, ["gateway-0"]) as balancer:
+        uri = "nbd://%s:%d%s" % (*balancer.server_address, urlsplit(cluster.attach("vm")).path)
+        destination = Client(make_relay_uri(
+            run_tool(BINARY, "relay", "add", "--format=qemu", input=uri)))
+        hosts = balancer.hosts
+        balancer.hosts = itertools.repeat(cluster.get_nodes()["storage-0"]["host"])
+        cookie = destination.begin_write(0, b"stale!")
+        time.sleep(3)
+        Client(source_uri).write(0, b"source")
+        cluster.restart_gateways()
+        balancer.hosts = hosts
+        get_outcome(destination, cookie, TIMEOUT_SECONDS)
+
+        check_promise(Client(source_uri).read(0, 6) == b"source", "the earlier write applied last")
 
 
 @needs_root

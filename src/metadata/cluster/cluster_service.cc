@@ -11,6 +11,7 @@
 #include "metadata/cluster/recovery_executor.h"
 #include "metadata/cluster/registry_capacity.h"
 #include "metadata/cluster/schedule_executor.h"
+#include "metadata/cluster/service_role.h"
 #include "metadata/cluster/trash.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "protocol/cluster_management_methods.h"
@@ -55,18 +56,6 @@ Result<proto::NodeVersion> take_version(Request& request, const ClusterState& st
                       request.name(), version.release(), state.format_version);
   }
   return version;
-}
-
-Status check_service_role(const Service& request, Role caller_role) {
-  const Role role = request.role() == Service::ROLE_GATEWAY  ? Role::kGateway
-                    : request.role() == Service::ROLE_WORKER ? Role::kWorker
-                                                             : Role::kMetadata;
-  if (!can_act_as(caller_role, role)) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "credentials with the role {} cannot register the {} node '{}'",
-                      format_role(caller_role), format_role(role), request.name());
-  }
-  return {};
 }
 
 // The checks that are not part of the replicated command.

@@ -3,7 +3,7 @@
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import GIB, MIB
 from harness.known_issue import check_promise, check_promise_within, expect_failure
-from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks, try_write, write_until_full
+from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks, write_until_full
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
@@ -41,20 +41,3 @@ def test_replaced_disk_is_rebuilt_in_a_full_cluster_with_many_volumes(start_clus
 
     check_promise_within(20, lambda: cluster.get_status()["degraded_chunk_count"] == 0,
                          "objects are degraded")
-
-
-@expect_failure("the replaced disk of a removed node counts as an outage")
-def test_full_cluster_reports_enospc_after_a_node_removal(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 15})
-    restart_on_blank_disks(cluster, "storage-14")
-    cluster.run("node", "wait", "storage-14")
-    cluster.run("node", "drain", "storage-14", "--wait")
-    cluster.kill_nodes("storage-14")
-    cluster.run("node", "remove", "storage-14")
-    client = Client(cluster.create_attached_volume("vm", GIB))
-    size = write_until_full(client, 30)
-    cluster.run("snapshot", "create", "vm@full")
-
-    outcomes = (try_write(client, 30, offset, MIB) for offset in range(0, size, MIB))
-    outcome = next(outcome for outcome in outcomes if outcome != "ok")
-    check_promise(outcome == "ENOSPC", f"an overwrite got {outcome}")

@@ -5,4 +5,6 @@
 - **Cause:** The reserve for zeros applied only after a destage had failed for lack of space.
 - **Fix:** It applies after any failed destage. Each discard is an entry in the memory of the gateway and of the
   shard, so the reserve stays bounded.
+- **First attempt:** A model testing the change showed that one waiting write kept the destage from failing. A destage
+  that has run for 5 s now counts too, and a batch that waits for nodes releases its segments.
 - **Test:** `DestageProgressTest.DiscardsNeedNoWriteBufferWithTenHosts`, which fails without the fix.

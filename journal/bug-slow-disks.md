@@ -7,4 +7,6 @@
   attempts. An append also had a fixed timeout of 5 s.
 - **Fix:** The oldest running attempt is never cancelled. After a timeout, the batch's attempts get the 30 s of a
   chunk's put.
+- **First attempt:** It kept hedging at a constant rate. A model testing that change filled an empty cluster with 2,000
+  hedges of 16 MiB, so the intervals between hedges now double.
 - **Test:** `SlowDiskTest.WriteFinishesIfEveryPlacementIsSlow`. Its three cases fail without the fix.

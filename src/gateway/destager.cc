@@ -27,6 +27,7 @@ constexpr Duration kDeferrableTimePerEntry = 30us;
 constexpr Duration kDeferrableTimePerDestage = 2ms;
 constexpr Duration kTimerInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kStallThreshold = 5s;
 constexpr Duration kMinScanInterval = 1ms;
 
 // A scan yields one candidate for this many volumes, so its cost for each destage is constant.
@@ -80,7 +81,9 @@ bool Destager::has_capacity(const AttachmentLease& lease) const {
 
 bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
   const uint64_t reserve = options_.max_tail_entry_count;
-  return has_last_destage_failed_ &&
+  const bool is_stalled = !running_entries_.empty() &&
+                          get_time() - running_entries_.front()->start_time > kStallThreshold;
+  return (has_last_destage_failed_ || is_stalled) &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count + reserve &&
          shared_usage_.entry_count <
              gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
@@ -272,7 +275,7 @@ uint32_t Destager::get_max_block_count() const {
 Task<> Destager::run_destage(Entry& entry) {
   CALDERA_ASSERT(!entry.is_running);
   entry.is_running = true;
-  const Instant start_time = get_time();
+  const Instant start_time = entry.start_time = get_time();
   AttachmentLease& lease = *entry.lease;
   const Instant append_time = get_tail(lease).get_items().front().append_time;
   const bool is_tail_due = is_due(lease, start_time);

@@ -34,8 +34,8 @@ class Destager {
   // cannot starve it.
   bool has_capacity(const AttachmentLease& lease) const;
 
-  // Whether `lease` may write zeros without capacity, because destages fail. Zeros need neither the
-  // buffer nor storage nodes, and shrink a destage that lacks space.
+  // Whether `lease` may write zeros without capacity, because destages fail or wait. Zeros need
+  // neither the buffer nor storage nodes, and shrink a destage that lacks space.
   bool has_reserve_for_zeros(const AttachmentLease& lease) const;
 
   // Resumes when has_capacity() or is_out_of_space() may have changed.
@@ -65,7 +65,8 @@ class Destager {
   struct Entry {
     std::shared_ptr<AttachmentLease> lease;
     bool is_running = false;
-    double pressure_step = 0;  // Of the running destage.
+    double pressure_step = 0;  // These two are of the running destage.
+    Instant start_time;
     Instant retry_time;
   };
 

@@ -65,6 +65,16 @@ void cancel_newer_attempts(std::list<AppendAttempt>& attempts) {
   }
 }
 
+// While an attempt runs, each further hedge waits until the time since `first_attempt_time` has
+// doubled, which bounds the garbage of a slow batch.
+Instant get_next_hedge_time(const std::list<AppendAttempt>& attempts, Instant first_attempt_time) {
+  if (std::ranges::all_of(attempts, &AppendAttempt::has_failed)) {
+    return Instant::min();
+  }
+  const Instant newest_time = attempts.back().get_start_time();
+  return newest_time + (newest_time - first_attempt_time);
+}
+
 // The first retries are immediate, because each can replace one failed node.
 Duration get_retry_delay(size_t attempt_count) {
   return kRetryBackoff.get_delay(subtract_saturating(attempt_count, kParityFragmentCount));
@@ -163,6 +173,7 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
   std::list<AppendAttempt> attempts;
   size_t attempt_count = 0;
   Instant retry_time = Instant::min();
+  Instant first_attempt_time = get_cached_time();
   Duration timeout = rpc::kDefaultCallTimeout;
   while (has_live_lease(batch)) {
     if (const auto complete = std::ranges::find_if(attempts, &AppendAttempt::is_complete);
@@ -177,8 +188,12 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
                    get_cached_time() + get_hedge_delay() / 4));
       continue;
     }
-    if (get_cached_time() < retry_time) {
-      co_await attempt_ended.wait_until(retry_time);
+    const Instant due_time =
+        attempt_count <= kMaxAttemptCount
+            ? retry_time
+            : std::max(retry_time, get_next_hedge_time(attempts, first_attempt_time));
+    if (get_cached_time() < due_time) {
+      co_await attempt_ended.wait_until(due_time);
       continue;
     }
     if (std::ranges::any_of(attempts, &AppendAttempt::has_timed_out)) {
@@ -192,9 +207,12 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
       kResentBytes.add(attempts.empty() ? 0 : uint64_t{batch.block_count} * kBlockSize);
       attempts.emplace_back(io_, placer_, *std::move(placement), attempt_ended)
           .send_batch(batch, options_.max_segment_block_count, timeout);
-    } else if (has_error(placement, ErrorCode::kNoSpace) &&
-               std::ranges::all_of(attempts, &AppendAttempt::has_failed)) {
-      co_return std::unexpected(placement.error());
+    } else if (std::ranges::all_of(attempts, &AppendAttempt::has_failed)) {
+      if (has_error(placement, ErrorCode::kNoSpace)) {
+        co_return std::unexpected(placement.error());
+      }
+      attempts.clear();  // Their segments would block destages and reclamation.
+      first_attempt_time = get_cached_time();
     }
     retry_time = get_cached_time() + get_retry_delay(++attempt_count);
   }

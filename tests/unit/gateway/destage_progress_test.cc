@@ -47,6 +47,8 @@ TEST_F(DestageProgressTest, DiscardsNeedNoWriteBufferWithTenHosts) {
   start_cluster({.storage_node_count = 11, .gateway = {.write_buffer_size = kMiB}});
   nbd::Client& client = *connect_new_volumes("discarded-", 1, kGiB).front();
   get_process(NodeRole::kStorage).crash();
+  run_for(10s);
+  start_request(client, nbd::Command::kWrite, kGiB - kBlockSize, kBlockSize);
 
   for (uint64_t block = 0; block < 4000; block += 2) {
     ASSERT_TRUE(is_answered(client, nbd::Command::kTrim, block * kBlockSize, kBlockSize)) << block;

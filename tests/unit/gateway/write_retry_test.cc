@@ -3,9 +3,7 @@
 namespace caldera {
 namespace {
 
-// The parameters are the length of the write, and whether the nodes are cut off or have exited.
-class OutageTest : public FaultFixture,
-                   public testing::WithParamInterface<std::tuple<uint32_t, bool>> {
+class WriteRetryFixture : public FaultFixture {
  protected:
   uint64_t count_written_bytes() {
     uint64_t byte_count = 0;
@@ -15,6 +13,10 @@ class OutageTest : public FaultFixture,
     return byte_count;
   }
 };
+
+// The parameters are the length of the write, and whether the nodes are cut off or have exited.
+class OutageTest : public WriteRetryFixture,
+                   public testing::WithParamInterface<std::tuple<uint32_t, bool>> {};
 
 TEST_P(OutageTest, WaitingWriteStoresNothing) {
   const auto [length, is_partition] = GetParam();
@@ -67,7 +69,7 @@ struct SlowDisks {
   Duration latency;
 };
 
-class SlowDiskTest : public FaultFixture, public testing::WithParamInterface<SlowDisks> {};
+class SlowDiskTest : public WriteRetryFixture, public testing::WithParamInterface<SlowDisks> {};
 
 TEST_P(SlowDiskTest, WriteFinishesIfEveryPlacementIsSlow) {
   start_cluster({.storage_node_count = GetParam().node_count});
@@ -76,8 +78,12 @@ TEST_P(SlowDiskTest, WriteFinishesIfEveryPlacementIsSlow) {
     set_disk_latency(get_process(NodeRole::kStorage, index).get_name(), GetParam().latency);
   }
 
+  constexpr uint32_t kLength = 128 * kKiB;
+  constexpr uint64_t kMaxAttemptCount = 16;
   for (uint64_t block = 0; block < 3; ++block) {
-    ASSERT_TRUE(is_answered(client, nbd::Command::kWrite, block * kBlockSize, kBlockSize));
+    const uint64_t initial_byte_count = count_written_bytes();
+    ASSERT_TRUE(is_answered(client, nbd::Command::kWrite, block * kBlockSize, kLength));
+    EXPECT_LT(count_written_bytes() - initial_byte_count, kMaxAttemptCount * 2 * kLength);
     EXPECT_EQ(read_block(client, block), make_block('a'));
   }
 }

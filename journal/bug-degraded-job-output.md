@@ -13,7 +13,7 @@ Destages, compactions, repairs and large writes had the same gap whenever a put 
 
 - `publish_verified_edit` sends every edit of a job. If the fragments are older than 1 s, it first reads one row of
   each, and it does so again while the shard does not answer. One missing fragment fails the job, which leaves the old data in place.
-  A large write whose puts took over 1 s is verified too.
+  A large write is verified if its puts took over 1 s, and while its commit is unanswered. A failure of the latter reopens the volumes of that commit.
 - A request can be delayed after that. So the leader returns an edit with a fragment on a node that is down,
   and accepts it once the sender has verified it again.
 - From format version 3 on, a flattening publishes after 1 GiB or 30 s. Each step merges its entries into the oldest run
@@ -33,5 +33,5 @@ Destages, compactions, repairs and large writes had the same gap whenever a put 
 concurrent compaction of that run fail. Until an upgrade is finalized, a step is a whole range, so one failed node
 repeats the copy of that range.
 
-**What remains.** The commit of a client's write is not checked again while it waits for its shard, and the leader cannot see a disk that was rolled back while an edit was in transit.
+**What remains.** A journaled write is not checked again while its commit waits. The leader checks no commit, and cannot see a disk that was rolled back while an edit was in transit.
 A loss then needs four failures between the last check and the commit.

@@ -25,7 +25,7 @@ template <typename Request, typename Response>
 Task<Result<Response>> publish_verified_edit(ClusterClient& cluster, Session& session,
                                              rpc::Method<Request, Response> method, Request request,
                                              Instant write_start_time) {
-  constexpr int kAttemptsPerVerification = 4;
+  constexpr Duration kVerificationInterval = 4s;
   constexpr Duration kMaxAttemptTimeout = 8s;
   bool may_be_applied = false;
   RetryOptions options{.has_unknown_attempt = &may_be_applied};
@@ -39,7 +39,7 @@ Task<Result<Response>> publish_verified_edit(ClusterClient& cluster, Session& se
                              status.error().message);
       }
     }
-    options.deadline = get_time() + kAttemptsPerVerification * options.attempt_timeout;
+    options.deadline = get_time() + std::max(kVerificationInterval, options.attempt_timeout);
     Result<Response> response = co_await session.call(method, request, options);
     if (has_error(response, ErrorCode::kBusy) && !response.error().detail.empty()) {
       request.set_verified_down_nodes(response.error().detail);

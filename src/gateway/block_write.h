@@ -86,6 +86,7 @@ struct WriteGroup {
   std::shared_ptr<OpenSegment> segment;
   boost::container::small_vector<uint32_t, 16> checksums;  // Of each block in `segment`.
   std::unique_ptr<WrittenChunk> chunk;
+  Instant chunk_store_time;
 };
 
 }  // namespace caldera

@@ -5,6 +5,7 @@
 #include "base/block_pool.h"
 #include "base/duration_histogram.h"
 #include "base/log.h"
+#include "gateway/commit_sender.h"
 #include "gateway/shard_session.h"
 
 namespace caldera {
@@ -120,7 +121,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   bool may_be_applied = false;
   const RetryOptions options{.hedge_delay = kDataPathHedgeDelay,
                              .has_unknown_attempt = &may_be_applied};
-  Result<CommitResults> results = co_await cluster_.commit(request, options);
+  Result<CommitResults> results = co_await send_commit(cluster_, request, groups, options);
   while (queue.resolved_count != sequence) {
     co_await queue.commit_resolved.wait();
   }
@@ -129,7 +130,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   if (has_outcome(results, proto::CommitResponse::OUT_OF_ORDER)) {
     queue.barrier_count = queue.sent_count;
     may_be_applied |= has_outcome(results, proto::CommitResponse::APPLIED);
-    results = co_await cluster_.commit(request, options);
+    results = co_await send_commit(cluster_, request, groups, options);
   }
   kCommitStage.add(get_cached_time() - start_time);
   CALDERA_ASSERT(!results || results->size() == groups.size());

@@ -101,6 +101,7 @@ Task<Status> DirectWriter::store_blocks(std::span<const ByteSpan> blocks, WriteG
     nodes_.record_space(node, space);
   }
   group.chunk = std::move(written);
+  group.chunk_store_time = get_time();
   co_return Status();
 }
 

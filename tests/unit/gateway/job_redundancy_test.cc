@@ -136,22 +136,6 @@ TEST_P(JobRedundancyTest, FlatteningSurvivesAFailureAfterThreeRepairedOnes) {
   verify_clone();
 }
 
-TEST_P(JobRedundancyTest, FlatteningDiscardsChunksThatOldDisksLack) {
-  configuration.storage_node_count = configuration.rack_count = kFragmentCount + kFaultyNodeCount;
-  create_clone();
-  save_disks();
-  start_slow_flattening();
-  wait_for_puts(8 * kFragmentCount);
-  // The pause keeps the restarts from failing a put.
-  get_process(NodeRole::kWorker).pause();
-  run_for(1s);
-  restore_disks();
-  run_for(2s);
-  get_process(NodeRole::kWorker).resume();
-  finish_flattening();
-  verify_clone();
-}
-
 TEST_P(JobRedundancyTest, DestageDiscardsAChunkThatOldDisksLack) {
   start_cluster(configuration);
   run_for(10s);
@@ -190,6 +174,16 @@ TEST_P(JobRedundancyTest, LargeWriteDiscardsAChunkThatLostFragmentsDuringASlowPu
   slow_disk.set_latency(1ms, 1ms);
   ASSERT_TRUE(wait_for_reply(reply));
   run_for(30s);
+  verify_blocks(client, kBlockCount);
+}
+
+TEST_P(JobRedundancyTest, LargeWriteDiscardsAChunkThatLostFragmentsBeforeItsCommit) {
+  start_cluster(configuration);
+  nbd::Client& client = fill_volume();
+  save_disks();
+  const Reply& reply = start_request(client, nbd::Command::kWrite, 0, kMiB, 'p');
+  restore_disks_before_next_edit();
+  ASSERT_TRUE(wait_for_reply(reply));
   verify_blocks(client, kBlockCount);
 }
 

@@ -6,6 +6,7 @@
 #include "blockmap/map_view.h"
 #include "gateway/segment_list.h"
 #include "gateway/write_queue.h"
+#include "protocol/shard.pb.h"
 
 namespace caldera {
 
@@ -39,7 +40,8 @@ struct AttachmentLease : ListHook, std::enable_shared_from_this<AttachmentLease>
   uint64_t pending_entry_count = 0;  // Of the writes that are submitted and unfinished.
   WriteQueue::Flow journal_flow;
   SegmentList segments;
-  Version sent_version;  // Of the last entry that was sent in a commit.
+  Version sent_version;               // Of the last entry that was sent in a commit.
+  proto::KnownVersion known_version;  // The newest that is known to be committed.
 
   // The map's version when this lease ended. The next lease of the same volume determines it.
   std::optional<Version> final_version;

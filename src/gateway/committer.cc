@@ -150,6 +150,8 @@ void Committer::finish_group(WriteGroup& group, const Result<MapCommitResult>& r
                              bool may_be_applied) {
   AttachmentLease& lease = *group.lease;
   if (result && result->outcome == proto::CommitResponse::APPLIED) {
+    lease.known_version.set_version(group.writes.back().last_version.value);
+    lease.session->get_session().record_commit(lease.known_version);
     if (group.segment) {
       lease.segments.mark_committed(group.segment);
     }

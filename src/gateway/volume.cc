@@ -10,6 +10,7 @@ namespace caldera {
 namespace {
 
 constexpr Backoff kOpenBackoff{2ms, 100ms};
+constexpr Duration kRollbackRetryInterval = 1s;
 constexpr size_t kHolderTokenSize = 16;
 constexpr uint64_t kMaxZeroCheckBlockCount = 8192;
 // The end of a volume's lease and the start of the next one each increment the epoch.
@@ -77,6 +78,7 @@ void Volume::leave_thread() {
 void Volume::release_lease() {
   lease_->end();
   lease_->session->start_release(lease_->attachment, lease_->epoch);
+  known_version_ = lease_->known_version;
   lease_ = nullptr;
 }
 
@@ -153,6 +155,7 @@ Task<Status> Volume::open_lease() {
   request.set_holder_token(holder_token_);
   request.set_is_resume(finished_open_count_ > 0);
   request.set_last_epoch(opened_epoch_.value);
+  *request.mutable_known_version() = get_known_version();
   RetryOptions options;
   if (!request.is_resume() && context_->sessions.get_format_version() < kFormatVersion3) {
     options.has_unknown_attempt = &may_first_open_repeat_;
@@ -164,7 +167,7 @@ Task<Status> Volume::open_lease() {
     co_return status;
   }
   limiter_.set_limits(opened.description.limits());
-  if (lease_ && lease_->epoch == opened.lease->epoch) {
+  if (lease_ && lease_->session == session && lease_->epoch == opened.lease->epoch) {
     description_ = std::move(opened.description);
     co_return Status();
   }
@@ -221,6 +224,18 @@ Task<Status> Volume::load_view(AttachmentLease& lease,
   if (lease.view->get_epoch() != lease.epoch) {
     lease.end();
     co_return make_error(ErrorCode::kFenced, "epoch {} has been replaced", lease.epoch);
+  }
+  lease.known_version.set_map(map.value);
+  lease.known_version.set_version(lease.view->get_tail().get_last_version().value);
+  // A leader of release 0.2.0 does not check the version in the request.
+  if (lease.known_version.version() < get_known_version().version()) {
+    log_error("metadata rolled back, volume stalls",
+              {{"name", description.name(), LogField::kQuoted},
+               {"version", lease.known_version.version()},
+               {"committed_version", get_known_version().version()}});
+    lease.end();
+    co_await sleep_for(kRollbackRetryInterval);
+    co_return make_error(ErrorCode::kBusy, "map {} lacks a committed version", map);
   }
   lease.view->get_tail().adopt_buffered_items(std::exchange(migrated_items_, {}));
   lease.sent_version = lease.view->get_tail().get_last_version();

@@ -77,6 +77,9 @@ class Volume {
   Task<Status> open_lease();
   Status record_opened_epoch(const proto::OpenAttachmentResponse& description);
   void release_lease();
+  const proto::KnownVersion& get_known_version() const {
+    return lease_ ? lease_->known_version : known_version_;
+  }
   Task<Status> load_view(AttachmentLease& lease, const proto::OpenAttachmentResponse& description);
   template <typename T>
   Task<Result<T>> read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
@@ -89,6 +92,7 @@ class Volume {
   // Whether a leader of release 0.2.0 may receive a late copy of an open that is not a resume.
   bool may_first_open_repeat_ = false;
   std::shared_ptr<AttachmentLease> lease_;
+  proto::KnownVersion known_version_;  // Of the last lease, while `lease_` is null.
   std::optional<Error> failure_;
   bool is_interrupted_ = false;
   std::vector<Tail::Item> migrated_items_;

@@ -15,13 +15,21 @@ constexpr Duration kPollInterval = 50ms;
 
 std::string describe_rollback(const HistoryStatus& history, const ClusterStatus& status) {
   const auto node = std::ranges::find(status.nodes, NodeId(history.witness()), &NodeInfo::id);
+  const std::string evidence =
+      history.witness_gateway().empty()
+          ? fmt::format(
+                "storage node {} has seen a state that the metadata disks lack (group {}, position "
+                "{})",
+                node != status.nodes.end() ? node->name : std::to_string(history.witness()),
+                history.group(), history.witness_position())
+          : fmt::format("gateway {} has seen a write that the metadata disks lack (group {})",
+                        history.witness_gateway(), history.group());
   return fmt::format(
-      "The metadata was rolled back: storage node {} has seen a state that the metadata disks lack "
-      "(group {}, position {}). Volumes stall, and nothing is deleted. Start the metadata nodes on "
+      "The metadata was rolled back: {}. Volumes stall, and nothing is deleted. Start the metadata "
+      "nodes on "
       "their current disks. Only if those are lost, accept the rollback with 'caldera metadata "
       "force-quorum'.",
-      node != status.nodes.end() ? node->name : std::to_string(history.witness()), history.group(),
-      history.witness_position());
+      evidence);
 }
 
 void assess_states(const std::vector<HistoryStatus>& histories, ClusterStatus& status) {
@@ -65,7 +73,9 @@ Task<Result<HistoryStatus>> load_history_status(Context context, proto::GroupLay
       std::min(get_time() + kConfirmationTimeout, context.deadline - kConfirmationTimeout);
   while (true) {
     auto history = co_await query_group(context, replicas, methods::kGetHistoryStatus, request);
-    if (!history || history->state() >= HistoryStatus::STATE_CURRENT || get_time() >= deadline) {
+    if (!history ||
+        (history->state() >= HistoryStatus::STATE_CURRENT && !history->has_lagging_witnesses()) ||
+        get_time() >= deadline) {
       co_return history;
     }
     co_await sleep_for(kPollInterval);
@@ -76,6 +86,13 @@ void assess_histories(const std::vector<HistoryStatus>& histories, ClusterStatus
   assess_states(histories, status);
   for (const HistoryStatus& history : histories) {
     assess_foreign_nodes(history, status);
+    if (history.has_lagging_witnesses()) {
+      add_problem(
+          status, history.group() == 0 ? Health::kDegraded : Health::kUnavailable,
+          fmt::format("The leader of metadata group {} cannot store its position on the storage "
+                      "nodes. Check the network between the metadata nodes and the storage nodes.",
+                      history.group()));
+    }
   }
   const auto has_phase = [&](proto::RecoveryPhase phase) {
     return std::ranges::count(histories, phase, &HistoryStatus::phase) != 0;

@@ -22,9 +22,10 @@ namespace caldera {
 namespace {
 
 // These neither show nor change a volume, so they work on a history that is
-// rolled back or unconfirmed. Shard::find_garbage() has its own check.
+// rolled back or unconfirmed. Shard::find_garbage() and renew_session() have their own checks.
 constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetShardStatistics.id,
-                                        methods::kListReferences.id, methods::kReportMissing.id};
+                                        methods::kListReferences.id, methods::kRenewSession.id,
+                                        methods::kReportMissing.id};
 
 template <typename Response>
 Task<Result<Response>> reject_request(std::unexpected<Error> error) {

@@ -52,6 +52,7 @@ Task<> Session::run_renewal_loop(proto::ProcessIdentity process) {
     const Instant send_time = get_time();
     request.set_watermark(get_watermark());
     request.set_skips_delay(send_time + lease_duration / 2 >= lease_expiry_);
+    *request.mutable_known_version() = known_version_;
     request.set_omits_lease(!observer_);
     const std::vector<std::string> unreachable = cluster_.list_unreachable_replicas(shard_);
     request.mutable_unreachable_replicas()->Assign(unreachable.begin(), unreachable.end());

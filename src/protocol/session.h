@@ -37,6 +37,9 @@ class Session {
   ObjectReservation reserve_object() { return {id_, sequences_}; }
   uint64_t get_watermark() const { return sequences_->get_watermark(); }
 
+  // Later renewals name `version`, so that a shard that has lost it halts.
+  void record_commit(const proto::KnownVersion& version) { known_version_ = version; }
+
   // Calls the shard with the `session` field of `request` set.
   template <typename Request, typename Response>
   Task<Result<Response>> call(rpc::Method<Request, Response> method, Request request,
@@ -60,6 +63,7 @@ class Session {
   Observer observer_;
   bool is_closed_ = false;
   Instant lease_expiry_ = Instant::min();
+  proto::KnownVersion known_version_;
   const std::shared_ptr<ObjectSequences> sequences_ = std::make_shared<ObjectSequences>();
   TaskScope tasks_;
 };

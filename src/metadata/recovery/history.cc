@@ -54,6 +54,9 @@ void History::apply_change(const proto::ChangeHistoryRequest& change) {
   if (change.has_needs_confirmation()) {
     record_.set_needs_confirmation(change.needs_confirmation());
   }
+  if (!change.witness_gateway().empty()) {
+    record_.set_witness_gateway(change.witness_gateway());
+  }
   if (change.has_phase_change() && change.phase_change().expected() == get_phase()) {
     record_.set_phase(change.phase_change().next());
   }

@@ -16,6 +16,8 @@ using HistoryStatus = proto::HistoryStatus;
 constexpr Duration kPublishInterval = 100ms;
 // Also bounds the delay of a change that notify_change() has not announced.
 constexpr Duration kWitnessSelectionInterval = 1s;
+constexpr uint64_t kMaxMissedRoundCount = 3s / kPublishInterval;
+constexpr Duration kTransferInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
 // A group without a leader must not keep the others from serving.
 constexpr Duration kOtherGroupTimeout = 3s;
@@ -72,6 +74,22 @@ Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known
   return claim;
 }
 
+void HistoryGuard::halt_for_lost_commit(const std::string& gateway) {
+  if (!check_not_rolled_back()) {
+    return;
+  }
+  log_error("metadata rolled back, group halted", {{"group", group_.id}, {"gateway", gateway}});
+  advance_state(HistoryStatus::STATE_ROLLED_BACK);
+  status_.set_witness_gateway(gateway);
+  proto::ChangeHistoryRequest change;
+  change.set_needs_confirmation(true);
+  // Unlike a storage node, a gateway forgets what it has seen when it restarts.
+  if (group_.replica.get_format_version() >= kFormatVersion3) {
+    change.set_witness_gateway(gateway);
+  }
+  tasks_.spawn(commit_change(change));
+}
+
 Task<> HistoryGuard::guard_history() {
   const bool lacks_witnesses = group_.requires_witnesses && cluster_.get_view_count() != 0 &&
                                cluster_.get_storage_nodes().size() <= kMaxSilentWitnessCount;
@@ -86,8 +104,15 @@ Task<> HistoryGuard::guard_history() {
   }
   timeline.set_needs_confirmation(needs_confirmation);
   co_await commit_change(timeline);
+  if (const std::string& gateway = group_.get_history().get_record().witness_gateway();
+      !gateway.empty()) {
+    halt_for_lost_commit(gateway);
+  }
   if (needs_confirmation) {
     co_await wait_for_witnesses();
+    while (group_.awaits_gateways && group_.awaits_gateways()) {
+      co_await sleep_for(kRetryInterval);
+    }
     co_await rollback_checks_.join();
     advance_state(HistoryStatus::STATE_AWAITING_GROUPS);
     co_await wait_for_other_groups();
@@ -161,8 +186,10 @@ Task<> HistoryGuard::wait_for_witnesses() {
     const auto is_silent = [&](NodeId node) { return !confirming_nodes.contains(node); };
     for (const Instant retry_time = get_time() + kRetryInterval; get_time() < retry_time;) {
       co_await queries.wait_for_next(retry_time);
-      if (has_witnesses && std::cmp_less_equal(std::ranges::count_if(witnesses, is_silent),
-                                               kMaxSilentWitnessCount)) {
+      if (has_witnesses &&
+          std::cmp_less_equal(std::ranges::count_if(witnesses, is_silent),
+                              kMaxSilentWitnessCount) &&
+          includes_preferred_witnesses(group_.id, cluster_.get_storage_nodes(), confirming_nodes)) {
         co_return;
       }
     }
@@ -211,28 +238,67 @@ Task<> HistoryGuard::wait_for_other_groups() {
 }
 
 Task<> HistoryGuard::publish_positions() {
-  std::vector<NodeId> witnesses;
   const auto is_informed = [this](NodeId node) {
     return published_positions_[node] == group_.get_history().get_position();
   };
   for (Instant selection_time = Instant::min();;) {
     const bool is_published =
-        witnesses.size() == kWitnessCount && std::ranges::all_of(witnesses, is_informed);
+        witnesses_.size() == kWitnessCount && std::ranges::all_of(witnesses_, is_informed);
     if (is_published) {
       co_await position_changed_.wait_for(kWitnessSelectionInterval);
       continue;
     }
-    if (get_time() >= selection_time || witnesses.size() < kWitnessCount) {
+    if (get_time() >= selection_time || witnesses_.size() < kWitnessCount) {
       selection_time = get_time() + kWitnessSelectionInterval;
-      witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
+      witnesses_ = select_witnesses(group_.id, cluster_.get_storage_nodes());
     }
-    for (const NodeId node : witnesses) {
+    for (const NodeId node : witnesses_) {
+      missed_round_counts_[node] += is_informed(node) ? 0 : 1;
       if (!is_informed(node) && called_nodes_.insert(node).second) {
         tasks_.spawn(publish_position(node));
       }
     }
+    update_publication_lag();
     co_await sleep_for(kPublishInterval);
   }
+}
+
+void HistoryGuard::update_publication_lag() {
+  const auto has_enough = [&](const auto& predicate) {
+    return std::cmp_greater_equal(std::ranges::count_if(witnesses_, predicate),
+                                  kMinInformedWitnessCount);
+  };
+  const auto is_timely = [&](NodeId node) {
+    return missed_round_counts_[node] <= kMaxMissedRoundCount;
+  };
+  // Each leader publishes first, because its predecessor may have been late already.
+  is_publication_late_ =
+      group_.requires_witnesses && witnesses_.size() == kWitnessCount &&
+      !has_enough([&](NodeId node) { return published_positions_[node] != 0 && is_timely(node); });
+  status_.set_has_lagging_witnesses(
+      is_publication_late_ && check_current() && has_enough([&](NodeId node) {
+        const StorageNode* const witness = cluster_.find_storage_node(node);
+        return witness != nullptr && witness->info.is_up();
+      }));
+  if (status_.has_lagging_witnesses() && !has_enough(is_timely) && group_.id != ShardId() &&
+      leadership_transfer_.empty()) {
+    leadership_transfer_.spawn(transfer_leadership());
+  }
+}
+
+Task<> HistoryGuard::transfer_leadership() {
+  raft::GroupStatus status = group_.replica.get_status();
+  std::erase_if(status.members, [&](const raft::MemberStatus& member) {
+    return member.address == status.leader || member.is_learner || !member.is_reachable;
+  });
+  if (!status.members.empty()) {
+    const Address& successor =
+        status.members[cluster_.get_runtime().random.draw_below(status.members.size())].address;
+    log_warning("leadership leaves a node that cannot reach its witnesses",
+                {{"group", group_.id}, {"successor", successor}});
+    std::ignore = co_await group_.replica.transfer_leadership(successor);
+  }
+  co_await sleep_for(kTransferInterval);
 }
 
 Task<> HistoryGuard::publish_position(NodeId node) {
@@ -241,6 +307,8 @@ Task<> HistoryGuard::publish_position(NodeId node) {
   request.set_format_version(group_.replica.get_format_version());
   if (co_await call_with_claim(node, methods::kClaimHistory, request)) {
     published_positions_[node] = position;
+    missed_round_counts_.erase(node);
+    update_publication_lag();
   }
   called_nodes_.erase(node);
 }

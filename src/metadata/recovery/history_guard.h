@@ -24,6 +24,8 @@ class HistoryGuard {
     bool requires_witnesses = true;  // See ClusterOptions.
     std::function<const History&()> get_history;
     std::function<Task<Status>(proto::ChangeHistoryRequest)> propose_change;
+    // Whether a confirmation must wait for a gateway that may know of a lost commit. Optional.
+    std::function<bool()> awaits_gateways;
   };
 
   // Proposes the start of a timeline, which should be the first command of the term.
@@ -34,6 +36,12 @@ class HistoryGuard {
   // Both fail with kOverloaded, on which a GroupClient waits for this leader.
   Status check_current() const;
   Status check_not_rolled_back() const;
+
+  // Whether too few witnesses have stored the positions of the last seconds to detect their loss.
+  bool is_publication_late() const { return is_publication_late_; }
+
+  // Halts the group. A read barrier must have shown that it lacks a commit that `gateway` has seen.
+  void halt_for_lost_commit(const std::string& gateway);
 
   // Sends the new position to the witnesses soon. May be called while a command is applied.
   void notify_change() { position_changed_.notify_all(); }
@@ -74,6 +82,8 @@ class HistoryGuard {
   Task<> wait_for_other_groups();
   Task<> publish_positions();
   Task<> publish_position(NodeId node);
+  void update_publication_lag();
+  Task<> transfer_leadership();
   void advance_state(proto::HistoryStatus::State state);
 
   GuardedGroup group_;
@@ -81,8 +91,14 @@ class HistoryGuard {
   proto::HistoryStatus status_;                     // The state, and the witness of a rollback.
   std::map<NodeId, uint64_t> published_positions_;  // What each witness has accepted.
   std::set<NodeId> called_nodes_;                   // Witnesses with a call in flight.
+  // For each witness that lacks the position: the publication rounds since it last stored one.
+  // Unlike a time, it does not grow while this process is paused.
+  std::map<NodeId, uint64_t> missed_round_counts_;
+  bool is_publication_late_ = group_.requires_witnesses;
+  std::vector<NodeId> witnesses_;
   WaitQueue position_changed_;
   TaskScope rollback_checks_;
+  TaskScope leadership_transfer_;
   TaskScope tasks_;
 };
 

@@ -14,13 +14,15 @@ uint32_t compute_rank(ShardId group, NodeId node) {
   return compute_checksum(std::as_bytes(std::span(&key, 1)));
 }
 
-}  // namespace
-
-std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes) {
+std::vector<NodeId> select_by_rank(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
+                                   bool prefers_running_nodes) {
   std::vector<std::tuple<bool, uint32_t, NodeId>> candidates;
   for (const auto& [id, node] : nodes) {
     if (node.info.state() != proto::NODE_STATE_RETIRED) {
-      candidates.emplace_back(!node.info.is_up(), compute_rank(group, id), id);
+      // A disk that has been replaced is draining, and not expected to return.
+      const bool may_be_replaced =
+          prefers_running_nodes || node.info.state() == proto::NODE_STATE_DRAINING;
+      candidates.emplace_back(may_be_replaced && !node.info.is_up(), compute_rank(group, id), id);
     }
   }
   std::ranges::sort(candidates);
@@ -32,6 +34,20 @@ std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, Storag
     }
   }
   return witnesses;
+}
+
+}  // namespace
+
+std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes) {
+  return select_by_rank(group, nodes, /*prefers_running_nodes=*/true);
+}
+
+bool includes_preferred_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
+                                  const std::set<NodeId>& confirming_nodes) {
+  const size_t silent_count =
+      std::ranges::count_if(select_by_rank(group, nodes, /*prefers_running_nodes=*/false),
+                            [&](NodeId node) { return !confirming_nodes.contains(node); });
+  return silent_count <= kWitnessCount - kMinInformedWitnessCount;
 }
 
 }  // namespace caldera

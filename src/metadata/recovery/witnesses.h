@@ -1,6 +1,7 @@
 // The witnesses of a group are the storage nodes that learn each of its positions at once.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "protocol/cluster_client.h"
@@ -13,8 +14,16 @@ inline constexpr size_t kWitnessCount = kFragmentCount;
 // All others must confirm a history. A read needs as many hosts.
 inline constexpr size_t kMaxSilentWitnessCount = kParityFragmentCount;
 
+// Any confirmation includes one of this many.
+inline constexpr size_t kMinInformedWitnessCount = kMaxSilentWitnessCount + 1;
+
 // Returns up to kWitnessCount of `nodes`, on distinct hosts. It prefers nodes that are up, and
 // otherwise depends only on the identifiers, so an outdated node list yields mostly the same ones.
 std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes);
+
+// Returns whether `confirming_nodes` include enough of the nodes that select_witnesses() chooses
+// whenever they are up. Their substitutes may never have been told a position.
+bool includes_preferred_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
+                                  const std::set<NodeId>& confirming_nodes);
 
 }  // namespace caldera

@@ -27,6 +27,13 @@ Status LeaseTracker::record_renewal(SessionId session, const proto::ProcessIdent
   return {};
 }
 
+bool LeaseTracker::awaits_early_renewals() {
+  return get_time() < term_start_time_ + options_.lease_duration &&
+         std::ranges::any_of(
+             replica_.get_state().current_leases,
+             [&](const auto& lease) { return sessions_[lease.first].early_renewal_count < 2; });
+}
+
 std::vector<SessionId> LeaseTracker::list_predecessors(
     const proto::ProcessIdentity& process) const {
   std::vector<SessionId> predecessors;

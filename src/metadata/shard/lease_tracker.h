@@ -21,6 +21,15 @@ class LeaseTracker {
   // been proposed: it must get no further read lease.
   Status record_renewal(SessionId session, const proto::ProcessIdentity& process);
 
+  // Counts a renewal that arrives before the history is confirmed, and returns whether it is the
+  // session's first. That one may have been sent before the session's last commit.
+  bool record_early_renewal(SessionId session) {
+    return ++sessions_[session].early_renewal_count == 1;
+  }
+
+  // Whether the holder of an attachment may still send its second early renewal.
+  bool awaits_early_renewals();
+
   // Returns the sessions that other processes with the lock of `process` have renewed in this term.
   std::vector<SessionId> list_predecessors(const proto::ProcessIdentity& process) const;
 
@@ -43,6 +52,7 @@ class LeaseTracker {
     // Advances by one maintenance interval at a time, so a pause of this process does not count.
     Duration silent_duration{};
     bool is_closing = false;
+    uint64_t early_renewal_count = 0;
     proto::ProcessIdentity process;
   };
 

@@ -67,6 +67,18 @@ Status check_last_epoch(const ShardState& state, const proto::OpenAttachmentRequ
             std::to_string(attachment->epoch.value)});
 }
 
+bool lacks_version(const ShardState& state, const proto::KnownVersion& known) {
+  const MapState* const map = state.maps.find(MapId(known.map()));
+  return map != nullptr ? map->version.value < known.version()
+                        : known.map() > state.last_identifier;
+}
+
+bool references_objects(const CommitView& commit) {
+  bool has_chunks = false;
+  commit.visit_maps([&](const MapCommit& map) { has_chunks |= !map.chunks.empty(); });
+  return has_chunks || commit.get_header().placement_count != 0;
+}
+
 void send_command_result(rpc::Responder& responder, const Result<std::string>& result) {
   const Result<ByteSpan> body = result ? get_result_body(*result) : std::unexpected(result.error());
   body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
@@ -106,6 +118,7 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
   const Instant response_time =
       arrival_time + (request.skips_delay() ? 0s : options_.renewal_delay);
   const SessionId id(request.session());
+  CO_RETURN_IF_ERROR(co_await admit_renewal(request));
   CO_RETURN_IF_ERROR(co_await confirm_renewal(request));
   if (request.omits_lease()) {
     co_return proto::RenewSessionResponse();
@@ -118,6 +131,39 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
     co_await leases_changed_.wait_until(response_time);
   }
   co_return grant_lease(request, arrival_time);
+}
+
+Task<Status> Shard::verify_known_version(proto::KnownVersion known, std::string gateway) {
+  if (!lacks_version(get_state(), known)) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  if (lacks_version(get_state(), known)) {
+    leader->get_history_guard().halt_for_lost_commit(gateway);
+  }
+  co_return leader->get_history_guard().check_not_rolled_back();
+}
+
+Task<Status> Shard::admit_renewal(const proto::RenewSessionRequest& request) {
+  const SessionId id(request.session());
+  // A recovery, which gives up commits on purpose, closes all sessions.
+  const SessionState* const session = get_state().sessions.find(id);
+  if (session == nullptr || request.omits_lease()) {
+    co_return check_serving(/*needs_current_history=*/true);
+  }
+  CO_ASSIGN_OR_RETURN(ShardLeader * leader, get_leader());
+  if (!leader->get_history_guard().check_current()) {
+    // The session stays open, so that the next leader waits for its version too.
+    CO_RETURN_IF_ERROR(leader->get_leases().record_renewal(id, request.process()));
+  }
+  CO_RETURN_IF_ERROR(co_await verify_known_version(request.known_version(), session->owner));
+  CO_ASSIGN_OR_RETURN(leader, get_leader());
+  Status status = leader->get_history_guard().check_current();
+  if (!status && leader->get_leases().record_early_renewal(id)) {
+    status.error().code = ErrorCode::kBusy;  // The next call has a current version.
+  }
+  co_return status;
 }
 
 Task<Status> Shard::confirm_renewal(const proto::RenewSessionRequest& request) {
@@ -178,6 +224,9 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     co_return make_error(ErrorCode::kOverloaded,
                          "shard {} has never had a volume: see 'caldera status'",
                          get_state().shard);
+  }
+  if (commands::authenticate_attachment(get_state(), request)) {
+    CO_RETURN_IF_ERROR(co_await verify_known_version(request.known_version(), request.gateway()));
   }
   // A takeover would close the connections of a working holder, so it waits for a resume first.
   std::optional<Epoch> awaited_epoch;
@@ -244,6 +293,13 @@ Task<> Shard::commit_after_delay(Buffer request, rpc::Responder responder) {
 void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
   if (const Status status = check_serving(/*needs_current_history=*/true); !status) {
     responder.send_error(status.error());
+    return;
+  }
+  // Discards must work without storage nodes.
+  if (get_leader().value()->get_history_guard().is_publication_late() &&
+      references_objects(commit)) {
+    responder.send_error(
+        {ErrorCode::kOverloaded, "the witnesses of the shard lag: see 'caldera status'"});
     return;
   }
   const std::string old_entry =

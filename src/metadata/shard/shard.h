@@ -56,6 +56,12 @@ class Shard final : public ShardView {
   // Fails with kNotLeader. The result is valid until the next suspension.
   Result<ShardLeader*> get_leader();
 
+  // Halts the shard, and fails, if it lacks the version `known`, which `gateway` has seen.
+  Task<Status> verify_known_version(proto::KnownVersion known, std::string gateway);
+
+  // Fails unless the history is current, and includes the last commit of the session.
+  Task<Status> admit_renewal(const proto::RenewSessionRequest& request);
+
   // Confirms leadership after the arrival of `request`, and logs its watermark if that advanced.
   Task<Status> confirm_renewal(const proto::RenewSessionRequest& request);
   Result<proto::RenewSessionResponse> grant_lease(const proto::RenewSessionRequest& request,

@@ -38,12 +38,14 @@ Task<> replicate_clients(ShardReplica& replica) {
   co_await wait_for_all(std::move(proposals));
 }
 
-HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica, const ShardOptions& options) {
+HistoryGuard::GuardedGroup make_guarded_group(ShardReplica& replica, const ShardOptions& options,
+                                              std::function<bool()> awaits_gateways) {
   return {.id = replica.get_state().shard,
           .replica = replica.get_group(),
           .requires_witnesses = options.requires_witnesses,
           .get_history = [&replica]() -> const History& { return replica.get_state().history; },
-          .propose_change = std::bind_front(propose_history_change, &replica)};
+          .propose_change = std::bind_front(propose_history_change, &replica),
+          .awaits_gateways = std::move(awaits_gateways)};
 }
 
 }  // namespace
@@ -55,7 +57,9 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
       options_(options),
       leases_changed_(leases_changed),
       term_(replica.get_leader_term()),
-      history_guard_(make_guarded_group(replica, options), cluster),
+      history_guard_(
+          make_guarded_group(replica, options, [this] { return leases_.awaits_early_renewals(); }),
+          cluster),
       leases_(replica, options),
       deletions_(replica.get_state(), cluster, history_guard_, options),
       destage_advisor_(replica.get_state(), cluster, options),

@@ -90,6 +90,7 @@ TEST_F(MetadataRollbackTest, FormatVersion1DetectsTheRollbackFromFragmentNames) 
 TEST_F(MetadataRollbackTest, WinnerOfARecoveryElectionAsksTheWitnessesAlthoughItNeverRestarted) {
   start_cluster();
   prepare_forked_history();
+  get_process(NodeRole::kGateway).pause();  // It would report the rollback.
   for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
     node->process.pause();
   }

@@ -311,9 +311,9 @@ TEST_P(ShardServiceTest, DeletionsConnectToOneNodeAtATime) {
   // These nodes are no witnesses, because they are listed as down. So the leader has no connection.
   const Address address = user.get_address(Process::kDefaultPort + 1);
   const auto& nodes = user.create<FakeCluster>(user.get_runtime(), address, std::vector<Address>());
+  std::optional segment = holder.session->reserve_object();
   auto request =
-      make_commit_request(holder.writer, holder.session->reserve_object().get_id().sequence,
-                          {make_journal_entry(0, 0)});
+      make_commit_request(holder.writer, segment->get_id().sequence, {make_journal_entry(0, 0)});
   for (uint32_t host = kFragmentCount;
        uint32_t& node : *request.mutable_placements(0)->mutable_nodes()) {
     proto::StorageNodeInfo& info = *fake_cluster->view.add_storage_nodes();
@@ -321,6 +321,7 @@ TEST_P(ShardServiceTest, DeletionsConnectToOneNodeAtATime) {
     info.set_address(format_address(address));
   }
   ASSERT_EQ(send_commit(request), kApplied);
+  segment.reset();
   holder.writer.version = holder.writer.version + 1;
   simulator.run_for(2s);
   call_shard(methods::kDestage, make_destage_request(holder.writer, 0, {}));

@@ -1,0 +1,37 @@
+"""A rollback of all metadata disks of which no running process knows."""
+
+import subprocess
+import time
+
+import pytest
+
+from harness.client import BLOCK_SIZE, Client
+from harness.cluster import MIB
+from harness.firewall import CAN_PARTITION, drop_packets
+from harness.known_issue import check_promise, expect_failure
+from harness.scenarios import SMALL_CLUSTER, can_read
+
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
+@expect_failure("a write is acknowledged before the witnesses know of its commit")
+def test_rollback_of_the_last_write_is_detected_without_its_gateway(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    names = cluster.get_node_names("metadata")
+    disk_paths = [cluster.directory / name / "disk" for name in names]
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    uri = cluster.attach("vm")
+    client = Client(uri)
+    client.write(0, b"a" * BLOCK_SIZE)
+    time.sleep(2)
+    # The partition stands for a power loss within milliseconds of the commit.
+    with drop_packets(cluster, names, cluster.get_node_names("storage")):
+        for path in disk_paths:
+            subprocess.run(["cp", "--sparse=always", path, path.with_suffix(".old")], check=True)
+        client.write_zeroes(0, BLOCK_SIZE)
+        cluster.kill_nodes(*cluster.get_nodes())
+    for path in disk_paths:
+        path.with_suffix(".old").rename(path)
+    cluster.start_nodes(*cluster.get_nodes())
+
+    check_promise(not can_read(uri, 20) or Client(uri).read(0, BLOCK_SIZE) == bytes(BLOCK_SIZE),
+                  "the block has its content from before an acknowledged write")

@@ -1,0 +1,133 @@
+// Rollbacks of the metadata that the running storage nodes have not heard of.
+#include "management/recovery.h"
+#include "metadata/recovery/witnesses.h"
+#include "protocol/history_methods.h"
+#include "protocol/shard_methods.h"
+#include "simulation/message_interceptor.h"
+#include "unit/gateway/metadata_loss_fixture.h"
+
+namespace caldera {
+namespace {
+
+using management::Health;
+
+class RollbackWitnessesTest : public MetadataLossFixture {
+ protected:
+  // Drops the positions that `sender` publishes, or those of all nodes if it is empty.
+  void drop_claims(const std::string& sender = {}) {
+    interceptor.emplace(*cluster, [sender](const simulation::InterceptedMessage& message) {
+      const bool is_claim = message.method_id == methods::kClaimHistory.id ||
+                            message.method_id == methods::kFindGarbage.id;
+      if (!is_claim ||
+          (!sender.empty() && message.client_host != sender && message.server_host != sender)) {
+        message.deliver();
+      }
+    });
+  }
+
+  // Writes 'b' to block 0, and restarts the metadata nodes on disks without that write, of which
+  // only the gateway knows. Returns the current disks.
+  Images lose_unpublished_write(nbd::Client& client) {
+    EXPECT_TRUE(write_block(client, 0, 'a'));
+    run_for(3s);
+    const Images old_images = save_images();
+    drop_claims();
+    EXPECT_TRUE(write_block(client, 0, 'b'));
+    Images current_images = save_images();
+    restart_nodes(NodeRole::kMetadata, old_images);
+    interceptor.reset();
+    return current_images;
+  }
+
+  std::optional<simulation::MessageInterceptor> interceptor;
+};
+
+TEST_F(RollbackWitnessesTest, AGatewayDoesNotResumeWithoutItsOwnCommit) {
+  start_cluster(kFormatVersion2);
+  nbd::Client& client = connect(volume_uri);
+  const Images current_images = lose_unpublished_write(client);
+  const Reply& stalled = start_request(client, nbd::Command::kWrite, kBlockSize, kBlockSize, 'c');
+  run_for(30s);
+  EXPECT_FALSE(stalled);
+  expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
+
+  restart_nodes(NodeRole::kMetadata, current_images);
+  EXPECT_TRUE(wait_for_reply(stalled));
+  run_for(30s);
+  ASSERT_THAT(get_status().problems, testing::IsEmpty());
+  EXPECT_EQ(read_block(client, 0).front(), 'b');
+}
+
+TEST_F(RollbackWitnessesTest, TheReportOfAnIdleGatewayOutlastsRestartsUntilAQuorumIsForced) {
+  start_cluster();
+  lose_unpublished_write(connect(volume_uri));
+  run_for(5s);
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
+
+  auto plan = run(management::plan_forced_quorum(cluster->make_context(), nullptr));
+  ASSERT_TRUE(plan);
+  ASSERT_TRUE(run(management::execute_recovery(cluster->make_context(), *std::move(plan))));
+  EXPECT_EQ(read_block(connect(attach_volume(kVolume)), 0).front(), 'a');
+}
+
+TEST_F(RollbackWitnessesTest, ALeaderThatCannotPublishIsReplaced) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  run_for(3s);
+  const Images old_images = save_images();
+  drop_claims(cluster->get_monitor().get_last_commit_host());
+  for (int write_count = 0; write_count < 6; ++write_count) {
+    ASSERT_TRUE(write_block(client, 0, 'b'));
+    run_for(1s);
+  }
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata, old_images);
+  interceptor.reset();
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "rolled back: storage node");
+}
+
+TEST_F(RollbackWitnessesTest, WritesWaitWhileNoLeaderCanPublish) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  drop_claims();
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  run_for(20s);
+  const Reply& stalled = start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(5s);
+  EXPECT_FALSE(stalled);
+  expect_problem(Health::kUnavailable, "cannot store its position on the storage nodes");
+  interceptor.reset();
+  EXPECT_TRUE(wait_for_reply(stalled));
+}
+
+TEST_F(RollbackWitnessesTest, NodesThatWereNotToldDoNotConfirmAHistory) {
+  GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
+  nbd::Client& client = connect(volume_uri);
+  run_for(3s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(500ms);
+
+  ClusterClient& cluster_client = cluster->make_context().cluster;
+  ASSERT_TRUE(run(cluster_client.refresh_view()));
+  const auto nodes = cluster_client.get_storage_nodes();
+  for (const NodeId witness : select_witnesses(ShardId(1), nodes)) {
+    cluster->get_node(nodes.at(witness).info.name()).process.crash();
+  }
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "confirm that the metadata is current");
+
+  restart_nodes(NodeRole::kStorage);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+}
+
+}  // namespace
+}  // namespace caldera

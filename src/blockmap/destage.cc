@@ -32,7 +32,10 @@ Task<Status> apply_edit(MapView& view, Version last_version,
                         const proto::DestageResponse& response) {
   Tail& tail = view.get_tail();
   const auto get_step_end = [&] {
-    return std::min(last_version, tail.get_base_version() + kRemovedEntriesPerYield);
+    const Tail::ItemList& items = tail.get_items();
+    return items.size() < kRemovedEntriesPerYield
+               ? last_version
+               : std::min(last_version, items[kRemovedEntriesPerYield - 1].entry.version);
   };
   CO_RETURN_IF_ERROR(view.apply_destage(get_step_end(), response));
   while (tail.get_base_version() < last_version) {

@@ -28,7 +28,7 @@ Tail::~Tail() {
 Status Tail::load(const proto::MapRoot& root, Version last_version) {
   ASSIGN_OR_RETURN(const auto entries, parse_records<MapEntry>(root.tail()));
   remove_prefix(get_last_version());
-  base_version_ = Version(root.header().destaged_version());
+  last_version_ = base_version_ = Version(root.header().destaged_version());
   for (const proto::Segment& message : root.segments()) {
     ASSIGN_OR_RETURN(const Segment segment, from_proto(message));
     add_segment(segment);
@@ -41,14 +41,16 @@ Status Tail::load(const proto::MapRoot& root, Version last_version) {
     if (entry.version > last_version) {
       break;
     }
-    if (entry.version != get_last_version() + 1 ||
+    if (entry.version <= last_version_ ||
         (entry.kind == EntryKind::kJournal && entry.block_count != 1) ||
         (entry.kind != EntryKind::kZero && !objects_.contains(entry.object))) {
       return make_error(ErrorCode::kCorrupt, "invalid tail entry: map={} version={} object={}",
                         root.header().map(), entry.version, entry.object);
     }
+    last_version_ = Version(entry.version.value - 1);
     append(entry, {}, find_last_snapshot_below(root.header(), entry.version));
   }
+  last_version_ = std::max(last_version_, std::min(Version(root.header().version()), last_version));
   return {};
 }
 
@@ -84,6 +86,7 @@ void Tail::add_chunk(Chunk chunk) {
 
 void Tail::append(const MapEntry& entry, Buffer data, Version last_snapshot_version) {
   CALDERA_ASSERT(entry.version == get_last_version() + 1);
+  last_version_ = entry.version;
   if (entry.kind != EntryKind::kZero) {
     objects_.at(entry.object).last_version = entry.version;
   }
@@ -109,7 +112,8 @@ void Tail::append(const MapEntry& entry, Buffer data, Version last_snapshot_vers
 
 void Tail::remove_prefix(Version version) {
   CALDERA_ASSERT(version <= get_last_version());
-  for (; base_version_ < version; base_version_ = base_version_ + 1) {
+  base_version_ = std::max(base_version_, version);
+  while (!items_.empty() && items_.front().entry.version <= version) {
     const Item& item = items_.front();
     if (item.entry.kind != EntryKind::kJournal) {
       remove_intervals(item.entry);
@@ -128,6 +132,15 @@ void Tail::remove_prefix(Version version) {
     journal_index_.rehash(0);
   }
   erase_if(objects_, [&](const auto& object) { return object.second.last_version <= version; });
+}
+
+size_t Tail::get_item_index(Version version) const {
+  if (last_version_ - base_version_ == items_.size()) {
+    return version - base_version_ - 1;
+  }
+  return std::ranges::lower_bound(items_, version, {},
+                                  [](const Item& item) { return item.entry.version; }) -
+         items_.begin();
 }
 
 std::vector<Tail::Item> Tail::take_buffered_items() {

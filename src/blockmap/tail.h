@@ -100,9 +100,9 @@ class Tail {
   // Takes the data and the append time of each of `items` that is an entry of this tail.
   void adopt_buffered_items(std::vector<Item> items);
 
-  // The tail holds the versions in (base version, last version].
+  // The tail holds the entries in (base version, last version]. A recovery skips versions.
   Version get_base_version() const { return base_version_; }
-  Version get_last_version() const { return base_version_ + items_.size(); }
+  Version get_last_version() const { return last_version_; }
   const ItemList& get_items() const { return items_; }
   const TailUsage& get_usage() const { return usage_; }
 
@@ -120,7 +120,7 @@ class Tail {
     Version last_version;
   };
 
-  size_t get_item_index(Version version) const { return version - base_version_ - 1; }
+  size_t get_item_index(Version version) const;
   ExtentIndex::const_iterator find_first_overlap(uint64_t first_block) const;
   void find_extents(uint64_t first_block, uint64_t end_block, LocationList& locations) const;
   boost::container::small_vector<Item*, 16> list_journal_items(uint64_t first_block,
@@ -135,6 +135,7 @@ class Tail {
 
   ShardId shard_;
   Version base_version_;
+  Version last_version_;
   ItemList items_;
   // The journal entries that no later entry covers. They take precedence over `extent_index_`.
   HashMap<uint64_t, Item*> journal_index_;

@@ -69,6 +69,10 @@ class RecoveryPlanner {
     read_survey(std::move(survey));
     CO_RETURN_IF_ERROR(is_restore_ ? Status() : check_single_history(survey_));
     CO_RETURN_IF_ERROR(co_await query_leaders_and_witnesses());
+    CO_ASSIGN_OR_RETURN(const bool replaces_cluster_group, needs_recovery(0));
+    if (replaces_cluster_group) {
+      CO_RETURN_IF_ERROR(co_await find_forgotten_shards());
+    }
     CO_RETURN_IF_ERROR(plan_.backup == nullptr ? Status() : check_backup_origin());
     plan_.request.set_generation(last_generation_ + 1);
     for (uint32_t id = 0; id < group_count_; ++id) {
@@ -137,6 +141,21 @@ class RecoveryPlanner {
     return run_all(std::move(queries));
   }
 
+  // A shard that was added after the recovered state keeps its identifier, and owns its fragments.
+  Task<Status> find_forgotten_shards() {
+    for (; group_count_ <= kMaxShardCount; ++group_count_) {
+      std::vector<Task<Status>> queries;
+      for (const NodeId node : select_witnesses(ShardId(group_count_), storage_nodes_)) {
+        queries.push_back(query_witness(group_count_, node));
+      }
+      CO_RETURN_IF_ERROR(co_await run_all(std::move(queries)));
+      if (!witnessed_groups_.contains(group_count_)) {
+        break;
+      }
+    }
+    co_return Status();
+  }
+
   Task<Status> query_leader(uint32_t id) {
     proto::GroupLayout layout;
     layout.set_id(id);
@@ -161,6 +180,9 @@ class RecoveryPlanner {
         {.timeout = context_.query_timeout});
     if (response) {
       own_witnesses_.insert(node);
+      if (response->body.known_position() != 0) {
+        witnessed_groups_.insert(id);
+      }
       observe_index(response->body.known_position());
     } else if (has_error(response, ErrorCode::kPermissionDenied)) {
       foreign_witnesses_.insert(node);
@@ -308,7 +330,7 @@ class RecoveryPlanner {
          "All volumes and snapshots of these shards are detached, so their guests must restart.",
          "The other replicas of these groups are overwritten, also those that start later.",
          "Reclamation is suspended until 'caldera metadata resume-reclamation'.",
-         "An upgrade from release 0.1.0 is finalized, if it is not yet."});
+         "An upgrade is finalized if it is from release 0.1.0, or if all nodes run this release."});
   }
 
   Context context_;
@@ -316,6 +338,7 @@ class RecoveryPlanner {
   RecoveryPlan plan_;
   std::string cluster_uuid_;
   bool is_uuid_confirmed_ = false;
+  std::set<uint32_t> witnessed_groups_;
   std::set<NodeId> own_witnesses_;
   std::set<NodeId> foreign_witnesses_;  // Their disks belong to another cluster.
   HashMap<NodeId, StorageNode> storage_nodes_;

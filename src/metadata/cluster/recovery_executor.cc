@@ -37,6 +37,7 @@ class Reconciliation {
     if (const size_t count = context_.get_state().directory.get_operations().size()) {
       co_return make_error(ErrorCode::kBusy, "{} volume operations are unfinished", count);
     }
+    CO_RETURN_IF_ERROR(co_await activate_newest_format());
     // No reachable replica of the earlier generation grants a lease any more.
     const Instant lease_expiry = get_time() + context_.lease_duration;
     for (ShardId shard(1); shard.value <= shard_count_; shard = shard + 1) {
@@ -89,6 +90,24 @@ class Reconciliation {
     co_return Status();
   }
 
+  // Only from format version 3 on do the shards skip the map versions of the lost states.
+  Task<Status> activate_newest_format() {
+    proto::ActivateFormatRequest request;
+    request.set_format_version(kNewestFormatVersion);
+    if (context_.get_state().format_version < kNewestFormatVersion) {
+      const auto response = co_await context_.cluster.get_cluster_group().call(
+          methods::kActivateClusterFormat, request, {.deadline = get_time() + kCallTimeout});
+      if (has_error(response, ErrorCode::kConflict)) {
+        log_warning("the recovery keeps the format version", {{"error", response.error()}});
+      } else {
+        CO_RETURN_IF_ERROR(response);
+      }
+    }
+    request.set_format_version(context_.get_state().format_version);
+    CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kActivateShardFormat, request));
+    co_return Status();
+  }
+
   // A generation starts with one replica. No write is acknowledged before all running nodes vote.
   Task<Status> check_groups_replicated() {
     std::vector<Task<Status>> checks;
@@ -118,12 +137,20 @@ class Reconciliation {
       return replica.group() == layout.id() && raft::get_generation(replica.last_index()) >=
                                                    raft::get_generation(layout.layout_version());
     };
+    const auto may_lead = [&](const raft::proto::ReplicaReport& replica) {
+      return replica.group() == layout.id() && replica.last_index() != 0 && !replica.is_inactive();
+    };
     std::set<std::string> replicas;
     for (const std::string& replica : layout.replica_addresses()) {
       CO_ASSIGN_OR_RETURN(const Address address, parse_address(replica));
       const auto report = co_await context_.cluster.get_rpc().call(
           address, raft::kGetHostReport, {}, {}, {.timeout = kProbeTimeout});
       if (!report) {
+        continue;
+      }
+      // No leader adds a leaving replica.
+      const bool is_leaving = std::ranges::count(get_voter_addresses(layout), replica) == 0;
+      if (is_leaving && std::ranges::none_of(report->body.replicas(), may_lead)) {
         continue;
       }
       if (std::ranges::none_of(report->body.replicas(), is_renewed)) {

@@ -19,7 +19,7 @@ using TailPrefix = std::ranges::subrange<PagedQueue<MapEntry>::Iterator>;
 
 TailPrefix get_tail_prefix(const MapState& map, Version last_version) {
   return {map.tail.begin(),
-          map.tail.begin() + static_cast<ptrdiff_t>(last_version - map.destaged_version)};
+          map.tail.begin() + static_cast<ptrdiff_t>(map.count_tail_entries(last_version))};
 }
 
 Status check_interval(const MapState& map, const proto::DestageRequest& request) {

@@ -20,6 +20,11 @@ OverwriteCounts RangeState::get_overwrite_counts() const {
   return total;
 }
 
+size_t MapState::count_tail_entries(Version last_version) const {
+  const auto is_counted = [&](const MapEntry& entry) { return entry.version <= last_version; };
+  return std::partition_point(tail.begin(), tail.end(), is_counted) - tail.begin();
+}
+
 uint64_t MapState::get_stored_block_count() const {
   uint64_t total = tail_chunks.get_stored_block_count();
   for (const TailSegment& tail_segment : segments) {
@@ -52,8 +57,7 @@ proto::MapHeader make_map_header(const MapState& map) {
 proto::MapRoot make_map_root(const MapState& map, Version start_after, size_t max_entry_count) {
   proto::MapRoot root;
   *root.mutable_header() = make_map_header(map);
-  const size_t skipped_count =
-      std::clamp(start_after, map.destaged_version, map.version) - map.destaged_version;
+  const size_t skipped_count = map.count_tail_entries(start_after);
   const size_t entry_count = std::min(map.tail.size() - skipped_count, max_entry_count);
   const bool is_whole_tail = entry_count == map.tail.size();
   std::string& tail = *root.mutable_tail();

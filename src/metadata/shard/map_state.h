@@ -82,7 +82,7 @@ struct MapState {
   // By their version. Only list_version_usage() knows which are current.
   boost::container::flat_map<Version, proto::Measurement> measurements;
 
-  PagedQueue<MapEntry> tail;  // Element I has version destaged_version + I + 1.
+  PagedQueue<MapEntry> tail;  // By ascending version, with a gap for each recovery.
   std::vector<TailSegment> segments;
   ChunkTable tail_chunks;
   CopyOnWriteTable<uint64_t, RangeState> ranges;  // By range index.
@@ -97,6 +97,9 @@ struct MapState {
 
   // Whether no volume, snapshot or clone shows the map, so that it only awaits its removal.
   bool is_unused() const { return !is_writable && retained_versions.empty(); }
+
+  // Counts the tail entries up to `last_version`.
+  size_t count_tail_entries(Version last_version) const;
 
   // Counts the blocks of all segments and chunks.
   uint64_t get_stored_block_count() const;

@@ -45,10 +45,27 @@ void discard_prepared_snapshots(ShardState& state) {
   }
 }
 
+// Clones in other shards and the caches of gateways may name versions of the lost states.
+void skip_lost_versions(ShardState& state) {
+  const Version first_version(
+      raft::get_first_index(raft::get_generation(state.history.get_position())));
+  for (const auto& [id, volume] : state.volumes) {
+    if (state.maps.get(volume->map).version < first_version) {
+      modify_map(state, volume->map).version = first_version;
+    }
+  }
+}
+
 }  // namespace
 
 Result<proto::Empty> change_history(ShardState& state, const proto::ChangeHistoryRequest& request) {
+  const bool was_reconciling = state.history.is_reconciling();
   state.history.apply_change(request);
+  // The pins are restored by now, and no session has opened yet.
+  if (was_reconciling && !state.history.is_reconciling() &&
+      state.format_version >= kFormatVersion3) {
+    skip_lost_versions(state);
+  }
   return proto::Empty();
 }
 
@@ -91,7 +108,7 @@ Result<proto::ParentLinks> restore_pins(ShardState& state, const proto::ParentLi
   return lost;
 }
 
-// The parent's shard will give the lost version number to other data.
+// Before format version 3, the parent's shard gives the lost version number to other data.
 Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& request) {
   std::set<VolumeId> clones;
   for (const proto::ParentLink& link : request.links()) {

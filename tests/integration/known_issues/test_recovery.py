@@ -3,7 +3,6 @@
 import contextlib
 import signal
 import subprocess
-import time
 
 import pytest
 
@@ -20,54 +19,6 @@ from test_damaged_rows import FRAGMENT_SIZE, create_filled_volume, flip_bits
 
 def check_health_returns(cluster):
     check_promise_within(20, lambda: cluster.get_status()["health"] == "ok", "health is not ok")
-
-
-def restore_backup_without_second_shard(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
-    backup_path = cluster.directory / "metadata.backup"
-    cluster.run("metadata", "backup", backup_path)
-    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
-    cluster.run("volume", "create", "vm", "--size", 8 * MIB, "--for-gateway", "gateway-1")
-    Client(cluster.attach("vm")).write(0, b"d" * 8 * MIB)
-    time.sleep(2)  # The storage nodes learn the position of the new shard.
-    restart_on_blank_disks(cluster, *cluster.get_node_names("metadata"))
-    wait_until(lambda: cluster.run("metadata", "restore", backup_path, "--yes",
-                                   expected_status=None).returncode == 0, "the restore succeeds")
-    cluster.run("metadata", "resume-reclamation", "--yes")
-    cluster.wait_until_healthy()
-    return cluster
-
-
-@expect_failure("a new shard starts in generation 0, behind what the storage nodes know")
-def test_shard_can_be_added_again_after_a_restore(start_cluster):
-    cluster = restore_backup_without_second_shard(start_cluster)
-    cluster.run("metadata", "add-shards", "--total", 2, "--wait", "--timeout", 20,
-                expected_status=None)
-    time.sleep(3)
-
-    check_health_returns(cluster)
-
-
-@expect_failure("the sweep skips the fragments of a shard that does not exist")
-def test_restore_reclaims_a_shard_that_the_backup_lacks(start_cluster):
-    cluster = restore_backup_without_second_shard(start_cluster)
-
-    check_promise_within(25, lambda: cluster.get_status()["raw_used_bytes"] < MIB,
-                         "space is used without a volume")
-
-
-@expect_failure("the recovery waits for a leaving replica, which no leader adds")
-def test_forced_quorum_finishes_during_a_replacement(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 8})
-    cluster.run("node", "wait", "metadata-7")
-    cluster.pause_nodes("metadata-7")
-    cluster.run("metadata", "replace", "metadata-2", "metadata-7", expected_status=None)
-    time.sleep(2)
-    cluster.kill_nodes(*cluster.get_node_names("metadata")[3:])
-    wait_until(lambda: "force-quorum" in str(cluster.get_status()), "status suggests it")
-
-    result = cluster.run("metadata", "force-quorum", "--yes", "--timeout", 30, expected_status=None)
-    check_promise(result.returncode == 0, result.stderr)
 
 
 @expect_failure("a disk without a replica of a shard counts as blank for it")
@@ -159,3 +110,14 @@ def test_restarted_metadata_node_refuses_a_revoked_credential(start_cluster):
 
         check_promise(not list_accepting_nodes(cluster, directory / "leaked.pem"),
                       "metadata-7 accepts the credential")
+
+
+@expect_failure("nodes that are all blank cannot tell that from a new cluster")
+def test_cluster_without_its_disks_denies_no_volume(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    names = cluster.get_node_names("metadata") + cluster.get_node_names("storage")
+    restart_on_blank_disks(cluster, *names)
+
+    result = cluster.run("volume", "info", "vm", "--timeout", 20, expected_status=None)
+    check_promise("does not exist" not in result.stderr, result.stderr)

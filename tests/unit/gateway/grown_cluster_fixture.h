@@ -16,6 +16,7 @@ class GrownClusterFixture : public DisasterRecoveryTest {
   void start_small_cluster() {
     simulation::ClusterConfiguration configuration{.spare_metadata_node_count = 4};
     configuration.metadata.cluster.max_shard_imbalance = 1;
+    configuration.metadata.cluster.initial_format_version = initial_format_version;
     GatewayFixture::start_cluster(configuration);
     execute(wait_until_groups_converged);
   }
@@ -88,6 +89,8 @@ class GrownClusterFixture : public DisasterRecoveryTest {
 
   // As a new command does, the client forgets the cluster view. Its NBD connections end.
   void restart_client() { cluster->get_client().restart(); }
+
+  FormatVersion initial_format_version = kNewestFormatVersion;  // Of start_small_cluster().
 
  private:
   static Task<> expect_no_exit(Task<Status> node) {

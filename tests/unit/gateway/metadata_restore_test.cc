@@ -76,5 +76,25 @@ TEST_F(MetadataRestoreTest, ForcedQuorumTakesOnlyTheBlankGroupsFromTheBackup) {
   EXPECT_THAT(list_volume_names(), testing::UnorderedElementsAre(kVolume, "remote"));
 }
 
+TEST_F(MetadataRestoreTest, ScheduleExpiresNoSnapshotWhileReclamationIsSuspended) {
+  start_cluster();
+  proto::SnapshotSchedule::Settings settings;
+  settings.set_name("minutely");
+  settings.set_interval_seconds(60);
+  settings.set_keep_count(1);
+  ASSERT_TRUE(run(
+      cluster->make_context().cluster.get_cluster_group().call(methods::kSetSchedule, settings)));
+  const auto count_snapshots = [this] { return execute(list_snapshots, kVolume).size(); };
+  run_for(70s);
+  ASSERT_EQ(count_snapshots(), 1);
+  back_up();
+  execute(execute_recovery, execute(plan_metadata_restore, &backup));
+  run_for(70s);
+  EXPECT_GE(count_snapshots(), 2);
+  execute(resume_reclamation);
+  run_for(70s);
+  EXPECT_EQ(count_snapshots(), 1);
+}
+
 }  // namespace
 }  // namespace caldera::management

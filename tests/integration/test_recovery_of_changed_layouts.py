@@ -1,0 +1,51 @@
+"""Recoveries of a cluster whose shards or replicas have changed."""
+
+import time
+
+from harness.client import Client
+from harness.cluster import MIB
+from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
+from harness.waiting import wait_until
+
+
+def restore_backup_without_second_shard(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    backup_path = cluster.directory / "metadata.backup"
+    cluster.run("metadata", "backup", backup_path)
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+    cluster.run("volume", "create", "vm", "--size", 8 * MIB, "--for-gateway", "gateway-1")
+    Client(cluster.attach("vm")).write(0, b"d" * 8 * MIB)
+    time.sleep(2)  # The storage nodes learn the position of the new shard.
+    restart_on_blank_disks(cluster, *cluster.get_node_names("metadata"))
+    wait_until(lambda: cluster.run("metadata", "restore", backup_path, "--yes",
+                                   expected_status=None).returncode == 0, "the restore succeeds")
+    cluster.run("metadata", "resume-reclamation", "--yes")
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def test_shard_can_be_added_again_after_a_restore(start_cluster):
+    cluster = restore_backup_without_second_shard(start_cluster)
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+    cluster.run("volume", "create", "vm", "--size", MIB, "--for-gateway", "gateway-1")
+    Client(cluster.attach("vm")).write(0, b"n" * MIB)
+
+    cluster.wait_until_healthy()
+
+
+def test_restore_reclaims_a_shard_that_the_backup_lacks(start_cluster):
+    cluster = restore_backup_without_second_shard(start_cluster)
+
+    wait_until(lambda: cluster.get_status()["raw_used_bytes"] < MIB, "the space is free")
+
+
+def test_forced_quorum_finishes_during_a_replacement(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 8})
+    cluster.run("node", "wait", "metadata-7")
+    cluster.pause_nodes("metadata-7")
+    cluster.run("metadata", "replace", "metadata-2", "metadata-7", expected_status=None)
+    time.sleep(2)
+    cluster.kill_nodes(*cluster.get_node_names("metadata")[3:])
+    wait_until(lambda: "force-quorum" in str(cluster.get_status()), "status suggests it")
+
+    cluster.run("metadata", "force-quorum", "--yes", "--timeout", 120)

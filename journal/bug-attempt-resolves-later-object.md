@@ -9,7 +9,11 @@
 - **Fix:** All attempts share the request index of the first. Objects record the index at which they
   got their name, and a request does not see later ones. A repeated attempt that fails closes its
   prefix in every group before it answers.
-- **Test:** `RepeatedRequestsTest.PausedAttemptDoesNot*`.
+- **Failed attempt:** A command without a key first reserved its index just before the change. One
+  that stalled in its checks still deleted a later volume, so deletions, rollbacks and detaches
+  reserve it before their first lookup.
+- **Test:** `RepeatedRequestsTest.PausedAttemptDoesNot*` and
+  `CommandThatStallsAfterItsLookupKeepsLaterVolume`.
 - **Cost:** 16 bytes for each snapshot and 32 for each volume, in format version 3. A detach or a
   forced attach that races with another attach may get 409. A repeated attempt needs every shard to
   answer with an error. A retry after a rename or a deletion can still answer 404 for a change that

@@ -233,16 +233,25 @@ Task<Status> move_volumes(Context context, std::vector<std::string> names, std::
 }
 
 Task<Status> detach_volumes(Context context, std::vector<std::string> names) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
   co_return co_await apply_to_targets(context, targets, methods::kDetach);
 }
 
 Task<Status> detach_unused_volumes(Context context, std::vector<std::string> names) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_RETURN_IF_ERROR(co_await check_no_writer_connected(context, names));
   co_return co_await detach_volumes(context, std::move(names));
 }
 
 Task<Status> detach_snapshots(Context context, std::vector<SnapshotName> names) {
+  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
   CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
   co_return co_await apply_to_targets(context, targets, methods::kDetach);

@@ -19,6 +19,14 @@ Task<Result<std::string>> reserve_request_id(Context context) {
   co_return make_request_prefix(response->index(), context.cluster.get_runtime().random());
 }
 
+Task<Status> ensure_attempt(Context& context, Attempt& attempt) {
+  if (context.attempt == nullptr) {
+    CO_ASSIGN_OR_RETURN(attempt.request_id_prefix, co_await reserve_request_id(context));
+    context.attempt = &attempt;
+  }
+  co_return Status();
+}
+
 Task<Result<std::string>> assign_request_id(Context context, Attempt::Sequence sequence) {
   if (context.attempt == nullptr) {
     co_return co_await reserve_request_id(context);

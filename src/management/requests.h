@@ -34,6 +34,10 @@ std::string generate_request_id(Context context);
 // Returns a new prefix as in protocol/request_id.h, or random bytes below format version 3.
 Task<Result<std::string>> reserve_request_id(Context context);
 
+// Makes `context` use `attempt`, unless it has one. The rest of the operation then changes only the
+// objects that have their names now, however long its checks take.
+Task<Status> ensure_attempt(Context& context, Attempt& attempt);
+
 // Returns the identifier of the operation's next request in `sequence`. It is new unless `context`
 // has an Attempt. All attempts must send the requests of one sequence in the same order.
 Task<Result<std::string>> assign_request_id(Context context, Attempt::Sequence sequence);

@@ -95,6 +95,8 @@ Task<Status> set_schedule(Context context, ScheduleChange change) {
 }
 
 Task<Status> delete_schedule(Context context, std::string name) {
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const auto schedules, co_await list_schedules(context));
   if (std::ranges::count(schedules, name, &ScheduleInfo::name) == 0 && !context.is_repeated()) {
     co_return make_error(ErrorCode::kNotFound, "schedule '{}' does not exist", name);

@@ -310,6 +310,9 @@ Task<Result<uint64_t>> resume_snapshot_of_all_volumes(Context context, std::stri
 }
 
 Task<Result<uint64_t>> delete_snapshot_of_all_volumes(Context context, std::string snapshot) {
+  CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const auto found, co_await find_snapshot_set(context, snapshot));
   if (found.volume().empty() && !context.is_repeated()) {
     co_return make_error(ErrorCode::kNotFound, "no volume has a snapshot '{}'", snapshot);
@@ -355,11 +358,17 @@ Task<Result<std::vector<SnapshotInfo>>> list_snapshots(Context context,
 }
 
 Task<Status> roll_back_snapshot(Context context, SnapshotName name) {
+  CO_RETURN_IF_ERROR(validate_snapshot_names({&name, 1}));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {name}));
   co_return co_await apply_to_targets(context, targets, methods::kRollbackVolumes);
 }
 
 Task<Status> delete_snapshots(Context context, std::vector<SnapshotName> names) {
+  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
   if (!context.is_repeated()) {
     CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));

@@ -48,6 +48,9 @@ Task<Status> move_to_trash(Context context, std::vector<std::string> names, uint
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the time in the trash is 0 seconds, expected at least 1");
   }
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
   proto::ChangeVolumesRequest request;
   request.mutable_rename()->set_trash_seconds(keep_seconds);

@@ -28,6 +28,8 @@ Task<Status> set_volume_group(Context context, VolumeGroup group) {
 }
 
 Task<Status> delete_volume_group(Context context, std::string name) {
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const auto groups, co_await list_volume_groups(context));
   if (std::ranges::count(groups, name, &VolumeGroup::name) == 0 && !context.is_repeated()) {
     co_return make_error(ErrorCode::kNotFound, "volume group {:?} does not exist", name);

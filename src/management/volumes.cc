@@ -119,6 +119,9 @@ Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
 }
 
 Task<Status> delete_volumes(Context context, std::vector<std::string> names) {
+  CO_RETURN_IF_ERROR(validate_volume_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_RETURN_IF_ERROR(co_await check_volumes_deletable(context, names));
   proto::ChangeVolumesRequest request;
   request.mutable_remove();

@@ -1,5 +1,6 @@
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
+#include "metadata/shard/response_cache.h"
 
 namespace caldera::commands {
 namespace {
@@ -80,7 +81,7 @@ Result<proto::Empty> start_generation(ShardState& state,
   }
   detach_if(state, [](VolumeId) { return true; });
   CALDERA_ASSERT(state.attachments.empty());
-  state.responses.clear();
+  evict_all_responses(state);
   discard_prepared_snapshots(state);
 
   // Readers in other shards may have cached ranges under the edit counts of the lost states.

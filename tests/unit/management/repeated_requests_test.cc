@@ -60,8 +60,23 @@ class RepeatedRequestsTest : public KeyedAttemptsFixture {
     }
   }
 
+  void restart_from_checkpoints() {
+    repeat_operation(16'384, rename_absent_volume);  // Exceeds the checkpoint interval.
+    for (const Address& address : get_metadata_addresses()) {
+      get_process(address.host).restart();
+    }
+    wait_until_nodes_up();
+  }
+
   void evict_shard_responses() {
     repeat_operation(kCachedResponseCount, bind_arguments(resize_volume, "left", kGiB));
+  }
+
+  void start_command(Process& process, const StatusOperation& operation,
+                     std::optional<Status>& status) {
+    auto& client = process.create<ClusterClient>(process.get_runtime(),
+                                                 ClusterClientOptions{get_metadata_addresses()});
+    process.spawn(store_result(operation({client, process.get_clock().get_time() + 1h}), status));
   }
 
   // Runs `operation` in another client, without a key. Once `is_applied` holds, that client loses
@@ -70,13 +85,11 @@ class RepeatedRequestsTest : public KeyedAttemptsFixture {
                                 const std::function<bool()>& is_applied,
                                 const std::function<void()>& interfere) {
     Process& process = simulator.add_process(fmt::format("command-{}", ++command_count_));
-    auto& client = process.create<ClusterClient>(process.get_runtime(),
-                                                 ClusterClientOptions{get_metadata_addresses()});
     for (const Address& address : get_metadata_addresses()) {
       simulator.get_links().set_link_delay(address.host, process.get_name(), 100ms);
     }
     std::optional<Status> status;
-    process.spawn(store_result(operation({client, process.get_clock().get_time() + 1h}), status));
+    start_command(process, operation, status);
     while (!is_applied() && !status) {
       simulator.run_for(10ms);
     }
@@ -126,6 +139,7 @@ TEST_F(RepeatedRequestsTest, RetryAfterEvictionFromShardDoesNotRollBackAgain) {
                   [&] {
                     ASSERT_THAT(run(resize_volume, "vm", 3 * kGiB), is_success());
                     evict_shard_responses();
+                    restart_from_checkpoints();
                   }),
               is_error(kRequestExpired, "outcome is unknown"));
   EXPECT_EQ(get_vm().size_bytes, 3 * kGiB);
@@ -189,6 +203,24 @@ TEST_F(RepeatedRequestsTest, RetriedScheduleAndGroupCommandsKeepLaterChanges) {
   EXPECT_THAT(run(list_volume_groups).value(), SizeIs(1));
 }
 
+TEST_F(RepeatedRequestsTest, CommandThatStallsAfterItsLookupKeepsLaterVolume) {
+  simulator.run_for(30s);  // The leaders settle on different nodes.
+  const std::string shard_leader = find_leader(get_vm().shard).get_name();
+  ASSERT_NE(shard_leader, find_leader(ShardId()).get_name());
+  Process& process = simulator.add_process("command");
+  simulator.get_links().block_link(shard_leader, process.get_name());
+  std::optional<Status> status;
+  start_command(process, bind_arguments(delete_volumes, {"vm"}), status);
+  simulator.run_for(3s);
+  process.pause();
+  ASSERT_THAT(run(rename_volume, "vm", "old"), is_success());
+  create_vm("right");
+  process.resume();
+  simulator.get_links().heal();
+  ASSERT_TRUE(simulator.run_until([&] { return status.has_value(); }));
+  EXPECT_THAT(run(get_volume_info, "vm"), is_success());
+}
+
 TEST_F(RepeatedRequestsTest, PausedAttemptKeepsLaterGroup) {
   const StatusOperation set_group = bind_arguments(set_volume_group, {"g", {"vm"}});
   const Attempt paused = begin_attempt("key");
@@ -201,6 +233,7 @@ TEST_F(RepeatedRequestsTest, PausedAttemptKeepsLaterGroup) {
 TEST_F(RepeatedRequestsTest, PausedAttemptDoesNotChangeLaterVolume) {
   const Attempt paused = begin_attempt("key");
   replace_vm("right");
+  restart_from_checkpoints();
   EXPECT_THAT(resume_attempt(paused, roll_back), is_error(ErrorCode::kNotFound, "vm"));
   EXPECT_EQ(get_vm().size_bytes, 2 * kGiB);
   EXPECT_THAT(resume_attempt(paused, bind_arguments(rename_volume, "vm", "renamed")),
@@ -212,6 +245,7 @@ TEST_F(RepeatedRequestsTest, PausedAttemptDoesNotUseLaterSnapshot) {
   ASSERT_THAT(run(delete_snapshots, {initial}), is_success());
   ASSERT_THAT(run(create_atomic_snapshots, {initial, {"right", "initial"}}), is_success());
   ASSERT_THAT(run(create_snapshots, {{"left", "initial"}}), is_success());
+  restart_from_checkpoints();
   for (const StatusOperation& operation : {roll_back, bind_arguments(clone_volume, initial, "copy"),
                                            bind_arguments(delete_snapshots, {initial})}) {
     EXPECT_THAT(resume_attempt(paused, operation), is_error(ErrorCode::kNotFound, "initial"));

@@ -4,6 +4,7 @@
 #include "management/snapshots.h"
 #include "management/volumes.h"
 #include "protocol/cluster_management_methods.h"
+#include "unit/management/client_uri.h"
 #include "unit/management/cluster_fixture.h"
 
 namespace caldera::management {
@@ -208,9 +209,8 @@ TEST_P(OperationFaultsTest, ForcedAttachReturnsCurrentUri) {
     if (const auto result =
             run_with_fault(attach_volumes(make_context(), {"base"}, {.is_forced = true}))) {
       ASSERT_THAT(*result, is_success());
-      std::string second_client_uri = result->value().front().uri;
-      second_client_uri.insert(second_client_uri.rfind('-'), "-1");
-      EXPECT_EQ(run(attach_volumes, {"base"}, {}).value().front().uri, second_client_uri);
+      EXPECT_EQ(remove_client_tag(run(attach_volumes, {"base"}, {}).value().front().uri),
+                remove_client_tag(result->value().front().uri, 1));
     }
   });
 }

@@ -5,6 +5,7 @@
 #include "management/targets.h"
 #include "management/volumes.h"
 #include "protocol/cluster_management_methods.h"
+#include "unit/management/client_uri.h"
 #include "unit/management/cluster_fixture.h"
 
 namespace caldera::management {
@@ -64,8 +65,8 @@ TEST_F(OperationsTest, OneWrongArgumentChangesNothing) {
 TEST_F(OperationsTest, AttachKeepsTheAttachmentUntilForcedOrDetached) {
   const Attachment first = run(attach_volumes, {"a"}, {.gateway = "gateway-0"}).value().front();
   EXPECT_THAT(first.uri, testing::StartsWith("nbd://gateway-0:10809/"));
-  EXPECT_EQ(run(attach_volumes, {"a"}, {}).value().front().uri,
-            std::string(first.uri).insert(first.uri.rfind('-'), "-1"));
+  EXPECT_EQ(remove_client_tag(run(attach_volumes, {"a"}, {}).value().front().uri),
+            remove_client_tag(first.uri, 1));
   EXPECT_THAT(run(attach_volumes, {"b", "a"}, {.gateway = "gateway-1"}),
               is_error(ErrorCode::kConflict, "gateway-0"));
   EXPECT_THAT(run(attach_volumes, {"a"}, {.is_shared = true}),

@@ -72,11 +72,10 @@ class RepeatedRequestsTest : public KeyedAttemptsFixture {
     repeat_operation(kCachedResponseCount, bind_arguments(resize_volume, "left", kGiB));
   }
 
-  void start_command(Process& process, const StatusOperation& operation,
-                     std::optional<Status>& status) {
+  Context make_command_context(Process& process) {
     auto& client = process.create<ClusterClient>(process.get_runtime(),
                                                  ClusterClientOptions{get_metadata_addresses()});
-    process.spawn(store_result(operation({client, process.get_clock().get_time() + 1h}), status));
+    return {client, process.get_clock().get_time() + 1h};
   }
 
   // Runs `operation` in another client, without a key. Once `is_applied` holds, that client loses
@@ -89,7 +88,7 @@ class RepeatedRequestsTest : public KeyedAttemptsFixture {
       simulator.get_links().set_link_delay(address.host, process.get_name(), 100ms);
     }
     std::optional<Status> status;
-    start_command(process, operation, status);
+    process.spawn(store_result(operation(make_command_context(process)), status));
     while (!is_applied() && !status) {
       simulator.run_for(10ms);
     }
@@ -205,14 +204,17 @@ TEST_F(RepeatedRequestsTest, RetriedScheduleAndGroupCommandsKeepLaterChanges) {
 
 TEST_F(RepeatedRequestsTest, CommandThatStallsAfterItsLookupKeepsLaterVolume) {
   simulator.run_for(30s);  // The leaders settle on different nodes.
-  const std::string shard_leader = find_leader(get_vm().shard).get_name();
-  ASSERT_NE(shard_leader, find_leader(ShardId()).get_name());
+  Process& shard_leader = find_leader(get_vm().shard);
+  ASSERT_NE(&shard_leader, &find_leader(ShardId()));
   Process& process = simulator.add_process("command");
-  simulator.get_links().block_link(shard_leader, process.get_name());
+  const Context context = make_command_context(process);
+  ASSERT_THAT(process.run(get_volume_info(context, "vm")), is_success());  // Finds the leaders.
+  shard_leader.pause();
   std::optional<Status> status;
-  start_command(process, bind_arguments(delete_volumes, {"vm"}), status);
-  simulator.run_for(3s);
+  process.spawn(store_result(delete_volumes(context, {"vm"}), status));
+  simulator.run_for(15ms);
   process.pause();
+  shard_leader.resume();
   ASSERT_THAT(run(rename_volume, "vm", "old"), is_success());
   create_vm("right");
   process.resume();

@@ -5,6 +5,7 @@
 
 #include "blockmap/map_view.h"
 #include "gateway/segment_list.h"
+#include "gateway/tail_handover.h"
 #include "gateway/write_queue.h"
 #include "protocol/shard.pb.h"
 
@@ -46,6 +47,7 @@ struct AttachmentLease : ListHook, std::enable_shared_from_this<AttachmentLease>
   // The map's version when this lease ended. The next lease of the same volume determines it.
   std::optional<Version> final_version;
 
+  TailHandover handover;
   Version requested_destage_version;  // The entries up to it are destaged at once.
   WaitQueue capacity_changed;         // See Destager::wait_for_capacity().
   // Shared with the Volume until the lease ends, after which that may be on another thread.

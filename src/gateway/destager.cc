@@ -297,6 +297,7 @@ Task<> Destager::run_destage(Entry& entry) {
   const Status status = co_await destage_prefix(*lease.view, lease.session->get_session(),
                                                 std::move(prefix), run_job_);
   kDestageStage.add(get_time() - start_time);
+  record_destage_result(lease, status);
   has_last_destage_failed_ = !status;
   is_out_of_space_ = has_error(status, ErrorCode::kNoSpace);
   // A chunk that exceeds the reserve for destaging could fail for as long as the disks are full.

@@ -143,6 +143,10 @@ Task<bool> Volume::is_known_zero(uint64_t first_block, uint64_t end_block) {
 Task<Status> Volume::open_lease() {
   if (lease_ && lease_->is_ended) {
     co_await lease_->session->release_lease(lease_->attachment, lease_->epoch);
+    if (lease_->handover.is_started) {
+      lease_->handover = co_await wait_for_handover(*lease_);
+      migrated_items_ = lease_->view->get_tail().take_buffered_items();
+    }
   }
   CO_ASSIGN_OR_RETURN(const auto session,
                       co_await context_->sessions.get_session(export_name_.shard));
@@ -183,6 +187,7 @@ Task<Status> Volume::open_lease() {
   }
   if (lease_) {
     lease_->final_version = opened.lease->sent_version;
+    opened.lease->handover.delay = lease_->handover.delay;
   } else if (!request.is_resume()) {
     // From here on, only this object changes the writing client: a resume fails after another
     // holder.

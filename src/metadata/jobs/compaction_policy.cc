@@ -51,7 +51,7 @@ CleaningBatch find_cleaning_batch(const RangeState& range, const VictimSelection
 
 bool may_need_compaction(const MapState& map, const RangeState& range) {
   return range.runs.size() > 1 || range.has_lost_data() || map.has_released_versions(range) ||
-         range.chunks.size() >= kMinCoalescedChunkCount ||
+         range.chunks.size() >= kMinCoalescedChunkCount || count_overwritten_blocks(range) > 0 ||
          range.chunks.get_live_block_count() < range.chunks.get_stored_block_count();
 }
 

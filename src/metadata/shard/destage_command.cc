@@ -137,6 +137,24 @@ std::map<uint64_t, uint64_t> count_zeroed_blocks(const MapState& map, TailPrefix
   return counts;
 }
 
+// Counts, for each range, the blocks that `entries` write more than once.
+std::map<uint64_t, uint64_t> count_rewritten_blocks(const MapState& map, TailPrefix entries) {
+  std::vector<std::pair<uint64_t, uint64_t>> intervals;
+  for (const MapEntry& entry : entries) {
+    if (entry.kind != EntryKind::kZero) {
+      intervals.emplace_back(entry.first_block, entry.get_end_block());
+    }
+  }
+  std::ranges::sort(intervals);
+  std::map<uint64_t, uint64_t> counts;
+  for (uint64_t covered_end = 0; const auto& [first_block, end_block] : intervals) {
+    counts[first_block / map.range_block_count] +=
+        subtract_saturating(std::min(covered_end, end_block), first_block);
+    covered_end = std::max(covered_end, end_block);
+  }
+  return counts;
+}
+
 void add_run(ShardState& state, MapState& map, uint64_t range_index, NewRun added,
              uint64_t zeroed_block_count) {
   OverwriteCounts overwrites;
@@ -169,8 +187,22 @@ void apply_plan(ShardState& state, MapState& map, Version last_version, DestageP
   map.tail_chunks.erase(moved_ids);
   const TailPrefix prefix = get_tail_prefix(map, last_version);
   std::map<uint64_t, uint64_t> zeroed_block_counts = count_zeroed_blocks(map, prefix, plan);
+  // A first run hides no older one, but its own entries may hide blocks of its tail chunks.
+  std::set<uint64_t> new_range_indexes;
+  for (const auto& [id, range_index] : plan.moved_chunks) {
+    if (state.format_version >= kFormatVersion3 && !map.ranges.contains(range_index)) {
+      new_range_indexes.insert(range_index);
+    }
+  }
   for (auto& [range_index, added] : plan.runs) {
     add_run(state, map, range_index, std::move(added), zeroed_block_counts[range_index]);
+  }
+  if (!new_range_indexes.empty()) {
+    std::map<uint64_t, uint64_t> rewritten_counts = count_rewritten_blocks(map, prefix);
+    for (const uint64_t index : new_range_indexes) {
+      map.ranges.get_mutable(index).runs.front().overwrites = {rewritten_counts[index],
+                                                               zeroed_block_counts[index]};
+    }
   }
   for (auto& [range_index, pin] : plan.pinned_segments) {
     map.ranges.get_mutable(range_index).pinned_segments.push_back(std::move(pin));

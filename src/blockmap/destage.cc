@@ -77,9 +77,8 @@ Task<Status> apply_unreported_edit(MapView& view, const proto::MapHeader& header
 Task<Status> publish_edit(MapView& view, Session& session, proto::DestageRequest request,
                           Instant write_start_time) {
   const Version last_version(request.last_version());
-  const auto response =
-      co_await publish_verified_edit(view.get_context().io.cluster, session, methods::kDestage,
-                                     std::move(request), write_start_time);
+  const auto response = co_await publish_verified_edit(
+      view.get_context().io, session, methods::kDestage, std::move(request), write_start_time);
   if (response) {
     co_return co_await apply_edit(view, last_version, *response);
   }

@@ -1,5 +1,9 @@
 #include "chunk/fragment_verification.h"
 
+#include <array>
+#include <map>
+
+#include "chunk/chunk_repair.h"
 #include "chunk/fragment_mask.h"
 #include "chunk/stripe_data.h"
 
@@ -15,48 +19,121 @@ constexpr Duration kVerificationTimeout = 30s;
 constexpr size_t kMaxAttemptCount = 3;
 constexpr Duration kRetryDelay = 100ms;
 
+// Each round verifies all fragments again, because a rebuild takes time. The first ones replace a
+// late node, so that a hung disk does not stall the writes that wait for a destage.
+constexpr std::array<Duration, 4> kRoundTimeouts{2s, 8s, kVerificationTimeout,
+                                                 kVerificationTimeout};
+
+using NodeErrors = std::map<NodeId, Error>;
+
 Task<> verify_fragment(ClusterClient& cluster, ShardId shard, const Chunk& chunk, uint32_t index,
-                       Status& status) {
+                       Duration timeout, NodeErrors& errors) {
   StripeRequest request{.shard = shard, .chunk = &chunk};
   request.add_range((get_row_count(chunk.block_count) - 1) * kRowSize, kRowSize);
   const ReadMessage message{
       {request.get_fragment_id(index), request.get_node(index), ReadClass::kForeground},
       {request.ranges.front()}};
-  const Instant deadline = get_time() + kVerificationTimeout;
+  const Instant deadline = get_time() + timeout;
   for (size_t attempt_count = 1;; ++attempt_count) {
     const Result<Buffer> row =
         co_await cluster.read_from_node(message, {deadline - get_time(), rpc::Lane::kBulk});
     if (row && is_payload_intact(request, index, row->get_bytes())) {
       co_return;
     }
-    if (attempt_count == kMaxAttemptCount || get_time() + kRetryDelay >= deadline) {
-      status = make_error(ErrorCode::kUnavailable,
-                          "fragment {} of the new chunk {} is no longer readable: node={}: {}",
-                          index, chunk.id, request.get_node(index),
-                          row ? "checksum mismatch" : row.error().message);
+    if (const bool is_late = get_time() + kRetryDelay >= deadline;
+        is_late || attempt_count == kMaxAttemptCount) {
+      errors[request.get_node(index)] = {
+          is_late ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+          fmt::format("fragment {} of the new chunk {} is no longer readable: node={}: {}", index,
+                      chunk.id, request.get_node(index),
+                      row ? "checksum mismatch" : row.error().message)};
       co_return;
     }
     co_await sleep_for(kRetryDelay);
   }
 }
 
+// Reads no further fragment from a node that has failed.
+Task<NodeErrors> find_failed_nodes(ClusterClient& cluster, ShardId shard,
+                                   std::span<const NewFragments> chunks, Duration timeout) {
+  NodeErrors errors;
+  TaskScope reads;
+  for (const NewFragments& added : chunks) {
+    for (const uint32_t index : list_fragments(added.fragments)) {
+      if (!errors.contains(added.chunk.placement[index])) {
+        reads.spawn(verify_fragment(cluster, shard, added.chunk, index, timeout, errors));
+      }
+    }
+    while (reads.size() >= kMaxConcurrentReadCount) {
+      co_await reads.wait_for_next();
+    }
+  }
+  co_await reads.join();
+  co_return errors;
+}
+
+Task<Status> move_fragments(ObjectIo& io, Session& session, NewFragments& added,
+                            std::span<const NodeId> failed_nodes,
+                            std::vector<ObjectReservation>& reservations) {
+  for (const uint32_t index : list_fragments(added.fragments)) {
+    if (std::ranges::count(failed_nodes, added.chunk.placement[index]) == 0) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const NodeId destination,
+                        io.nodes.choose_replacement(added.chunk.placement, index,
+                                                    proto::SPACE_CLASS_USER, failed_nodes));
+    CO_ASSIGN_OR_RETURN(RebuiltChunk rebuilt, co_await rebuild_fragments(
+                                                  io, session, added.chunk, to_fragment_mask(index),
+                                                  proto::SPACE_CLASS_USER, destination));
+    CO_RETURN_IF_ERROR(rebuilt.status);
+    rebuilt.chunk.has_lost_rows = added.chunk.has_lost_rows;
+    added.chunk = std::move(rebuilt.chunk);
+    if (added.message != nullptr) {
+      *added.message = to_proto(added.chunk);
+    }
+    std::ranges::move(rebuilt.reservations, std::back_inserter(reservations));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> verify_fragments(ClusterClient& cluster, ShardId shard,
                               std::vector<NewFragments> chunks) {
+  const NodeErrors errors =
+      co_await find_failed_nodes(cluster, shard, chunks, kVerificationTimeout);
+  co_return errors.empty() ? Status()
+                           : make_error(ErrorCode::kUnavailable, "{}", errors.begin()->second);
+}
+
+Task<Status> restore_fragments(ObjectIo& io, Session& session, std::span<NewFragments> chunks,
+                               std::vector<ObjectReservation>& reservations) {
   Status status;
-  TaskScope reads;
-  for (const auto& [chunk, fragments] : chunks) {
-    for (const uint32_t index : list_fragments(fragments)) {
-      reads.spawn(verify_fragment(cluster, shard, chunk, index, status));
+  for (size_t round = 0; round < kRoundTimeouts.size(); ++round) {
+    const NodeErrors errors =
+        co_await find_failed_nodes(io.cluster, session.get_shard(), chunks, kRoundTimeouts[round]);
+    if (errors.empty()) {
+      co_return Status();
     }
-    while (status && reads.size() >= kMaxConcurrentReadCount) {
-      co_await reads.wait_for_next();
+    status = make_error(ErrorCode::kUnavailable, "{}", errors.begin()->second);
+    std::vector<NodeId> failed_nodes;
+    size_t late_count = 0;
+    for (const auto& [node, error] : errors) {
+      failed_nodes.push_back(node);
+      late_count += error.code == ErrorCode::kTimeout ? 1 : 0;
     }
-    CO_RETURN_IF_ERROR(status);
-  }
-  while (status && !reads.empty()) {
-    co_await reads.wait_for_next();
+    // Many late nodes indicate overload, which a rebuild would add to.
+    if (late_count > kParityFragmentCount || round + 1 == kRoundTimeouts.size()) {
+      continue;
+    }
+    Status rebuild_status;
+    for (auto added = chunks.begin(); rebuild_status && added != chunks.end(); ++added) {
+      rebuild_status = co_await move_fragments(io, session, *added, failed_nodes, reservations);
+    }
+    if (!rebuild_status && late_count == 0) {
+      co_return make_error(ErrorCode::kUnavailable, "{}; the rebuild failed: {}", status.error(),
+                           rebuild_status.error());
+    }
   }
   co_return status;
 }

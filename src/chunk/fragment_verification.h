@@ -3,49 +3,60 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <vector>
 
+#include "chunk/object_io.h"
+#include "protocol/edit_token.h"
 #include "protocol/new_fragments.h"
-#include "protocol/session.h"
 
 namespace caldera {
 
-// A fragment that was written longer ago is verified before it is referenced.
+// A fragment that was written or verified longer ago is verified before it is referenced.
 inline constexpr Duration kMaxUnverifiedAge = 1s;
 
 // Reads the last row of each fragment. Fails with kUnavailable if a node does not return it intact.
 Task<Status> verify_fragments(ClusterClient& cluster, ShardId shard,
                               std::vector<NewFragments> chunks);
 
-// Sends an edit whose new fragments were written after `write_start_time`. Verifies them first if
-// they are older than kMaxUnverifiedAge, and again whenever the shard has not answered for some
-// seconds or its leader asks for that. Fails as the shard or verify_fragments() does, or with
-// kTimeout if a verification fails while an earlier attempt may still be applied.
+// Verifies `chunks`, and rebuilds the fragments of the nodes that fail on other nodes. Updates
+// `chunks` and their messages, and adds the new names to `reservations`. Fails with kUnavailable.
+Task<Status> restore_fragments(ObjectIo& io, Session& session, std::span<NewFragments> chunks,
+                               std::vector<ObjectReservation>& reservations);
+
+// Sends an edit whose new fragments were written after `write_start_time`, and repeats it with the
+// leader's EditToken. Before each attempt, it restores the fragments if they are older than
+// kMaxUnverifiedAge or on a down node. Fails as the shard or restore_fragments() does, or with
+// kTimeout if the latter fails while an earlier attempt may still be applied.
 template <typename Request, typename Response>
-Task<Result<Response>> publish_verified_edit(ClusterClient& cluster, Session& session,
+Task<Result<Response>> publish_verified_edit(ObjectIo& io, Session& session,
                                              rpc::Method<Request, Response> method, Request request,
                                              Instant write_start_time) {
   constexpr Duration kVerificationInterval = 4s;
   constexpr Duration kMaxAttemptTimeout = 8s;
   bool may_be_applied = false;
   RetryOptions options{.has_unknown_attempt = &may_be_applied};
-  request.set_verified_down_nodes("");
-  for (bool is_recent = get_time() - write_start_time <= kMaxUnverifiedAge;; is_recent = false) {
-    if (!is_recent) {
-      const Status status =
-          co_await verify_fragments(cluster, session.get_shard(), list_new_fragments(request));
-      if (!status) {
+  std::vector<NewFragments> chunks = list_new_fragments(request);
+  std::vector<ObjectReservation> reservations;
+  std::optional<EditToken> token;
+  for (Instant verification_time = write_start_time;;) {
+    if (get_time() - verification_time > kMaxUnverifiedAge ||
+        (token && !token->down_nodes.empty())) {
+      if (const Status status = co_await restore_fragments(io, session, chunks, reservations);
+          !status) {
         co_return make_error(may_be_applied ? ErrorCode::kTimeout : status.error().code, "{}",
                              status.error().message);
       }
+      verification_time = get_time();
     }
+    request.set_verified_down_nodes(token ? format_edit_token(*token) : "");
     options.deadline = get_time() + std::max(kVerificationInterval, options.attempt_timeout);
     Result<Response> response = co_await session.call(method, request, options);
-    if (has_error(response, ErrorCode::kBusy) && !response.error().detail.empty()) {
-      request.set_verified_down_nodes(response.error().detail);
-    } else if (has_error(response, ErrorCode::kUnavailable)) {
+    token = has_error(response, ErrorCode::kBusy) ? parse_edit_token(response.error().detail)
+                                                  : std::nullopt;
+    if (has_error(response, ErrorCode::kUnavailable)) {
       options.attempt_timeout = std::min(2 * options.attempt_timeout, kMaxAttemptTimeout);
-    } else {
+    } else if (!token) {
       co_return response;
     }
   }

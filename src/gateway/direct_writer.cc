@@ -17,8 +17,9 @@ Task<Status> write_user_chunk(ObjectIo& io, Session& session, std::span<const By
   CO_ASSIGN_OR_RETURN(
       output, co_await io.writer.write_borrowed_blocks(session, blocks, proto::SPACE_CLASS_USER));
   if (get_time() - start_time > kMaxUnverifiedAge) {
-    co_return co_await verify_fragments(io.cluster, session.get_shard(),
-                                        std::vector(1, NewFragments{output.chunk}));
+    NewFragments added{output.chunk};
+    CO_RETURN_IF_ERROR(co_await restore_fragments(io, session, {&added, 1}, output.reservations));
+    output.chunk = std::move(added.chunk);
   }
   co_return Status();
 }

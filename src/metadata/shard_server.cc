@@ -119,7 +119,7 @@ void ShardServer::route_method(rpc::Method<Request, Response> method, Handler ha
       return reject_request<Response>(std::unexpected(std::move(status).error()));
     }
     if constexpr (requires { request.verified_down_nodes(); }) {
-      if (Status status = admit_edit(cluster_, request); !status) {
+      if (Status status = admit_edit(cluster_, (*shard)->get_leader_term(), request); !status) {
         return reject_request<Response>(std::unexpected(std::move(status).error()));
       }
     }

@@ -11,12 +11,13 @@ namespace caldera {
 struct NewFragments {
   Chunk chunk;
   FragmentMask fragments = (1U << kFragmentCount) - 1;
+  proto::Chunk* message = nullptr;  // Of `chunk`, in the edit.
 };
 
 // These omit malformed chunks, for which the shard rejects the edit.
-std::vector<NewFragments> list_new_fragments(const proto::DestageRequest& request);
-std::vector<NewFragments> list_new_fragments(const proto::CompactRequest& request);
-std::vector<NewFragments> list_new_fragments(const proto::FlattenRequest& request);
-std::vector<NewFragments> list_new_fragments(const proto::RepairRequest& request);
+std::vector<NewFragments> list_new_fragments(proto::DestageRequest& request);
+std::vector<NewFragments> list_new_fragments(proto::CompactRequest& request);
+std::vector<NewFragments> list_new_fragments(proto::FlattenRequest& request);
+std::vector<NewFragments> list_new_fragments(proto::RepairRequest& request);
 
 }  // namespace caldera

@@ -238,10 +238,10 @@ class Compaction {
   const Run* incomplete_run_ = nullptr;
 };
 
-Task<Status> publish_edit(ClusterClient& cluster, Session& session, Instant write_start_time,
+Task<Status> publish_edit(ObjectIo& io, Session& session, Instant write_start_time,
                           proto::CompactRequest edit) {
-  CO_RETURN_IF_ERROR(co_await publish_verified_edit(cluster, session, methods::kCompact,
-                                                    std::move(edit), write_start_time));
+  CO_RETURN_IF_ERROR(co_await publish_verified_edit(io, session, methods::kCompact, std::move(edit),
+                                                    write_start_time));
   co_return Status();
 }
 
@@ -277,7 +277,7 @@ Task<Status> run_compaction_job(ObjectIo& io, Session& session, const proto::Com
                       co_await load_map_range(io.cluster, session.get_shard(), request));
   const Status status = co_await compact_range(
       io, session, job, loaded, options,
-      std::bind_front(publish_edit, std::ref(io.cluster), std::ref(session), get_time()));
+      std::bind_front(publish_edit, std::ref(io), std::ref(session), get_time()));
   // The pages of a map that was deleted during the job also look lost.
   if (has_error(status, ErrorCode::kDataLost)) {
     CO_ASSIGN_OR_RETURN(const auto current, co_await io.cluster.call_shard(

@@ -300,9 +300,8 @@ class MapFlattener {
     edit.set_map(job_.map());
     edit.set_first_range_index(next_range_index_);
     edit.set_first_block_offset(next_block_offset_);
-    CO_RETURN_IF_ERROR(co_await publish_verified_edit(view_.get_context().io.cluster, session_,
-                                                      methods::kFlatten, std::move(edit),
-                                                      write_start_time));
+    CO_RETURN_IF_ERROR(co_await publish_verified_edit(
+        view_.get_context().io, session_, methods::kFlatten, std::move(edit), write_start_time));
     co_return Status();
   }
 

@@ -147,7 +147,7 @@ class Worker final : public JobExecutor {
       request.set_map(job.map());
       *request.mutable_expected() = job.chunk();
       *request.mutable_repaired() = to_proto(repaired.chunk);
-      CO_RETURN_IF_ERROR(co_await publish_verified_edit(cluster_, session, methods::kRepair,
+      CO_RETURN_IF_ERROR(co_await publish_verified_edit(io_, session, methods::kRepair,
                                                         std::move(request), start_time));
     }
     kRepairedBytes.add(fragment_size * count_fragments(repaired.rebuilt_fragments));

@@ -4,7 +4,9 @@
 #include "management/flatten.h"
 #include "management/snapshots.h"
 #include "management/volumes.h"
+#include "protocol/shard_methods.h"
 #include "protocol/volume_methods.h"
+#include "simulation/message_interceptor.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace caldera {
@@ -134,6 +136,64 @@ TEST_P(JobRedundancyTest, FlatteningSurvivesAFailureAfterThreeRepairedOnes) {
   get_process(NodeRole::kStorage, kParityFragmentCount).crash();
   finish_flattening();
   verify_clone();
+}
+
+TEST_P(JobRedundancyTest, FlatteningFinishesWithADiskThatFailsOnlyReads) {
+  configuration.storage_node_count = configuration.rack_count = kFragmentCount + 1;
+  create_clone();
+  SimulatedDisk& disk = *cluster->get_node(NodeRole::kStorage, 0).disk;
+  disk.set_reads_failing(true);
+  start_slow_flattening();
+  finish_flattening();
+  disk.set_reads_failing(false);
+  run_for(60s);
+  verify_clone();
+}
+
+TEST_P(JobRedundancyTest, DestageReplacesADiskThatHangsBeforeTheVerification) {
+  configuration.storage_node_count = configuration.rack_count = kFragmentCount + 1;
+  start_cluster(configuration);
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'p'));
+  wait_for_puts(1);
+  for (simulation::Node* const node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.pause();
+  }
+  run_for(2s);
+  cluster->get_node(NodeRole::kStorage, 0).disk->set_latency(1h, 1h);
+  for (simulation::Node* const node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.resume();
+  }
+  run_for(8s);
+  EXPECT_EQ(get_statistics().tail_entry_count(), 0);
+  EXPECT_EQ(get_counter("rpc.put.ok"), kFragmentCount + 1);
+}
+
+TEST_P(JobRedundancyTest, LeaderRejectsADelayedEditAfterOldDisksHaveReturned) {
+  start_cluster(configuration);
+  run_for(10s);
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(wait_for_reply(
+      start_request(client, nbd::Command::kWrite, 0, kDataFragmentCount * kBlockSize, 'p')));
+  save_disks();
+  std::vector<simulation::InterceptedMessage> delayed_edits;
+  bool is_delaying = true;
+  const simulation::MessageInterceptor interceptor(
+      *cluster, [&](simulation::InterceptedMessage message) {
+        if (is_delaying && message.is_request && message.method_id == methods::kDestage.id &&
+            get_counter("rpc.destage.busy") > 0) {
+          delayed_edits.push_back(std::move(message));
+        } else {
+          message.deliver();
+        }
+      });
+  ASSERT_TRUE(cluster->run_until([&] { return !delayed_edits.empty(); }, 10s));
+  restore_disks();
+  run_for(3s);
+  is_delaying = false;
+  delayed_edits.front().deliver();
+  run_for(60s);
+  EXPECT_EQ(get_statistics().tail_entry_count(), 0);
+  verify_blocks(client, kDataFragmentCount);
 }
 
 TEST_P(JobRedundancyTest, DestageDiscardsAChunkThatOldDisksLack) {

@@ -11,7 +11,9 @@ Found by a model testing the metadata of release 0.2.0, on real processes, and b
 ## Cause
 
 The nodes of `metadata_addresses` form a cluster whenever all of them are blank. Raft treated its entries as
-equal to the real ones, and any 4 storage hosts confirmed it for good.
+equal to the real ones, and any 4 storage hosts confirmed it for good. Four seeds had 4 or 5 blank storage disks. In
+seed 5202833 the first leader was replaced between the bootstrap and its first timeline, and its successor took
+the bootstrap command for a sign that the group had been confirmed.
 
 ## Fix
 
@@ -21,6 +23,9 @@ established one outside its configuration empties itself, and its node never for
 
 A new cluster needs 11 storage hosts, as a write does. One that has never had a volume answers nothing while over 3
 storage nodes hold another cluster's data. `metadata backup` does not replace a backup of another cluster.
+
+Every leader of a provisional group needs confirmation, and a provisional shard also needs the cluster group's answer.
+The first version of the fix lacked these two rules.
 
 An explicit command to form a cluster was considered. Nodes have no writable state outside the disk that may be blank, so
 it would have to come from the operator, and would break every existing script that creates a cluster.

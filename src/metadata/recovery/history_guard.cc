@@ -22,6 +22,12 @@ constexpr Duration kRetryInterval = 50ms;
 // A group without a leader must not keep the others from serving.
 constexpr Duration kOtherGroupTimeout = 3s;
 
+// Such a group may have formed on blank disks, whichever election its leader has won.
+bool has_never_served(const HistoryGuard::GuardedGroup& group) {
+  return group.requires_witnesses && group.replica.get_state_machine().is_provisional() &&
+         !group.get_history().is_reconciling();
+}
+
 }  // namespace
 
 HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster)
@@ -93,7 +99,8 @@ void HistoryGuard::halt_for_lost_commit(const std::string& gateway) {
 Task<> HistoryGuard::guard_history() {
   const bool lacks_witnesses = group_.requires_witnesses && cluster_.get_view_count() != 0 &&
                                cluster_.get_storage_nodes().size() <= kMaxSilentWitnessCount;
-  const bool needs_confirmation = lacks_witnesses || group_.replica.may_follow_recovery() ||
+  const bool needs_confirmation = lacks_witnesses || has_never_served(group_) ||
+                                  group_.replica.may_follow_recovery() ||
                                   group_.get_history().needs_confirmation();
   if (!needs_confirmation) {
     advance_state(HistoryStatus::STATE_CURRENT);
@@ -227,9 +234,12 @@ Task<> HistoryGuard::wait_for_other_groups() {
     if (!check_not_rolled_back()) {
       co_return;
     }
+    // Only the cluster group, whose layout is the first, knows whether the cluster is established.
+    const bool awaits_cluster_group =
+        group_.id != ShardId() && has_never_served(group_) && !statuses.at(0);
     if (has_state(HistoryStatus::STATE_ROLLED_BACK)) {
       group_.replica.set_rolled_back(true);
-    } else if (!has_state(HistoryStatus::STATE_AWAITING_WITNESSES) &&
+    } else if (!has_state(HistoryStatus::STATE_AWAITING_WITNESSES) && !awaits_cluster_group &&
                !group_.replica.has_conflict_on_disk()) {
       co_return;
     }

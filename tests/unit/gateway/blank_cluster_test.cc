@@ -1,4 +1,5 @@
 // A cluster that forms on blank disks must not answer for, halt or replace the real one.
+#include "protocol/history_methods.h"
 #include "unit/gateway/grown_cluster_fixture.h"
 
 namespace caldera::management {
@@ -13,7 +14,6 @@ class BlankClusterTest : public GrownClusterFixture {
     for (size_t index = count; index < cluster->get_configuration().storage_node_count; ++index) {
       get_process(NodeRole::kStorage, index).crash();
     }
-    run_for(10s);
   }
 
   void expect_no_answer() {
@@ -55,7 +55,35 @@ TEST_F(BlankClusterTest, FirstNodesOfAGrownClusterCatchUpAfterFormingAnotherOne)
 TEST_F(BlankClusterTest, TooFewBlankStorageDisksForAStripeDoNotConfirmIt) {
   start_cluster();
   start_on_blank_disks(kFragmentCount - 1);
+  run_for(10s);
   expect_no_answer();
+}
+
+// One of the crashes falls between the bootstrap and the start of the first timeline.
+TEST_F(BlankClusterTest, SuccessorOfItsFirstLeaderNeedsConfirmationToo) {
+  start_cluster();
+  for (Duration delay = 0us; delay < 3ms && !HasFailure(); delay += 150us) {
+    start_on_blank_disks(1);
+    const std::string counter = "log.raft_leadership_changed";
+    const uint64_t count = get_counter(counter);
+    ASSERT_TRUE(cluster->run_until([&] { return get_counter(counter) > count; }, 10s));
+    run_for(delay);
+    apply_to_nodes({0}, &Process::crash);
+    run_for(5s);
+    expect_no_answer();
+  }
+}
+
+TEST_F(BlankClusterTest, ItsShardsStayUnconfirmedWhileTheClusterGroupDoesNotAnswer) {
+  start_cluster();
+  start_on_blank_disks(kFragmentCount - 1);
+  run_for(10s);
+  cluster->get_simulator().get_links().partition({"metadata-0"}, {"metadata-1", "metadata-2"});
+  run_for(20s);
+  restart_client();
+  const auto history =
+      run(cluster->make_context().cluster.call_shard(ShardId(1), methods::kGetHistoryStatus, {}));
+  EXPECT_NE(history.value().state(), proto::HistoryStatus::STATE_CURRENT);
 }
 
 TEST_F(BlankClusterTest, ItStopsAnsweringWhenTheStorageNodesOfTheRealClusterStart) {
@@ -65,6 +93,7 @@ TEST_F(BlankClusterTest, ItStopsAnsweringWhenTheStorageNodesOfTheRealClusterStar
     ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, 0, kMiB, 'a')));
   }
   start_on_blank_disks(kFragmentCount);
+  run_for(10s);
   restart_nodes(NodeRole::kStorage);
   run_for(5s);
   expect_no_answer();

@@ -9,4 +9,6 @@
   copies and no election. A follower of release 0.2.0 refuses, and the client then tries the leader again. `status`
   still calls two metadata nodes with a cut link down.
 - **Test:** `CutLeaderLinkTest`. The start of a gateway and the repair were seen to fail without the fix.
+- **Changed tests:** `NodeIsNotUpUntilItHasReconciledWithEveryShard` relied on one cut link to stop a reconciliation, and
+  now also cuts the routes through followers. `RequestForwardingTest` now calls with the role of a gateway.
 - **Cost:** A node that loses this link counts as down for about 5 s.

@@ -30,11 +30,11 @@ inline constexpr Duration kDataPathHedgeDelay = 40ms;
 // Sends requests to the leader of one Raft group. A replica may name a leader that is not among
 // the known replicas, so one current address is enough to find the group.
 //
-// If a shard's leader is silent, a follower forwards the request, and suspects the leader. If the
-// leader answers that follower, later requests take the same route until it is reachable again.
+// If the leader is silent, a follower forwards the request. If the leader answers that follower,
+// later requests take the same route until it is reachable again.
 class GroupClient {
  public:
-  // `shard` is 0 for the cluster group, whose requests are not forwarded.
+  // `shard` is 0 for the cluster group.
   GroupClient(rpc::Client& rpc, std::vector<Address> replicas,
               rpc::Lane default_lane = rpc::Lane::kForeground, ShardId shard = {});
 

@@ -4,8 +4,9 @@
 
 #include "management/status.h"
 #include "management/volumes.h"
+#include "metadata/request_forwarding.h"
 #include "protocol/cluster_management_methods.h"
-#include "protocol/forwarding_methods.h"
+#include "protocol/cluster_methods.h"
 #include "protocol/volume_methods.h"
 #include "raft/methods.h"
 #include "unit/gateway/gateway_fixture.h"
@@ -294,13 +295,21 @@ using RequestForwardingTest = GatewayFixture;
 
 TEST_F(RequestForwardingTest, RefusesMethodsThatGatewaysMayNotCall) {
   start_cluster();
-  proto::ForwardRequest request;
-  request.set_shard(kShard.value);
-  request.set_method_id(methods::kDeleteVolumes.id);
-  EXPECT_TRUE(has_error(
-      run(cluster->make_context().cluster.get_rpc().call(
-          get_process(NodeRole::kMetadata).get_address(), methods::kForwardRequest, request)),
-      ErrorCode::kPermissionDenied));
+  const auto is_denied = [&](uint32_t method_id, const std::string& body) {
+    rpc::Received<proto::ForwardRequest> request{.caller_role = Role::kGateway};
+    request.body.set_shard(kShard.value);
+    request.body.set_method_id(method_id);
+    request.body.set_request(body);
+    return has_error(
+        run(forward_request(nullptr, cluster->make_context().cluster.get_rpc(), request)),
+        ErrorCode::kPermissionDenied);
+  };
+  EXPECT_TRUE(is_denied(methods::kDeleteVolumes.id, ""));
+  proto::ServiceHeartbeatRequest heartbeat;
+  heartbeat.set_role(proto::ServiceHeartbeatRequest::ROLE_METADATA);
+  EXPECT_TRUE(is_denied(methods::kServiceHeartbeat.id, heartbeat.SerializeAsString()));
+  heartbeat.set_role(proto::ServiceHeartbeatRequest::ROLE_GATEWAY);
+  EXPECT_FALSE(is_denied(methods::kServiceHeartbeat.id, heartbeat.SerializeAsString()));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Two shards with three replicas each, on the simulated runtime.
+#include "metadata/request_forwarding.h"
 #include "metadata/shard_server.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/history_methods.h"
@@ -83,6 +84,10 @@ class ShardProcess {
     for (const ShardId shard : {kShard, kOtherShard}) {
       shards_->open_shard(shard, members).value();
     }
+    server_.handle(methods::kForwardRequest, [this](rpc::Received<proto::ForwardRequest> request) {
+      raft::Group* const group = shards_->find_group(ShardId(request.body.shard()));
+      return forward_request(group, cluster_.get_rpc(), std::move(request));
+    });
     server_.listen(address).value();
   }
 

@@ -417,7 +417,15 @@ TEST_F(StorageMembershipTest, NodeIsNotUpUntilItHasReconciledWithEveryShard) {
   stop_nodes({11, 12, 13, 14, 15, 16});
   create_written_volume("a");
   start_stopped_nodes();
-  simulator.get_links().partition({"storage-0", "storage-1", "storage-2"}, {leader});
+  // The only replica that they reach cannot forward their requests.
+  const std::string cluster_leader = find_leader(0);
+  const auto listed_nodes = run(list_nodes).value();
+  simulator.get_links().partition({cluster_leader}, {leader});
+  for (const NodeInfo& node : listed_nodes) {
+    if (node.role == NodeRole::kMetadata && node.name != cluster_leader) {
+      simulator.get_links().partition({"storage-0", "storage-1", "storage-2"}, {node.name});
+    }
+  }
   swap_disks({0, 1, 2});
 
   const ClusterStatus status = run(get_status);

@@ -6,6 +6,7 @@
 #include "metadata/cluster/cluster_service.h"
 #include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/replica_supervisor.h"
+#include "metadata/reachability_check.h"
 #include "metadata/recovery/cluster_summary.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/state_transfer_service.h"
@@ -82,6 +83,10 @@ class MetadataNode {
     server_.handle(methods::kForwardRequest, [this](rpc::Received<proto::ForwardRequest> request) {
       raft::Group* const group = find_group(ShardId(request.body.shard()));
       return forward_request(group, cluster_.get_rpc(), std::move(request));
+    });
+    server_.handle(methods::kCheckReachability, [this](proto::CheckReachabilityRequest request) {
+      return check_reachability(cluster_machine_.get_state().nodes, cluster_.get_rpc(),
+                                std::move(request));
     });
     server_.handle(methods::kAnnounceLeader, [this](proto::AnnounceLeaderRequest request) {
       return record_leader(std::move(request));

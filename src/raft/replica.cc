@@ -317,16 +317,24 @@ std::optional<Write> Replica::take_write(Instant now) {
   write_time_ = now;
   const uint64_t first_index = std::exchange(written_index_, last_index) + 1;
   pending_writes_.push_back({.term = state_.hard_state.term(),
+                             .first_index = first_index,
                              .last_index = last_index,
-                             .byte_count = state_.log.get_bytes_after(first_index - 1)});
+                             .byte_count = state_.log.get_bytes_after(first_index - 1),
+                             .start_time = now});
   pending_write_bytes_ += pending_writes_.back().byte_count;
   return Write{state_.hard_state, first_index, state_.log.get_entries(first_index),
                state_.commit_index};
 }
 
-// Followers can commit without the leader's disk, so nothing else bounds its write queue.
-bool Replica::is_disk_stalled() const {
-  return pending_write_bytes_ > 2 * state_.options.max_uncommitted_bytes + 2 * kMaxCommandSize;
+// Followers can commit without the leader's disk, so nothing else bounds its write queue, or shows
+// that the group has one working voter less.
+bool Replica::is_disk_stalled(Instant now) const {
+  constexpr Duration kMaxWriteDuration = 10s;
+  const bool is_behind = !pending_writes_.empty() &&
+                         pending_writes_.front().first_index <= state_.commit_index &&
+                         now - pending_writes_.front().start_time > kMaxWriteDuration;
+  return is_behind ||
+         pending_write_bytes_ > 2 * state_.options.max_uncommitted_bytes + 2 * kMaxCommandSize;
 }
 
 Output Replica::take_output(Instant now) {
@@ -337,7 +345,7 @@ Output Replica::take_output(Instant now) {
     if (leadership_->has_committed_entry()) {
       finish_recovery();
     }
-    if (leadership_->has_lost_quorum(now) || is_disk_stalled()) {
+    if (leadership_->has_lost_quorum(now) || is_disk_stalled(now)) {
       become_follower(now);
     }
   } else {

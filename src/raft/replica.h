@@ -117,8 +117,10 @@ class Replica {
 
   struct PendingWrite {
     uint64_t term;
+    uint64_t first_index;
     uint64_t last_index;
     uint64_t byte_count;
+    Instant start_time;
     std::vector<Message> messages;  // Released when the write is durable.
   };
 
@@ -129,7 +131,7 @@ class Replica {
   uint64_t get_match_hint(uint64_t previous_index) const;
   void finish_recovery();
   std::optional<Write> take_write(Instant now);
-  bool is_disk_stalled() const;
+  bool is_disk_stalled(Instant now) const;
 
   std::string find_conflict(const Message& message) const;
   void halt_replica(std::string conflict, const std::string& peer, Instant now);

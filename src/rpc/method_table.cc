@@ -84,6 +84,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {404, "DeclareLost"},
     {405, "MeasureLinks"},
     {410, "ForwardRequest", kAnyRole},
+    {411, "CheckReachability", kStorage},
 
     {500, "CreateVolumes"},
     {501, "DeleteVolumes"},

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "protocol/cluster_methods.h"
 #include "storage/maintenance.h"
+#include "storage/self_test.h"
 #include "storage/storage_server.h"
 
 namespace caldera {
@@ -16,14 +17,15 @@ constexpr Duration kViewRefreshInterval = 10s;
 // proven to be its own.
 class ClusterMembership {
  public:
-  ClusterMembership(Runtime runtime, FragmentStore& store, StorageServer& server,
+  ClusterMembership(Runtime runtime, Disk& disk, FragmentStore& store, StorageServer& server,
                     StorageOptions options)
       : store_(store),
         server_(server),
         options_(std::move(options)),
         cluster_(runtime, {.metadata_addresses = options_.metadata_addresses,
                            .tracks_storage_nodes = false,
-                           .refresh_interval = kViewRefreshInterval}) {}
+                           .refresh_interval = kViewRefreshInterval}),
+        self_test_(disk, store, cluster_) {}
 
   // Returns the error that the node cannot continue after.
   Task<Error> run_until_failure() {
@@ -128,6 +130,7 @@ class ClusterMembership {
       } else {
         co_await maintenance.wait_until_reconciled(due_time);
       }
+      co_await self_test_.wait_until_healthy();
       request.set_is_reconciled(maintenance.is_reconciled());
       request.set_may_be_old_copy(maintenance.may_be_old_copy());
       if (request.is_reconciled()) {
@@ -150,6 +153,7 @@ class ClusterMembership {
   StorageServer& server_;
   StorageOptions options_;
   ClusterClient cluster_;
+  SelfTest self_test_;
   bool may_lack_fragments_ = !store_.is_new();
 };
 
@@ -168,7 +172,7 @@ Task<Status> run_storage_node(Runtime runtime, Disk& disk, StorageOptions option
   if (options.advertised_address.host.empty()) {
     options.advertised_address = server.get_address();
   }
-  storage::ClusterMembership membership(runtime, *store, server, std::move(options));
+  storage::ClusterMembership membership(runtime, disk, *store, server, std::move(options));
 
   std::optional<Error> error;
   TaskScope tasks;

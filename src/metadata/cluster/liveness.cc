@@ -1,6 +1,7 @@
 #include "metadata/cluster/liveness.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace caldera {
 namespace {
@@ -28,7 +29,12 @@ void Liveness::advance_time(const ClusterOptions& options, Duration timeout) {
   silence_ += options.liveness_interval;
   uptime_ += options.liveness_interval;
   if (silence_ > timeout) {
-    is_up_ = false;
+    record_outage(options);
+  }
+}
+
+void Liveness::record_outage(const ClusterOptions& options) {
+  if (std::exchange(is_up_, false)) {
     is_confirmed_ = true;
     recent_outage_count_ = uptime_ < options.flap_window ? recent_outage_count_ + 1 : 1;
   }

@@ -13,6 +13,9 @@ class Liveness {
 
   void record_heartbeat(const ClusterOptions& options);
 
+  // Counts an outage, unless the node is down already.
+  void record_outage(const ClusterOptions& options);
+
   // Lets one `liveness_interval` pass.
   void advance_time(const ClusterOptions& options, Duration timeout);
 

@@ -104,6 +104,9 @@ void MembershipMonitor::adopt_record(const NodeRegistry& registry,
 void MembershipMonitor::record_registration(const proto::StorageHeartbeatRequest& request,
                                             bool is_provisional) {
   MonitoredNode& node = nodes_.at(NodeId(request.node()));
+  if (node.incarnation) {  // A node in a restart loop may never be silent for the whole timeout.
+    node.liveness.record_outage(options_);
+  }
   node.incarnation = request.incarnation();
   node.old_copy_time = options_.provisional_period;
   if (is_provisional) {

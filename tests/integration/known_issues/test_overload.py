@@ -6,16 +6,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from harness.api import ApiClient
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import GIB, MIB, TIB
-from harness.firewall import CAN_PARTITION, drop_matching_packets
 from harness.known_issue import check_promise, check_promise_within, expect_failure
 from harness.load import repeat_in_background
 from harness.scenarios import SMALL_CLUSTER
-from test_listeners import RPC_PORT
 
 
 def write_scattered_blocks(client, block_count):
@@ -31,22 +27,6 @@ def read_process_file(cluster, name, file_name):
 
 def get_cpu_ticks(cluster, name):
     return int(read_process_file(cluster, name, "stat").split()[13])
-
-
-@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-@expect_failure("a storage node counts as up while its own small heartbeats arrive")
-@pytest.mark.parametrize("condition", [f"tcp dport {RPC_PORT}", "meta length > 1500"])
-def test_status_reports_a_storage_node_that_its_peers_cannot_use(start_cluster, condition):
-    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
-    client = Client(cluster.create_attached_volume("vm", MIB))
-    cluster.wait_until_healthy()
-
-    def is_reported():
-        client.write(0, b"w" * 16 * BLOCK_SIZE)
-        return "storage-0" in str(cluster.get_status()["problems"])
-
-    with drop_matching_packets(f"ip daddr {cluster.get_nodes()['storage-0']['host']} {condition}"):
-        check_promise_within(30, is_reported, "status does not name storage-0")
 
 
 @expect_failure("a diff has no deadline, and keeps its slot after its client has left")

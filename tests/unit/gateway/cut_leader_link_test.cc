@@ -9,8 +9,7 @@ namespace {
 class CutLeaderLinkTest : public FaultFixture {
  protected:
   void SetUp() override {
-    start_cluster({.storage_node_count = 12, .metadata_node_count = 7});
-    ASSERT_TRUE(is_answered(connect(volume_uri), nbd::Command::kWrite, 0, kMiB));
+    start_with_data({.storage_node_count = 12, .metadata_node_count = 7});
     run_for(1min);
     cluster_leader = find_leader(0);
     shard_leader = find_leader(1);
@@ -18,9 +17,7 @@ class CutLeaderLinkTest : public FaultFixture {
   }
 
   void expect_repair() {
-    std::ranges::max(cluster->get_nodes(NodeRole::kStorage), {}, [](auto* node) {
-      return node->disk->get_counters().written_bytes;
-    })->process.crash();
+    find_node_with_data().process.crash();
     run_for(2min);
     const auto report = run(management::check_cluster(cluster->make_context(), {}));
     EXPECT_EQ(report.value().missing_fragment_count, 0);

@@ -12,6 +12,19 @@ class FaultFixture : public GatewayFixture {
     return run(management::get_status(cluster->make_context()));
   }
 
+  // Fills kVolume with 'a', and returns its connection.
+  nbd::Client& start_with_data(simulation::ClusterConfiguration configuration) {
+    start_cluster(std::move(configuration));
+    nbd::Client& client = connect(volume_uri);
+    EXPECT_TRUE(is_answered(client, nbd::Command::kWrite, 0, kMiB));
+    return client;
+  }
+
+  simulation::Node& find_node_with_data() {
+    return *std::ranges::max(cluster->get_nodes(NodeRole::kStorage), {},
+                             [](auto* node) { return node->disk->get_counters().written_bytes; });
+  }
+
   // Returns a connection to each of `count` new volumes, at the first gateway.
   std::vector<nbd::Client*> connect_new_volumes(const std::string& prefix, size_t count,
                                                 uint64_t size_bytes,

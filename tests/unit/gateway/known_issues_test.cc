@@ -3,83 +3,13 @@
 #include <gtest/gtest-spi.h>
 
 #include "management/attachments.h"
-#include "management/check.h"
 #include "management/snapshots.h"
 #include "unit/gateway/fault_fixture.h"
 
 namespace caldera {
 namespace {
 
-using management::Health;
-
-class KnownIssueTest : public FaultFixture {
- protected:
-  nbd::Client& start_with_data(simulation::ClusterConfiguration configuration) {
-    start_cluster(std::move(configuration));
-    nbd::Client& client = connect(volume_uri);
-    EXPECT_TRUE(is_answered(client, nbd::Command::kWrite, 0, kMiB));
-    return client;
-  }
-
-  void write_each_second(nbd::Client& client, int second_count) {
-    for (int index = 0; index < second_count; ++index) {
-      ASSERT_TRUE(write_block(client, 0, 'a'));
-      run_for(1s);
-    }
-  }
-
-  simulation::Node& find_node_with_data() {
-    return *std::ranges::max(cluster->get_nodes(NodeRole::kStorage), {},
-                             [](auto* node) { return node->disk->get_counters().written_bytes; });
-  }
-};
-
-TEST_F(KnownIssueTest, StatusReportsAHungStorageDisk) {
-  nbd::Client& client = start_with_data({});
-  set_disk_latency(find_node_with_data().get_name(), 24h);
-  write_each_second(client, 120);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status().health, Health::kOk), "kOk");
-}
-
-TEST_F(KnownIssueTest, StatusReportsAHungDiskOfAShardLeader) {
-  nbd::Client& client = start_with_data({.metadata_node_count = 7});
-  run_for(1min);
-  set_disk_latency(find_leader(1), 24h);
-  write_each_second(client, 60);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status().health, Health::kOk), "kOk");
-}
-
-TEST_F(KnownIssueTest, NodeInARestartLoopIsRepaired) {
-  start_with_data({});
-  Process& process = find_node_with_data().process;
-  for (int restart_count = 0; restart_count < 60; ++restart_count) {
-    process.crash();
-    run_for(2s);
-    process.restart();
-    run_for(60ms);
-  }
-  process.crash();
-
-  const auto report = run(management::check_cluster(cluster->make_context(), {})).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.missing_fragment_count, 0), "missing");
-}
-
-TEST_F(KnownIssueTest, RepairAvoidsADiskThatFailsEveryRead) {
-  start_with_data({});
-  run_for(10s);
-  find_node_with_data().disk->set_reads_failing(true);
-  const auto count_corrupt_fragments = [&] {
-    return run(management::check_cluster(cluster->make_context(), {.is_deep = true}))
-        .value()
-        .corrupt_fragment_count;
-  };
-  ASSERT_GT(count_corrupt_fragments(), 0);
-  run_for(1min);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_corrupt_fragments(), 0), "corrupt");
-}
+using KnownIssueTest = FaultFixture;
 
 TEST_F(KnownIssueTest, StatusTellsACutLinkFromAStoppedMetadataNode) {
   start_with_data({.metadata_node_count = 7});

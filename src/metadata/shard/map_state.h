@@ -23,7 +23,7 @@ struct OverwriteCounts {
 
 struct StoredRun {
   Run run;
-  OverwriteCounts overwrites;  // Zero if no older run existed when it was written.
+  OverwriteCounts overwrites;  // Those of a first run concern its own tail chunks.
 };
 
 struct RangeState {

@@ -40,6 +40,7 @@ class FakeCluster {
     server_.handle(methods::kGetClusterView, std::bind_front(&FakeCluster::get_view, this));
     server_.handle(methods::kDelete, std::bind_front(&FakeCluster::delete_fragments, this));
     server_.handle(methods::kClaimHistory, &FakeCluster::accept_claim);
+    server_.handle(methods::kGetHistoryStatus, &FakeCluster::get_history_status);
     EXPECT_TRUE(server_.listen(address));
   }
 
@@ -56,6 +57,13 @@ class FakeCluster {
       deleted_fragments.emplace(fragment, request.node());
     }
     return accept_claim({});
+  }
+
+  static Task<Result<proto::HistoryStatus>> get_history_status(
+      proto::GetHistoryStatusRequest /*request*/) {
+    proto::HistoryStatus status;
+    status.set_state(proto::HistoryStatus::STATE_CURRENT);
+    co_return status;
   }
 
   static Task<Result<proto::ClaimResponse>> accept_claim(proto::ClaimHistoryRequest /*request*/) {

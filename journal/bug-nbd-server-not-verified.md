@@ -13,5 +13,6 @@ Accepting a gateway's certificate that names no host was rejected: `cluster init
 hypervisors.
 
 **Cost.** A gateway whose certificate lacks its hosts, which the manual required and other NBD clients enforced, needs a new one before the upgrade.
+A test's local cluster had that fault for its load balancer, so `dev up` now also names `127.0.0.1` and `localhost`.
 
 **Test.** `test_relay_verifies_host_and_role`.

@@ -164,7 +164,7 @@ Status LocalCluster::create_files() const {
   std::vector<std::string> names = {"client"};
   // Clients of the API and of NBD over TLS verify the address of the server.
   std::vector<std::string> server_names;
-  std::vector<std::string> server_hosts;
+  std::vector<std::string> server_hosts = {"127.0.0.1", "localhost"};  // For a load balancer.
   for (const LocalNode& node : nodes_) {
     if (node.role == NodeRole::kMetadata || node.role == NodeRole::kGateway) {
       server_names.push_back(node.name);

@@ -27,3 +27,7 @@ real holder. Refusing every skipped epoch closes connections after a lost respon
 **Not the same cause.** A repeated `OpenSession` opens a second session, whose identifier reaches no caller. It gets no
 lease and no object, and is closed after 10 s. A gateway whose clocks stop during a pause cannot tell that from no pause,
 so only a round trip to the shard for each read would exclude its stale reads.
+
+**Simulation.** The fault `late_messages` alone found neither this bug, nor [the late release](bug-late-release.md), nor
+the late `LoadMap` response in 400 seeds of the unfixed code that had few other faults. With `requests_after_takeover`,
+a gateway group and short connections, 1 of 500 such seeds found this bug. So only the scripted tests guard the three.

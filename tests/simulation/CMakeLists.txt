@@ -19,6 +19,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       fault.temporary_old_metadata_majority operation.force_quorum
       client.read_without_cells client.surviving_block fault.finalize_upgrade node.disk_returned
       fault.temporary_blank_metadata_disks fault.temporary_old_metadata_disks
+      network.late_request network.late_response
       log.ranges_narrowed rpc.retain_sources.ok process.retained_source_reads)
   add_test(NAME cluster_simulation
            COMMAND cluster_simulation --seeds 1-1250 --require ${required_counters})

@@ -52,6 +52,8 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"empty_metadata_disks_in_vacancy", &FaultInjector::erase_metadata_disks_during_vacancy,
        true},
       {"packet_loss", &FaultInjector::lose_packets},
+      {"late_messages", &FaultInjector::delay_messages},
+      {"requests_after_takeover", &FaultInjector::delay_requests_across_takeover},
   };
   return kTypes;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "simulation/fault_budget.h"
+#include "simulation/message_interceptor.h"
 
 namespace caldera::simulation {
 
@@ -70,6 +71,8 @@ class FaultInjector {
   bool reset_connections();
   bool delay_traffic();
   bool lose_packets();
+  bool delay_messages();
+  bool delay_requests_across_takeover();
   bool partition_network();
   bool block_one_direction();
   bool block_role_links();
@@ -122,6 +125,7 @@ class FaultInjector {
                    Duration duration);
   bool isolate_nodes(const NodeList& nodes, Duration duration);
   bool separate_nodes(const NodeList& nodes, const NodeList& peers, Duration duration);
+  bool terminate_gateway_process(Node& node, Duration downtime);
   bool pause_process(Node& node, Duration duration);
   // Whether every disk, and every copy of one, has the newest format.
   bool has_newest_format() const;
@@ -163,6 +167,7 @@ class FaultInjector {
   std::set<std::pair<std::string, uint64_t>> damaged_pages_;
   std::map<std::string, MonitoredDisk::Image> unmounted_disks_;
   std::map<std::pair<std::string, std::string>, uint32_t> link_block_counts_;
+  std::optional<MessageInterceptor> interceptor_;
   TaskScope recovery_monitors_;
   TaskScope metadata_changes_;
 };

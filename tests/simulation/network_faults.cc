@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/shard_methods.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_choice.h"
 
@@ -40,6 +41,74 @@ bool FaultInjector::lose_packets() {
       {&node}, draw_duration(),
       [&] { links.set_host_loss(node.get_name(), draw_one_of(random_, {0.02, 0.2})); },
       [&] { links.set_host_loss(node.get_name(), 0); });
+}
+
+// Delays single RPC messages of some methods. Their callers repeat them, so copies of a request
+// arrive seconds apart, also after this fault has ended.
+bool FaultInjector::delay_messages() {
+  if (interceptor_) {
+    return false;
+  }
+  const double probability = draw_one_of(random_, {0.03, 0.2, 0.5});
+  const Duration max_delay = draw_one_of<Duration>(random_, {500ms, 3s, 12s});
+  const auto delay_message =
+      [=, this, is_selected = std::map<uint16_t, bool>()](InterceptedMessage message) mutable {
+        // Storage nodes rely on the order of a connection. Metadata requests also take other
+        // routes.
+        const bool is_ordered =
+            message.is_request && cluster_.get_node(message.server_host).role == NodeRole::kStorage;
+        if (is_ordered ||
+            !is_selected.try_emplace(message.method_id, random_.draw_bool(0.4)).first->second ||
+            !random_.draw_bool(probability)) {
+          message.deliver();
+          return;
+        }
+        cluster_.get_report().increment_counter(message.is_request ? "network.late_request"
+                                                                   : "network.late_response");
+        EventQueue& events = cluster_.get_simulator().get_events();
+        events.schedule_at(events.get_time() + random_.draw_duration(0s, max_delay),
+                           std::move(message.deliver));
+      };
+  return impair_nodes(
+      {}, 2 * draw_duration(), [&] { interceptor_.emplace(cluster_, delay_message); },
+      [this] { interceptor_.reset(); });
+}
+
+// Withholds some requests of a gateway, which then pauses. They arrive after the other gateways
+// could take its volumes and have stopped, and before it resumes.
+bool FaultInjector::delay_requests_across_takeover() {
+  constexpr Duration kStepInterval = 300ms;
+  if (interceptor_) {
+    return false;
+  }
+  Node& gateway = draw_node(NodeRole::kGateway);
+  const auto deliveries = std::make_shared<std::vector<Action>>();
+  const auto hold_request = [this, &gateway, deliveries](InterceptedMessage message) {
+    const double probability = message.method_id == methods::kOpenAttachment.id ? 0.3 : 0.03;
+    if (message.is_request && message.client_host == gateway.get_name() &&
+        cluster_.get_node(message.server_host).role == NodeRole::kMetadata &&
+        random_.draw_bool(probability)) {
+      deliveries->push_back(std::move(message.deliver));
+    } else {
+      message.deliver();
+    }
+  };
+  const Duration pause_delay = random_.draw_duration(2s, 6s);
+  const Duration takeover_duration =
+      cluster_.get_configuration().metadata.shard.lease_duration + random_.draw_duration(500ms, 4s);
+  schedule_fault(pause_delay, [=, this, &gateway] {
+    pause_process(gateway, takeover_duration + 2 * kStepInterval);
+  });
+  schedule_fault(pause_delay + takeover_duration, [=, this] {
+    for (Node* node : cluster_.get_nodes(NodeRole::kGateway)) {
+      terminate_gateway_process(*node, 3 * kStepInterval);  // Skips the paused one.
+    }
+  });
+  schedule_action(pause_delay + takeover_duration + kStepInterval,
+                  [deliveries] { std::ranges::for_each(*deliveries, &Action::operator()); });
+  return impair_nodes(
+      {}, pause_delay, [&] { interceptor_.emplace(cluster_, hold_request); },
+      [this] { interceptor_.reset(); });
 }
 
 bool FaultInjector::partition_network() {

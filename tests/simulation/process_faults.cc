@@ -27,6 +27,10 @@ bool FaultInjector::crash_node() {
 
 bool FaultInjector::terminate_gateway() {
   Node& node = draw_node(NodeRole::kGateway);
+  return terminate_gateway_process(node, draw_duration());
+}
+
+bool FaultInjector::terminate_gateway_process(Node& node, Duration downtime) {
   const auto begin = [&] {
     node.may_exit = true;
     node.termination_requested.notify_all();
@@ -35,7 +39,7 @@ bool FaultInjector::terminate_gateway() {
     node.may_exit = false;
     node.process.restart();
   };
-  return control_process(node, draw_duration(), begin, end);
+  return control_process(node, downtime, begin, end);
 }
 
 bool FaultInjector::terminate_metadata_node() {

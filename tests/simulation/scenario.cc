@@ -194,7 +194,8 @@ Scenario draw_scenario(uint64_t seed) {
   draw_uneven_layout(random, scenario.cluster);
   scenario.audits_status_under_faults = random.draw_bool(0.4);
   if (random.draw_bool(0.2)) {
-    scenario.cluster.metadata.cluster.initial_format_version = kFormatVersion1;
+    scenario.cluster.metadata.cluster.initial_format_version =
+        draw_one_of(random, {kFormatVersion1, kFormatVersion2});
     scenario.faults.weights["finalize_upgrade"] = draw_one_of(random, {0, 2, 8});
   }
   // A disk that is lost while other members are vacant can leave only a forced quorum, and that

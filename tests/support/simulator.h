@@ -62,6 +62,7 @@ class Simulator {
 
   uint64_t get_seed() const { return seed_; }
   SeededRandom& get_random() { return random_; }
+  EventQueue& get_events() { return events_; }
   SimulatedLinks& get_links() { return links_; }
 
  private:

@@ -1,7 +1,6 @@
 #include "chunk/chunk_repair.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "chunk/chunk_encoder.h"
 #include "chunk/source_list.h"
@@ -138,12 +137,9 @@ Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
   for (const uint32_t index : list_fragments(~rebuilt)) {
     fragments[index] = Buffer();
   }
-  if (destination != NodeId()) {
-    chunk.placement[std::countr_zero(rebuilt)] = destination;
-  }
-  CO_ASSIGN_OR_RETURN(WrittenChunk written,
-                      co_await io.writer.replace_fragments(session, std::move(chunk),
-                                                           std::move(fragments), space_class));
+  CO_ASSIGN_OR_RETURN(WrittenChunk written, co_await io.writer.replace_fragments(
+                                                session, std::move(chunk), std::move(fragments),
+                                                space_class, destination));
   co_return RebuiltChunk{std::move(written), rebuilt, std::move(status)};
 }
 

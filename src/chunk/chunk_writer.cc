@@ -63,7 +63,23 @@ class ChunkWriter::Upload {
   }
 
   Result<NodeId> choose_replacement(uint32_t index) {
-    return nodes_.choose_replacement(output_.chunk.placement, index, space_class_, failed_nodes_);
+    const Placement& placement = output_.chunk.placement;
+    // The source of a repair lacks the lost fragment, so it may not replace an eighth confirmed
+    // disk.
+    if (count_fragments(find_unconfirmed_fragments() & ~to_fragment_mask(index)) >=
+        kParityFragmentCount) {
+      std::vector<NodeId> excluded = failed_nodes_;
+      for (const auto& [id, node] : writer_.cluster_.get_storage_nodes()) {
+        if (node.info.substitution_time() != 0) {
+          excluded.push_back(id);
+        }
+      }
+      if (Result<NodeId> node = nodes_.choose_replacement(placement, index, space_class_, excluded);
+          node && nodes_.accepts_writes(*node)) {
+        return node;
+      }
+    }
+    return nodes_.choose_replacement(placement, index, space_class_, failed_nodes_);
   }
 
   Task<Result<WrittenChunk>> store_fragments(SourceLister list_sources) {
@@ -85,7 +101,7 @@ class ChunkWriter::Upload {
       co_await stores.wait_for_next();
     }
     CO_RETURN_IF_ERROR(status_);
-    if (list_sources && count_unconfirmed_fragments() > kParityFragmentCount) {
+    if (list_sources && count_fragments(find_unconfirmed_fragments()) > kParityFragmentCount) {
       SourceList sources(session_.get_shard());
       list_sources(sources);
       CO_RETURN_IF_ERROR(co_await sources.retain_sources(writer_.cluster_, output_.chunk));
@@ -94,12 +110,12 @@ class ChunkWriter::Upload {
   }
 
  private:
-  uint32_t count_unconfirmed_fragments() const {
-    return count_fragments(possible_old_copies_ | select_fragments([&](uint32_t index) {
-                             const StorageNode* node =
-                                 writer_.cluster_.find_storage_node(output_.chunk.placement[index]);
-                             return node != nullptr && is_unconfirmed(node->info);
-                           }));
+  FragmentMask find_unconfirmed_fragments() const {
+    return possible_old_copies_ | select_fragments([&](uint32_t index) {
+             const StorageNode* node =
+                 writer_.cluster_.find_storage_node(output_.chunk.placement[index]);
+             return node != nullptr && is_unconfirmed(node->info);
+           });
   }
 
   bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
@@ -227,13 +243,14 @@ Task<Result<WrittenChunk>> ChunkWriter::write_borrowed_blocks(Session& session,
 
 Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chunk chunk,
                                                           FragmentBuffers fragments,
-                                                          proto::SpaceClass space_class) {
+                                                          proto::SpaceClass space_class,
+                                                          NodeId destination) {
   Upload upload(*this, session, {.chunk = chunk}, fragments, space_class);
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
     if (fragments[index].empty()) {
       continue;
     }
-    NodeId node = chunk.placement[index];
+    NodeId node = destination != NodeId() ? destination : chunk.placement[index];
     if (!nodes_.accepts_writes(node)) {
       CO_ASSIGN_OR_RETURN(node, upload.choose_replacement(index));
     }

@@ -44,11 +44,11 @@ class ChunkWriter {
                                                    SourceLister list_sources = {});
 
   // Stores the nonempty `fragments` of an existing chunk under new names, with `space_class`.
-  // Each goes to its present node if that accepts writes, and otherwise to another node. The
-  // source of the result is `chunk`.
+  // Each goes to `destination`, or by default to its present node, if that accepts writes, and
+  // otherwise to another node. The source of the result is `chunk`.
   Task<Result<WrittenChunk>> replace_fragments(Session& session, Chunk chunk,
                                                FragmentBuffers fragments,
-                                               proto::SpaceClass space_class);
+                                               proto::SpaceClass space_class, NodeId destination);
 
  private:
   class Upload;

@@ -107,6 +107,8 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
       const NodeLocation inactive{
           .node = node,
           .rack_index = kUnknownRackIndex,
+          .host = get_host_domain(
+              node, known != nullptr ? known->info : proto::StorageNodeInfo::default_instance()),
           .counts_as_stopped = known != nullptr && counts_as_stopped(known->info)};
       selection.add_unchecked(is_active ? entry->second.location : inactive);
     }

@@ -24,6 +24,51 @@ Result<std::vector<Buffer>> copy_content(std::string_view content,
   return copies;
 }
 
+// Takes each fragment from the one of `sources` that can supply it. They are placements of one
+// chunk, of which a later one is preferred.
+Task<Result<Chunk>> combine_placements(StripeReader& stripes, ReadPriority priority,
+                                       std::span<const proto::Source> sources) {
+  CO_ASSIGN_OR_RETURN(Chunk combined, from_proto(sources.back().chunk()));
+  FragmentMask received = 0;
+  for (const proto::Source& source : sources) {
+    CO_ASSIGN_OR_RETURN(const Chunk chunk, from_proto(source.chunk()));
+    StripeRequest request{.shard = ShardId(source.shard()),
+                          .chunk = &chunk,
+                          .priority = priority,
+                          .skipped_blocks = SkippedBlocks::kLostOrUnavailable};
+    request.add_range(0, kRowSize);
+    const StripeData data = co_await stripes.read_all(request);
+    received |= data.intact;
+    // An unreachable fragment may return, and so keeps a block from counting as lost.
+    for (const uint32_t index : list_fragments(data.intact | (data.unreachable & ~received))) {
+      combined.replace_fragment(index, chunk.placement[index],
+                                request.get_fragment_id(index).object);
+    }
+  }
+  co_return combined;
+}
+
+// Sources are not repaired. So the placements that a chunk has had may have 8 fragments together,
+// although none has them alone. Returns a source for each such combination.
+Task<Result<std::vector<proto::Source>>> combine_sources(
+    StripeReader& stripes, ReadPriority priority, const proto::FindSourcesResponse& response) {
+  std::map<std::tuple<uint32_t, ObjectId, std::string>, std::vector<proto::Source>> groups;
+  for (const proto::Source& source : response.sources()) {
+    if (source.has_chunk()) {
+      groups[{source.shard(), from_proto(source.chunk().id()), source.extents()}].push_back(source);
+    }
+  }
+  std::vector<proto::Source> combinations;
+  for (const auto& [key, sources] : groups) {
+    if (sources.size() > 1) {
+      CO_ASSIGN_OR_RETURN(const Chunk chunk,
+                          co_await combine_placements(stripes, priority, sources));
+      *combinations.emplace_back(sources.back()).mutable_chunk() = to_proto(chunk);
+    }
+  }
+  co_return combinations;
+}
+
 }  // namespace
 
 Task<Status> BlockReader::recover_blocks(const ChunkRead& read, Status status,
@@ -51,11 +96,18 @@ Task<Status> BlockReader::recover_blocks(const ChunkRead& read, Status status,
 
   // The second pass finds the errors of the remaining blocks. They are lost only if every copy is.
   status = {};
+  bool has_combinations = false;
   for (const SkippedBlocks skipped : {SkippedBlocks::kLostOrUnavailable, read.skipped_blocks}) {
-    for (const proto::Source& source : response.sources()) {
-      Status result = co_await read_source(source, read.priority, skipped, absent);
+    for (int index = 0; index < response.sources_size() && !absent.empty(); ++index) {
+      Status result = co_await read_source(response.sources(index), read.priority, skipped, absent);
       if (!result && !has_error(status, ErrorCode::kUnavailable)) {
         status = std::move(result);
+      }
+      if (index + 1 == response.sources_size() && !absent.empty() &&
+          !std::exchange(has_combinations, true)) {
+        CO_ASSIGN_OR_RETURN(const auto combinations,
+                            co_await combine_sources(stripes_, read.priority, response));
+        response.mutable_sources()->Add(combinations.begin(), combinations.end());
       }
     }
   }

@@ -80,6 +80,23 @@ void add_layout_warnings(ClusterStatus& status) {
   }
 }
 
+void assess_substitutes(const ClusterReports& reports, ClusterStatus& status) {
+  std::vector<std::string> names;
+  for (const proto::Membership::StorageNode& node : reports.membership.storage_nodes()) {
+    if (!node.is_replaced() && node.info().substitution_time() != 0 &&
+        !node.info().accepts_data_loss()) {
+      names.push_back(node.info().name());
+    }
+  }
+  if (names.size() > kParityFragmentCount) {
+    status.warnings.push_back(fmt::format(
+        "The disks of these nodes were exchanged in the last 7 days: {}. Data that is moved onto "
+        "over 3 of them keeps its source, even if writes then fail for lack of space. If the other "
+        "disks will not return, restart the nodes with accept_data_loss = \"yes\".",
+        format_name_list(names)));
+  }
+}
+
 }  // namespace
 
 void assess_failure_domains(const ClusterReports& reports, ClusterStatus& status) {
@@ -88,6 +105,7 @@ void assess_failure_domains(const ClusterReports& reports, ClusterStatus& status
 }
 
 void assess_replaced_disks(const ClusterReports& reports, ClusterStatus& status) {
+  assess_substitutes(reports, status);
   const NodeUsage usage(reports.shards);
   std::vector<std::string> running_names;
   std::set<std::string> referenced_names;

@@ -8,7 +8,7 @@ namespace caldera::management {
 // Reports exposed stripes, and layouts that cannot avoid them or may be misconfigured.
 void assess_failure_domains(const ClusterReports& reports, ClusterStatus& status);
 
-// Reports the replaced disks that are running, or that maps still reference.
+// Reports the replaced disks that are running, or that maps still reference, and their successors.
 void assess_replaced_disks(const ClusterReports& reports, ClusterStatus& status);
 
 // Reports the drains that wait for retained sources or for space.

@@ -34,8 +34,7 @@ struct ClusterOptions {
 
   // How long a disk that has replaced an older one is provisional. See StorageNodeInfo.
   Duration provisional_period = 10min;
-  // How long such disks stay unconfirmed while more than 3 hosts have one, which suggests a
-  // mistake.
+  // How long such disks stay unconfirmed.
   Duration unconfirmed_period = 7 * 24h;
 
   // How often the leader retries the retirement of draining and replaced nodes in the shards.

@@ -18,6 +18,7 @@
 #include "protocol/cluster_methods.h"
 #include "protocol/idempotency_methods.h"
 #include "protocol/snapshot_set_methods.h"
+#include "protocol/storage_methods.h"
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
 #include "rpc/revocation_list.h"
@@ -33,6 +34,8 @@ constexpr size_t kClusterUuidSize = 16;
 
 // A handler waits this long for an operation, and then lets the caller ask again.
 constexpr Duration kOperationWaitTimeout = 900ms;
+
+constexpr Duration kDiskProbeTimeout = 300ms;
 
 // In each liveness interval. Every writer reloads all storage nodes from a new leader, and hundreds
 // of such responses at once would delay its heartbeats beyond the election timeout.
@@ -69,6 +72,22 @@ Status check_registration(const NodeRegistry& registry, const MembershipMonitor&
                       known->registration().name(), known->registration().address());
   }
   return registry.validate_new_domains(request);
+}
+
+// Fails if the node that has the name of `request` still serves another disk at the same address.
+// The sender of such a request has exited.
+Task<Status> check_not_outdated(ClusterContext context, proto::RegisterStorageNodeRequest request) {
+  const auto* const current = context.get_state().nodes.find_storage_node(request.name());
+  if (current == nullptr || current->registration().disk_uuid() == request.disk_uuid() ||
+      current->registration().address() != request.address()) {
+    co_return Status();
+  }
+  if (co_await context.cluster.call_node(NodeId(current->id()), methods::kVerify, {}, {},
+                                         {.timeout = kDiskProbeTimeout})) {
+    co_return make_error(ErrorCode::kConflict, "storage node '{}' at {} is running on another disk",
+                         request.name(), request.address());
+  }
+  co_return Status();
 }
 
 void add_group_layouts(const ClusterState& state, proto::Membership& membership) {
@@ -238,6 +257,16 @@ Task<> ClusterService::log_substitutions() {
   }
 }
 
+Task<Status> ClusterService::log_substitution(NodeId node) {
+  CO_RETURN_IF_ERROR(get_monitor());
+  // At format version 1 the command would advance a history that may have been rolled back.
+  if (context_.get_state().format_version >= kFormatVersion2 || history_->check_current()) {
+    CO_RETURN_IF_ERROR(co_await propose_command(
+        make_substitution_command(node, get_wall_time().time_since_epoch() / 1s)));
+  }
+  co_return Status();
+}
+
 Task<Status> ClusterService::bootstrap_cluster() {
   std::array<std::byte, kClusterUuidSize> uuid{};
   context_.cluster.get_runtime().random.generate_secret(uuid);
@@ -304,12 +333,18 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
                       take_version(request, context_.get_state()));
   // A new leader may not have applied the previous disk's registration yet.
-  CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, co_await confirm_leadership());
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  CO_RETURN_IF_ERROR(co_await check_not_outdated(context_, request));
+  CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
   CO_RETURN_IF_ERROR(history_->admit_disk(request));
   const NodeRegistry& registry = context_.get_state().nodes;
   CO_RETURN_IF_ERROR(check_registration(registry, *monitor, request));
   CO_RETURN_IF_ERROR(check_registry_capacity(registry, request));
   const bool is_provisional = registry.replaces_older_disk(request);
+  // A disk that knows its identifier accepts fragments as soon as the registration commits.
+  if (is_provisional && request.stored_node() != 0) {
+    CO_RETURN_IF_ERROR(co_await log_substitution(NodeId(request.stored_node())));
+  }
   Command command;
   *command.mutable_register_storage_node() = request;
   CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
@@ -335,6 +370,10 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   response.set_generation(state.generation);
   response.set_cluster_uuid(state.cluster_uuid);
   response.set_format_version(state.format_version);
+  // Any other disk needs the response, and repeats its request if this fails.
+  if (is_provisional && request.stored_node() != response.node()) {
+    CO_RETURN_IF_ERROR(co_await log_substitution(NodeId(response.node())));
+  }
   co_return response;
 }
 

@@ -29,6 +29,7 @@ class ClusterService {
   Task<> lead_term();
   Task<> run_background_work();
   Task<> log_substitutions();
+  Task<Status> log_substitution(NodeId node);
   Task<Status> bootstrap_cluster();
 
   // Returns the monitor of this term, up to date with the applied state, or kNotLeader. The pointer

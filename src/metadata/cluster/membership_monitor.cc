@@ -42,6 +42,13 @@ proto::NodeState get_published_state(const proto::StorageNodeRecord& record) {
 
 }  // namespace
 
+proto::ClusterCommand make_substitution_command(NodeId node, int64_t time) {
+  proto::ClusterCommand command;
+  command.mutable_set_substitution_time()->set_node(node.value);
+  command.mutable_set_substitution_time()->set_time(time);
+  return command;
+}
+
 void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info) {
   nodes_.try_emplace(
       NodeId(info.id()),
@@ -83,17 +90,23 @@ void MembershipMonitor::adopt_record(const NodeRegistry& registry,
   are_domains_outdated_ |= is_newly_replaced ||
                            registration.host() != node.record.registration().host() ||
                            registration.rack() != node.record.registration().rack();
-  if (node.record.id() == 0) {
-    node.substitution_time = std::max(node.substitution_time, record.substitution_time());
+  if (record.substitution_time() >
+      std::max(node.substitution_time, node.record.substitution_time())) {
+    node.substitution_time = record.substitution_time();
+    const Duration age = (get_unix_time() - node.substitution_time) * 1s;
+    node.replacement_time =
+        options_.provisional_period - std::clamp<Duration>(age, 0s, options_.provisional_period);
   }
   node.record = record;
   node.successor = NodeId();
+  node.shares_host_with_successor = false;
   node.is_declared_lost = record.is_retiring() && record.state() == proto::NODE_STATE_RETIRED;
   if (!record.is_replaced()) {
     return;
   }
   if (const auto* const successor = registry.find_storage_node(registration.name())) {
     node.successor = NodeId(successor->id());
+    node.shares_host_with_successor = successor->registration().host() == registration.host();
     node.is_declared_lost |= successor->registration().accepts_data_loss();
   }
   // A disk also serves the fragments of its former identifiers.
@@ -145,6 +158,10 @@ void MembershipMonitor::adopt_heartbeat(const proto::StorageHeartbeatRequest& re
   node.version = request.version();
   ++node.heartbeat_count;
   const bool was_reconciled = std::exchange(node.is_reconciled, request.is_reconciled());
+  // The leader that the node registered with may have failed before it logged the substitution.
+  if (request.may_be_old_copy() && !was_reconciled && node.substitution_time == 0) {
+    node.old_copy_time = options_.provisional_period;
+  }
   if (request.is_reconciled() && !request.may_be_old_copy()) {
     node.old_copy_time = {};
   } else if (request.is_reconciled() && !was_reconciled && node.old_copy_time > 0s &&
@@ -237,23 +254,12 @@ void MembershipMonitor::advance_time() {
   }
 }
 
-// Every stripe survives the return of the previous disks of 3 hosts.
+// The period does not depend on the number of substitutes, because disks are swapped one at a time.
 void MembershipMonitor::confirm_disks() {
-  std::vector<MonitoredNode*> substitutes;
-  std::set<HostDomain> hosts;
   for (auto& [id, node] : nodes_) {
-    if (node.substitution_time != 0) {
-      substitutes.push_back(&node);
-      if (!node.record.is_replaced()) {
-        hosts.insert(get_host_domain(id, node.published));
-      }
-    }
-  }
-  const Duration period = hosts.size() > kParityFragmentCount ? options_.unconfirmed_period
-                                                              : options_.provisional_period;
-  for (MonitoredNode* const node : substitutes) {
-    if (get_unix_time() - node->substitution_time > period / 1s) {
-      node->substitution_time = 0;
+    if (node.substitution_time != 0 &&
+        get_unix_time() - node.substitution_time > options_.unconfirmed_period / 1s) {
+      node.substitution_time = 0;
     }
   }
 }
@@ -261,10 +267,7 @@ void MembershipMonitor::confirm_disks() {
 std::optional<proto::ClusterCommand> MembershipMonitor::find_unlogged_substitution() const {
   for (const auto& [id, node] : nodes_) {
     if (node.substitution_time != node.record.substitution_time()) {
-      proto::ClusterCommand command;
-      command.mutable_set_substitution_time()->set_node(id.value);
-      command.mutable_set_substitution_time()->set_time(node.substitution_time);
-      return command;
+      return make_substitution_command(id, node.substitution_time);
     }
   }
   return std::nullopt;
@@ -288,16 +291,27 @@ bool MembershipMonitor::has_enough_stable_hosts() const {
   return hosts.size() == kFragmentCount;
 }
 
+// A replaced disk that is down takes no part in update_failure_domains(). After a recovery of the
+// metadata, its HostId differs from that of its successor on the same host.
+HostDomain MembershipMonitor::find_host_domain(const MonitoredNode& node) const {
+  NodeId id(node.record.id());
+  if (node.shares_host_with_successor && !node.liveness.is_up()) {
+    id = node.successor;
+  }
+  const auto entry = nodes_.find(id);
+  return entry != nodes_.end() && entry->second.domains ? entry->second.domains->host
+                                                        : HostDomain(get_host_id(id).value);
+}
+
 void MembershipMonitor::publish_node(MonitoredNode& node) {
   const proto::RegisterStorageNodeRequest& registration = node.record.registration();
   const bool is_up = node.liveness.is_up() && !(is_damping_enabled_ && node.liveness.is_flapping());
   const int64_t maintenance_end_time = get_maintenance_end_time(node.record);
   const proto::NodeState state = get_published_state(node.record);
   const std::string& rack = node.domains ? node.domains->rack : registration.rack();
+  const HostDomain host = find_host_domain(node);
   const uint32_t host_domain =
-      node.domains && node.domains->host.value != get_host_id(NodeId(node.record.id())).value
-          ? node.domains->host.value
-          : 0;
+      host.value != get_host_id(NodeId(node.record.id())).value ? host.value : 0;
   const bool is_recent_replacement = node.replacement_time > 0s;
   const bool is_provisional = is_recent_replacement || node.old_copy_time > 0s;
   proto::StorageNodeInfo& info = node.published;
@@ -306,6 +320,7 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
       info.host_domain() == host_domain && info.is_provisional() == is_provisional &&
       info.is_recent_replacement() == is_recent_replacement &&
       info.substitution_time() == node.substitution_time &&
+      info.accepts_data_loss() == registration.accepts_data_loss() &&
       info.is_declared_lost() == node.is_declared_lost &&
       info.maintenance_end_time() == maintenance_end_time &&
       info.is_rebalancing() == node.record.is_rebalancing() &&
@@ -323,6 +338,7 @@ void MembershipMonitor::publish_node(MonitoredNode& node) {
   info.set_is_provisional(is_provisional);
   info.set_is_recent_replacement(is_recent_replacement);
   info.set_substitution_time(node.substitution_time);
+  info.set_accepts_data_loss(registration.accepts_data_loss());
   info.set_is_declared_lost(node.is_declared_lost);
   info.set_address(registration.address());
   info.set_state(state);

@@ -10,6 +10,9 @@
 
 namespace caldera {
 
+// `time` is in seconds since 1970, or 0 for a confirmed disk.
+proto::ClusterCommand make_substitution_command(NodeId node, int64_t time);
+
 // What the leader of one term knows beyond the replicated membership: liveness, space and failure
 // domains.
 //
@@ -59,6 +62,7 @@ class MembershipMonitor {
     proto::NodeSpace space;
     proto::NodeVersion version;
     NodeId successor;  // If it is replaced: the node that has its name now, if any.
+    bool shares_host_with_successor = false;
     bool is_declared_lost = false;
     // The node is provisional while either remains: as a replacement, or as a possible old copy.
     Duration replacement_time{};
@@ -88,6 +92,7 @@ class MembershipMonitor {
   void adopt_heartbeat(const proto::StorageHeartbeatRequest& request, MonitoredNode& node);
   void confirm_disks();
   void update_failure_domains();
+  HostDomain find_host_domain(const MonitoredNode& node) const;
   void publish_node(MonitoredNode& node);
   bool try_take_space_update();
 

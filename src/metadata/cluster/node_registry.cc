@@ -1,6 +1,7 @@
 #include "metadata/cluster/node_registry.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/failure_domain.h"
 #include "runtime/network.h"
@@ -143,8 +144,19 @@ bool NodeRegistry::replaces_older_disk(const proto::RegisterStorageNodeRequest& 
     });
     return position == nodes_.end() ? NodeId(UINT32_MAX) : position->first;
   };
-  return current != nullptr && current->registration().disk_uuid() != request.disk_uuid() &&
-         find_first_id(current->registration().disk_uuid()) < find_first_id(request.disk_uuid());
+  if (current == nullptr) {
+    return false;
+  }
+  const auto is_older = [&](const proto::StorageNodeRecord& record) {
+    return record.registration().name() == request.name() &&
+           find_first_id(record.registration().disk_uuid()) < find_first_id(request.disk_uuid());
+  };
+  if (current->registration().disk_uuid() != request.disk_uuid()) {
+    return is_older(*current);
+  }
+  // The disk repeats a request that has committed, and whose response it has not received.
+  return request.stored_node() != current->id() &&
+         std::ranges::any_of(std::views::values(nodes_), is_older);
 }
 
 Status NodeRegistry::validate_new_domains(const proto::RegisterStorageNodeRequest& request) const {

@@ -46,6 +46,12 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   relocation_budget_ = compute_relocation_budget(space_, healthy_count);
 }
 
+void ClusterConditions::record_unknown_node(NodeId id) {
+  Node& node = nodes_[id];
+  node = {.down_time = node.down_time.value_or(get_time()),
+          .host = HostDomain(get_host_id(id).value)};
+}
+
 ClusterConditions::Node ClusterConditions::get_node(NodeId node) const {
   const auto position = nodes_.find(node);
   return position == nodes_.end() ? Node() : position->second;

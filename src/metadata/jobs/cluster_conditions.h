@@ -23,7 +23,11 @@ class ClusterConditions {
 
   void record_sample(const HashMap<NodeId, StorageNode>& nodes, uint64_t live_bytes);
 
-  // A node that is newer than the view counts as healthy.
+  // Makes a referenced node that the view lacks count as down. A rollback or a recovery of the
+  // cluster group may have lost its registration.
+  void record_unknown_node(NodeId id);
+
+  // A node that is newer than the last sample counts as healthy.
   Node get_node(NodeId node) const;
 
   const FailureDomainMap& get_domains() const { return domains_; }

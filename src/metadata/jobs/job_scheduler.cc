@@ -57,6 +57,11 @@ void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
   }
   next_refresh_time_ = get_time() + options_.refresh_interval;
   cluster_.record_sample(nodes, live_bytes);
+  for (const auto& [id, fragment_count] : state_.references.get_fragment_counts()) {
+    if (!nodes.empty() && !nodes.contains(id)) {
+      cluster_.record_unknown_node(id);
+    }
+  }
   compactions_.record_space_sample(shard_count);
   remove_silent_workers();
   repairs_.advance_sweep();

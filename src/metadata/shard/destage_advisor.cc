@@ -49,7 +49,7 @@ void DestageAdvisor::refresh_unusable_nodes() {
     // A retirement can precede the view that shows it.
     bool is_unusable = node == nullptr ? state_.retired_nodes.contains(id)
                                        : node->info.state() != proto::NODE_STATE_ACTIVE;
-    if (node != nullptr && !node->info.is_up()) {
+    if (node == nullptr ? !cluster_.get_storage_nodes().empty() : !node->info.is_up()) {
       down_times[id] = down_times_.try_emplace(id, now).first->second;
       is_unusable = is_unusable || now - down_times[id] >= options_.node_down_delay;
     }

@@ -44,6 +44,43 @@ bool has_pending_edit(const ShardState& state, const Chunk& chunk) {
          }) != 0;
 }
 
+bool is_up(const proto::StorageNodeInfo& info) { return info.is_up(); }
+
+bool is_confirmed(const proto::StorageNodeInfo& info) {
+  return info.is_up() && !is_unconfirmed(info);
+}
+
+bool is_confirmed_or_accepted(const proto::StorageNodeInfo& info) {
+  return is_confirmed(info) || (info.is_up() && info.accepts_data_loss());
+}
+
+using NodePredicate = bool (*)(const proto::StorageNodeInfo&);
+
+FragmentMask find_fragments(const ClusterClient& cluster, const Placement& placement,
+                            NodePredicate predicate) {
+  return select_fragments([&](uint32_t index) {
+    const StorageNode* const node = cluster.find_storage_node(placement[index]);
+    return node != nullptr && predicate(node->info);
+  });
+}
+
+// Whether `chunk` is readable from the nodes that satisfy `predicate`.
+bool has_enough_fragments(const ClusterClient& cluster, const Chunk& chunk,
+                          NodePredicate predicate) {
+  return !chunk.has_lost_rows &&
+         count_fragments(find_fragments(cluster, chunk.placement, predicate) &
+                         ~chunk.missing_fragments) >= kDataFragmentCount;
+}
+
+// Whether the segment or chunk of `source` has over 3 fragments on disks that have replaced others.
+bool depends_on_substitutes(const ClusterClient& cluster, const proto::Source& source) {
+  const Placement placement = source.has_chunk() ? from_proto(source.chunk()).value().placement
+                                                 : from_proto(source.segment()).value().placement;
+  return count_fragments(find_fragments(cluster, placement, [](const proto::StorageNodeInfo& info) {
+           return info.substitution_time() != 0;
+         })) > kParityFragmentCount;
+}
+
 }  // namespace
 
 SourceRetainer::SourceRetainer(ShardReplica& replica, ClusterClient& cluster,
@@ -53,11 +90,14 @@ SourceRetainer::SourceRetainer(ShardReplica& replica, ClusterClient& cluster,
 }
 
 Task<Result<proto::Empty>> SourceRetainer::retain_sources(proto::ChunkSources request) {
-  // A refusal would stop destaging, and then writes.
-  if (state_.sources.get_byte_count() >= options_.max_source_table_bytes) {
-    log_warning("sources not retained",
-                {{"shard", state_.shard}, {"chunk", from_proto(request.chunk().id())}});
-    co_return proto::Empty();
+  // A repair adds one placement to a chunk that the shard has anyway, and must not wait.
+  const bool is_repair = request.chunk_shard() == state_.shard.value &&
+                         state_.find_chunk(from_proto(request.chunk().id()));
+  if (is_table_full() && !is_repair) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "the source table of shard {} has reached {} bytes: return the previous "
+                         "disks of the storage nodes, or set accept_data_loss on their successors",
+                         state_.shard, options_.max_source_table_bytes);
   }
   co_return co_await replica_.propose(commands::kRetainSources, request);
 }
@@ -99,7 +139,9 @@ Task<> SourceRetainer::run_release_loop() {
     }
     const Status view_status = co_await cluster_.refresh_view(get_time() + kRequestTimeout);
     co_await release_sources(select_unneeded_sources(view_status.has_value()));
-    co_await release_sources(select_sources_for_space());
+    if (view_status) {
+      co_await release_sources(select_sources_for_space());
+    }
     co_await release_for_other_shards();
   }
 }
@@ -143,7 +185,7 @@ proto::ReleaseSources SourceRetainer::select_unneeded_sources(bool has_current_v
     }
     const std::optional<Chunk> chunk = state_.find_chunk(key.second);
     bool is_needed = chunk.has_value();
-    if (chunk && has_current_view && is_confirmed(*chunk)) {
+    if (chunk && has_current_view && has_enough_fragments(cluster_, *chunk, is_confirmed)) {
       const Instant start_time = previous_times.try_emplace(chunk->id, now).first->second;
       confirmation_times_[chunk->id] = start_time;
       is_needed = now - start_time < options_.source_release_delay;
@@ -155,53 +197,73 @@ proto::ReleaseSources SourceRetainer::select_unneeded_sources(bool has_current_v
   return request;
 }
 
-bool SourceRetainer::is_confirmed(const Chunk& chunk) const {
-  const FragmentMask unconfirmed = select_fragments([&](uint32_t index) {
-    const StorageNode* const node = cluster_.find_storage_node(chunk.placement[index]);
-    return node == nullptr || !node->info.is_up() || is_unconfirmed(node->info);
-  });
-  return !chunk.has_lost_rows &&
-         count_fragments(unconfirmed | chunk.missing_fragments) <= kParityFragmentCount;
+bool SourceRetainer::is_table_full() const {
+  return state_.sources.get_byte_count() >= options_.max_source_table_bytes;
 }
 
-// An object that is newer than the first retention in its map was probably written to the same
-// disks as its copy. Those go first, and the others only if writes are about to fail.
+// Unless the operator has accepted the loss, writes fail before a source that protects data goes.
 proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
   const ClusterSpace space = measure_space(cluster_);
-  proto::ReleaseSources request;
   if (is_above_high_watermark(space) &&
       state_.sources.get_byte_count() < options_.max_source_table_bytes / 2) {
+    return {};
+  }
+  proto::ReleaseSources request = select_newer_sources();
+  if (!request.items().empty() || (!is_critical(space) && !is_table_full())) {
     return request;
   }
-  using Candidate = std::pair<SourceTable::Key, const proto::Source*>;
-  std::vector<Candidate> candidates;
+  std::vector<SourceTable::Key> keys;
+  for (const auto& [key, record] : state_.sources.get_records()) {
+    if (const std::optional<Chunk> chunk = state_.find_chunk(key.second);
+        key.first == state_.shard && chunk &&
+        has_enough_fragments(cluster_, *chunk, is_confirmed_or_accepted)) {
+      keys.push_back(key);
+    }
+  }
+  // An object frees its space only when no chunk retains it. Consecutive chunks share sources.
+  std::ranges::sort(keys);
+  keys.resize(std::min(divide_round_up(keys.size(), kStepsToReleaseAll), kMaxReleaseCount));
+  for (const SourceTable::Key& key : keys) {
+    add_item(request, key);
+  }
+  if (!keys.empty()) {
+    log_warning("releasing sources for space",
+                {{"shard", state_.shard}, {"chunk_count", keys.size()}});
+  }
+  return request;
+}
+
+// An object that is newer than the first retention in its map was written after the substitution.
+// If it depends on the substitutes, it vanishes with them as its copy does.
+proto::ReleaseSources SourceRetainer::select_newer_sources() const {
   HashMap<uint64_t, uint64_t> first_versions;  // By map.
   for (const auto& [key, record] : state_.sources.get_records()) {
     for (const proto::Source& source : record->sources()) {
       if (find_source_object(source, state_.shard)) {
-        candidates.emplace_back(key, &source);
         uint64_t& version = first_versions.try_emplace(source.map(), UINT64_MAX).first->second;
         version = std::min(version, source.map_version());
       }
     }
   }
-  const auto older = std::ranges::partition(candidates, [&](const Candidate& candidate) {
-    return candidate.second->version() > first_versions.at(candidate.second->map());
-  });
-  size_t release_count = candidates.size() - older.size();
-  if (release_count == 0 && !older.empty() && is_critical(space)) {
-    // An object frees its space only when no chunk retains it.
-    std::ranges::sort(older, {}, [&](const Candidate& candidate) {
-      return find_source_object(*candidate.second, state_.shard);
-    });
-    release_count = divide_round_up(older.size(), kStepsToReleaseAll);
-    log_warning("releasing sources for space",
-                {{"shard", state_.shard}, {"source_count", release_count}});
-  }
-  for (const auto& [key, source] :
-       std::span(candidates).first(std::min(release_count, kMaxReleaseCount))) {
-    *add_item(request, key).add_objects() =
-        to_proto(find_source_object(*source, state_.shard).value());
+  proto::ReleaseSources request;
+  for (const auto& [key, record] : state_.sources.get_records()) {
+    const std::optional<Chunk> chunk = state_.find_chunk(key.second);
+    if (key.first != state_.shard || !chunk || !has_enough_fragments(cluster_, *chunk, is_up)) {
+      continue;
+    }
+    const bool is_loss_accepted = has_enough_fragments(cluster_, *chunk, is_confirmed_or_accepted);
+    std::map<ObjectId, bool> needed_objects;  // All placements of an object are released together.
+    for (const proto::Source& source : record->sources()) {
+      if (const std::optional<ObjectId> object = find_source_object(source, state_.shard)) {
+        needed_objects[*object] |= source.version() <= first_versions.at(source.map()) ||
+                                   (!is_loss_accepted && !depends_on_substitutes(cluster_, source));
+      }
+    }
+    for (const auto& [object, is_needed] : needed_objects) {
+      if (!is_needed && std::cmp_less(request.items_size(), kMaxReleaseCount)) {
+        *add_item(request, key).add_objects() = to_proto(object);
+      }
+    }
   }
   return request;
 }

@@ -22,13 +22,14 @@ class SourceRetainer {
   Task<> release_for_other_shards();
   proto::ReleaseSources select_unneeded_sources(bool has_current_view);
   proto::ReleaseSources select_sources_for_space() const;
-  bool is_confirmed(const Chunk& chunk) const;
+  proto::ReleaseSources select_newer_sources() const;
+  bool is_table_full() const;
 
   ShardReplica& replica_;
   const ShardState& state_ = replica_.get_state();
   ClusterClient& cluster_;
   const ShardOptions& options_;
-  HashMap<ObjectId, Instant> confirmation_times_;  // Since when is_confirmed() has held.
+  HashMap<ObjectId, Instant> confirmation_times_;  // Since when it has 8 confirmed disks.
   TaskScope tasks_;
 };
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kViewTimeout = 200ms;
 
-// Returns the nodes with referenced fragments that are down or retired.
+// Returns the nodes with referenced fragments that are down, retired or not registered.
 HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterClient& cluster,
                                        const proto::GetShardStatisticsRequest& request) {
   HashSet<NodeId> nodes;
@@ -17,8 +17,9 @@ HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterCli
     const StorageNode* const node = cluster.find_storage_node(id);
     if (state.retired_nodes.contains(id) ||
         std::ranges::count(request.down_nodes(), id.value) != 0 ||
-        (node != nullptr &&
-         (!node->info.is_up() || node->info.state() == proto::NODE_STATE_RETIRED))) {
+        (node == nullptr
+             ? !cluster.get_storage_nodes().empty()
+             : !node->info.is_up() || node->info.state() == proto::NODE_STATE_RETIRED)) {
       nodes.insert(id);
     }
   }

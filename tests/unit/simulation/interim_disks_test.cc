@@ -1,0 +1,254 @@
+// Retained sources protect data on interim disks through further faults, and when space runs out.
+#include "management/membership.h"
+#include "management/rebalance.h"
+#include "protocol/cluster_methods.h"
+#include "simulation/message_interceptor.h"
+#include "unit/simulation/retained_sources_fixture.h"
+
+namespace caldera::management::sources_test {
+namespace {
+
+class InterimDisksTest : public StoredSourcesTest {
+ protected:
+  void write_chunks(const std::string& name) {
+    for (uint32_t block = 0; block < kBlockCount; block += 128) {
+      write_blocks(name, block, 128);
+    }
+    // expect_intact() then reads one block of each data fragment.
+    std::erase_if(volumes[name].blocks, [](const auto& entry) { return entry.first % 16 != 0; });
+  }
+
+  void swap_disk(size_t index) {
+    spare_disks[index] = nodes[index]->swap_disk(std::move(spare_disks[index]));
+  }
+
+  void swap_disks_in_turn(Duration interval = 20s) {
+    for (size_t index = 0; index < GetParam().substitute_count; ++index) {
+      swap_disk(index);
+      simulator.run_for(interval);
+    }
+  }
+
+  // Returns the first registration after the swap, as soon as the node has sent it.
+  proto::RegisterStorageNodeRequest swap_disk_until_registration(size_t index) {
+    std::optional<std::string> body;
+    const simulation::MessageInterceptor interceptor(
+        cluster, [&](const simulation::InterceptedMessage& message) {
+          if (message.is_request && message.method_id == methods::kRegisterStorageNode.id &&
+              message.client_host == nodes[index]->get_name()) {
+            body = message.request_body;
+          }
+          message.deliver();
+        });
+    swap_disk(index);
+    cluster.run_until([&] { return body.has_value(); }, 10s);
+    return simulation::parse_message<proto::RegisterStorageNodeRequest>(body.value());
+  }
+
+  proto::StorageNodeInfo load_current_disk(size_t index) {
+    const proto::Membership membership =
+        client.run(load_membership(cluster.make_context())).value();
+    return std::ranges::find_if(membership.storage_nodes(),
+                                [&](const auto& node) {
+                                  return !node.is_replaced() &&
+                                         node.info().name() == nodes[index]->get_name();
+                                })
+        ->info();
+  }
+
+  // Makes a compaction copy the remaining blocks of write_chunks().
+  void discard_most_blocks(const std::string& name) {
+    for (uint32_t block = 0; block < kBlockCount; block += 128) {
+      ASSERT_THAT(call_volume(name, nbd::Command::kTrim, block + 1, 127), is_success());
+    }
+    std::erase_if(volumes[name].blocks, [](const auto& entry) { return entry.first % 128 != 0; });
+    simulator.run_for(30s);
+  }
+
+  // Writes to new volumes until a write fails.
+  void fill_cluster() {
+    const Buffer data = simulator.get_random().draw_buffer(size_t{256} * kBlockSize);
+    for (uint32_t block = 0;; block += 256) {
+      const std::string name = fmt::format("filler-{}", block / kBlockCount);
+      if (block % kBlockCount == 0) {
+        create_volume(name);
+      }
+      if (!call_volume(name, nbd::Command::kWrite, block % kBlockCount, 256, data)) {
+        return;
+      }
+    }
+  }
+};
+
+using SpareHostsTest = InterimDisksTest;
+
+TEST_P(SpareHostsTest, RebalancedFragmentsKeepTheirSources) {
+  for (const char* name : {"b", "c", "d", "e"}) {
+    create_volume(name);
+    write_chunks(name);
+  }
+  swap_disks();
+  simulator.run_for(kProvisionalPeriod + 5s);
+  ASSERT_THAT(run(set_rebalance_running, true), is_success());
+  simulator.run_for(1min);
+  EXPECT_GT(count_calls("retain_sources"), 0);
+  return_disks();
+  for (const char* name : {"b", "c", "d", "e"}) {
+    expect_intact(name);
+  }
+}
+
+TEST_P(SpareHostsTest, ChunksSurviveTheRepairOfADeadNode) {
+  write_chunks("a");
+  swap_disks_in_turn();
+  nodes.back()->process.crash();
+  simulator.run_for(1min);
+  return_disks();
+  expect_intact("a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, SpareHostsTest, testing::Values(Substitution{true, 14, 4}));
+
+using OneSpareHostTest = InterimDisksTest;
+
+TEST_P(OneSpareHostTest, ReadCombinesTheFragmentsOfAllPlacements) {
+  nodes[11]->process.crash();
+  simulator.run_for(5s);
+  write_chunks("a");
+  swap_disks_in_turn();
+  nodes[10]->process.crash();
+  simulator.run_for(40s);  // The repair, and not a rebalance, then takes the spare host.
+  nodes[11]->process.restart();
+  simulator.run_for(1min);
+  worker.crash();
+  return_disks();
+  expect_intact("a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, OneSpareHostTest, testing::Values(Substitution{true, 12, 4}));
+
+using DiskConfirmationTest = InterimDisksTest;
+
+TEST_P(DiskConfirmationTest, SubstitutionSurvivesAMetadataCrashAtAnyStepOfTheRegistration) {
+  for (const bool is_blank : {true, false}) {
+    Duration delay = 200us;
+    for (size_t index = 0; index < nodes.size(); ++index, delay = delay * 3 / 2) {
+      swap_disk_until_registration(index);
+      simulator.run_for(delay);
+      restart_nodes(NodeRole::kMetadata);
+      simulator.run_for(10s);
+      EXPECT_NE(load_current_disk(index).substitution_time(), 0)
+          << "index=" << index << " is_blank=" << is_blank;
+      swap_disk(index);
+      simulator.run_for(5s);
+    }
+    simulator.run_for(is_blank ? kUnconfirmedPeriod : 0s);
+  }
+}
+
+TEST_P(DiskConfirmationTest, ProvisionalPeriodSurvivesARestartOfTheMetadataNodes) {
+  swap_disk(0);
+  simulator.run_for(5s);
+  restart_nodes(NodeRole::kMetadata);
+  simulator.run_for(10s);
+  EXPECT_TRUE(load_current_disk(0).is_provisional());
+  simulator.run_for(2 * kProvisionalPeriod);  // The return of the preferred leader restarts it.
+  EXPECT_FALSE(load_current_disk(0).is_provisional());
+}
+
+TEST_P(DiskConfirmationTest, LateRegistrationDoesNotDisplaceTheReturnedDisk) {
+  const proto::RegisterStorageNodeRequest request = swap_disk_until_registration(0);
+  simulator.run_for(5s);
+  swap_disk(0);
+  simulator.run_for(5s);
+  const uint32_t original = load_current_disk(0).id();
+  EXPECT_TRUE(has_error(client.run(cluster.make_context().cluster.get_cluster_group().call(
+                            methods::kRegisterStorageNode, request)),
+                        ErrorCode::kConflict));
+  EXPECT_EQ(load_current_disk(0).id(), original);
+}
+
+TEST_P(DiskConfirmationTest, ChunksSurviveSubstitutionsThatAreAProvisionalPeriodApart) {
+  swap_disks_in_turn(kProvisionalPeriod + 5s);
+  expect_recovery("marker");
+}
+
+TEST_P(DiskConfirmationTest, ChunksSurviveTheReturnOfOneDiskAfterAnother) {
+  swap_disks_in_turn(15s);
+  simulator.run_for(kProvisionalPeriod);
+  worker.crash();
+  swap_disks_in_turn(30s);
+  expect_intact("marker");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, DiskConfirmationTest,
+                         testing::Values(Substitution{true, 11, 4},
+                                         Substitution{true, 11, 4, kFormatVersion2}));
+
+using OldCopiesTest = InterimDisksTest;
+
+TEST_P(OldCopiesTest, OldCopyIsRecognizedAfterARestartOfTheMetadataNodes) {
+  swap_disk(0);
+  simulator.run_for(1s);
+  restart_nodes(NodeRole::kMetadata);
+  simulator.run_for(10s);
+  EXPECT_NE(load_current_disk(0).substitution_time(), 0);
+}
+
+TEST_P(OldCopiesTest, FullClusterKeepsTheSources) {
+  write_chunks("a");
+  run_on_old_copies();
+  discard_most_blocks("a");
+  EXPECT_GT(count_calls("compact"), 0);
+  fill_cluster();
+  simulator.run_for(20s);
+  return_disks();
+  expect_intact("a");
+}
+
+TEST_P(OldCopiesTest, FullClusterReleasesTheSourcesOnceTheLossIsAccepted) {
+  write_chunks("a");
+  run_on_old_copies();
+  discard_most_blocks("a");
+  fill_cluster();
+  simulator.run_for(20s);
+  const uint64_t used_bytes = run(get_status).raw_used_bytes;
+  EXPECT_THAT(run(get_status).warnings, testing::Contains(testing::HasSubstr("accept_data_loss")));
+  cluster.accept_data_loss();
+  simulator.run_for(20s);
+  EXPECT_LT(run(get_status).raw_used_bytes, used_bytes - kMiB);
+  write_blocks("a", 0, 64);
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, OldCopiesTest, testing::Values(Substitution{false, 11, 6}));
+
+using FullSourceTableTest = InterimDisksTest;
+
+// Two of the three volumes share a shard.
+TEST_P(FullSourceTableTest, NoBlockIsMovedWithoutASource) {
+  create_volume("b");
+  create_volume("c");
+  for (const char* name : {"a", "b", "c"}) {
+    write_chunks(name);
+  }
+  run_on_old_copies();
+  for (const char* name : {"a", "b", "c"}) {
+    discard_most_blocks(name);
+  }
+  return_disks();
+  for (const char* name : {"a", "b", "c"}) {
+    expect_intact(name);
+  }
+}
+
+TEST_P(FullSourceTableTest, RepairsContinueAndKeepTheirSources) {
+  swap_disks_in_turn();
+  ASSERT_THAT(run(get_status).problems, testing::IsEmpty());
+  expect_recovery("marker");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, FullSourceTableTest,
+                         testing::Values(Substitution{false, 11, 6, kNewestFormatVersion, 2}));
+
+}  // namespace
+}  // namespace caldera::management::sources_test

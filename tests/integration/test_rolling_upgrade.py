@@ -66,3 +66,21 @@ def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is
         for name, contents in expected.items():
             assert_contents(new.attach(name), contents)
         new.wait_until_consistent()
+
+
+def test_upgraded_nodes_follow_a_forced_quorum_of_one_old_node(scratch_directory):
+    with run_release("0.2.0", scratch_directory) as old:
+        new = Cluster(old.directory)
+        names = old.get_node_names("storage")
+        old.kill_nodes(*names)
+        new.start_nodes(*names)
+        volume = ModelClient(old.create_attached_volume("vm", "1M"))
+        volume.fill()
+        old.kill_nodes(*old.get_node_names("metadata")[:-1])
+
+        new.run("metadata", "force-quorum", "--yes", "--timeout", 90)
+
+        new.run("node", "wait", *names)
+        volume.reconnect(new.attach("vm"))
+        volume.fill()
+        volume.verify()

@@ -130,11 +130,17 @@ class SnapshotExport {
   uint64_t total_bytes_ = 0;
 };
 
-Task<Result<uint64_t>> export_snapshot(RenewableContext steps, SnapshotName name, ImageSink& image,
-                                       ExportOptions options) {
+Task<Result<uint64_t>> copy_snapshot(RenewableContext steps, SnapshotName name, ImageSink& image,
+                                     ExportOptions options) {
   CO_ASSIGN_OR_RETURN(auto snapshot, co_await describe_snapshot(steps.renew_deadline(), name));
   SnapshotExport operation(steps.renew_deadline(), std::move(snapshot), image, options);
-  co_return co_await run_until_interrupted(operation.run_export(), options.interruption);
+  co_return co_await operation.run_export();
+}
+
+Task<Result<uint64_t>> export_snapshot(RenewableContext steps, SnapshotName name, ImageSink& image,
+                                       const ExportOptions& options) {
+  return run_until_interrupted(copy_snapshot(steps, std::move(name), image, options),
+                               options.interruption);
 }
 
 }  // namespace

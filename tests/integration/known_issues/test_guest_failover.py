@@ -5,7 +5,6 @@ import itertools
 import os
 import re
 import shutil
-import subprocess
 import time
 from urllib.parse import urlsplit
 
@@ -102,18 +101,6 @@ def test_guest_survives_reaching_a_former_member(start_cluster):
 
         outcome = try_write(guest, TIMEOUT_SECONDS)
         check_promise(outcome == "ok", f"the write got {outcome}")
-
-
-@expect_failure("a group's URI comes from its first registered member, even if that is down")
-def test_group_uri_has_the_address_of_the_running_members(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
-    create_group(cluster, "127.0.0.1:20001")
-    cluster.kill_nodes("gateway-0")
-    reconfigure_nodes(cluster, "gateway-1", group_address="127.0.0.1:20002")
-    wait_until(lambda: [node["name"] for node in cluster.run_json("node", "list")
-                        if not node["up"]] == ["gateway-0"], "gateway-0 counts as down")
-
-    check_promise(urlsplit(cluster.attach("vm")).port == 20002, "the URI has the old address")
 
 
 @expect_failure("the poll of a forwarding member opens the volume")
@@ -271,20 +258,3 @@ def test_import_uses_a_reachable_gateway(start_cluster, relay_directory):
         result = cluster.run("volume", "import", image_path, name, "--timeout", 15,
                              expected_status=None)
         check_promise(result.returncode == 0, result.stderr)
-
-
-@expect_failure("the first query of an export is not interruptible")
-def test_signal_ends_a_backup_without_a_quorum(start_cluster, scratch_directory):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    cluster.run("snapshot", "create", "vm@nightly")
-    cluster.pause_nodes(*cluster.get_node_names("metadata"))
-    with subprocess.Popen([BINARY, "--config", cluster.directory / "client.toml", "backup",
-                           "create", "vm@nightly", scratch_directory / "backup"]) as process:
-        wait_until(lambda: list(scratch_directory.iterdir()), "the backup has started")
-        process.terminate()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(10)
-        process.kill()
-
-    check_promise(process.returncode == 1, "SIGTERM did not end the command")

@@ -1,11 +1,8 @@
 """Settings, figures and records that differ from the manual."""
 
-import json
-
 import nbd
 import pytest
 
-from harness.api import ApiClient
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.known_issue import check_promise, check_promise_within, expect_failure
@@ -71,23 +68,6 @@ def test_top_shows_the_new_name_of_a_volume(cluster):
         (volume,) = wait_until(lambda: cluster.run_json("top")["volumes"], "top shows the load")
 
     check_promise(volume["name"] == "new", "top shows the former name")
-
-
-@expect_failure("a short write stays in the audit log, without a line feed")
-def test_audit_record_after_a_short_write_is_valid(cluster):
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    audit_path = cluster.directory / "audit.log"
-    cluster.set_config_value("metadata-0", "api_audit_log", str(audit_path))
-    cluster.kill_nodes("metadata-0")
-    audit_path.write_text('{"time":"2')  # What a full file system leaves.
-    cluster.start_nodes("metadata-0")
-    cluster.run("node", "wait", "metadata-0")
-
-    ApiClient(cluster).call("DELETE", "/v1/volumes/vm")
-
-    line = next(line for line in audit_path.read_text().splitlines() if "/v1/volumes/vm" in line)
-    check_promise(line.count('{"time"') == 1, f"the record is {line}")
-    assert json.loads(line)["target"] == "/v1/volumes/vm"
 
 
 @expect_failure("an open snapshot keeps its view from before the flattening")

@@ -16,5 +16,4 @@
   `CommandThatStallsAfterItsLookupKeepsLaterVolume`.
 - **Cost:** 16 bytes for each snapshot and 32 for each volume, in format version 3. A detach or a
   forced attach that races with another attach may get 409. A repeated attempt needs every shard to
-  answer with an error. A retry after a rename or a deletion can still answer 404 for a change that
-  was applied once.
+  answer with an error.

@@ -206,6 +206,9 @@ Task<Result<std::vector<Attachment>>> attach_volumes(Context context,
 Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
                                                        std::vector<SnapshotName> names,
                                                        AttachOptions options) {
+  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
   CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));
   std::vector<ExistingAttachment> existing;
@@ -224,7 +227,7 @@ Task<Status> move_volumes(Context context, std::vector<std::string> names, std::
   CO_ASSIGN_OR_RETURN(const auto request, make_move_request(membership, gateway));
   CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
   for (const proto::VolumeInfo& volume : volumes) {
-    if (volume.gateway() != request.group()) {
+    if (volume.gateway() != request.group() && !context.is_replay()) {
       co_return make_error(ErrorCode::kConflict, "'{}' is not attached at gateway group '{}'",
                            volume.name(), request.group());
     }

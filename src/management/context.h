@@ -30,6 +30,9 @@ struct Attempt {
   // Another attempt may have taken effect, so the operation skips the checks that this would fail.
   bool is_repeated = false;
   std::map<Sequence, uint32_t> request_counts;
+  // Nonzero in a replay: all groups have closed the prefix, so the operation can only collect their
+  // recorded responses, and skips its checks. Volumes that no longer exist resolve to this shard.
+  ShardId replay_shard;
 };
 
 inline constexpr Duration kDefaultQueryTimeout = 5s;
@@ -42,6 +45,7 @@ struct Context {
   Duration query_timeout = kDefaultQueryTimeout;
 
   bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
+  bool is_replay() const { return attempt != nullptr && attempt->replay_shard != ShardId(); }
   // All attempts resolve names as of this index, so they never find different volumes.
   uint64_t get_attempt_index() const {
     return attempt == nullptr ? 0 : get_request_index(attempt->request_id_prefix);

@@ -19,15 +19,18 @@ namespace {
 
 using SnapshotsByVolume = std::map<std::string, std::vector<SnapshotInfo>>;
 
+// The request is atomic, so that the failure of one member does not split a volume group.
 proto::CreateSnapshotsRequest make_create_request() {
   proto::CreateSnapshotsRequest request;
+  request.set_is_atomic(true);
   request.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
   return request;
 }
 
-// Calls `visit` with the index of each target that exists.
-Task<Status> visit_existing_snapshots(Context context, const Targets& targets,
-                                      std::function<Status(size_t)> visit) {
+// Calls `visit` with the index and the description of each target that exists.
+Task<Status> visit_existing_snapshots(
+    Context context, const Targets& targets,
+    std::function<Status(size_t, const proto::SnapshotInfo&)> visit) {
   return call_in_batches(
       context, targets, methods::kGetSnapshots, {},
       [&targets](proto::TargetsRequest& request, size_t index) {
@@ -35,15 +38,24 @@ Task<Status> visit_existing_snapshots(Context context, const Targets& targets,
       },
       [visit = std::move(visit)](const proto::GetSnapshotsResponse& response, int position,
                                  size_t index) {
-        return from_item_status(response.statuses(position)) ? visit(index) : Status();
+        return from_item_status(response.statuses(position))
+                   ? visit(index, response.snapshots(position))
+                   : Status();
       });
 }
 
+// A repeated attempt ignores the snapshots that another attempt may have taken.
 Task<Status> check_snapshots_absent(Context context, const Targets& targets) {
-  return visit_existing_snapshots(context, targets, [&targets](size_t index) -> Status {
-    return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
-                      targets[index].name);
-  });
+  return visit_existing_snapshots(
+      context, targets,
+      [context, &targets](size_t index, const proto::SnapshotInfo& snapshot) -> Status {
+        if (context.is_replay() ||
+            (context.is_repeated() && snapshot.request_index() >= context.get_attempt_index())) {
+          return {};
+        }
+        return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
+                          targets[index].name);
+      });
 }
 
 // Returns a volume that has the snapshot, and prefers one whose snapshot is attached.
@@ -61,6 +73,25 @@ Task<Result<proto::FindSnapshotSetResponse>> find_snapshot_set(Context context,
     });
   }));
   co_return found;
+}
+
+// Whether the existing snapshot `name` cannot come from another attempt of the operation.
+Task<Result<bool>> is_from_other_operation(Context context, SnapshotName name) {
+  if (!context.is_repeated()) {
+    co_return true;
+  }
+  // `name.volume` is the volume's current name, which may be newer than the first attempt.
+  const auto targets = co_await resolve_snapshots({context.cluster, context.deadline}, {name});
+  if (has_error(targets, ErrorCode::kNotFound)) {
+    co_return make_error(ErrorCode::kBusy, "volume '{}' was renamed or deleted during the request",
+                         name.volume);
+  }
+  CO_RETURN_IF_ERROR(targets);
+  const Status status = co_await check_snapshots_absent(context, *targets);
+  if (!has_error(status, ErrorCode::kAlreadyExists)) {
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return !status;
 }
 
 // As run_for_each_shard(), for tasks that delay commits.
@@ -167,10 +198,11 @@ Task<Result<std::vector<proto::VolumeGroup>>> find_partial_groups(
     }
   }
   std::map<int, int> snapshot_counts;  // By group index.
-  CO_RETURN_IF_ERROR(co_await visit_existing_snapshots(context, targets, [&](size_t index) {
-    ++snapshot_counts[group_indexes[index]];
-    return Status();
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await visit_existing_snapshots(context, targets, [&](size_t index, const auto&) {
+        ++snapshot_counts[group_indexes[index]];
+        return Status();
+      }));
   std::vector<proto::VolumeGroup> groups;
   for (const auto& [index, count] : snapshot_counts) {
     if (count != all_groups.groups(index).volumes_size()) {
@@ -242,13 +274,17 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
 }  // namespace
 
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) {
-  CO_ASSIGN_OR_RETURN(Targets targets, co_await resolve_snapshots(context, std::move(names)));
-  if (!context.is_repeated()) {
-    CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
-  }
+  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
+  CO_ASSIGN_OR_RETURN(Targets targets, co_await resolve_snapshots(context, names));
+  CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
   proto::VolumeGroupList groups;
   if (spans_shards(targets) || targets.size() > kMaxBatchSize) {
     CO_ASSIGN_OR_RETURN(groups, co_await load_groups(context, targets));
+    // A volume that was renamed since its lookup is missing from `groups`, and would split its
+    // group.
+    CO_RETURN_IF_ERROR(co_await resolve_snapshots(context, std::move(names)));
     CO_ASSIGN_OR_RETURN(targets,
                         co_await create_group_snapshots(context, groups, std::move(targets)));
   }
@@ -264,6 +300,9 @@ Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> 
     co_return make_error(ErrorCode::kInvalidArgument, "{} atomic snapshots exceed the limit of {}",
                          names.size(), kMaxBatchSize);
   }
+  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
   if (spans_shards(targets)) {
     proto::VolumeGroup group;
@@ -279,14 +318,18 @@ Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> 
     co_return co_await create_snapshots_across_shards(context, group,
                                                       targets.front().id.snapshot());
   }
-  proto::CreateSnapshotsRequest request = make_create_request();
-  request.set_is_atomic(true);
-  co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots, request);
+  co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots,
+                                      make_create_request());
 }
 
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot) {
   CO_ASSIGN_OR_RETURN(const auto found, co_await find_snapshot_set(context, snapshot));
-  if (!found.volume().empty() && !context.is_repeated()) {
+  bool is_name_used = false;
+  if (!found.volume().empty()) {
+    const SnapshotName name{found.volume(), snapshot};
+    CO_ASSIGN_OR_RETURN(is_name_used, co_await is_from_other_operation(context, name));
+  }
+  if (is_name_used) {
     co_return make_error(
         ErrorCode::kAlreadyExists,
         "snapshot '{}' already exists; with 'resume', only the missing ones are taken",

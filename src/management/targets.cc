@@ -11,11 +11,12 @@ Task<Result<Targets>> locate_volumes(Context context, std::vector<std::string> v
   Targets targets(volume_names.size());
   for (size_t index = 0; index < targets.size(); ++index) {
     const proto::VolumeLocation& location = locations.at(index);
-    if (location.volume() == 0) {
+    if (location.volume() == 0 && !context.is_replay()) {
       co_return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", volume_names[index]);
     }
     targets[index].name = std::move(volume_names[index]);
-    targets[index].shard = ShardId(location.shard());
+    targets[index].shard =
+        location.volume() == 0 ? context.attempt->replay_shard : ShardId(location.shard());
     targets[index].id.set_volume(location.volume());
   }
   co_return targets;
@@ -61,6 +62,9 @@ Task<Result<Targets>> resolve_snapshots(Context context, std::vector<SnapshotNam
 
 Task<Result<std::vector<proto::VolumeInfo>>> get_volumes(Context context, const Targets& targets) {
   std::vector<proto::VolumeInfo> volumes(targets.size());
+  if (context.is_replay()) {
+    co_return volumes;
+  }
   CO_RETURN_IF_ERROR(co_await call_in_batches(
       context, targets, methods::kGetVolumes, {},
       [&](proto::GetVolumesRequest& request, size_t index) {
@@ -76,6 +80,9 @@ Task<Result<std::vector<proto::VolumeInfo>>> get_volumes(Context context, const 
 Task<Result<std::vector<proto::SnapshotInfo>>> get_snapshots(Context context,
                                                              const Targets& targets) {
   std::vector<proto::SnapshotInfo> snapshots(targets.size());
+  if (context.is_replay()) {
+    co_return snapshots;
+  }
   CO_RETURN_IF_ERROR(co_await call_in_batches(
       context, targets, methods::kGetSnapshots, {},
       [&](proto::TargetsRequest& request, size_t index) {

@@ -28,7 +28,8 @@ Task<Result<std::vector<proto::VolumeLocation>>> find_volumes(Context context,
 Task<Result<Targets>> resolve_volumes(Context context, std::vector<std::string> names);
 Task<Result<Targets>> resolve_snapshots(Context context, std::vector<SnapshotName> names);
 
-// Both return one element for each target, and fail with kNotFound if it does not exist.
+// Both return one element for each target, and fail with kNotFound if it does not exist. In a
+// replay the elements are empty.
 Task<Result<std::vector<proto::VolumeInfo>>> get_volumes(Context context, const Targets& targets);
 Task<Result<std::vector<proto::SnapshotInfo>>> get_snapshots(Context context,
                                                              const Targets& targets);

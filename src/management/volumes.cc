@@ -107,6 +107,9 @@ Task<Status> create_volumes_in_shard(Context context, std::vector<std::string> n
 Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
                                     std::vector<std::string> names, ShardSelection selection) {
   CO_RETURN_IF_ERROR(validate_volume_names(names));
+  CO_RETURN_IF_ERROR(validate_snapshot_names({&source, 1}));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   if (!context.is_repeated()) {
     CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
     CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
@@ -142,6 +145,9 @@ Task<Status> resize_volume(Context context, std::string name, uint64_t size_byte
 }
 
 Task<Status> set_volume_limits(Context context, std::string name, LimitChange change) {
+  CO_RETURN_IF_ERROR(validate_name("volume", name));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   VolumeLimits limits;
   proto::SetVolumeLimitsRequest request;
   if (change.iops || change.bytes_per_second || change.burst_seconds) {

@@ -15,7 +15,8 @@ inline constexpr rpc::Method<proto::RecordAttemptRequest, proto::IdempotencyReco
     350};
 // Both fail with kUnsupported below format version 3.
 inline constexpr rpc::Method<proto::Empty, proto::RequestIndex> kReserveRequestIndex{351};
-inline constexpr rpc::Method<proto::CloseRequestsRequest, proto::Empty> kCloseRequests{352};
+inline constexpr rpc::Method<proto::CloseRequestsRequest, proto::CloseRequestsResponse>
+    kCloseRequests{352};
 
 }  // namespace methods
 }  // namespace caldera

@@ -46,8 +46,11 @@ Status record_attempt(ClusterState& state, const proto::RecordAttemptRequest& re
   RETURN_IF_ERROR(state.idempotency_keys.record_attempt(request));
   const proto::IdempotencyRecord& record = *state.idempotency_keys.find_record(request.key());
   const std::string prefix(get_request_prefix(record.first_attempt()));
-  if (record.has_response() && record.is_repeated() && !prefix.empty() &&
-      state.directory.find_outcome(prefix) == nullptr) {
+  if ((record.has_response() || request.closes_requests()) && record.is_repeated() &&
+      !prefix.empty() && state.directory.find_outcome(prefix) == nullptr) {
+    if (request.closes_requests() && state.directory.may_have_accepted_request(prefix)) {
+      state.idempotency_keys.mark_request_accepted(request.key());
+    }
     state.directory.add_outcome(prefix, {});
   }
   return {};

@@ -25,6 +25,11 @@ class IdempotencyTable {
   // Fails, with no effect, with kInvalidArgument or kConflict.
   Status record_attempt(const proto::RecordAttemptRequest& request);
 
+  // Requires that `key` has a record.
+  void mark_request_accepted(const std::string& key) {
+    records_.find_mutable(key)->set_has_accepted_request(true);
+  }
+
   // Adds a record with a new key, and evicts the oldest one if the table is full.
   void add_record(proto::IdempotencyRecord record) { records_.add_value(std::move(record)); }
 

@@ -97,6 +97,15 @@ const proto::ItemStatus* VolumeDirectory::find_outcome(const std::string& reques
   return outcome == nullptr ? nullptr : &outcome->status();
 }
 
+bool VolumeDirectory::may_have_accepted_request(const std::string& prefix) const {
+  const auto operation = operations_.lower_bound(prefix);
+  return get_request_index(prefix) <= evicted_request_index_ ||
+         (operation != operations_.end() && operation->first.starts_with(prefix)) ||
+         std::ranges::any_of(get_outcomes(), [&](const Outcome& outcome) {
+           return outcome.request_id().starts_with(prefix);
+         });
+}
+
 VolumeId VolumeDirectory::get_creation_watermark() const {
   VolumeId watermark = last_volume_ + 1;
   for (const auto& [request_id, operation] : operations_) {

@@ -64,6 +64,9 @@ class VolumeDirectory {
   // Returns nullptr unless the request has ended.
   const proto::ItemStatus* find_outcome(const std::string& request_id) const;
 
+  // Whether a request with `prefix` has begun, or its outcome may be evicted. Scans all outcomes.
+  bool may_have_accepted_request(const std::string& prefix) const;
+
   // Both require that `request_id` has no outcome. An outcome of a bare prefix also closes the
   // other identifiers with that prefix. See protocol/request_id.h.
   Status check_unexpired(const std::string& request_id) const;

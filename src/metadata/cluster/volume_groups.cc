@@ -27,7 +27,7 @@ Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request,
                       request.volumes_size(), remaining_count);
   }
   for (const std::string& name : request.volumes()) {
-    if (!volumes_.contains(name)) {
+    if (find_volume(name, request_index).volume == VolumeId()) {
       return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
     }
     if (const std::string group = get_group(name).name; !group.empty() && group != request.name()) {

@@ -90,7 +90,8 @@ Result<proto::Empty> retain_sources(ShardState& state, const proto::ChunkSources
 Result<proto::Empty> release_sources(ShardState& state, const proto::ReleaseSources& request);
 
 // response_cache.cc
-Result<proto::Empty> close_requests(ShardState& state, const proto::CloseRequestsRequest& request);
+Result<proto::CloseRequestsResponse> close_requests(ShardState& state,
+                                                    const proto::CloseRequestsRequest& request);
 
 // volume_commands.cc
 Result<proto::BatchResponse> create_volumes(ShardState& state,

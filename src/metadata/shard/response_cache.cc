@@ -1,5 +1,7 @@
 #include "metadata/shard/response_cache.h"
 
+#include <algorithm>
+
 #include "metadata/shard/commands.h"
 #include "protocol/request_id.h"
 
@@ -58,9 +60,13 @@ void evict_all_responses(ShardState& state) {
 }
 
 // Its cached response is its only effect.
-Result<proto::Empty> commands::close_requests(ShardState& /*state*/,
-                                              const proto::CloseRequestsRequest& /*request*/) {
-  return proto::Empty();
+Result<proto::CloseRequestsResponse> commands::close_requests(
+    ShardState& state, const proto::CloseRequestsRequest& request) {
+  proto::CloseRequestsResponse response;
+  response.set_has_accepted_request(std::ranges::any_of(state.responses, [&](const auto& cached) {
+    return std::string_view(cached->request_id).substr(1).starts_with(request.request_id());
+  }));
+  return response;
 }
 
 }  // namespace caldera

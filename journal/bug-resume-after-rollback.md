@@ -14,6 +14,8 @@ without telling any witness.
 - Renewals and resumes name the newest version that the gateway has seen committed. A shard that lacks it after a read
   barrier halts. From format version 3 on it logs that, because the gateway forgets it in a restart. The gateway also
   checks each map that it loads, for leaders of 0.2.0.
+- A shard also halts if its history lacks the session of a renewal, which the first fix overlooked. The renewal repeats
+  the cluster identifier that the shard sent, so a session of blank disks cannot halt the real ones.
 - After a cold start, a shard waits up to one read lease for the renewals of its holders. Otherwise it would tell the
   witnesses its forked position first, and the current disks would then count as rolled back.
 - A leader commits data only while 4 witnesses have stored a position of its term, and lag by at most 3 s. Otherwise it

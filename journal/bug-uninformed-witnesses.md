@@ -8,12 +8,17 @@ served zeros for an acknowledged block until they were up.
 **Cause.** The selection of witnesses prefers running nodes, also for a confirmation. So the nodes that were asked had
 nothing in common with those that were told.
 
-**Fix.** The 11 hosts of the highest rank are told whenever they are up, as in 0.2.0. A confirmation now also needs 4 of
-them. While at most 3 had been down, one of these was told. A disk that the operator has given up is not awaited.
+**Fix.** The 11 hosts of the highest rank are told whenever they are up, as in 0.2.0. A confirmation now also waits for
+one of them, for up to 10 minutes. A draining disk that is down is not among the 11.
+
+**Failed attempt.** The first fix waited for 4 of them without a limit. A model testing it stopped 8 of 24 hosts for good,
+and no command could end the stall after a cold start.
 
 **Rejected.** A replicated list of witnesses protects only from format version 3 on, and is rolled back with the rest.
-Requiring 8 of the fixed 11 would stop a cluster that loses one rack in a power loss.
 
-**Test.** `RollbackWitnessesTest.NodesThatWereNotToldDoNotConfirmAHistory`.
+**What remains.** A rollback of less than a sweep interval passes if every witness that was told stays down for 10
+minutes, or boots after a fixed host that had been down.
 
-**Cost.** After a cold start, a group waits while 8 or more of those 11 hosts are down, however many others run.
+**Tests.** `RollbackWitnessesTest.NodesThatWereNotToldDoNotConfirmAHistory` and `RollbackWitnessesTest.AColdStart*`.
+
+**Cost.** After a cold start without any of those 11 hosts, all groups wait for 10 minutes.

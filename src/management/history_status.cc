@@ -22,7 +22,7 @@ std::string describe_rollback(const HistoryStatus& history, const ClusterStatus&
                 "{})",
                 node != status.nodes.end() ? node->name : std::to_string(history.witness()),
                 history.group(), history.witness_position())
-          : fmt::format("gateway {} has seen a write that the metadata disks lack (group {})",
+          : fmt::format("gateway {} has seen a state that the metadata disks lack (group {})",
                         history.witness_gateway(), history.group());
   return fmt::format(
       "The metadata was rolled back: {}. Volumes stall, and nothing is deleted. Start the metadata "

@@ -66,6 +66,9 @@ Task<> Session::run_renewal_loop(proto::ProcessIdentity process) {
       log_warning("session not renewed",
                   {{"shard", shard_}, {"session", id_}, {"error", response.error()}});
     }
+    if (response && response->has_origin()) {
+      *request.mutable_origin() = response->origin();
+    }
     if (response && request.lists_predecessors()) {
       request.set_lists_predecessors(false);
       co_await close_predecessors(*response);

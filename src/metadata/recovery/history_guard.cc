@@ -17,6 +17,8 @@ constexpr Duration kPublishInterval = 100ms;
 // Also bounds the delay of a change that notify_change() has not announced.
 constexpr Duration kWitnessSelectionInterval = 1s;
 constexpr uint64_t kMaxMissedRoundCount = 3s / kPublishInterval;
+// No command works before a confirmation, so none could give up hosts that never return.
+constexpr Duration kPreferredWitnessTimeout = 10min;
 constexpr Duration kTransferInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
 // A group without a leader must not keep the others from serving.
@@ -179,6 +181,7 @@ Task<> HistoryGuard::wait_for_witnesses() {
   }
   std::set<NodeId> confirming_nodes;
   TaskScope queries;
+  const Instant deadline = get_time() + kPreferredWitnessTimeout;
   while (check_not_rolled_back()) {
     const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
     const bool has_witnesses = witnesses.size() > kMaxSilentWitnessCount;
@@ -196,7 +199,9 @@ Task<> HistoryGuard::wait_for_witnesses() {
       if (has_witnesses &&
           std::cmp_less_equal(std::ranges::count_if(witnesses, is_silent),
                               kMaxSilentWitnessCount) &&
-          includes_preferred_witnesses(group_.id, cluster_.get_storage_nodes(), confirming_nodes)) {
+          (get_time() >= deadline ||
+           includes_preferred_witnesses(group_.id, cluster_.get_storage_nodes(),
+                                        confirming_nodes))) {
         co_return;
       }
     }

@@ -134,12 +134,18 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
 }
 
 Task<Status> Shard::verify_known_version(proto::KnownVersion known, std::string gateway) {
-  if (!lacks_version(get_state(), known)) {
+  return halt_if_lost(
+      [this, known = std::move(known)] { return lacks_version(get_state(), known); },
+      std::move(gateway));
+}
+
+Task<Status> Shard::halt_if_lost(std::function<bool()> is_lost, std::string gateway) {
+  if (!is_lost()) {
     co_return Status();
   }
   CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
   CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
-  if (lacks_version(get_state(), known)) {
+  if (is_lost()) {
     leader->get_history_guard().halt_for_lost_commit(gateway);
   }
   co_return leader->get_history_guard().check_not_rolled_back();
@@ -147,6 +153,10 @@ Task<Status> Shard::verify_known_version(proto::KnownVersion known, std::string 
 
 Task<Status> Shard::admit_renewal(const proto::RenewSessionRequest& request) {
   const SessionId id(request.session());
+  if (request.has_origin() && request.origin().cluster_uuid() == cluster_.get_cluster_uuid()) {
+    const auto is_lost = [&] { return !get_state().history.includes_position(id.value); };
+    CO_RETURN_IF_ERROR(co_await halt_if_lost(is_lost, request.origin().owner()));
+  }
   // A recovery, which gives up commits on purpose, closes all sessions.
   const SessionState* const session = get_state().sessions.find(id);
   if (session == nullptr || request.omits_lease()) {
@@ -206,6 +216,10 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(const proto::RenewSession
   }
   for (const LeaseId lease : leader->get_destage_advisor().list_leases_to_destage(id)) {
     *response.add_leases_to_destage() = to_proto(lease);
+  }
+  if (!request.has_origin() && !cluster_.get_cluster_uuid().empty()) {
+    response.mutable_origin()->set_cluster_uuid(cluster_.get_cluster_uuid());
+    response.mutable_origin()->set_owner(session->owner);
   }
   if (request.lists_predecessors()) {
     for (const SessionId predecessor : leader->get_leases().list_predecessors(request.process())) {

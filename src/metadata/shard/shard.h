@@ -56,7 +56,8 @@ class Shard final : public ShardView {
   // Fails with kNotLeader. The result is valid until the next suspension.
   Result<ShardLeader*> get_leader();
 
-  // Halts the shard, and fails, if it lacks the version `known`, which `gateway` has seen.
+  // Both halt the shard, and fail, if it lacks a change that `gateway` has seen.
+  Task<Status> halt_if_lost(std::function<bool()> is_lost, std::string gateway);
   Task<Status> verify_known_version(proto::KnownVersion known, std::string gateway);
 
   // Fails unless the history is current, and includes the last commit of the session.

@@ -3,6 +3,7 @@
 #include "management/volumes.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/history_methods.h"
+#include "simulation/nbd_requests.h"
 #include "unit/gateway/metadata_loss_fixture.h"
 
 namespace caldera {
@@ -58,9 +59,13 @@ TEST_F(MetadataRollbackTest, OldDisksServeNothingUntilStorageNodesAnswer) {
   for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
     node->process.crash();
   }
+  restart_nodes(NodeRole::kGateway);  // It would report the rollback.
   restart_nodes(NodeRole::kMetadata, old_images);
   run_for(10s);
-  const Reply& stalled = start_request(client, nbd::Command::kRead, 0, kBlockSize);
+  Process& process = cluster->get_client();
+  auto& stalled = process.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
+  process.spawn(store_result(
+      simulation::connect_with_retries(process.get_runtime().network, volume_uri), stalled));
   for (size_t index = 0; index < kMetadataNodeCount; ++index) {
     get_process(NodeRole::kMetadata, index).restart();
     run_for(5s);

@@ -1,4 +1,6 @@
 // Rollbacks of the metadata that the running storage nodes have not heard of.
+#include <ranges>
+
 #include "management/recovery.h"
 #include "metadata/recovery/witnesses.h"
 #include "protocol/history_methods.h"
@@ -37,6 +39,15 @@ class RollbackWitnessesTest : public MetadataLossFixture {
     restart_nodes(NodeRole::kMetadata, old_images);
     interceptor.reset();
     return current_images;
+  }
+
+  void stop_witnesses(size_t count) {
+    ClusterClient& cluster_client = cluster->make_context().cluster;
+    ASSERT_TRUE(run(cluster_client.refresh_view()));
+    const auto nodes = cluster_client.get_storage_nodes();
+    for (const NodeId witness : select_witnesses(ShardId(1), nodes) | std::views::take(count)) {
+      cluster->get_node(nodes.at(witness).info.name()).process.crash();
+    }
   }
 
   std::optional<simulation::MessageInterceptor> interceptor;
@@ -113,12 +124,7 @@ TEST_F(RollbackWitnessesTest, NodesThatWereNotToldDoNotConfirmAHistory) {
   ASSERT_TRUE(write_block(client, 0, 'b'));
   run_for(500ms);
 
-  ClusterClient& cluster_client = cluster->make_context().cluster;
-  ASSERT_TRUE(run(cluster_client.refresh_view()));
-  const auto nodes = cluster_client.get_storage_nodes();
-  for (const NodeId witness : select_witnesses(ShardId(1), nodes)) {
-    cluster->get_node(nodes.at(witness).info.name()).process.crash();
-  }
+  stop_witnesses(kWitnessCount);
   restart_nodes(NodeRole::kGateway);
   restart_nodes(NodeRole::kMetadata, old_images);
   run_for(30s);
@@ -127,6 +133,35 @@ TEST_F(RollbackWitnessesTest, NodesThatWereNotToldDoNotConfirmAHistory) {
   restart_nodes(NodeRole::kStorage);
   run_for(10s);
   expect_problem(Health::kUnavailable, "was rolled back");
+}
+
+TEST_F(RollbackWitnessesTest, AColdStartNeedsOnlyOneFixedWitness) {
+  GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
+  stop_witnesses(kWitnessCount - 1);
+  restart_nodes(NodeRole::kMetadata);
+  run_for(30s);
+  ASSERT_EQ(get_status().health, Health::kDegraded);
+  EXPECT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+}
+
+TEST_F(RollbackWitnessesTest, AColdStartEndsWithoutAnyFixedWitness) {
+  GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
+  stop_witnesses(kWitnessCount);
+  restart_nodes(NodeRole::kMetadata);
+  run_for(11min);
+  ASSERT_EQ(get_status().health, Health::kDegraded);
+  EXPECT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+}
+
+TEST_F(RollbackWitnessesTest, AnIdleGatewayReportsTheLossOfItsSession) {
+  start_cluster();
+  const Images metadata_images = save_images();
+  const Images storage_images = save_images(NodeRole::kStorage);
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  restart_nodes(NodeRole::kMetadata, metadata_images);
+  restart_nodes(NodeRole::kStorage, storage_images);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
 }
 
 }  // namespace

@@ -330,13 +330,14 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
 
 Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storage_node(
     proto::RegisterStorageNodeRequest request) {
-  CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
-                      take_version(request, context_.get_state()));
   // A new leader may not have applied the previous disk's registration yet.
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
   CO_RETURN_IF_ERROR(co_await check_not_outdated(context_, request));
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
   CO_RETURN_IF_ERROR(history_->admit_disk(request));
+  // This error ends the node, so a disk of another cluster must not get it.
+  CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
+                      take_version(request, context_.get_state()));
   const NodeRegistry& registry = context_.get_state().nodes;
   CO_RETURN_IF_ERROR(check_registration(registry, *monitor, request));
   CO_RETURN_IF_ERROR(check_registry_capacity(registry, request));

@@ -12,14 +12,14 @@ successful migration: the destination connects, the source writes, and the desti
 
 | Client | Evidence |
 |---|---|
-| A relay | It holds the write back, and sends a claim with its age on a new connection. The connection's age bounds the claim's time in transit. A claim older than 2 s is refused if another connection has written meanwhile. |
+| A relay | It holds the write back, and sends a claim with its age. The connection's age bounds the claim's time in transit. A claim older than 2 s is refused if another connection has written meanwhile. |
 | Another client of a single gateway | Its host must acknowledge the first byte of the reply. |
 | Another client of a group | A load balancer or a member would acknowledge that byte. So a connection older than 2 s is closed, and a live client resends. |
 
 The last two apply only if another connection has written since this one opened. The 2 s let a client displace a writer
 that never pauses. The previous writer's requests now wait during a claim, so none is acknowledged after these checks.
 
-Because a relay's claim uses a new connection, the later writer of two guests on one relay now also wins if it connected first.
+A relay reconnects before it claims from another local guest, so the later writer of two guests on one relay now also wins if it connected first.
 
 **Rejected.** Closing every such connection would fail each migration of a client that does not reconnect.
 

@@ -34,6 +34,7 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
 
 VolumeDevice::~VolumeDevice() {
   if (std::exchange(connection_.has_written, false)) {
+    open_volume_->arbiter.record_close(connection_);
     publish_writer_presence();
   }
 }
@@ -49,6 +50,10 @@ Task<Status> VolumeDevice::claim_disk(Duration request_age) {
   const Status status = co_await open_volume_->arbiter.elect_claimant(connection_, request_age);
   publish_writer_presence();
   co_return status;
+}
+
+void VolumeDevice::record_acknowledgement(Instant arrival_time) {
+  open_volume_->arbiter.record_acknowledgement(arrival_time);
 }
 
 nbd::LivenessCheck VolumeDevice::get_liveness_check() const {

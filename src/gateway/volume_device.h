@@ -50,6 +50,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   }
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Task<Status> claim_disk(Duration request_age) override;
+  void record_acknowledgement(Instant arrival_time) override;
   nbd::LivenessCheck get_liveness_check() const override;
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;

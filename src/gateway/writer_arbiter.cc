@@ -53,6 +53,16 @@ Task<Status> WriterArbiter::add_connection(Connection& connection) {
   co_return Status();
 }
 
+void WriterArbiter::record_acknowledgement(Instant arrival_time) {
+  last_acknowledged_write_time_ = std::max(last_acknowledged_write_time_, {arrival_time});
+}
+
+void WriterArbiter::record_close(const Connection& connection) {
+  if (connection.serial == writer_serial_) {
+    last_write_time_ = std::min(last_write_time_, last_acknowledged_write_time_);
+  }
+}
+
 bool WriterArbiter::is_listed_as_unused(ClientId client) const {
   return std::ranges::count(volume_.get_description().unused_clients(), client.value) != 0;
 }
@@ -97,12 +107,15 @@ Task<Status> WriterArbiter::elect_claimant(Connection& connection, Duration requ
   // The client's clock may run faster than this one.
   const Instant latest_request_time = get_time() - request_age * 9 / 10;
   co_await claims_.join();
-  if (!connection.has_written) {
-    if (is_outranked(connection) ||
-        (last_write_time_ && get_time() - connection.open_time > kMaxTakeoverDelay)) {
+  if (!connection.has_written && !is_outranked(connection)) {
+    const std::optional<Instant> write_time =
+        std::max(last_write_time_, last_acknowledged_write_time_);
+    // The age of its connection bounds the time for which a claim has been in transit.
+    if (write_time && get_time() - connection.open_time > kMaxTakeoverDelay) {
+      replacement_serial_ = connection.serial == last_serial_ ? last_serial_ + 1 : 0;
       co_return make_error(ErrorCode::kUnavailable, "the claim may have been delayed");
     }
-    if (request_age > kMaxTakeoverDelay && last_write_time_ > latest_request_time) {
+    if (request_age > kMaxTakeoverDelay && write_time > latest_request_time) {
       co_return log_refusal(
           volume_,
           make_error(ErrorCode::kPermissionDenied,
@@ -136,6 +149,9 @@ Task<Status> WriterArbiter::elect_writer(Connection& connection) {
     writer_serial_ = connection.serial;
     ++term_;
     last_write_time_.reset();
+    if (connection.serial == replacement_serial_) {
+      ++disconnect_count_;  // That reconnection has overtaken no connection.
+    }
     // Besides the writer and the connection that it overtakes, there must be one that it replaced.
     may_writer_have_reconnected_ =
         !volume_.is_first_holder() || last_serial_ - disconnect_count_ > 2;

@@ -40,6 +40,11 @@ class WriterArbiter {
 
   void record_write() { last_write_time_ = get_cached_time(); }
 
+  void record_acknowledgement(Instant arrival_time);
+
+  // The unanswered writes of `connection` are never acknowledged, so they refuse no later claim.
+  void record_close(const Connection& connection);
+
   // False during a claim, so that no write is acknowledged between its checks and its result.
   bool is_writer(const Connection& connection) const {
     return connection.serial == writer_serial_ && is_idle();
@@ -76,8 +81,11 @@ class WriterArbiter {
   uint64_t last_serial_ = 0;
   uint64_t disconnect_count_ = 0;
   uint64_t writer_serial_ = 0;  // 0 until a connection of the writing client has written.
+  // The serial that directly follows the last connection that was closed for a claim.
+  uint64_t replacement_serial_ = 0;
   uint64_t term_ = 0;
-  std::optional<Instant> last_write_time_;  // Of the current writer.
+  std::optional<Instant> last_write_time_;               // Of the current writer.
+  std::optional<Instant> last_acknowledged_write_time_;  // Its arrival, for any writer.
   bool may_writer_have_reconnected_ = false;
   Semaphore claim_lock_{1};
   TaskScope claims_;  // A claim outlives its connection, so its outcome is always known.

@@ -60,6 +60,9 @@ class BlockDevice {
   // Returns the check that precedes the connection's first modification.
   virtual LivenessCheck get_liveness_check() const { return LivenessCheck::kNone; }
 
+  // Called with the successful reply to a modification that arrived at `arrival_time`.
+  virtual void record_acknowledgement(Instant /*arrival_time*/) {}
+
   // Called when the client has sent DISC.
   virtual void record_disconnect() {}
 

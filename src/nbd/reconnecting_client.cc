@@ -90,19 +90,20 @@ bool ReconnectingClient::overlaps_earlier_modification(const Modification& modif
   return &*first != &modification;
 }
 
-Task<Result<bool>> ReconnectingClient::claim_disk() {
-  const Instant start_time = get_time();
-  // The age of its connection bounds the time for which a claim has been in transit.
+void ReconnectingClient::replace_connection() {
   if (connection_) {
-    close_connection("replaced for a claim");
+    close_connection("the connection was replaced");
   }
+}
+
+Task<Result<bool>> ReconnectingClient::claim_disk(Instant request_time) {
   std::optional<Result<Buffer>> result;
   while (!result) {
     CO_RETURN_IF_ERROR(co_await ensure_connection());
     if (is_displaced_) {
       co_return false;
     }
-    result = co_await attempt_call(Command::kClaim, (get_time() - start_time) / 1us, 0, {});
+    result = co_await attempt_call(Command::kClaim, (get_time() - request_time) / 1us, 0, {});
   }
   if (has_error(*result, ErrorCode::kPermissionDenied)) {
     co_return false;
@@ -126,7 +127,8 @@ Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command com
     co_return result;
   }
   if (connection == connection_) {
-    drop_connection(result.error());
+    // A gateway routinely closes an old connection for a claim, to bound its time in transit.
+    command == Command::kClaim ? replace_connection() : drop_connection(result.error());
   }
   co_return std::nullopt;
 }

@@ -37,9 +37,13 @@ class ReconnectingClient {
   // to_retry_result() for a modification that it has resent.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
 
-  // Makes this client the writer, on a new connection. Returns false if it is displaced, or if
-  // another client has written while the call was delayed. Fails like call().
-  Task<Result<bool>> claim_disk();
+  // Makes this client the writer, for a write that was issued at `request_time`. Returns false if
+  // it is displaced, or if another client has written while that write was delayed. Fails like
+  // call().
+  Task<Result<bool>> claim_disk(Instant request_time);
+
+  // Makes the unanswered and later requests use a new connection.
+  void replace_connection();
 
  private:
   struct Modification : ListHook {

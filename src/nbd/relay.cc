@@ -21,7 +21,19 @@ class Relay::RemoteDevice final : public BlockDevice {
         client_(std::move(client)),
         info_{.size_bytes = client_->get_size(),
               .is_read_only = client_->has_flag(kExportReadOnly),
-              .allows_multiple_connections = client_->has_flag(kExportCanMultiConn)} {}
+              .allows_multiple_connections = client_->has_flag(kExportCanMultiConn)},
+        open_term_(relay.writer_term_) {
+    relay_.connected_guests_.insert(guest_);
+  }
+
+  ~RemoteDevice() override {
+    relay_.connected_guests_.extract(guest_);
+    if (has_disconnected_ && !relay_.connected_guests_.contains(guest_)) {
+      relay_.remove_guest(guest_);
+    }
+  }
+
+  void record_disconnect() override { has_disconnected_ = true; }
 
   const DeviceInfo& get_info() const override { return info_; }
 
@@ -66,9 +78,14 @@ class Relay::RemoteDevice final : public BlockDevice {
   }
 
   Task<Status> send_claim() {
+    const Instant request_time = get_time();
     const Semaphore::Permit lock = co_await relay_.write_lock_.acquire(UINT64_MAX);
     if (!is_claim_decided_ && !relay_.writers_.displaced.contains(guest_)) {
-      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await client_->claim_disk());
+      // The gateway would rank this connection below that of a local guest that connected later.
+      if (open_term_ != relay_.writer_term_) {
+        client_->replace_connection();
+      }
+      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await client_->claim_disk(request_time));
       if (is_accepted) {
         writer_term_ = ++relay_.writer_term_;
       }
@@ -98,6 +115,8 @@ class Relay::RemoteDevice final : public BlockDevice {
   RelayWriters::Guest guest_;
   std::unique_ptr<ReconnectingClient> client_;
   DeviceInfo info_;
+  uint64_t open_term_;
+  bool has_disconnected_ = false;
   bool is_claim_decided_ = false;
   std::optional<uint64_t> writer_term_;  // Absent unless the claim was accepted.
   Instant next_no_space_log_time_;
@@ -114,18 +133,27 @@ Task<Status> Relay::serve_client(Stream& client, std::string process) {
 
 Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string process,
                                                               std::string export_name) {
+  const RelayWriters::Guest* const guest = find_reconnecting_guest(process);
+  const bool is_reconnection = export_name.empty() && guest != nullptr;
+  if (is_reconnection) {
+    export_name = guest->export_name;
+  }
   CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(export_name));
   CO_ASSIGN_OR_RETURN(auto client,
                       co_await ReconnectingClient::connect(network_, target.uri, target.start_tls,
                                                            {.first_connection = kOpenTimeout}));
   // The start of a guest, or a migration to this host, then fails instead of its first write.
-  if (client->is_displaced()) {
+  if (client->is_displaced() && !is_reconnection) {
     co_return make_error(ErrorCode::kPermissionDenied,
                          "another client has written the volume since these settings were printed: "
                          "run 'caldera volume attach' again for this host");
   }
+  if (export_name.empty() && !process.empty()) {
+    writers_.default_export_guests.insert({process, target.local_export_name});
+    std::ignore = try_store_writers();
+  }
   co_return std::make_unique<RemoteDevice>(
-      *this, RelayWriters::Guest{std::move(process), target.uri.export_name}, std::move(client));
+      *this, RelayWriters::Guest{std::move(process), target.local_export_name}, std::move(client));
 }
 
 Task<> Relay::record_claim(RelayWriters::Guest guest, bool is_accepted) {
@@ -138,14 +166,41 @@ Task<> Relay::record_claim(RelayWriters::Guest guest, bool is_accepted) {
     writers_.displaced.insert(displaced_guest);
   }
   // A relay's only guest does not depend on the host's free space.
-  Status status = store_writers_(writers_);
-  if (!status) {
-    log_warning("relay writers not stored", {{"error", status.error()}});
-  }
+  Status status = try_store_writers();
   while (!status && !writers_.displaced.empty()) {
     co_await sleep_for(kNoSpaceRetryDelay);
     status = store_writers_(writers_);
   }
+}
+
+const RelayWriters::Guest* Relay::find_reconnecting_guest(const std::string& process) const {
+  for (const RelayWriters::Guest& guest : writers_.default_export_guests) {
+    if (guest.process == process && !connected_guests_.contains(guest)) {
+      return &guest;
+    }
+  }
+  return nullptr;
+}
+
+// After DISC, the next connection of the process is a new client, and resends nothing.
+void Relay::remove_guest(const RelayWriters::Guest& guest) {
+  size_t removed_count =
+      writers_.displaced.erase(guest) + writers_.default_export_guests.erase(guest);
+  if (writers_.current == guest) {
+    writers_.current = {};
+    ++removed_count;
+  }
+  if (removed_count > 0) {
+    std::ignore = try_store_writers();
+  }
+}
+
+Status Relay::try_store_writers() {
+  Status status = store_writers_(writers_);
+  if (!status) {
+    log_warning("relay writers not stored", {{"error", status.error()}});
+  }
+  return status;
 }
 
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {

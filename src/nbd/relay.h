@@ -2,6 +2,7 @@
 // connection stays open, and its requests wait.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "nbd/block_device.h"
@@ -13,7 +14,8 @@ namespace caldera::nbd {
 
 struct RelayTarget {
   Uri uri;
-  TlsStarter start_tls;  // Required if `uri` uses TLS.
+  TlsStarter start_tls;           // Required if `uri` uses TLS.
+  std::string local_export_name;  // Always selects this target, unlike the empty name.
 };
 
 // Returns the target for the export name that the local client has asked for.
@@ -23,16 +25,18 @@ using RelayTargetFinder = std::function<Result<RelayTarget>(const std::string& e
 struct RelayWriters {
   struct Guest {
     std::string process;      // Empty if it is unknown.
-    std::string export_name;  // That of its RelayTarget.
+    std::string export_name;  // The local_export_name of its RelayTarget.
 
     friend auto operator<=>(const Guest&, const Guest&) = default;
   };
 
   Guest current;
   std::set<Guest> displaced;
+  // Those that asked for the empty export name. A reconnection must not move one to a later URI.
+  std::set<Guest> default_export_guests;
 };
 
-// May remove the displaced guests that have exited.
+// May remove the guests that have exited.
 using RelayWritersStore = std::function<Status(RelayWriters& writers)>;
 
 // Serves the local clients of one attachment.
@@ -62,11 +66,16 @@ class Relay {
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process,
                                                          std::string export_name);
   Task<> record_claim(RelayWriters::Guest guest, bool is_accepted);
+  // Returns a default export guest of `process` whose connection has ended without DISC, or null.
+  const RelayWriters::Guest* find_reconnecting_guest(const std::string& process) const;
+  void remove_guest(const RelayWriters::Guest& guest);
+  Status try_store_writers();
 
   Network& network_;
   RelayTargetFinder find_target_;
   RelayWriters writers_;
   RelayWritersStore store_writers_;
+  std::multiset<RelayWriters::Guest> connected_guests_;
   // A claim takes all units, and a write takes one.
   Semaphore write_lock_{UINT64_MAX};
   uint64_t writer_term_ = 0;  // Increases with each accepted claim.

@@ -35,11 +35,10 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_export(const Handshake& handshak
 Task<> wait_for_hangup(Stream& client) {
   co_await sleep_for(1s);
   while (const Result<ByteSpan> input = client.peek_input(Stream::kMaxPeekSize)) {
-    if (input->size() < Stream::kMaxPeekSize) {
-      co_await client.wait_readable();
-    } else {
-      co_await sleep_for(kExportOpenTimeout);
+    if (input->size() >= Stream::kMaxPeekSize) {
+      co_return;  // The end of the stream cannot arrive behind input that is not consumed.
     }
+    co_await client.wait_readable();
   }
 }
 

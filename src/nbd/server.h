@@ -53,8 +53,9 @@ struct NegotiatedExport {
   Extensions extensions;
 };
 
-// Resumes once `client` has ended its output, but not in the first second, so that a client can
-// send all of its requests without waiting for a reply. Consumes no input.
+// Resumes once `client` has ended its output or has sent Stream::kMaxPeekSize bytes, but not in the
+// first second, so that a client can send all of its requests without waiting for a reply. Consumes
+// no input.
 Task<> wait_for_hangup(Stream& client);
 
 // Returns the result of `task`. Cancels it, and returns nullopt, at `deadline` or after a hangup.

@@ -381,6 +381,9 @@ void Transmission::send_reply(Request& request) {
     }
     replies_.send_slices(request);
   }
+  if (request.error == ReplyError::kNone && is_modification(request.command)) {
+    device_.record_acknowledgement(request.start_time);
+  }
   requests_->record_reply(request);
   requests_->remove_request(request);
 }

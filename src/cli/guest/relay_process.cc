@@ -27,6 +27,7 @@ Result<nbd::RelayTarget> load_target(const Relay& relay, const std::string& expo
   ASSIGN_OR_RETURN(const RelayConfig config, relay.load_config());
   nbd::RelayTarget target;
   ASSIGN_OR_RETURN(target.uri, config.find_uri(export_name));
+  target.local_export_name = export_name.empty() ? std::to_string(config.uris.size()) : export_name;
   if (target.uri.uses_tls) {
     ASSIGN_OR_RETURN(target.start_tls,
                      rpc::create_client_tls_starter(config.authority_certificate));

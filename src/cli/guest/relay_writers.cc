@@ -26,6 +26,22 @@ nbd::RelayWriters::Guest decode_guest(const Json& object) {
   return {.process = object.at("process"), .export_name = object.at("export_name")};
 }
 
+Json encode_guests(const std::set<nbd::RelayWriters::Guest>& guests) {
+  Json array = Json::array();
+  for (const nbd::RelayWriters::Guest& guest : guests) {
+    array.push_back(encode_guest(guest));
+  }
+  return array;
+}
+
+std::set<nbd::RelayWriters::Guest> decode_guests(const Json& array) {
+  std::set<nbd::RelayWriters::Guest> guests;
+  for (const Json& guest : array) {
+    guests.insert(decode_guest(guest));
+  }
+  return guests;
+}
+
 }  // namespace
 
 std::string identify_process(pid_t pid) {
@@ -45,11 +61,9 @@ std::string identify_process(pid_t pid) {
 nbd::RelayWriters load_writers(const Relay& relay) {
   try {
     const Json document = Json::parse(read_file(relay.get_writers_path()).value_or(""));
-    nbd::RelayWriters writers{.current = decode_guest(document.at("current"))};
-    for (const Json& guest : document.at("displaced")) {
-      writers.displaced.insert(decode_guest(guest));
-    }
-    return writers;
+    return {.current = decode_guest(document.at("current")),
+            .displaced = decode_guests(document.at("displaced")),
+            .default_export_guests = decode_guests(document.at("default_export_guests"))};
   } catch (const Json::exception&) {
     return {};
   }
@@ -57,10 +71,10 @@ nbd::RelayWriters load_writers(const Relay& relay) {
 
 Status store_writers(const Relay& relay, nbd::RelayWriters& writers) {
   std::erase_if(writers.displaced, has_exited);
-  Json document = {{"current", encode_guest(writers.current)}, {"displaced", Json::array()}};
-  for (const nbd::RelayWriters::Guest& guest : writers.displaced) {
-    document["displaced"].push_back(encode_guest(guest));
-  }
+  std::erase_if(writers.default_export_guests, has_exited);
+  const Json document = {{"current", encode_guest(writers.current)},
+                         {"displaced", encode_guests(writers.displaced)},
+                         {"default_export_guests", encode_guests(writers.default_export_guests)}};
   return write_file(relay.get_writers_path(), document.dump(2), kPrivateFileMode,
                     FileSync::kDeferred);
 }

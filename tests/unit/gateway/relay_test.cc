@@ -61,6 +61,19 @@ TEST_F(RelayTest, ResentWriteDoesNotReplaceTheDataOfTheNextGuest) {
 
 TEST_F(RelayTest, RefusedWriteDisplacesNobody) {
   nbd::Client& first = connect(relay_uri);
+  nbd::Client& second = connect(volume_uri);
+  ASSERT_TRUE(write_block(second, 0, 'a'));
+  EXPECT_TRUE(has_error(write_block(first, 0, 'b'), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(write_block(second, 0, 'c'));
+
+  nbd::Client& third = connect(relay_uri);
+  ASSERT_TRUE(write_block(third, 0, 'd'));
+  EXPECT_TRUE(has_error(write_block(first, 0, 'e'), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(write_block(third, 0, 'f'));
+}
+
+TEST_F(RelayTest, RefusedWriteOfAnEarlierUriDisplacesNobody) {
+  nbd::Client& first = connect(relay_uri);
   volume_uri = attach_volume(kVolume);
   nbd::Client& second = connect(relay_uri);
   ASSERT_TRUE(write_block(second, 0, 'a'));

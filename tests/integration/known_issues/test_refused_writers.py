@@ -1,0 +1,69 @@
+"""Valid writers that a gateway refuses, because it cannot distinguish them from stale ones."""
+
+import contextlib
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from harness.cluster import BINARY, MIB, Cluster
+from harness.gateway_group import run_gateway_group
+from harness.known_issue import check_promise, expect_failure
+from harness.load import run_tool
+from harness.qemu_process import run_qemu
+from harness.releases import RELEASE_DIRECTORY, run_release
+from harness.scenarios import SMALL_CLUSTER
+from known_issues.test_guest_failover import make_relay_uri
+from test_relay_claims import write_in_new_process
+
+
+def format_direct_drive(uri, suffix=""):
+    parts = urlsplit(uri)
+    return (f"-drive if=virtio,driver=nbd,server.type=inet,server.host={parts.hostname},"
+            f"server.port={parts.port},export={parts.path[1:]}{suffix}")
+
+
+@pytest.mark.parametrize("is_group", [False, pytest.param(True, marks=expect_failure(
+    "a group closes the connection to check that its client is alive"))])
+def test_migration_of_a_guest_without_reconnect_delay(start_cluster, is_group):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    with run_gateway_group(cluster) if is_group else contextlib.nullcontext():
+        uri = cluster.create_attached_volume("vm", MIB)
+        with (run_qemu(format_direct_drive(uri)) as source,
+              run_qemu(format_direct_drive(cluster.attach("vm")) + " -incoming defer") as target):
+            source.start_slow_migration(target)
+            time.sleep(2.5)
+            assert "wrote" in source.run_io("write -P 1 0 4k")
+            source.finish_migration(target)
+            outputs = [target.run_io(command) for command in ("write 0 4k", "read 0 4k")]
+            check_promise("failed" not in "".join(outputs), f"the destination got {outputs}")
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("is_old_relay", [False, pytest.param(True, marks=expect_failure(
+    "the revocation check of a relay of release 0.2.0 counts as a connection"))])
+def test_guest_starts_after_its_disk_is_filled_through_another_uri(start_cluster, is_old_relay):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    binary = RELEASE_DIRECTORY / "0.2.0/caldera" if is_old_relay else BINARY
+    guest_uri = make_relay_uri(run_tool(binary, "relay", "add", "--format=qemu",
+                                        input=cluster.create_attached_volume("vm", MIB)))
+    time.sleep(7)  # An idle relay checks its URI after 5 s.
+    assert "wrote" in write_in_new_process(cluster.attach("vm"), 1)
+    check_promise("wrote" in write_in_new_process(guest_uri, 2), "the unused URI is displaced")
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("inspects_first", [False, pytest.param(True, marks=expect_failure(
+    "format version 2 does not record which clients have connected"))])
+def test_unused_uri_survives_a_later_writer_before_finalization(scratch_directory, inspects_first):
+    with run_release("0.2.0", scratch_directory) as old:
+        new = Cluster(old.directory)
+        new.restart_gateways()
+        new.run("node", "wait", *new.get_node_names("gateway"))
+        guest_uri = new.create_attached_volume("vm", MIB)
+        fill_uri = new.attach("vm")
+        if inspects_first:
+            run_tool("nbdinfo", "--size", fill_uri)
+            time.sleep(35)  # The gateway closes an idle volume after 30 s.
+        assert "wrote" in write_in_new_process(fill_uri, 1)
+        check_promise("wrote" in write_in_new_process(guest_uri, 2), "the unused URI is displaced")

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "management/requests.h"
+#include "management/targets.h"
 #include "management/volume_changes.h"
 #include "protocol/trash_name.h"
 
@@ -55,9 +55,18 @@ Task<Status> move_to_trash(Context context, std::vector<std::string> names, uint
   proto::ChangeVolumesRequest request;
   request.mutable_rename()->set_trash_seconds(keep_seconds);
   for (const auto batch : split_into_batches<std::string>(names, kMaxConcurrentMoveCount)) {
+    // The outcomes of earlier batches can expire the command's request index. A name that still
+    // resolves at that index refers to the same volume at the batch's new index.
+    Context batch_context = context;
+    Attempt batch_attempt;
+    if (context.attempt == &attempt && batch.data() != names.data()) {
+      batch_context.attempt = nullptr;
+      CO_RETURN_IF_ERROR(co_await ensure_attempt(batch_context, batch_attempt));
+      CO_RETURN_IF_ERROR(co_await resolve_volumes(context, {batch.begin(), batch.end()}));
+    }
     std::vector<Task<Status>> moves;
     for (const std::string& name : batch) {
-      moves.push_back(change_volumes(context, {&name, 1}, request));
+      moves.push_back(change_volumes(batch_context, {&name, 1}, request));
     }
     CO_RETURN_IF_ERROR(co_await run_all(std::move(moves)));
   }

@@ -34,6 +34,34 @@ Task<Result<Names>> change_nodes(Context context, rpc::Method<Request, proto::Em
   co_return names;
 }
 
+Task<Result<Names>> remove_stopped_nodes(Context context, NodeSelection selection, bool is_forced) {
+  static constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kGateway, NodeRole::kWorker};
+  const auto is_draining = [](const NodeInfo& node) { return node.state == NodeState::kDraining; };
+  const auto may_be_stopping = [&](const NodeInfo& node) {
+    return node.is_up && (node.role != NodeRole::kStorage || node.state == NodeState::kRetired ||
+                          (is_forced && is_draining(node)));
+  };
+  for (int poll_count = 1;; ++poll_count) {
+    CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
+    CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kRoles));
+    if (poll_count >= get_stop_poll_count(context.cluster) ||
+        get_time() + 2 * kDrainPollInterval >= context.deadline ||
+        std::ranges::none_of(nodes, may_be_stopping)) {
+      const Names names = list_node_names(nodes);
+      std::vector<DrainProgress> drains;
+      if (is_forced && std::ranges::any_of(nodes, is_draining)) {
+        CO_ASSIGN_OR_RETURN(drains, co_await list_drains(context));
+      }
+      const bool has_sources = std::ranges::any_of(drains, [&](const DrainProgress& drain) {
+        return drain.has_retained_sources && std::ranges::count(names, drain.name) != 0;
+      });
+      const auto method = has_sources ? methods::kRemoveNodesWithSources : methods::kRemoveNodes;
+      co_return co_await change_nodes(context, method, names);
+    }
+    co_await sleep_for(kStopPollInterval);
+  }
+}
+
 }  // namespace
 
 Task<Result<Names>> start_drain(Context context, NodeSelection selection) {
@@ -134,26 +162,13 @@ Task<Status> wait_until_drained(Context context, Names names,
 }
 
 Task<Result<Names>> remove_nodes(Context context, NodeSelection selection) {
-  static constexpr std::array kRoles{NodeRole::kStorage, NodeRole::kGateway, NodeRole::kWorker};
-  const auto may_be_stopping = [](const NodeInfo& node) {
-    return node.is_up && (node.role != NodeRole::kStorage || node.state == NodeState::kRetired);
-  };
-  for (int poll_count = 1;; ++poll_count) {
-    CO_ASSIGN_OR_RETURN(const auto all_nodes, co_await list_nodes(context));
-    CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kRoles));
-    if (poll_count >= get_stop_poll_count(context.cluster) ||
-        get_time() + 2 * kDrainPollInterval >= context.deadline ||
-        std::ranges::none_of(nodes, may_be_stopping)) {
-      co_return co_await change_nodes(context, methods::kRemoveNodes, list_node_names(nodes));
-    }
-    co_await sleep_for(kStopPollInterval);
-  }
+  return remove_stopped_nodes(context, std::move(selection), /*is_forced=*/true);
 }
 
 Task<Result<Names>> remove_unused_nodes(Context context, NodeSelection selection) {
   // A host or a rack selects no gateway.
   CO_RETURN_IF_ERROR(co_await check_no_volume_attached(context, selection.names));
-  co_return co_await remove_nodes(context, std::move(selection));
+  co_return co_await remove_stopped_nodes(context, std::move(selection), /*is_forced=*/false);
 }
 
 }  // namespace caldera::management

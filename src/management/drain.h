@@ -35,10 +35,11 @@ Task<Status> wait_until_drained(Context context, std::vector<std::string> names,
                                 std::function<void(uint64_t)> report_progress = nullptr);
 
 // Forgets gateways, workers and retired storage nodes that were stopped permanently. kConflict: one
-// is still running after a few seconds, or is a storage node that is not retired.
+// is still running after a few seconds, or is a storage node that is not retired. A draining node
+// that holds nothing but retained sources counts as retired.
 Task<Result<std::vector<std::string>>> remove_nodes(Context context, NodeSelection selection);
 
-// The same, after check_no_volume_attached().
+// The same, after check_no_volume_attached(), and without that exception.
 Task<Result<std::vector<std::string>>> remove_unused_nodes(Context context,
                                                            NodeSelection selection);
 

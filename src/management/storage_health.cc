@@ -160,7 +160,8 @@ void assess_drains(const ClusterReports& reports, ClusterStatus& status) {
         "These draining nodes keep the previous copy of data that was moved onto unconfirmed "
         "disks: "
         "{}. These nodes are down, or run on disks that have replaced others: {}. Start them on "
-        "their original disks if those exist. Otherwise the drain ends within 7 days.",
+        "their original disks if those exist. Otherwise the drain ends within 7 days. For a dead "
+        "draining node, 'caldera node remove --force' discards its copies.",
         format_name_list(retaining_names), format_name_list(unconfirmed_names)));
   }
   if (!referenced_names.empty() && hosts.get_host_count() >= kFragmentCount &&

@@ -12,6 +12,8 @@ inline constexpr rpc::Method<proto::ChangeVolumesRequest, proto::Empty> kChangeV
 inline constexpr rpc::Method<proto::GetMembershipRequest, proto::Membership> kGetMembership{306};
 inline constexpr rpc::Method<proto::DrainNodesRequest, proto::Empty> kDrainNodes{307};
 inline constexpr rpc::Method<proto::RemoveNodesRequest, proto::Empty> kRemoveNodes{308};
+// Also removes the draining nodes that are down and hold nothing but retained sources.
+inline constexpr rpc::Method<proto::RemoveNodesRequest, proto::Empty> kRemoveNodesWithSources{353};
 inline constexpr rpc::Method<proto::CancelDrainRequest, proto::Empty> kCancelDrain{320};
 inline constexpr rpc::Method<proto::SetMaintenanceRequest, proto::Empty> kSetMaintenance{321};
 inline constexpr rpc::Method<proto::SetRebalanceRequest, proto::Empty> kSetRebalance{322};

@@ -68,6 +68,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {350, "RecordAttempt"},
     {351, "ReserveRequestIndex"},
     {352, "CloseRequests"},
+    {353, "RemoveNodesWithSources"},
     {370, "RevokeCredentials"},
     {390, "ActivateClusterFormat"},
     {391, "ActivateShardFormat"},

@@ -1,8 +1,10 @@
 #include "simulation/node_operations.h"
 
 #include <map>
+#include <set>
 #include <span>
 
+#include "chunk/failure_domain_map.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
 #include "management/membership.h"
@@ -75,17 +77,19 @@ Task<Result<NodeId>> get_node_id(management::Context operation, std::string name
 }
 
 // Whether the drain of `name` has moved every fragment, and must keep their sources because more
-// than 3 disks are substitutes. That can last for 7 days.
+// than 3 hosts have substitute disks. That can last for 7 days.
 Task<Result<bool>> is_waiting_for_substitutes(management::Context operation, std::string name) {
   CO_ASSIGN_OR_RETURN(const auto drains, co_await management::list_drains(operation));
   CO_ASSIGN_OR_RETURN(const auto membership, co_await management::load_membership(operation));
-  const auto is_substitute = [](const proto::Membership::StorageNode& node) {
-    return !node.is_replaced() && node.info().substitution_time() != 0;
-  };
+  std::set<HostDomain> substitute_hosts;
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    if (!node.is_replaced() && node.info().substitution_time() != 0 && node.info().name() != name) {
+      substitute_hosts.insert(get_host_domain(NodeId(node.info().id()), node.info()));
+    }
+  }
   const auto drain = std::ranges::find(drains, name, &management::DrainProgress::name);
-  co_return drain != drains.end() && drain->fragment_count == 0 &&
-      drain->has_retained_sources&& std::ranges::count_if(membership.storage_nodes(),
-                                                          is_substitute) > kParityFragmentCount;
+  co_return substitute_hosts.size() > kParityFragmentCount&& drain != drains.end() &&
+      drain->fragment_count == 0 && drain->has_retained_sources;
 }
 
 Task<Status> wait_for_drain(management::Context operation, std::string name) {
@@ -122,11 +126,17 @@ Task<Status> drain_completely(WorkloadContext& context, management::NodeSelectio
 }
 
 Task<Status> check_retired_nodes_are_unreferenced(management::Context operation) {
-  CO_ASSIGN_OR_RETURN(const auto drains, co_await management::list_drains(operation));
-  for (const management::DrainProgress& drain : drains) {
-    if (drain.state == management::NodeState::kRetired && drain.fragment_count > 0) {
+  CO_ASSIGN_OR_RETURN(const auto membership, co_await management::load_membership(operation));
+  proto::GetShardStatisticsRequest request;
+  request.set_skips_maps(true);
+  CO_ASSIGN_OR_RETURN(const auto shards,
+                      co_await management::load_shard_statistics(operation, request));
+  const NodeUsage usage(shards);
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    const uint64_t fragment_count = usage.get_fragment_count(NodeId(node.info().id()));
+    if (node.info().state() == proto::NODE_STATE_RETIRED && fragment_count > 0) {
       co_return make_error(ErrorCode::kConflict, "retired node {} has {} referenced fragments",
-                           drain.name, drain.fragment_count);
+                           node.info().name(), fragment_count);
     }
   }
   co_return Status();

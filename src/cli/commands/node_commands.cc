@@ -196,7 +196,9 @@ void add_node_commands(Command& program) {
   nodes.add_command("drain-status", "Show what is left on each draining node", run_drain_status);
   add_selection_command(nodes, "cancel-drain", "Use draining nodes again", run_cancel_drain);
   add_selection_command(nodes, "remove", "Unregister stopped nodes that hold no data", run_remove)
-      .add_flag("--force", arguments.is_forced, "Also gateways at which volumes are attached");
+      .add_flag(
+          "--force", arguments.is_forced,
+          "Also gateways with volumes, and draining nodes whose previous copies are then lost");
   add_selection_command(nodes, "safe-to-stop", "Check that I/O continues without some nodes",
                         run_safe_to_stop)
       .add_flag("--wait", arguments.waits, "Return when it is safe");

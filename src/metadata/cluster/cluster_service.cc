@@ -138,7 +138,8 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   });
   add_handler(methods::kRevokeCredentials, &ClusterService::revoke_credentials);
   add_handler(methods::kGetMembership, &ClusterService::get_membership);
-  add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes);
+  add_handler(methods::kRemoveNodes, &ClusterService::remove_nodes<false>);
+  add_handler(methods::kRemoveNodesWithSources, &ClusterService::remove_nodes<true>);
   add_handler(methods::kSetSchedule, &ClusterService::set_schedule);
   add_handler(methods::kListSchedules, &ClusterService::list_schedules);
   add_handler(methods::kListVolumeGroups, &ClusterService::list_volume_groups);
@@ -468,6 +469,7 @@ Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenance
   return propose_command(std::move(command));
 }
 
+template <bool kIgnoresSources>
 Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesRequest request) {
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
   // A later node may be running under a removed name.
@@ -476,7 +478,11 @@ Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesReques
     CO_RETURN_IF_ERROR(from_item_status(*outcome));
     co_return proto::Empty();
   }
-  CO_RETURN_IF_ERROR(co_await check_previous_disks_unneeded(context_, request.names()));
+  if constexpr (kIgnoresSources) {
+    CO_RETURN_IF_ERROR(co_await retire_stopped_nodes(context_, request.names()));
+  }
+  CO_RETURN_IF_ERROR(
+      co_await check_previous_disks_unneeded(context_, request.names(), kIgnoresSources));
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
   for (const std::string& name : request.names()) {
     // For a storage node that is not retired, the command fails with the more useful reason.

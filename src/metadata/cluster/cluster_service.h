@@ -55,6 +55,7 @@ class ClusterService {
   Task<Result<proto::Membership>> get_membership(proto::GetMembershipRequest request);
   Task<Result<proto::Empty>> activate_format(proto::ActivateFormatRequest request);
   Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);
+  template <bool kIgnoresSources>
   Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
   Task<Result<proto::RequestIndex>> reserve_request_index(proto::Empty request);
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);

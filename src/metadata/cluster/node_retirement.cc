@@ -25,11 +25,14 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
   return request;
 }
 
-Task<Result<NodeUsage>> load_node_usage(const ClusterContext& context) {
+Task<Result<NodeUsage>> load_node_usage(const ClusterContext& context, bool ignores_sources) {
   proto::GetShardStatisticsRequest request;
   request.set_skips_maps(true);
-  CO_ASSIGN_OR_RETURN(const auto responses,
+  CO_ASSIGN_OR_RETURN(auto responses,
                       co_await call_every_shard(context, methods::kGetShardStatistics, request));
+  if (ignores_sources) {
+    std::ranges::for_each(responses, &proto::ShardStatistics::clear_source_nodes);
+  }
   co_return NodeUsage(responses);
 }
 
@@ -40,8 +43,9 @@ bool has_needed_previous_disk(const NodeRegistry& registry, const NodeUsage& usa
 }
 
 Task<Result<std::set<uint32_t>>> select_unneeded_nodes(const ClusterContext& context,
-                                                       std::set<uint32_t> nodes) {
-  CO_ASSIGN_OR_RETURN(const NodeUsage usage, co_await load_node_usage(context));
+                                                       std::set<uint32_t> nodes,
+                                                       bool ignores_sources) {
+  CO_ASSIGN_OR_RETURN(const NodeUsage usage, co_await load_node_usage(context, ignores_sources));
   const NodeRegistry& registry = context.get_state().nodes;
   std::erase_if(nodes, [&](uint32_t node) {
     const auto entry = registry.get_storage_nodes().find(NodeId(node));
@@ -53,8 +57,9 @@ Task<Result<std::set<uint32_t>>> select_unneeded_nodes(const ClusterContext& con
 
 // A shard never reverts a retirement. So that a drain can be cancelled while it moves data, no
 // shard retires a node before all have stopped referencing it.
-Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t> nodes) {
-  CO_ASSIGN_OR_RETURN(nodes, co_await select_unneeded_nodes(context, nodes));
+Task<Status> begin_retirements(const ClusterContext& context, std::set<uint32_t> nodes,
+                               bool ignores_sources = false) {
+  CO_ASSIGN_OR_RETURN(nodes, co_await select_unneeded_nodes(context, nodes, ignores_sources));
   // A replaced disk that runs would register again once it is retired, and take the name back.
   std::erase_if(nodes, [&](uint32_t id) {
     const StorageNode* const node = context.cluster.find_storage_node(NodeId(id));
@@ -92,7 +97,8 @@ std::set<uint32_t> list_retirement_candidates(const ClusterState& state) {
   return nodes;
 }
 
-Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesRequest request) {
+Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesRequest request,
+                          bool ignores_sources = false) {
   CO_ASSIGN_OR_RETURN(const auto responses,
                       co_await call_every_shard(context, methods::kRetireNodes, request));
   std::set<uint32_t> nodes;
@@ -105,7 +111,7 @@ Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesReque
   }
   // A fragment that was committed after begin_retirements() may have become a retained source.
   if (request.only_if_unreferenced()) {
-    CO_ASSIGN_OR_RETURN(nodes, co_await select_unneeded_nodes(context, nodes));
+    CO_ASSIGN_OR_RETURN(nodes, co_await select_unneeded_nodes(context, nodes, ignores_sources));
   }
   if (nodes.empty()) {
     co_return Status();
@@ -120,7 +126,34 @@ Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesReque
 
 }  // namespace
 
-Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry::NameList names) {
+Task<Status> retire_stopped_nodes(ClusterContext context, NodeRegistry::NameList names) {
+  constexpr Duration kViewTimeout = 5s;
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(get_time() + kViewTimeout));
+  std::set<uint32_t> nodes;
+  for (const std::string& name : names) {
+    const auto* const record = context.get_state().nodes.find_storage_node(name);
+    if (record == nullptr || record->state() != proto::NODE_STATE_DRAINING) {
+      continue;
+    }
+    const StorageNode* const node = context.cluster.find_storage_node(NodeId(record->id()));
+    if (node == nullptr || node->info.is_up()) {
+      co_return make_error(ErrorCode::kConflict, "node '{}' is running: stop it first", name);
+    }
+    nodes.insert(record->id());
+  }
+  CO_RETURN_IF_ERROR(co_await begin_retirements(context, nodes, /*ignores_sources=*/true));
+  proto::RetireNodesRequest request =
+      make_retire_request(context.get_state(), proto::NODE_STATE_DRAINING);
+  for (const uint32_t node : std::exchange(*request.mutable_nodes(), {})) {
+    if (nodes.contains(node)) {
+      request.add_nodes(node);
+    }
+  }
+  co_return co_await retire_nodes(context, std::move(request), /*ignores_sources=*/true);
+}
+
+Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry::NameList names,
+                                           bool ignores_sources) {
   std::map<NodeId, std::string> names_by_disk;
   for (const std::string& name : names) {
     const NodeRegistry& registry = context.get_state().nodes;
@@ -134,7 +167,7 @@ Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry:
   if (names_by_disk.empty()) {
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const NodeUsage usage, co_await load_node_usage(context));
+  CO_ASSIGN_OR_RETURN(const NodeUsage usage, co_await load_node_usage(context, ignores_sources));
   for (const auto& [disk, name] : names_by_disk) {
     if (usage.is_needed(disk)) {
       co_return make_error(ErrorCode::kConflict,

@@ -10,6 +10,10 @@ namespace caldera {
 Task<> retire_nodes_in_shards(ClusterContext context);
 
 // Fails with kConflict if a shard needs a previous disk of one of the retired nodes among `names`.
-Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry::NameList names);
+Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry::NameList names,
+                                           bool ignores_sources);
+
+// Retires the draining nodes among `names` that are down and hold nothing but retained sources.
+Task<Status> retire_stopped_nodes(ClusterContext context, NodeRegistry::NameList names);
 
 }  // namespace caldera

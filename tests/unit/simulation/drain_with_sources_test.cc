@@ -1,0 +1,68 @@
+// How a drain ends when its node keeps the sources of data on substitute disks.
+#include "management/drain.h"
+#include "unit/simulation/retained_sources_fixture.h"
+
+namespace caldera::management::sources_test {
+namespace {
+
+class DrainWithSourcesTest : public RetainedSourcesTest {
+ protected:
+  void SetUp() override {
+    for (uint32_t index = 0; index < GetParam().substitute_count; ++index) {
+      spare_disks[index] = nodes[index]->swap_disk(std::move(spare_disks[index]));
+      simulator.run_for(20s);
+    }
+    ASSERT_THAT(run(start_drain, selection), is_success());
+  }
+
+  void wait_until_only_sources_remain() {
+    simulator.run_for(30s);
+    const DrainProgress drain = run(list_drains).value().at(0);
+    ASSERT_EQ(drain.state, NodeState::kDraining);
+    ASSERT_EQ(drain.fragment_count, 0);
+  }
+
+  const NodeSelection selection{.names = {nodes.back()->get_name()}};
+};
+
+TEST_P(DrainWithSourcesTest, DrainFinishesWhenDisksAreConfirmed) {
+  wait_until_only_sources_remain();
+  simulator.run_for(kUnconfirmedPeriod);
+  EXPECT_EQ(run(list_drains).value().at(0).state, NodeState::kRetired);
+  expect_intact("marker");
+}
+
+TEST_P(DrainWithSourcesTest, DrainFinishesAfterOriginalDisksReturn) {
+  wait_until_only_sources_remain();
+  return_disks();
+  simulator.run_for(kUnconfirmedPeriod + kProvisionalPeriod);
+  EXPECT_EQ(run(list_drains).value().at(0).state, NodeState::kRetired);
+  expect_intact("marker");
+}
+
+TEST_P(DrainWithSourcesTest, RemovalRequiresForceAndStoppedNode) {
+  wait_until_only_sources_remain();
+  EXPECT_THAT(run(remove_nodes, selection), is_error(ErrorCode::kConflict, selection.names[0]));
+  nodes.back()->process.crash();
+  simulator.run_for(10s);
+  EXPECT_THAT(run(remove_unused_nodes, selection), is_error(ErrorCode::kConflict, "may hold"));
+  EXPECT_THAT(run(remove_nodes, selection), is_success());
+  EXPECT_THAT(run(list_drains).value(), testing::IsEmpty());
+  restart_nodes(NodeRole::kGateway);
+  expect_intact("marker");
+}
+
+TEST_P(DrainWithSourcesTest, ForcedRemovalRefusesNodeWithReferencedFragments) {
+  worker.crash();
+  nodes.back()->process.crash();
+  simulator.run_for(10s);
+  const DrainProgress drain = run(list_drains).value().at(0);
+  ASSERT_TRUE(drain.has_retained_sources);
+  ASSERT_GT(drain.fragment_count, 0);
+  EXPECT_THAT(run(remove_nodes, selection), is_error(ErrorCode::kConflict, "may hold"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, DrainWithSourcesTest, testing::Values(Substitution{true, 12, 6}));
+
+}  // namespace
+}  // namespace caldera::management::sources_test

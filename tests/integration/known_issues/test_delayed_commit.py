@@ -1,0 +1,52 @@
+"""A large write whose chunk loses fragments while its commit waits for a quorum."""
+
+import shutil
+import time
+
+from harness.client import Client
+from harness.cluster import MIB
+from harness.known_issue import check_promise, expect_failure
+from harness.scenarios import SMALL_CLUSTER, get_outcome
+from harness.waiting import wait_until
+
+STORAGE_NAMES = [f"storage-{index}" for index in range(4)]
+
+
+@expect_failure("the gateway acknowledges an applied commit although its verification has failed")
+def test_write_is_repeated_after_a_failed_verification(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    uri = cluster.create_attached_volume("vm", MIB)
+    client = Client(uri)
+    client.write(0, b"a" * MIB)
+    cluster.kill_nodes(*STORAGE_NAMES)
+    for name in STORAGE_NAMES:
+        shutil.copy(cluster.directory / name / "disk", cluster.directory / name / "copy")
+    cluster.start_nodes(*STORAGE_NAMES)
+    cluster.run("node", "wait", *STORAGE_NAMES)
+    Client(cluster.create_attached_volume("other", MIB)).write(0, b"o" * MIB)
+    leader_name = wait_until(lambda: cluster.run_json("metadata", "groups")[1]["leader"],
+                             "the shard has a leader")
+    follower_names = set(cluster.get_node_names("metadata")) - {leader_name}
+    cluster.pause_nodes(*follower_names)
+    try:
+        cookie = client.begin_write(0, b"b" * MIB)
+        assert not client.poll_reply(cookie, 2)
+        cluster.kill_nodes(*STORAGE_NAMES)
+        for name in STORAGE_NAMES:
+            (cluster.directory / name / "copy").replace(cluster.directory / name / "disk")
+        # A slow gateway has no chunk to verify yet, in which case the test passes.
+        deadline = time.monotonic() + 30
+        wait_until(lambda: "commit not applied" in cluster.read_logs()["gateway-0"]
+                   or time.monotonic() > deadline, "the verification fails")
+    finally:
+        cluster.resume_nodes(*follower_names)
+    cluster.start_nodes(*STORAGE_NAMES)
+    cluster.run("node", "wait", *STORAGE_NAMES)
+    client.wait_for_reply(cookie)
+    cluster.restart_gateways()
+
+    client = Client(uri)
+    cookie, data = client.begin_read(0, MIB)
+    outcome = get_outcome(client, cookie, 10)
+    check_promise(outcome == "ok", f"the read of an acknowledged write ended with {outcome}")
+    assert data == b"b" * MIB

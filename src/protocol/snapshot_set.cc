@@ -161,7 +161,8 @@ Task<Status> SnapshotSet::count_existing_snapshots(const proto::VolumeGroup& gro
   // An earlier instance may have taken them, when the group had other members.
   const uint64_t start_index =
       request_.has_run() ? request_.run().run() : get_request_index(request_.request_id());
-  bool are_new = true;
+  uint64_t created_count = 0;
+  uint64_t existing_count = 0;
   for (int index = 0; index < group.volumes_size(); ++index) {
     const proto::VolumeLocation& location = group.locations(index);
     proto::TargetsRequest request;
@@ -174,7 +175,13 @@ Task<Status> SnapshotSet::count_existing_snapshots(const proto::VolumeGroup& gro
     if (!from_item_status(response.statuses(0))) {
       missing_names.push_back(group.volumes(index));
     }
-    are_new &= is_after_request(response.snapshots(0).request_index(), start_index);
+    // The response of the shard has already counted a snapshot with `start_index`.
+    const uint64_t snapshot_index = response.snapshots(0).request_index();
+    if (is_after_request(snapshot_index, start_index)) {
+      ++created_count;
+    } else if (start_index == 0 || snapshot_index < start_index) {
+      ++existing_count;
+    }
   }
   if (!missing_names.empty()) {
     co_return make_error(ErrorCode::kAlreadyExists,
@@ -183,7 +190,8 @@ Task<Status> SnapshotSet::count_existing_snapshots(const proto::VolumeGroup& gro
                          "snapshots of that name, or use another name",
                          request_.name(), missing_names.size(), missing_names.front());
   }
-  (are_new ? progress_.created_count : progress_.existing_count) += group.volumes_size();
+  progress_.created_count += created_count;
+  progress_.existing_count += existing_count;
   co_return Status();
 }
 

@@ -171,6 +171,9 @@ Result<proto::CreateSnapshotSetResponse> create_snapshot_set(
   }
   if (state.format_version >= kFormatVersion3) {
     *response.mutable_excluded_volumes() = request.excluded_volumes();
+    if (request.has_run()) {
+      state.request_index = request.run().run();  // The snapshots record it.
+    }
   }
   const SnapshotState snapshot{.name = request.name(),
                                .created_at_ms = request.created_at_ms(),

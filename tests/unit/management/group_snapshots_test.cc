@@ -134,6 +134,25 @@ TEST_F(GroupSnapshotsTest, RetryTakesVolumesOfDeletedGroups) {
   EXPECT_THAT(list_volumes_without_snapshot(), IsEmpty());
 }
 
+TEST_F(GroupSnapshotsTest, NextLeaderDoesNotReportNewGroupAsSkipped) {
+  begin_run();
+  ASSERT_THAT(run(set_volume_group, {"new", {"left", "right"}}), is_success());
+  find_leader(ShardId()).crash();
+  expect_complete_run();
+}
+
+TEST_F(GroupSnapshotsTest, RetryCountsVolumesOfNewGroupOnce) {
+  ASSERT_THAT(run(create_volumes, {"left", "right"}, kGiB), is_success());
+  ASSERT_THAT(
+      resume_attempt(begin_attempt("key"), bind_arguments(create_snapshot_of_all_volumes, "s")),
+      is_success());
+  ASSERT_THAT(run(set_volume_group, {"new", {"left", "right"}}), is_success());
+  Attempt retry = begin_attempt("key");
+  Context context = make_context();
+  context.attempt = &retry;
+  EXPECT_EQ(get_client_process().run(create_snapshot_of_all_volumes(context, "s")).value_or(0), 2);
+}
+
 TEST_F(GroupSnapshotsTest, RunThatOutlastsItsIntervalReachesEveryGroup) {
   create_spanning_groups();
   delay_metadata_nodes(12ms);

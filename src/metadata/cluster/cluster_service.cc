@@ -342,7 +342,7 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   const NodeRegistry& registry = context_.get_state().nodes;
   CO_RETURN_IF_ERROR(check_registration(registry, *monitor, request));
   CO_RETURN_IF_ERROR(check_registry_capacity(registry, request));
-  const bool is_provisional = registry.replaces_older_disk(request);
+  const bool is_provisional = registry.replaces_disk(request);
   // A disk that knows its identifier accepts fragments as soon as the registration commits.
   if (is_provisional && request.stored_node() != 0) {
     CO_RETURN_IF_ERROR(co_await log_substitution(NodeId(request.stored_node())));

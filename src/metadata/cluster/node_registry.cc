@@ -136,27 +136,19 @@ Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeReque
   return {};
 }
 
-bool NodeRegistry::replaces_older_disk(const proto::RegisterStorageNodeRequest& request) const {
+bool NodeRegistry::replaces_disk(const proto::RegisterStorageNodeRequest& request) const {
   const proto::StorageNodeRecord* const current = find_storage_node(request.name());
-  const auto find_first_id = [&](const std::string& disk_uuid) {
-    const auto position = std::ranges::find_if(nodes_, [&](const auto& entry) {
-      return entry.second.registration().disk_uuid() == disk_uuid;
-    });
-    return position == nodes_.end() ? NodeId(UINT32_MAX) : position->first;
-  };
   if (current == nullptr) {
     return false;
   }
-  const auto is_older = [&](const proto::StorageNodeRecord& record) {
+  const auto is_other_disk = [&](const proto::StorageNodeRecord& record) {
     return record.registration().name() == request.name() &&
-           find_first_id(record.registration().disk_uuid()) < find_first_id(request.disk_uuid());
+           record.registration().disk_uuid() != request.disk_uuid();
   };
-  if (current->registration().disk_uuid() != request.disk_uuid()) {
-    return is_older(*current);
-  }
-  // The disk repeats a request that has committed, and whose response it has not received.
-  return request.stored_node() != current->id() &&
-         std::ranges::any_of(std::views::values(nodes_), is_older);
+  // The disk may repeat a request that has committed, and whose response it has not received.
+  return is_other_disk(*current) ||
+         (request.stored_node() != current->id() &&
+          std::ranges::any_of(std::views::values(nodes_), is_other_disk));
 }
 
 Status NodeRegistry::validate_new_domains(const proto::RegisterStorageNodeRequest& request) const {

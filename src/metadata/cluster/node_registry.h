@@ -45,8 +45,8 @@ class NodeRegistry {
   Status register_storage_node(const proto::RegisterStorageNodeRequest& request,
                                FormatVersion version = kNewestFormatVersion);
 
-  // Whether `request` would take its name from a disk that was registered first.
-  bool replaces_older_disk(const proto::RegisterStorageNodeRequest& request) const;
+  // Whether `request` would take its name from another disk. Either one may be the interim disk.
+  bool replaces_disk(const proto::RegisterStorageNodeRequest& request) const;
 
   // Applies validate_domain_name() to the host and the rack, unless a node already has them.
   Status validate_new_domains(const proto::RegisterStorageNodeRequest& request) const;

@@ -72,13 +72,14 @@ bool has_enough_fragments(const ClusterClient& cluster, const Chunk& chunk,
                          ~chunk.missing_fragments) >= kDataFragmentCount;
 }
 
-// Whether the segment or chunk of `source` has over 3 fragments on disks that have replaced others.
-bool depends_on_substitutes(const ClusterClient& cluster, const proto::Source& source) {
+// Whether the segment or chunk of `source` has a fragment on each substitute disk of `chunk`.
+bool shares_all_substitutes(const ClusterClient& cluster, const proto::Source& source,
+                            const Chunk& chunk) {
   const Placement placement = source.has_chunk() ? from_proto(source.chunk()).value().placement
                                                  : from_proto(source.segment()).value().placement;
-  return count_fragments(find_fragments(cluster, placement, [](const proto::StorageNodeInfo& info) {
-           return info.substitution_time() != 0;
-         })) > kParityFragmentCount;
+  const FragmentMask shared = select_fragments(
+      [&](uint32_t index) { return std::ranges::count(placement, chunk.placement[index]) != 0; });
+  return (find_fragments(cluster, chunk.placement, is_unconfirmed) & ~shared) == 0;
 }
 
 }  // namespace
@@ -234,7 +235,7 @@ proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
 }
 
 // An object that is newer than the first retention in its map was written after the substitution.
-// If it depends on the substitutes, it vanishes with them as its copy does.
+// If it is on all substitutes of its copy, it vanishes whenever that copy does.
 proto::ReleaseSources SourceRetainer::select_newer_sources() const {
   HashMap<uint64_t, uint64_t> first_versions;  // By map.
   for (const auto& [key, record] : state_.sources.get_records()) {
@@ -255,8 +256,9 @@ proto::ReleaseSources SourceRetainer::select_newer_sources() const {
     std::map<ObjectId, bool> needed_objects;  // All placements of an object are released together.
     for (const proto::Source& source : record->sources()) {
       if (const std::optional<ObjectId> object = find_source_object(source, state_.shard)) {
-        needed_objects[*object] |= source.version() <= first_versions.at(source.map()) ||
-                                   (!is_loss_accepted && !depends_on_substitutes(cluster_, source));
+        needed_objects[*object] |=
+            source.version() <= first_versions.at(source.map()) ||
+            (!is_loss_accepted && !shares_all_substitutes(cluster_, source, *chunk));
       }
     }
     for (const auto& [object, is_needed] : needed_objects) {

@@ -168,10 +168,15 @@ TEST_F(QuorumDiagnosisTest, ConflictHaltsTheGroupsAndTheirGarbageVerdicts) {
   const auto gives_verdicts = [&](int index) {
     proto::FindGarbageRequest request;
     request.set_shard(1);
-    return get_client_process()
-        .run(get_client().get_rpc().call(get_metadata_addresses()[index], methods::kFindGarbage,
-                                         request, {}, {.timeout = 1s}))
-        .has_value();
+    request.set_node(1);  // Only the response to a storage node permits a deletion.
+    const auto send_request = [&] {
+      const auto response = get_client_process().run(get_client().get_rpc().call(
+          get_metadata_addresses()[index], methods::kFindGarbage, request, {}, {.timeout = 1s}));
+      return response.has_value();
+    };
+    // The first request may only detect that the connection to a restarted node has failed.
+    const bool is_answered = send_request();
+    return is_answered || send_request();
   };
   EXPECT_EQ(std::ranges::count_if(all_nodes, gives_verdicts), 1);
   cut_power(all_nodes);

@@ -8,6 +8,7 @@
 #include "metadata/cluster/replica_supervisor.h"
 #include "metadata/reachability_check.h"
 #include "metadata/recovery/cluster_summary.h"
+#include "metadata/recovery/confirmed_format.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/state_transfer_service.h"
 #include "metadata/request_forwarding.h"
@@ -158,9 +159,9 @@ class MetadataNode {
   Task<> report_exit(Task<Status> task) { exit_status_.set_value(co_await task); }
 
   Task<> follow_format_version() {
-    while (true) {
-      host_->raise_format_version(cluster_.get_format_version());
-      co_await cluster_.wait_for_view(Instant::max());
+    for (FormatVersion version = kFormatVersion1;;) {
+      version = co_await wait_for_confirmed_format(cluster_, version);
+      host_->raise_format_version(version);
     }
   }
 

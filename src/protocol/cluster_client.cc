@@ -182,9 +182,10 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
     return make_error(ErrorCode::kConflict,
                       "the metadata nodes have formed a new cluster: see 'caldera status'");
   }
-  if (view.format_version() > format_version_) {
+  const bool is_other_cluster = !view.shards().empty() && view.cluster_uuid() != cluster_uuid_;
+  if (view.format_version() > format_version_ || is_other_cluster) {
     RETURN_IF_ERROR(check_format_supported(view.format_version(), "the cluster"));
-    format_version_ = view.format_version();
+    format_version_ = std::max(view.format_version(), kFormatVersion1);
   }
   if (view.live_bytes() != 0) {
     live_bytes_ = view.live_bytes();

@@ -98,7 +98,9 @@ class ClusterMembership {
   Task<> store_view_changes() {
     for (;;) {
       co_await cluster_.wait_for_view(Instant::max());
-      co_await raise_format_version(cluster_.get_format_version());
+      if (cluster_.get_cluster_uuid() == store_.get_identity().cluster_uuid) {
+        co_await raise_format_version(cluster_.get_format_version());
+      }
       const Revocations& revocations = cluster_.get_runtime().network.get_revocations();
       if (const Status status = co_await store_.store_revocations(revocations); !status) {
         log_warning("revocations not stored", {{"error", status.error()}});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "metadata/recovery/confirmed_format.h"
 #include "metadata/shard/range_sizing.h"
 #include "protocol/volume_methods.h"
 
@@ -103,7 +104,9 @@ void ShardLeader::record_lease_end() { leases_changed_.notify_all(); }
 
 Task<> ShardLeader::follow_format_version() {
   while (true) {
-    (void)co_await replica_.activate_format(cluster_.get_format_version());
+    const FormatVersion version =
+        co_await wait_for_confirmed_format(cluster_, replica_.get_state().format_version);
+    (void)co_await replica_.activate_format(version);
     co_await cluster_.wait_for_view(Instant::max());
   }
 }

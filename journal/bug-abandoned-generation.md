@@ -35,5 +35,4 @@ Unique numbers alone were rejected, because the abandoned generation would still
 Three fields in the Raft hard state, which release 0.2.0 ignores. A recovered shard elects its leader up to 1 s later.
 A recovery that a restart interrupts early no longer continues by itself: `status` says to repeat it.
 
-A source node that is cut off, but keeps running, just after it has started the cluster group's generation has
-recorded it. It overwrites the others when it returns, as the command announces.
+For a source node that is cut off but keeps running, see bug-isolated-recovery-source.md.

@@ -17,7 +17,9 @@ in other shards and the views of gateways identify a snapshot by its map and tha
 
 When its reconciliation ends, a shard raises the version of each volume's map to generation × 2^52. A tail may
 therefore have gaps in its versions, and its entries are found by binary search. Release 0.2.0 cannot read such a
-tail, so this needs format version 3. The reconciliation activates that version if all nodes support it.
+tail, so this needs format version 3. The reconciliation activates that version if all running nodes support it.
+The first fix also required all nodes to be up, which few recoveries meet. A model reproduced the wrong image
+with one stopped worker, in `VersionsAreSkippedWhileANodeIsDown`.
 
 Two alternatives were rejected. A new child map for each volume needs a flattening to free its space, and keeps
 overwritten lost blocks referenced. Renumbering the tail cuts clones from versions that are intact.
@@ -28,5 +30,6 @@ overwritten lost blocks referenced. Renumbering the tail cuts clones from versio
 
 ## Cost
 
-A recovery finalizes an upgrade if all nodes are up and run this release. Otherwise a state of format version 2
-still reuses versions. Runs that span a recovery may need wider version columns until they are compacted.
+A recovery finalizes an upgrade if all running nodes have this release, and the others must be upgraded before they
+start. While a node runs release 0.2.0, a state of format version 2 still reuses versions: that test is an expected failure.
+Runs that span a recovery may need wider version columns until they are compacted.

@@ -134,6 +134,14 @@ Task<Status> execute_recovery(Context context, RecoveryPlan plan) {
 
 Task<Status> resume_reclamation(Context context) {
   CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  // By group. They keep a delayed request from ending the suspension of a later recovery.
+  std::vector<uint64_t> positions(context.cluster.get_group_layouts().size());
+  for (ShardId group; group.value < positions.size(); group = group + 1) {
+    CO_ASSIGN_OR_RETURN(const proto::HistoryStatus history,
+                        co_await context.cluster.call_group(group, methods::kGetHistoryStatus, {},
+                                                            context.get_retry_options()));
+    positions[group.value] = history.position();
+  }
   CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await is_reconciling(context));
   if (is_unfinished) {
     co_return make_error(ErrorCode::kConflict, "the recovery is unfinished: see 'caldera status'");
@@ -141,12 +149,14 @@ Task<Status> resume_reclamation(Context context) {
   if (context.cluster.get_format_version() < kFormatVersion2) {
     co_return Status();
   }
-  const proto::ChangeHistoryRequest change =
+  proto::ChangeHistoryRequest change =
       make_phase_change(proto::RECOVERY_PHASE_SUSPENDED, proto::RECOVERY_PHASE_NONE);
-  for (const ShardId shard : context.cluster.get_shards()) {
+  for (ShardId shard(1); shard.value < positions.size(); shard = shard + 1) {
+    change.mutable_phase_change()->set_observed_position(positions[shard.value]);
     CO_RETURN_IF_ERROR(co_await context.cluster.call_shard(shard, methods::kChangeShardHistory,
                                                            change, context.get_retry_options()));
   }
+  change.mutable_phase_change()->set_observed_position(positions.front());
   CO_RETURN_IF_ERROR(co_await context.cluster.get_cluster_group().call(
       methods::kChangeClusterHistory, change, context.get_retry_options()));
   co_return Status();

@@ -121,7 +121,9 @@ bool HostedGroup::send_output(Instant now) {
   for (Message& message : output.messages) {
     message.header.generation = get_own_generation();
     message.header.is_provisional = is_provisional_formation();
-    context_.transport.send_message(id_, message);
+    if (may_announce_generation(message.peer, now)) {
+      context_.transport.send_message(id_, message);
+    }
   }
   if (output.write) {
     ++started_write_count_;

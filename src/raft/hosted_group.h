@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "raft/checkpoint_transfer.h"
@@ -119,6 +120,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void update_activity();
   proto::Predecessor describe_log() const;
   bool admit_generation(const Message& message);
+  bool may_announce_generation(const std::string& peer, Instant now);
+  Task<> check_predecessor(std::string peer);
+  // Returns whether the node at `address` answered.
+  Task<bool> yield_to_continued_replica(std::string address);
 
   bool is_installing() const {
     return received_checkpoint_ || generation_start_ || is_abandoning_ || is_suspended_;
@@ -159,6 +164,13 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   std::optional<GenerationStart> generation_start_;
   uint32_t announced_generation_ = 0;  // The highest one of any message.
   uint32_t recorded_generation_ = 0;
+  uint32_t superseded_generation_ = 0;   // The group has continued without it.
+  bool had_predecessor_leader_ = false;  // The generation deliberately replaces a running group.
+  struct PredecessorCheck {
+    bool is_running = false;
+    Instant expiry = Instant::min();  // Of the last successful one.
+  };
+  std::map<std::string, PredecessorCheck> predecessor_checks_;  // By peer.
 
   uint64_t started_write_count_ = 0;
   uint64_t durable_write_count_ = 0;
@@ -170,6 +182,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Instant leader_deadline_ = Instant::max();  // Of `timer_`, if this replica leads.
   TaskScope transfers_;
   TaskScope removal_checks_;
+  TaskScope predecessor_check_tasks_;
 };
 
 }  // namespace caldera::raft

@@ -9,6 +9,10 @@ namespace {
 // the generation recorded.
 constexpr Duration kRestoreTimeout = 1h;
 
+constexpr Duration kPredecessorCheckInterval = 250ms;
+constexpr Duration kPredecessorCheckTimeout = 500ms;
+constexpr Duration kPredecessorCheckLifetime = 1s;
+
 }  // namespace
 
 Task<Status> HostedGroup::reserve_generation(uint32_t generation) {
@@ -53,10 +57,13 @@ void HostedGroup::install_generation(GenerationStart start) {
                                           {"generation", start.generation},
                                           {"last_index", applied_index_ + entries.size()},
                                           {"is_restore", start.restorer != nullptr}});
+  had_predecessor_leader_ = !replica_.get_leader_address().empty();
   replica_.start_generation(get_first_index(start.generation),
                             start.restorer == nullptr ? describe_log() : proto::Predecessor(),
                             get_time());
   removal_checks_.cancel_all();
+  predecessor_check_tasks_.cancel_all();
+  predecessor_checks_.clear();
   removal_check_time_ = get_time() + (start.restorer == nullptr ? Duration() : kRestoreTimeout);
   update_leadership();
   is_suspended_ = true;
@@ -81,7 +88,8 @@ uint32_t HostedGroup::get_known_generation() const {
 
 bool HostedGroup::has_unrecorded_generation() const {
   return replica_.get_state().hard_state.has_predecessor() &&
-         get_own_generation() != recorded_generation_;
+         (get_own_generation() != recorded_generation_ ||
+          get_own_generation() == superseded_generation_);
 }
 
 bool HostedGroup::is_inactive() const {
@@ -116,6 +124,56 @@ proto::Predecessor HostedGroup::describe_log() const {
   description.set_commit_index(state.commit_index);
   description.set_confirmed_index(std::min(state_machine_.get_confirmed_index(), applied_index_));
   return description;
+}
+
+// A message of a new generation fences its receiver. While a forced quorum has only its source,
+// which may have been isolated, each one needs a recent check of the earlier generation.
+bool HostedGroup::may_announce_generation(const std::string& peer, Instant now) {
+  if (is_inactive() || had_predecessor_leader_ ||
+      replica_.get_state().hard_state.predecessor().replica_id() == 0) {
+    return true;
+  }
+  PredecessorCheck& check = predecessor_checks_[peer];
+  if (!std::exchange(check.is_running, true)) {
+    predecessor_check_tasks_.spawn(check_predecessor(peer));
+  }
+  return now < check.expiry;
+}
+
+Task<> HostedGroup::check_predecessor(std::string peer) {
+  const proto::Configuration configuration =
+      replica_.get_state().hard_state.predecessor().log_end().configuration();
+  if (co_await yield_to_continued_replica(peer)) {
+    std::vector<Task<bool>> calls;
+    for (const proto::Member& member : configuration.members()) {
+      calls.push_back(yield_to_continued_replica(member.address()));
+    }
+    co_await run_until_deadline(wait_for_all(std::move(calls)),
+                                get_time() + kPredecessorCheckTimeout);
+    predecessor_checks_[peer].expiry =
+        is_inactive() ? Instant::min() : get_time() + kPredecessorCheckLifetime;
+  }
+  co_await sleep_for(kPredecessorCheckInterval);
+  predecessor_checks_[peer].is_running = false;
+}
+
+Task<bool> HostedGroup::yield_to_continued_replica(std::string address) {
+  const auto report = co_await context_.transport.load_report(address, id_);
+  const proto::HardState& hard_state = replica_.get_state().hard_state;
+  const proto::LogPrefix& log_end = hard_state.predecessor().log_end();
+  // A replica of release 0.2.0 does not report that a recorded generation has made it inactive.
+  if (report && hard_state.has_predecessor() && !is_inactive() &&
+      report->has_configuration_index() && !report->is_inactive() &&
+      get_generation(report->last_index()) == get_generation(log_end.index()) &&
+      report->last_term() > log_end.term() && report->confirmed_index() > log_end.index()) {
+    log_warning("raft_generation_superseded",
+                {{"group", id_}, {"generation", get_own_generation()}, {"replica", address}});
+    // The cluster group has recorded its own generation, so its view must not record it again.
+    superseded_generation_ = id_ == 0 ? get_own_generation() : 0;
+    recorded_generation_ = 0;
+    update_activity();
+  }
+  co_return report || has_error(report, ErrorCode::kNotFound);
 }
 
 // A replica of an earlier generation may answer, and so catch up, but nothing else.

@@ -27,13 +27,16 @@ bool is_replaced(const proto::Membership& membership, const Service& service) {
 
 }  // namespace
 
-Status check_nodes_support_format(const proto::Membership& membership, FormatVersion version) {
+Status check_nodes_support_format(const proto::Membership& membership, FormatVersion version,
+                                  DownNodePolicy policy) {
   std::vector<std::string> obstacles;
   size_t unreported_count = 0;
   const auto check_node = [&](const std::string& name, bool is_up,
                               const proto::NodeVersion& reported) {
     if (!is_up) {
-      obstacles.push_back(fmt::format("'{}' is down", name));
+      if (policy == DownNodePolicy::kReject) {
+        obstacles.push_back(fmt::format("'{}' is down", name));
+      }
     } else if (reported.newest_format_version() == 0) {
       ++unreported_count;
     } else if (reported.newest_format_version() < version) {

@@ -72,8 +72,10 @@ Status reconcile_cluster(ClusterState& state, const proto::ReconcileCluster& com
   }
   if (command.is_last()) {
     state.nodes.repeat_retirements();
-    state.history.apply_change(
-        make_phase_change(proto::RECOVERY_PHASE_RECONCILING, proto::RECOVERY_PHASE_SUSPENDED));
+    proto::ChangeHistoryRequest change =
+        make_phase_change(proto::RECOVERY_PHASE_RECONCILING, proto::RECOVERY_PHASE_SUSPENDED);
+    change.mutable_phase_change()->set_records_suspension(state.format_version >= kFormatVersion3);
+    state.history.apply_change(change);
   }
   return {};
 }

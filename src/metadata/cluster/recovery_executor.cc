@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "metadata/cluster/format_support.h"
 #include "metadata/cluster/shard_calls.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "protocol/cluster_management_methods.h"
@@ -37,7 +38,13 @@ class Reconciliation {
     if (const size_t count = context_.get_state().directory.get_operations().size()) {
       co_return make_error(ErrorCode::kBusy, "{} volume operations are unfinished", count);
     }
-    CO_RETURN_IF_ERROR(co_await activate_newest_format());
+    CO_ASSIGN_OR_RETURN(proto::Membership membership,
+                        co_await context_.cluster.get_cluster_group().call(
+                            methods::kGetMembership, {}, {.deadline = get_time() + kCallTimeout}));
+    CO_RETURN_IF_ERROR(check_witnesses_reachable(membership));
+    CO_RETURN_IF_ERROR(co_await activate_newest_format(std::move(membership)));
+    // With the new format, the shards record the position of their suspension.
+    CO_RETURN_IF_ERROR(co_await change_shard_phases(proto::RECOVERY_PHASE_NONE));
     // No reachable replica of the earlier generation grants a lease any more.
     const Instant lease_expiry = get_time() + context_.lease_duration;
     for (ShardId shard(1); shard.value <= shard_count_; shard = shard + 1) {
@@ -84,23 +91,39 @@ class Reconciliation {
   }
 
   Task<Status> change_shard_phases(proto::RecoveryPhase expected) {
-    CO_RETURN_IF_ERROR(
-        co_await call_every_shard(context_, methods::kChangeShardHistory,
-                                  make_phase_change(expected, proto::RECOVERY_PHASE_SUSPENDED)));
+    proto::ChangeHistoryRequest change =
+        make_phase_change(expected, proto::RECOVERY_PHASE_SUSPENDED);
+    change.mutable_phase_change()->set_records_suspension(context_.get_state().format_version >=
+                                                          kFormatVersion3);
+    CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kChangeShardHistory, change));
     co_return Status();
   }
 
-  // Only from format version 3 on do the shards skip the map versions of the lost states.
-  Task<Status> activate_newest_format() {
+  // An isolated node must not finish a recovery, because the earlier generation may serve again.
+  Status check_witnesses_reachable(const proto::Membership& membership) const {
+    const auto count = std::ranges::count_if(membership.storage_nodes(), [](const auto& node) {
+      return node.version().newest_format_version() != 0;
+    });
+    if (context_.options.requires_witnesses && count == 0 && !membership.storage_nodes().empty()) {
+      return make_error(ErrorCode::kBusy, "no storage node has reached this leader");
+    }
+    return {};
+  }
+
+  // Only from format version 3 on do the shards skip the map versions of the lost states. A
+  // recovery usually follows the loss of nodes, so those that are down do not prevent it.
+  Task<Status> activate_newest_format(proto::Membership membership) {
     proto::ActivateFormatRequest request;
-    request.set_format_version(kNewestFormatVersion);
     if (context_.get_state().format_version < kNewestFormatVersion) {
-      const auto response = co_await context_.cluster.get_cluster_group().call(
-          methods::kActivateClusterFormat, request, {.deadline = get_time() + kCallTimeout});
-      if (has_error(response, ErrorCode::kConflict)) {
-        log_warning("the recovery keeps the format version", {{"error", response.error()}});
+      const Status support =
+          check_nodes_support_format(membership, kNewestFormatVersion, DownNodePolicy::kIgnore);
+      if (has_error(support, ErrorCode::kConflict)) {
+        log_warning("the recovery keeps the format version", {{"error", support.error()}});
       } else {
-        CO_RETURN_IF_ERROR(response);
+        CO_RETURN_IF_ERROR(support);
+        proto::ClusterCommand command;
+        command.mutable_activate_format()->set_format_version(kNewestFormatVersion);
+        CO_RETURN_IF_ERROR(co_await propose_cluster_command(context_.group, std::move(command)));
       }
     }
     request.set_format_version(context_.get_state().format_version);

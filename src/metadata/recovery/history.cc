@@ -57,8 +57,14 @@ void History::apply_change(const proto::ChangeHistoryRequest& change) {
   if (!change.witness_gateway().empty()) {
     record_.set_witness_gateway(change.witness_gateway());
   }
-  if (change.has_phase_change() && change.phase_change().expected() == get_phase()) {
-    record_.set_phase(change.phase_change().next());
+  const auto& phase_change = change.phase_change();
+  const bool is_outdated = phase_change.has_observed_position() &&
+                           phase_change.observed_position() < record_.suspension_position();
+  if (change.has_phase_change() && phase_change.expected() == get_phase() && !is_outdated) {
+    record_.set_phase(phase_change.next());
+  }
+  if (phase_change.records_suspension()) {
+    record_.set_suspension_position(get_position());
   }
 }
 

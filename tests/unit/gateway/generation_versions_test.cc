@@ -1,4 +1,7 @@
 // Two generations never give one version of a map to different data.
+#include <gtest/gtest-spi.h>
+
+#include "protocol/cluster_methods.h"
 #include "unit/gateway/grown_cluster_fixture.h"
 
 namespace caldera::management {
@@ -15,6 +18,25 @@ class GenerationVersionsTest : public GrownClusterFixture {
     replace_metadata_disks({3, 4, 5}, make_blank_images());
     run_for(5s);
     execute(execute_recovery, execute(plan_forced_quorum, &backup));
+  }
+
+  // Leaves the gateway with the view of a snapshot whose block 0 is 'a', at format version 2.
+  void cache_snapshot_after_backup() {
+    initial_format_version = kFormatVersion2;
+    const nbd::Uri uri = start_cluster_with_remote_shard();
+    back_up();
+    ASSERT_TRUE(write_block(connect(uri), 0, 'a'));
+    create_snapshot_and_clone("remote", "template");
+    create_snapshot_and_clone("template", "guest");
+    ASSERT_EQ(read_block(open_volume("guest"), 0), make_block('a'));
+  }
+
+  // Returns block 0 of a clone of a new snapshot in which that block is 'b'.
+  std::string read_clone_after_restore() {
+    restore_remote_shard();
+    EXPECT_TRUE(write_block(open_volume("remote"), 0, 'b'));
+    create_snapshot_and_clone("remote", "clone");
+    return read_block(open_volume("clone"), 0);
   }
 };
 
@@ -36,18 +58,34 @@ TEST_F(GenerationVersionsTest, CloneGetsNoParentFromAnotherHistory) {
 }
 
 TEST_F(GenerationVersionsTest, NewSnapshotIsNotServedFromTheViewOfALostOne) {
-  initial_format_version = kFormatVersion2;  // The recovery raises it.
-  const nbd::Uri uri = start_cluster_with_remote_shard();
-  back_up();
-  ASSERT_TRUE(write_block(connect(uri), 0, 'a'));
-  create_snapshot_and_clone("remote", "template");
-  create_snapshot_and_clone("template", "guest");
-  ASSERT_EQ(read_block(open_volume("guest"), 0), make_block('a'));
+  cache_snapshot_after_backup();
+  EXPECT_EQ(read_clone_after_restore(), make_block('b'));
+}
 
-  restore_remote_shard();
-  ASSERT_TRUE(write_block(open_volume("remote"), 0, 'b'));
-  create_snapshot_and_clone("remote", "clone");
-  EXPECT_EQ(read_block(open_volume("clone"), 0), make_block('b'));
+TEST_F(GenerationVersionsTest, VersionsAreSkippedWhileANodeIsDown) {
+  cache_snapshot_after_backup();
+  get_process(NodeRole::kWorker).crash();
+  EXPECT_EQ(read_clone_after_restore(), make_block('b'));
+}
+
+Task<> send_old_release_heartbeats(Context context) {
+  proto::ServiceHeartbeatRequest request;
+  request.set_name("old-worker");
+  request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
+  request.mutable_version()->set_newest_format_version(kFormatVersion2);
+  while (true) {
+    std::ignore =
+        co_await context.cluster.get_cluster_group().call(methods::kServiceHeartbeat, request);
+    co_await sleep_for(100ms);
+  }
+}
+
+// A known issue: release 0.2.0 cannot read a tail with gaps in its versions.
+TEST_F(GenerationVersionsTest, VersionsAreSkippedWhileANodeRunsAnOldRelease) {
+  cache_snapshot_after_backup();
+  cluster->get_client().spawn(send_old_release_heartbeats(cluster->make_context()));
+  const bool reads_own_image = read_clone_after_restore() == make_block('b');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reads_own_image), "reads_own_image");
 }
 
 // Each recovery adds a gap to the versions of the tail, which is loaded in pages of two entries.

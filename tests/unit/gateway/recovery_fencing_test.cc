@@ -1,0 +1,98 @@
+// Delayed requests, and nodes that miss a recovery, must not change its outcome.
+#include <gtest/gtest-spi.h>
+
+#include "metadata/recovery/recovery_methods.h"
+#include "protocol/history_methods.h"
+#include "simulation/message_interceptor.h"
+#include "unit/gateway/grown_cluster_fixture.h"
+
+namespace caldera::management {
+namespace {
+
+using RecoveryFencingTest = GrownClusterFixture;
+
+TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotOverwriteTheReplicasThatContinued) {
+  start_cluster();
+  create_volume("second");
+  const std::array uris{volume_uri, attach_volume("second")};
+  run_for(1s);
+  apply_to_nodes({3, 4, 5, 6}, &Process::crash);
+  run_for(5s);
+  const RecoveryPlan plan = execute(plan_forced_quorum, nullptr);
+  const std::vector<std::string> addresses = format_addresses({0, 1, 2});
+  const std::string& source = plan.groups.front().address;
+  const size_t source_index = std::ranges::find(addresses, source) - addresses.begin();
+  const std::string counter = "log.raft_generation_started";
+  const uint64_t expected_count = get_counter(counter) + plan.groups.size();
+  std::optional<Status> status;
+  cluster->get_client().spawn(
+      store_result(execute_recovery(cluster->make_context(), plan), status));
+  ASSERT_TRUE(cluster->run_until([&] { return get_counter(counter) == expected_count; }, 10s));
+  SimulatedLinks& links = cluster->get_simulator().get_links();
+  links.isolate_host(get_process(NodeRole::kMetadata, source_index).get_name());
+  restart_client();
+  apply_to_nodes({3, 4, 5, 6}, &Process::restart);
+  run_for(3s);
+  execute(declare_replicas_lost, {source});
+  for (const nbd::Uri& uri : uris) {
+    ASSERT_TRUE(write_block(connect(uri), 0, 'b'));
+  }
+
+  links.heal();
+  run_for(30s);
+  resume_and_expect_consistency();  // The source may suspend reclamation before it yields.
+  restart_nodes(NodeRole::kGateway);
+  for (const std::string& name : {std::string(kVolume), std::string("second")}) {
+    EXPECT_EQ(read_block(open_volume(name), 0), make_block('b'));
+  }
+}
+
+TEST_F(RecoveryFencingTest, DuplicateResumptionDoesNotEndTheSuspensionOfALaterRecovery) {
+  start_cluster();
+  back_up();
+  restore_group(ShardId(1));
+  std::map<ShardId, proto::ChangeHistoryRequest> requests;
+  {
+    const simulation::MessageInterceptor interceptor(
+        *cluster, [&](const simulation::InterceptedMessage& message) {
+          if (message.is_request && (message.method_id == methods::kChangeShardHistory.id ||
+                                     message.method_id == methods::kChangeClusterHistory.id)) {
+            proto::ChangeHistoryRequest request;
+            ASSERT_TRUE(request.ParseFromString(message.request_body));
+            requests[ShardId(request.shard())] = request;
+          }
+          message.deliver();
+        });
+    execute(resume_reclamation);
+  }
+  ASSERT_EQ(requests.size(), 3);
+
+  restore_group(ShardId(1));
+  ClusterClient& client = cluster->make_context().cluster;
+  for (const auto& [group, request] : requests) {
+    ASSERT_TRUE(run(client.call_group(
+        group, group == ShardId() ? methods::kChangeClusterHistory : methods::kChangeShardHistory,
+        request)));
+    EXPECT_EQ(run(client.call_group(group, methods::kGetHistoryStatus, {})).value().phase(),
+              proto::RECOVERY_PHASE_SUSPENDED);
+  }
+  resume_and_expect_consistency();
+}
+
+// A known issue: the replica waits for an hour for its generation to be recorded.
+TEST_F(RecoveryFencingTest, ReplicaRejoinsAfterAnUnrecordedRestore) {
+  start_cluster();
+  back_up();
+  RecoveryPlan plan = execute(plan_metadata_restore, &backup);
+  plan.groups = {plan.groups.back()};
+  Context context = cluster->make_context();
+  context.deadline = cluster->get_client().get_clock().get_time() + 5s;
+  ASSERT_FALSE(run(execute_recovery(context, plan)));
+  ASSERT_EQ(get_counter("log.raft_generation_started"), 1);
+  run_for(60s);
+  const std::vector<std::string> problems = get_status().problems;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, testing::IsEmpty()), "catching up");
+}
+
+}  // namespace
+}  // namespace caldera::management

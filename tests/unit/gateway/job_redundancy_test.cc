@@ -196,6 +196,22 @@ TEST_P(JobRedundancyTest, LeaderRejectsADelayedEditAfterOldDisksHaveReturned) {
   verify_blocks(client, kDataFragmentCount);
 }
 
+TEST_P(JobRedundancyTest, FlatteningDiscardsChunksThatOldDisksLack) {
+  configuration.storage_node_count = configuration.rack_count = kFragmentCount + kFaultyNodeCount;
+  create_clone();
+  save_disks();
+  start_slow_flattening();
+  wait_for_puts(8 * kFragmentCount);
+  // The pause keeps the restarts from failing a put.
+  get_process(NodeRole::kWorker).pause();
+  run_for(1s);
+  restore_disks();
+  run_for(2s);
+  get_process(NodeRole::kWorker).resume();
+  finish_flattening();
+  verify_clone();
+}
+
 TEST_P(JobRedundancyTest, DestageDiscardsAChunkThatOldDisksLack) {
   start_cluster(configuration);
   run_for(10s);

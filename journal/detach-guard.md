@@ -14,5 +14,5 @@ The command polls 20 times, so a connection that is closing ends first. A gatewa
 blocks it until the cluster counts that gateway as down.
 
 The first version also counted the fenced connection of a previous attachment of the same volume, which
-the test found. The check is not atomic with the detach, and a guest that has not written since it
-reconnected does not count as a writer.
+the test found. The check is not atomic with the detach. See also
+[bug-detach-overlooks-writer.md](bug-detach-overlooks-writer.md).

@@ -35,8 +35,17 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
 VolumeDevice::~VolumeDevice() {
   if (std::exchange(connection_.has_written, false)) {
     open_volume_->arbiter.record_close(connection_);
+  }
+  if (connection_.is_linked()) {
+    connection_.unlink();
     publish_writer_presence();
   }
+}
+
+Task<Status> VolumeDevice::begin_transmission() {
+  CO_RETURN_IF_ERROR(co_await open_volume_->arbiter.add_connection(connection_));
+  publish_writer_presence();
+  co_return Status();
 }
 
 void VolumeDevice::publish_writer_presence() {

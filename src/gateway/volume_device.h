@@ -45,9 +45,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   bool is_migratable() const { return !dirty_bitmap_.is_open(); }
 
   const nbd::DeviceInfo& get_info() const override { return info_; }
-  Task<Status> begin_transmission() override {
-    return open_volume_->arbiter.add_connection(connection_);
-  }
+  Task<Status> begin_transmission() override;
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Task<Status> claim_disk(Duration request_age) override;
   void record_acknowledgement(Instant arrival_time) override;

@@ -84,8 +84,14 @@ std::set<ClientId> WriterArbiter::list_earlier_used_clients(ClientId client) con
 }
 
 bool WriterArbiter::has_connected_writer() const {
+  const proto::OpenAttachmentResponse& description = volume_.get_description();
+  // The shard does not record which clients of a shared attachment wrote under earlier holders.
+  const bool are_writers_unknown =
+      description.is_shared() && !description.has_snapshot_version() && !volume_.is_first_holder();
   return std::ranges::any_of(connections_, [&](const Connection& connection) {
-    return connection.has_written && connection.serial >= writer_serial_;
+    return connection.serial >= writer_serial_ &&
+           (connection.has_written || connection.client == volume_.get_writing_client() ||
+            are_writers_unknown);
   });
 }
 

@@ -52,7 +52,7 @@ class WriterArbiter {
 
   nbd::LivenessCheck get_liveness_check(const Connection& connection) const;
 
-  // Whether an open connection has written, and has not been displaced.
+  // Whether an open connection that is not displaced has written, or may replace one that has.
   bool has_connected_writer() const;
 
   // Makes `connection` the writer. kPermissionDenied: it has been displaced. kUnavailable: the

@@ -23,7 +23,7 @@ struct WriterSurvey {
   std::vector<std::string> silent_gateways;
 };
 
-Task<> survey_gateway(StatisticsClient& statistics, NodeInfo gateway, const VolumeNames& volumes,
+Task<> survey_gateway(StatisticsClient& statistics, NodeInfo gateway, VolumeNames volumes,
                       WriterSurvey& survey) {
   const auto activity = co_await statistics.fetch_volume_activity(gateway);
   if (!activity) {
@@ -38,17 +38,27 @@ Task<> survey_gateway(StatisticsClient& statistics, NodeInfo gateway, const Volu
   }
 }
 
-// Asks those of the gateways in `volumes_by_holder` that are up.
+// Asks the gateways that are up and whose name or group is a key of `volumes_by_endpoint`.
 Task<Result<WriterSurvey>> survey_writers(
-    Context context, const std::map<std::string, VolumeNames>& volumes_by_holder) {
+    Context context, const std::map<std::string, VolumeNames>& volumes_by_endpoint) {
   CO_ASSIGN_OR_RETURN(const auto membership, co_await load_gateway_membership(context));
   context.query_timeout = kGatewayQueryTimeout;
   StatisticsClient statistics(context);
+  std::map<std::string, VolumeNames> volumes_by_gateway;
+  for (const proto::Membership::Service& service : membership.services()) {
+    const proto::ServiceHeartbeatRequest& node = service.registration();
+    for (const std::string& endpoint : {node.name(), node.group()}) {
+      if (const auto entry = volumes_by_endpoint.find(endpoint);
+          entry != volumes_by_endpoint.end()) {
+        volumes_by_gateway[node.name()].insert(entry->second.begin(), entry->second.end());
+      }
+    }
+  }
   WriterSurvey survey;
   TaskScope queries;
   for (const NodeInfo& node : make_node_list(membership, {})) {
-    if (node.role == NodeRole::kGateway && node.is_up && volumes_by_holder.contains(node.name)) {
-      queries.spawn(survey_gateway(statistics, node, volumes_by_holder.at(node.name), survey));
+    if (node.role == NodeRole::kGateway && node.is_up && volumes_by_gateway.contains(node.name)) {
+      queries.spawn(survey_gateway(statistics, node, volumes_by_gateway.at(node.name), survey));
     }
   }
   co_await queries.join();
@@ -76,14 +86,16 @@ std::set<std::string> list_removed_endpoints(const proto::Membership& membership
 Task<Status> check_no_writer_connected(Context context, std::vector<std::string> names) {
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
   CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
-  std::map<std::string, VolumeNames> volumes_by_holder;
+  std::map<std::string, VolumeNames> volumes_by_endpoint;
   for (const proto::VolumeInfo& volume : volumes) {
-    if (!volume.holder().empty()) {
-      volumes_by_holder[volume.holder()][volume.volume()] = volume.name();
+    // A gateway keeps its connections between two leases, as during a tail handover.
+    const std::string& endpoint = volume.holder().empty() ? volume.gateway() : volume.holder();
+    if (!endpoint.empty()) {
+      volumes_by_endpoint[endpoint][volume.volume()] = volume.name();
     }
   }
-  for (int poll_count = 1; !volumes_by_holder.empty(); ++poll_count) {
-    CO_ASSIGN_OR_RETURN(const auto survey, co_await survey_writers(context, volumes_by_holder));
+  for (int poll_count = 1; !volumes_by_endpoint.empty(); ++poll_count) {
+    CO_ASSIGN_OR_RETURN(const auto survey, co_await survey_writers(context, volumes_by_endpoint));
     if (survey.written_volumes.empty() && survey.silent_gateways.empty()) {
       break;
     }

@@ -19,14 +19,14 @@ def is_accepted(cluster, *arguments):
     return cluster.run(*arguments, expected_status=None).returncode == 0
 
 
-@expect_failure("the guard counts only connections that have written")
-def test_detach_of_a_running_guest_needs_force_after_a_gateway_restart(start_cluster):
+@expect_failure("a relay reconnects only at the next request of its guest")
+def test_detach_of_an_idle_guest_needs_force_after_a_gateway_restart(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
     guest = Client(attach_through_relay(cluster, "vm"))
     guest.write(0, b"data")
     cluster.restart_gateways()
-    assert guest.read(0, 4) == b"data"
+    cluster.run("node", "wait", "gateway-0")
 
     check_promise(not is_accepted(cluster, "volume", "detach", "vm"), "the guest was detached")
 

@@ -4,7 +4,9 @@
 #include "management/requests.h"
 #include "management/status.h"
 #include "metadata/metadata_server.h"
+#include "protocol/activity_methods.h"
 #include "protocol/cluster_methods.h"
+#include "rpc/server.h"
 #include "storage/storage_node.h"
 
 namespace caldera::management {
@@ -22,13 +24,22 @@ void start_role(Process& process, Function make_task) {
   });
 }
 
+Task<Result<proto::VolumeActivity>> report_no_activity(
+    proto::GetVolumeActivityRequest /*request*/) {
+  co_return proto::VolumeActivity();
+}
+
 Task<Status> send_gateway_heartbeats(Runtime runtime, std::vector<Address> members,
-                                     std::string name) {
+                                     std::string name, Address rpc_address) {
+  rpc::Server server(runtime);
+  server.handle(methods::kGetVolumeActivity, report_no_activity);
+  CO_RETURN_IF_ERROR(server.listen(rpc_address));
   rpc::Client rpc(runtime);
   GroupClient cluster_group(rpc, std::move(members));
   proto::ServiceHeartbeatRequest request;
   request.set_name(name);
   request.set_nbd_address(name + ":10809");
+  request.set_rpc_address(fmt::format("{}:{}", rpc_address.host, rpc_address.port));
   *request.mutable_version() = get_node_version();
   while (true) {
     CO_RETURN_IF_ERROR(co_await cluster_group.call(methods::kServiceHeartbeat, request));
@@ -98,8 +109,9 @@ void ClusterFixture::start_cluster(int storage_node_count, uint32_t max_shard_im
     });
   }
   for (const std::string& name : make_names("gateway-", kGatewayCount)) {
-    start_role(add_process(name), [members, name](Runtime runtime) {
-      return send_gateway_heartbeats(runtime, members, name);
+    Process& process = add_process(name);
+    start_role(process, [members, name, rpc_address = process.get_address()](Runtime runtime) {
+      return send_gateway_heartbeats(runtime, members, name, rpc_address);
     });
   }
   client_process_.start([members](Runtime runtime) {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kTestInterval = 10s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kNextReplicaDelay = 200ms;
 constexpr Duration kDiskTimeout = 15s;  // Two of them are the timeout of a put.
 constexpr Duration kReachabilityTimeout = rpc::kDefaultCallTimeout + 2s;
 constexpr size_t kPaddingSize = 10 * kKiB;  // Above a jumbo frame.
@@ -17,8 +18,8 @@ constexpr size_t kPaddingSize = 10 * kKiB;  // Above a jumbo frame.
 
 SelfTest::SelfTest(Disk& disk, FragmentStore& store, ClusterClient& cluster)
     : disk_(disk), store_(store), cluster_(cluster) {
-  tests_.spawn(repeat_test(&SelfTest::test_disk));
-  tests_.spawn(repeat_test(&SelfTest::test_network));
+  tests_.spawn(repeat_test(&SelfTest::test_disk, kTestInterval));
+  tests_.spawn(repeat_test(&SelfTest::test_network, 0s));
 }
 
 Task<> SelfTest::wait_until_healthy() {
@@ -27,10 +28,16 @@ Task<> SelfTest::wait_until_healthy() {
   }
 }
 
-Task<> SelfTest::repeat_test(Task<Status> (SelfTest::*run_test)()) {
+Task<> SelfTest::wait_until_reached(Instant deadline) {
+  if (!was_reached_) {
+    co_await test_passed_.wait_until(deadline);
+  }
+}
+
+Task<> SelfTest::repeat_test(Task<Status> (SelfTest::*run_test)(), Duration delay) {
   constexpr size_t kFailureThreshold = 2;
-  while (true) {
-    co_await sleep_for(cluster_.scale_heartbeat_interval(kTestInterval));
+  for (;; delay = cluster_.scale_heartbeat_interval(kTestInterval)) {
+    co_await sleep_for(delay);
     size_t failure_count = 0;
     for (Status status; !(status = co_await (this->*run_test)());) {
       if (++failure_count == kFailureThreshold) {
@@ -67,29 +74,40 @@ Task<Status> SelfTest::access_disk() {
   co_return co_await store_.get_log().wait_until_durable(store_.get_log().get_end());
 }
 
-// Fails if some replica of the cluster group cannot reach this node, and none can.
 Task<Status> SelfTest::test_network() {
-  const std::vector<Address> replicas = cluster_.get_cluster_group().get_replicas();
-  const size_t first_index = get_host_id(store_.get_identity().node).value % replicas.size();
-  if (const auto status = co_await ask_replica(replicas[first_index]); status && *status) {
-    co_return Status();
-  }
-  std::vector<Task<std::optional<Status>>> queries;
-  queries.reserve(replicas.size());
-  for (const Address& replica : replicas) {
-    queries.push_back(ask_replica(replica));
-  }
-  Status result;
-  for (const std::optional<Status>& status : co_await wait_for_all(std::move(queries))) {
-    if (status && (result = *status)) {
-      break;
-    }
-  }
-  co_return result;
+  CO_RETURN_IF_ERROR(co_await ask_replicas());
+  was_reached_ = true;
+  test_passed_.notify_all();
+  co_return Status();
 }
 
-// Returns nothing if `replica` is down, or cannot run the test, as with release 0.2.0.
-Task<std::optional<Status>> SelfTest::ask_replica(Address replica) {
+// Fails if some replica of the cluster group cannot reach this node, and none can.
+Task<Status> SelfTest::ask_replicas() {
+  const std::vector<Address> replicas = cluster_.get_cluster_group().get_replicas();
+  const size_t first_index = get_host_id(store_.get_identity().node).value;
+  std::vector<std::optional<Status>> results(replicas.size());
+  const auto has_passed = [&] {
+    return std::ranges::any_of(results, [](const auto& result) { return result && *result; });
+  };
+  TaskScope queries;
+  for (size_t index = 0; index < replicas.size() && !has_passed(); ++index) {
+    queries.spawn(store_result(ask_replica(replicas[(first_index + index) % replicas.size()]),
+                               results[index]));
+    if (!queries.empty()) {
+      co_await queries.wait_for_next(get_time() + kNextReplicaDelay);
+    }
+  }
+  while (!has_passed() && !queries.empty()) {
+    co_await queries.wait_for_next();
+  }
+  const auto failure = std::ranges::find_if(results, [](const auto& result) {
+    return result && has_error(*result, ErrorCode::kUnavailable);
+  });
+  co_return has_passed() || failure == results.end() ? Status() : **failure;
+}
+
+// kUnavailable: `replica` cannot reach this node. kNotFound: it is down, or lacks the registration.
+Task<Status> SelfTest::ask_replica(Address replica) {
   proto::CheckReachabilityRequest request;
   request.set_node(store_.get_identity().node.value);
   request.set_padding(std::string(kPaddingSize, '\0'));
@@ -100,6 +118,9 @@ Task<std::optional<Status>> SelfTest::ask_replica(Address replica) {
     co_return error.empty() ? Status()
                             : make_error(ErrorCode::kUnavailable, "{} {}", replica, error);
   }
+  if (has_error(response, ErrorCode::kUnsupported)) {
+    co_return Status();  // Release 0.2.0 lacks the method, but has received the padding.
+  }
   // The small ping has another connection than the request, whose packets may be stuck.
   if ((has_error(response, ErrorCode::kTimeout) || has_error(response, ErrorCode::kUnavailable)) &&
       co_await cluster_.get_rpc().call(replica, rpc::kPing, {}, {},
@@ -107,7 +128,7 @@ Task<std::optional<Status>> SelfTest::ask_replica(Address replica) {
     co_return make_error(ErrorCode::kUnavailable, "{} answers only small messages: check the MTU",
                          replica);
   }
-  co_return std::nullopt;
+  co_return make_error(ErrorCode::kNotFound, "{} did not run the test", replica);
 }
 
 }  // namespace caldera::storage

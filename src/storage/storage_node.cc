@@ -19,13 +19,13 @@ class ClusterMembership {
  public:
   ClusterMembership(Runtime runtime, Disk& disk, FragmentStore& store, StorageServer& server,
                     StorageOptions options)
-      : store_(store),
+      : disk_(disk),
+        store_(store),
         server_(server),
         options_(std::move(options)),
         cluster_(runtime, {.metadata_addresses = options_.metadata_addresses,
                            .tracks_storage_nodes = false,
-                           .refresh_interval = kViewRefreshInterval}),
-        self_test_(disk, store, cluster_) {}
+                           .refresh_interval = kViewRefreshInterval}) {}
 
   // Returns the error that the node cannot continue after.
   Task<Error> run_until_failure() {
@@ -111,6 +111,7 @@ class ClusterMembership {
   // Returns the error with which the cluster group has rejected a heartbeat.
   Task<Error> send_heartbeats(proto::RegisterStorageNodeResponse registration) {
     Maintenance maintenance(store_, cluster_, options_, std::exchange(may_lack_fragments_, true));
+    SelfTest self_test(disk_, store_, cluster_);
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);
     request.set_cluster_uuid(registration.cluster_uuid());
@@ -131,9 +132,11 @@ class ClusterMembership {
         co_await sleep_until(due_time);
       } else {
         co_await maintenance.wait_until_reconciled(due_time);
+        co_await self_test.wait_until_reached(due_time);
       }
-      co_await self_test_.wait_until_healthy();
-      request.set_is_reconciled(maintenance.is_reconciled());
+      co_await self_test.wait_until_healthy();
+      // Until then, the safety checks count this node as down.
+      request.set_is_reconciled(maintenance.is_reconciled() && self_test.was_reached());
       request.set_may_be_old_copy(maintenance.may_be_old_copy());
       if (request.is_reconciled()) {
         server_.set_may_be_old_copy(request.may_be_old_copy());
@@ -151,11 +154,11 @@ class ClusterMembership {
   // Bounds the backoff of the retries, and the age of the space figures that they carry.
   static constexpr Duration kHeartbeatTimeout = 5s;
 
+  Disk& disk_;
   FragmentStore& store_;
   StorageServer& server_;
   StorageOptions options_;
   ClusterClient cluster_;
-  SelfTest self_test_;
   bool may_lack_fragments_ = !store_.is_new();
 };
 

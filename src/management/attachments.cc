@@ -46,7 +46,8 @@ Task<Result<Gateways>> load_gateways(Context context) {
     if (!gateway.group().empty()) {
       gateways.endpoints.try_emplace(gateway.group(), gateway.group_address(),
                                      gateway.requires_nbd_tls());
-      if (service.is_up()) {
+      if (service.is_up()) {  // A member that is down may have outdated settings.
+        gateways.endpoints[gateway.group()] = {gateway.group_address(), gateway.requires_nbd_tls()};
         running_groups.push_back(gateway.group());
       }
     }

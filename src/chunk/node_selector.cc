@@ -256,10 +256,13 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
     fill_from_nodes(selection, nodes, constraints, kFragmentCount);
   }
   constraints.allows_unresponsive = true;
+  // A node that is only late is no reason for a fourth one that may stop.
+  const bool excludes_working_node = !std::ranges::all_of(
+      constraints.excluded, [&](NodeId node) { return failures_.is_unresponsive(node); });
   size_t host_count = 0;
   for (const auto& [limits_stopped_nodes, allows_down] :
        {std::pair(true, false), {false, false}, {false, true}}) {
-    selection.set_limits_stopped_nodes(limits_stopped_nodes);
+    selection.set_limits_stopped_nodes(limits_stopped_nodes || excludes_working_node);
     constraints.allows_down = allows_down;
     constraints.allows_full = false;
     fill_from_nodes(selection, nodes, constraints, kFragmentCount);

@@ -67,6 +67,15 @@ TEST(ConstrainedPlacementTest, ReplacementCountsTheFragmentsThatAreDown) {
   }
 }
 
+TEST(ConstrainedPlacementTest, FourthNodeInMaintenanceDoesNotReplaceALateOne) {
+  ConstrainedCluster cluster(12, 4);
+  cluster.client.execute([&] {
+    const Placement placement = cluster.make_placement(1);
+    EXPECT_FALSE(cluster.io.nodes.choose_replacement(placement, 10, proto::SPACE_CLASS_USER));
+    EXPECT_FALSE(cluster.io.nodes.choose_placement(proto::SPACE_CLASS_USER, {&placement[10], 1}));
+  });
+}
+
 TEST(ConstrainedPlacementTest, FourthNodeInMaintenanceIsPreferredToOneThatIsDown) {
   ConstrainedCluster cluster(15, 4);
   for (size_t index = 11; index < 15; ++index) {

@@ -42,8 +42,15 @@ def test_nbd_connections_leave_descriptors_for_the_storage_nodes(start_cluster):
             while not handle.aio_is_ready() and handle.poll(3000):
                 pass
 
-    assert count_descriptors(gateway) <= DESCRIPTOR_LIMIT - SMALL_CLUSTER["storage_nodes"]
+    assert count_descriptors(gateway) <= DESCRIPTOR_LIMIT * 7 // 8
     guest.write(0, b"data")
+    for name in cluster.get_node_names("storage"):
+        cluster.kill_nodes(name)
+        for _ in range(8):  # They would take the descriptors of the closed connections.
+            connections.append(handle := nbd.NBD())
+            handle.aio_connect_uri(tenant_uri)
+        cluster.start_nodes(name)
+        guest.write(0, b"data")
     connections.clear()
     assert Client(tenant_uri).read(0, 1) == b"\0"
 

@@ -23,6 +23,7 @@ static_assert(kMaxMergedUtilization < ThreadBalancer::kMaxUtilization);
 constexpr double kMarginalLoadFraction = 0.55;
 constexpr size_t kProbationSampleCount = 10;
 
+constexpr size_t kMaxMissedIntervalCount = 30;
 constexpr double kSampleWeight = 1.0 / 8;
 
 }  // namespace
@@ -43,7 +44,14 @@ std::vector<ThreadBalancer::Migration> ThreadBalancer::plan_migrations(
   std::ranges::sort(shares, std::greater());
 
   const std::scoped_lock lock(mutex_);
+  // The target of migrations that were all abandoned has no volume, and so takes no sample.
+  for (Thread& other : threads_) {
+    if (++other.missed_sample_count > kMaxMissedIntervalCount * threads_.size()) {
+      other = {};
+    }
+  }
   Thread& thread = threads_[thread_index];
+  thread.missed_sample_count = 0;
   thread.is_active = true;
   thread.utilization = utilization;
   thread.probation_sample_count -= thread.probation_sample_count > 0 ? 1 : 0;

@@ -47,6 +47,7 @@ class ThreadBalancer {
     double mean_utilization = 0;  // Over about 1 s.
     size_t overloaded_sample_count = 0;
     size_t redundant_sample_count = 0;
+    size_t missed_sample_count = 0;     // Samples of other threads since its own last one.
     size_t probation_sample_count = 0;  // Counts down after it has taken the load of another.
   };
 

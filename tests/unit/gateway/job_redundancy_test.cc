@@ -154,12 +154,19 @@ TEST_P(JobRedundancyTest, DestageReplacesADiskThatHangsBeforeTheVerification) {
   configuration.storage_node_count = configuration.rack_count = kFragmentCount + 1;
   start_cluster(configuration);
   ASSERT_TRUE(write_block(connect(volume_uri), 0, 'p'));
+  std::map<SimulatedDisk*, uint64_t> initial_bytes;
+  for (simulation::Node* const node : cluster->get_nodes(NodeRole::kStorage)) {
+    initial_bytes[node->disk] = node->disk->get_counters().written_bytes;
+  }
   wait_for_puts(1);
   for (simulation::Node* const node : cluster->get_nodes(NodeRole::kMetadata)) {
     node->process.pause();
   }
   run_for(2s);
-  cluster->get_node(NodeRole::kStorage, 0).disk->set_latency(1h, 1h);
+  // One of the 12 nodes has no fragment.
+  std::ranges::max(cluster->get_nodes(NodeRole::kStorage), {}, [&](const simulation::Node* node) {
+    return node->disk->get_counters().written_bytes - initial_bytes.at(node->disk);
+  })->disk->set_latency(1h, 1h);
   for (simulation::Node* const node : cluster->get_nodes(NodeRole::kMetadata)) {
     node->process.resume();
   }

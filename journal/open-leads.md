@@ -1,0 +1,50 @@
+# Open leads
+
+Suspicions that models had while they tested or fixed the system. None has a test, and most come only from reading the code.
+
+## Lost or wrong data
+
+| Lead | Where |
+|---|---|
+| A journaled write is not verified while its commit waits, so four disk losses in that time can make it unreadable. The simulation has no oracle for fragments that are lost before an edit. | `gateway/committer.cc` |
+| A gateway whose clock stops, as in a paused VM, serves stale reads. | `protocol/session.h` |
+| A rollback of under about 10 s passes if the gateway has stopped and every informed witness stays down for 10 minutes. | `metadata/recovery/witnesses.cc` |
+| The isolated source of a forced quorum may overwrite the others if it already has a second voter. | `raft/` |
+| Three old metadata disks from a time of vacancies elect a fork. A conflict over 256 terms old is overwritten unseen. | [metadata-forks.md](metadata-forks.md) |
+| Retained sources are released after 7 days, or early after a forward jump of the clock, or after a second swap of old copies with under 15% free. `select_sources_for_space` ignores pending edits, and `move_fragments` may take a fourth unconfirmed disk. | `metadata/shard/source_retainer.cc` |
+| Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
+| A first write under 2 s old may overtake another client's. A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
+| A displaced client returns after a loss of metadata. A displaced large write is partly applied. | [writer-identity.md](writer-identity.md) |
+| Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
+| Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
+| Two swaps of volume names during a backup may back up the wrong volume. A dangling `disk` link is replaced by a blank file. | `management/image_export.cc`, `runtime/uring/disk_file.cc` |
+
+## Availability
+
+- A chunk on a moved disk may find no replacement, so that a drain never ends. With fewer than 8 other hosts, a stripe takes
+  a fourth node in maintenance.
+- Without a spare host, a disk that fails only reads fails every job that takes over 1 s.
+- Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
+  from 51 to 9 MiB/s.
+- Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
+- After a restore, a snapshot's view may keep an abandoned parent and loop. Deleting a dirty bitmap's base may give `EIO`.
+- Large reads under a rate limit may make a relay time out without end.
+- Pinned segments, held snapshots and runs can outgrow a message. A lost map leaf blocks compaction without being listed.
+
+## Simulation
+
+These seeds fail at commit 769a0e2, and have not been analyzed. Any change redraws the schedules, so they replay only there.
+
+| Symptom | Seeds |
+|---|---|
+| No quorum with a minority of disks lost | 5007618, 5218169, 7005306, 7009393 |
+| Four fragments stay missing unreported; probably the delayed edit that is fixed | 5209283 |
+| `declare-lost` names a node without a disk fault | 5207820, 5300822, 5302970, 5311743, 7003602 |
+| A recovery stays unfinished | 5207550, 7016808 |
+| `ENOSPC`, or space that stays used | 5313963, 5312838, 5313094 |
+
+The fault `late_messages` did not find the late open or the late map load in 400 seeds of the unfixed code. With
+`requests_after_takeover`, 1 of 500 found the first. The injector still avoids some schedules with vacancies and old disks,
+no oracle requires progress during a tolerated fault, and a drain that waits for retained sources need not finish.
+
+No test sends a forbidden `ForwardRequest` over RPC: `RequestForwardingTest` calls the handler directly.

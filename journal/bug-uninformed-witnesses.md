@@ -9,16 +9,19 @@ served zeros for an acknowledged block until they were up.
 nothing in common with those that were told.
 
 **Fix.** The 11 hosts of the highest rank are told whenever they are up, as in 0.2.0. A confirmation now also waits for
-one of them, for up to 10 minutes. A draining disk that is down is not among the 11.
+4 of them, for up to 10 minutes. While at most 3 had been down, one of these was told.
+A draining disk that is down is not among the 11.
 
-**Failed attempt.** The first fix waited for 4 of them without a limit. A model testing it stopped 8 of 24 hosts for good,
-and no command could end the stall after a cold start.
+**Failed attempts.** The first fix waited for 4 of them without a limit. A model testing it stopped 8 of 24 hosts for good,
+and no command could end the stall after a cold start. The second added the limit, but waited for only one. A model
+testing the recovery then read a stale block, because that one had been down during the lost write.
 
 **Rejected.** A replicated list of witnesses protects only from format version 3 on, and is rolled back with the rest.
 
 **What remains.** A rollback of less than a sweep interval passes if every witness that was told stays down for 10
-minutes, or boots after a fixed host that had been down.
+minutes, or boots after 4 fixed hosts that had all been down.
 
-**Tests.** `RollbackWitnessesTest.NodesThatWereNotToldDoNotConfirmAHistory` and `RollbackWitnessesTest.AColdStart*`.
+**Tests.** `RollbackWitnessesTest.NodesThatWereNotToldDoNotConfirmAHistory`,
+`RollbackWitnessesTest.FixedWitnessesThatWereDownDoNotConfirmAHistory` and `RollbackWitnessesTest.AColdStart*`.
 
-**Cost.** After a cold start without any of those 11 hosts, all groups wait for 10 minutes.
+**Cost.** After a cold start without 8 or more of those 11 hosts, all groups wait for 10 minutes.

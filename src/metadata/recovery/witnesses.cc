@@ -47,7 +47,7 @@ bool includes_preferred_witnesses(ShardId group, const HashMap<NodeId, StorageNo
   const size_t silent_count =
       std::ranges::count_if(select_by_rank(group, nodes, /*prefers_running_nodes=*/false),
                             [&](NodeId node) { return !confirming_nodes.contains(node); });
-  return silent_count < kWitnessCount;
+  return silent_count <= kWitnessCount - kMinInformedWitnessCount;
 }
 
 }  // namespace caldera

@@ -21,7 +21,7 @@ inline constexpr size_t kMinInformedWitnessCount = kMaxSilentWitnessCount + 1;
 // otherwise depends only on the identifiers, so an outdated node list yields mostly the same ones.
 std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes);
 
-// Returns whether `confirming_nodes` include one of the nodes that select_witnesses() chooses
+// Returns whether `confirming_nodes` include enough of the nodes that select_witnesses() chooses
 // whenever they are up. Their substitutes may never have been told a position.
 bool includes_preferred_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
                                   const std::set<NodeId>& confirming_nodes);

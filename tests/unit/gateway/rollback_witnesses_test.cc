@@ -41,13 +41,17 @@ class RollbackWitnessesTest : public MetadataLossFixture {
     return current_images;
   }
 
-  void stop_witnesses(size_t count) {
+  // Returns the stopped processes.
+  std::vector<Process*> stop_witnesses(size_t count) {
     ClusterClient& cluster_client = cluster->make_context().cluster;
-    ASSERT_TRUE(run(cluster_client.refresh_view()));
+    EXPECT_TRUE(run(cluster_client.refresh_view()));
     const auto nodes = cluster_client.get_storage_nodes();
+    std::vector<Process*> processes;
     for (const NodeId witness : select_witnesses(ShardId(1), nodes) | std::views::take(count)) {
-      cluster->get_node(nodes.at(witness).info.name()).process.crash();
+      processes.push_back(&cluster->get_node(nodes.at(witness).info.name()).process);
+      processes.back()->crash();
     }
+    return processes;
   }
 
   std::optional<simulation::MessageInterceptor> interceptor;
@@ -135,9 +139,30 @@ TEST_F(RollbackWitnessesTest, NodesThatWereNotToldDoNotConfirmAHistory) {
   expect_problem(Health::kUnavailable, "was rolled back");
 }
 
-TEST_F(RollbackWitnessesTest, AColdStartNeedsOnlyOneFixedWitness) {
+TEST_F(RollbackWitnessesTest, FixedWitnessesThatWereDownDoNotConfirmAHistory) {
   GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
-  stop_witnesses(kWitnessCount - 1);
+  nbd::Client& client = connect(volume_uri);
+  const std::vector<Process*> uninformed_processes = stop_witnesses(kMaxSilentWitnessCount);
+  run_for(15s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(500ms);
+
+  stop_witnesses(kWitnessCount);
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata, old_images);
+  std::ranges::for_each(uninformed_processes, &Process::restart);
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "confirm that the metadata is current");
+
+  restart_nodes(NodeRole::kStorage);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+}
+
+TEST_F(RollbackWitnessesTest, AColdStartNeedsOnlyFourFixedWitnesses) {
+  GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
+  stop_witnesses(kWitnessCount - kMinInformedWitnessCount);
   restart_nodes(NodeRole::kMetadata);
   run_for(30s);
   ASSERT_EQ(get_status().health, Health::kDegraded);

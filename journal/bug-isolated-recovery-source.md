@@ -15,7 +15,8 @@ The cluster group records its own generation, and a single replica then leads it
 
 Until a forced quorum has a second voter, its source sends a peer nothing without a check, at most 1 s old, of that peer
 and of the earlier members that answer. If one has served in a later term, the source becomes inactive and later
-abandons its generation. A reconciliation does not finish before a storage node has reached its leader.
+abandons its generation. A reconciliation does not finish before storage nodes have reached its leader
+(see bug-superseded-generation-published.md).
 
 The first attempt also checked groups that had a leader when the generation started. A recovery replaces those on purpose,
 and it never finished, because the other replicas elected a leader first.

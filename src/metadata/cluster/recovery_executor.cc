@@ -8,6 +8,7 @@
 #include "metadata/cluster/format_support.h"
 #include "metadata/cluster/shard_calls.h"
 #include "metadata/recovery/recovery_methods.h"
+#include "metadata/recovery/witnesses.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
 #include "protocol/map_types.h"
@@ -101,11 +102,22 @@ class Reconciliation {
 
   // An isolated node must not finish a recovery, because the earlier generation may serve again.
   Status check_witnesses_reachable(const proto::Membership& membership) const {
-    const auto count = std::ranges::count_if(membership.storage_nodes(), [](const auto& node) {
-      return node.version().newest_format_version() != 0;
-    });
-    if (context_.options.requires_witnesses && count == 0 && !membership.storage_nodes().empty()) {
-      return make_error(ErrorCode::kBusy, "no storage node has reached this leader");
+    std::set<HostId> hosts;
+    for (const auto& node : membership.storage_nodes()) {
+      if (node.version().newest_format_version() != 0) {
+        hosts.insert(get_host_id(NodeId(node.info().id())));
+      }
+    }
+    // The confirmation of a history needs as many hosts.
+    const size_t witness_count =
+        select_witnesses(ShardId(), context_.cluster.get_storage_nodes()).size();
+    const size_t required_count =
+        std::max(witness_count, kMinInformedWitnessCount) - kMaxSilentWitnessCount;
+    if (context_.options.requires_witnesses && hosts.size() < required_count &&
+        !membership.storage_nodes().empty()) {
+      return make_error(ErrorCode::kBusy,
+                        "{} of {} required storage hosts have reached this leader", hosts.size(),
+                        required_count);
     }
     return {};
   }

@@ -30,6 +30,14 @@ bool has_never_served(const HistoryGuard::GuardedGroup& group) {
          !group.get_history().is_reconciling();
 }
 
+// The only voter of a new generation abandons it if the earlier replicas have served meanwhile. A
+// witness that had stored a position of that generation would then halt those replicas.
+bool may_abandon_generation(const HistoryGuard::GuardedGroup& group) {
+  return group.get_history().is_reconciling() &&
+         std::ranges::count(group.replica.get_status().members, false,
+                            &raft::MemberStatus::is_learner) == 1;
+}
+
 }  // namespace
 
 HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster)
@@ -72,6 +80,10 @@ Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known
     return make_error(ErrorCode::kNotLeader,
                       "this replica of group {} lacks position {} of node {}", group_.id,
                       known_position, node);
+  }
+  if (check_current() && may_abandon_generation(group_)) {
+    return make_error(ErrorCode::kBusy, "the new generation of group {} has only one voter",
+                      group_.id);
   }
   proto::HistoryClaim claim;
   claim.set_cluster_uuid(cluster_.get_cluster_uuid());
@@ -129,6 +141,9 @@ Task<> HistoryGuard::guard_history() {
   advance_state(HistoryStatus::STATE_CURRENT);
   if (check_current()) {
     co_await set_needs_confirmation(false);
+    while (may_abandon_generation(group_)) {
+      co_await sleep_for(kRetryInterval);
+    }
     co_await publish_positions();
   }
 }

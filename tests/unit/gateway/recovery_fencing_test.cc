@@ -9,9 +9,14 @@
 namespace caldera::management {
 namespace {
 
-using RecoveryFencingTest = GrownClusterFixture;
+class RecoveryFencingTest : public GrownClusterFixture {
+ protected:
+  // The source of a forced quorum reaches its peers `peer_delay` later than all other nodes.
+  // Until then, `storage_node_count` storage nodes reach no other metadata node.
+  void check_return_of_source(Duration peer_delay, size_t storage_node_count = 0);
+};
 
-TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotOverwriteTheReplicasThatContinued) {
+void RecoveryFencingTest::check_return_of_source(Duration peer_delay, size_t storage_node_count) {
   start_cluster();
   create_volume("second");
   const std::array uris{volume_uri, attach_volume("second")};
@@ -38,6 +43,20 @@ TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotOverwriteTheReplicasThatContinu
     ASSERT_TRUE(write_block(connect(uri), 0, 'b'));
   }
 
+  if (peer_delay > 0s) {
+    std::vector<std::string> peers;
+    for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      peers.push_back(node->process.get_name());
+    }
+    std::vector<std::string> source_side{peers[source_index]};
+    std::erase(peers, source_side.front());
+    for (size_t index = 0; index < storage_node_count; ++index) {
+      source_side.push_back(get_process(NodeRole::kStorage, index).get_name());
+    }
+    links.partition(source_side, peers);
+    links.reconnect_host(source_side.front());
+    run_for(peer_delay);
+  }
   links.heal();
   run_for(30s);
   resume_and_expect_consistency();  // The source may suspend reclamation before it yields.
@@ -45,6 +64,18 @@ TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotOverwriteTheReplicasThatContinu
   for (const std::string& name : {std::string(kVolume), std::string("second")}) {
     EXPECT_EQ(read_block(open_volume(name), 0), make_block('b'));
   }
+}
+
+TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotOverwriteTheReplicasThatContinued) {
+  check_return_of_source(0s);
+}
+
+TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotPublishItsGeneration) {
+  check_return_of_source(30s);
+}
+
+TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotFinishWithFewStorageNodes) {
+  check_return_of_source(30s, kParityFragmentCount);
 }
 
 TEST_F(RecoveryFencingTest, DuplicateResumptionDoesNotEndTheSuspensionOfALaterRecovery) {

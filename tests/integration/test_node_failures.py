@@ -286,8 +286,9 @@ def test_lost_storage_node_is_rebuilt_while_hundreds_of_volumes_are_busy(cluster
     with repeat_in_background(lambda: figures.append(
             run_bench(uris, "--prefill", "--writes=0.5", "--rate=500", "--duration=10"))):
         cluster.kill_nodes("storage-0")
-        wait_until(lambda: "storage-0" in str(cluster.get_status()["problems"]), "the node is down")
-        status = cluster.get_status()
+        status = wait_until(
+            lambda: "storage-0" in str((status := cluster.get_status())["problems"]) and status,
+            "the node is down")
         assert status["health"] != "ok"
         assert status["degraded_chunk_count"] > 0
         wait_until(lambda: cluster.get_status()["degraded_chunk_count"] == 0, "repair completes")

@@ -221,6 +221,7 @@ def test_running_destination_does_not_overwrite_a_resumed_source(start_cluster):
             run_tool(BINARY, "relay", "add", "--format=qemu", input=uri)))
         hosts = balancer.hosts
         balancer.hosts = itertools.repeat(cluster.get_nodes()["storage-0"]["host"])
+        cluster.restart_gateways()  # Ends the relay's connection.
         cookie = destination.begin_write(0, b"stale!")
         time.sleep(3)
         Client(source_uri).write(0, b"source")

@@ -478,9 +478,6 @@ Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesReques
     CO_RETURN_IF_ERROR(from_item_status(*outcome));
     co_return proto::Empty();
   }
-  if constexpr (kIgnoresSources) {
-    CO_RETURN_IF_ERROR(co_await retire_stopped_nodes(context_, request.names()));
-  }
   CO_RETURN_IF_ERROR(
       co_await check_previous_disks_unneeded(context_, request.names(), kIgnoresSources));
   CO_ASSIGN_OR_RETURN(const MembershipMonitor* const monitor, co_await confirm_leadership());
@@ -493,6 +490,10 @@ Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesReques
          monitor->is_storage_node_up(NodeId(record->id())))) {
       co_return make_error(ErrorCode::kConflict, "node '{}' is running: stop it first", name);
     }
+  }
+  // A retirement is irreversible, so it follows all checks.
+  if constexpr (kIgnoresSources) {
+    CO_RETURN_IF_ERROR(co_await retire_stopped_nodes(context_, request.names()));
   }
   Command command;
   command.set_request_id(request.request_id());

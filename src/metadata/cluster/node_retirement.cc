@@ -129,11 +129,18 @@ Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesReque
 Task<Status> retire_stopped_nodes(ClusterContext context, NodeRegistry::NameList names) {
   constexpr Duration kViewTimeout = 5s;
   CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(get_time() + kViewTimeout));
+  CO_ASSIGN_OR_RETURN(const NodeUsage usage,
+                      co_await load_node_usage(context, /*ignores_sources=*/true));
   std::set<uint32_t> nodes;
   for (const std::string& name : names) {
     const auto* const record = context.get_state().nodes.find_storage_node(name);
-    if (record == nullptr || record->state() != proto::NODE_STATE_DRAINING) {
+    if (record == nullptr || record->state() == proto::NODE_STATE_RETIRED) {
       continue;
+    }
+    if (record->state() != proto::NODE_STATE_DRAINING || usage.is_needed(NodeId(record->id())) ||
+        has_needed_previous_disk(context.get_state().nodes, usage, *record)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "storage node '{}' may hold fragments: drain it first", name);
     }
     const StorageNode* const node = context.cluster.find_storage_node(NodeId(record->id()));
     if (node == nullptr || node->info.is_up()) {

@@ -14,6 +14,8 @@ Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry:
                                            bool ignores_sources);
 
 // Retires the draining nodes among `names` that are down and hold nothing but retained sources.
+// Fails with kConflict, and retires none, if `names` has any other storage node that is not
+// retired.
 Task<Status> retire_stopped_nodes(ClusterContext context, NodeRegistry::NameList names);
 
 }  // namespace caldera

@@ -10,25 +10,7 @@ from harness.qemu_process import run_qemu
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from known_issues.test_guards import is_accepted
-from test_drain_guards import (NEW_NAMES, OLD_NAMES, start_storage_nodes, swap_disks,
-                               write_without_new_nodes)
 from test_hypervisor_settings import attach_through_relay
-
-
-@expect_failure("a forced removal retires the draining nodes before it checks the other nodes")
-def test_refused_forced_removal_retires_no_node(start_cluster):
-    cluster = start_storage_nodes(start_cluster, 15)
-    write_without_new_nodes(cluster)
-    swap_disks(cluster, NEW_NAMES)
-    cluster.run("node", "drain", *OLD_NAMES)
-    wait_until(lambda: not any(drain["fragment_count"]
-                               for drain in cluster.run_json("node", "drain-status")),
-               "all fragments have moved")
-    cluster.kill_nodes(*OLD_NAMES)
-    cluster.run("node", "remove", *OLD_NAMES, "storage-4", "--force", expected_status=1)
-
-    states = {drain["name"]: drain["state"] for drain in cluster.run_json("node", "drain-status")}
-    check_promise("retired" not in states.values(), f"the refused command left states={states}")
 
 
 @expect_failure("a move closes the connection, and the relay of an idle guest does not reconnect")

@@ -1,0 +1,26 @@
+"""A forced removal that is refused changes nothing."""
+
+from harness.waiting import wait_until
+from test_drain_guards import (NEW_NAMES, OLD_NAMES, get_refusal, start_storage_nodes, swap_disks,
+                               write_without_new_nodes)
+
+
+def test_refused_forced_removal_retires_no_node(start_cluster):
+    cluster = start_storage_nodes(start_cluster, 15)
+    write_without_new_nodes(cluster)
+    swap_disks(cluster, NEW_NAMES)
+    cluster.run("node", "drain", *OLD_NAMES)
+    wait_until(lambda: not any(drain["fragment_count"]
+                               for drain in cluster.run_json("node", "drain-status")),
+               "all fragments have moved")
+    cluster.kill_nodes(*OLD_NAMES)
+    wait_until(lambda: {node["name"] for node in cluster.run_json("node", "list")
+                        if not node["up"]} >= set(OLD_NAMES), "the draining nodes are down")
+
+    for name, reason in (("storage-4", "may hold fragments"), ("worker-0", "is running")):
+        refusal = get_refusal(cluster, "node", "remove", *OLD_NAMES, name, "--force")
+        assert f"'{name}' {reason}" in refusal
+        states = {drain["state"] for drain in cluster.run_json("node", "drain-status")}
+        assert states == {"draining"}
+    cluster.run("node", "remove", *OLD_NAMES, "--force")
+    assert cluster.run_json("node", "drain-status") == []

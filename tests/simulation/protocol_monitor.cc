@@ -76,6 +76,7 @@ std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
     return [this, fenced_indexes = find_fenced_commits(commit),
             host = std::string(request.host)](std::string_view body) {
       last_commit_host_ = host;
+      ++commit_response_count_;
       check_commit_response(parse_commit_response(body), fenced_indexes);
     };
   }

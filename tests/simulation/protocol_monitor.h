@@ -30,6 +30,7 @@ class ProtocolMonitor {
 
   // Returns the last host that answered a commit, which probably leads a shard, or "".
   const std::string& get_last_commit_host() const { return last_commit_host_; }
+  uint64_t get_commit_response_count() const { return commit_response_count_; }
 
  private:
   struct Fragment {
@@ -58,6 +59,7 @@ class ProtocolMonitor {
 
   Report& report_;
   std::string last_commit_host_;
+  uint64_t commit_response_count_ = 0;
   HashMap<FragmentId, Fragment> fragments_;
   // By shard and map.
   std::map<std::tuple<uint32_t, uint64_t>, uint64_t> opened_epochs_;

@@ -66,11 +66,14 @@ bool FaultInjector::mount_old_metadata_copies(const NodeList& nodes) {
   for (Node* node : nodes) {
     images.emplace_back(node, node->monitored_disk->save_image());
   }
+  const uint64_t response_count = cluster_.get_monitor().get_commit_response_count();
   if (!wait_until_faults_end()) {
     return false;
   }
   run_actions_for(random_.draw_duration(1s, 4s));
-  if (!ledger_.has_commit_since(images.front().second.time)) {
+  // A cell can also be referenced without a gateway's commit, while no position is published.
+  if (!ledger_.has_commit_since(images.front().second.time) ||
+      cluster_.get_monitor().get_commit_response_count() == response_count) {
     return false;
   }
   run_actions_for(1s);

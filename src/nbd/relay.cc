@@ -133,9 +133,11 @@ Task<Status> Relay::serve_client(Stream& client, std::string process) {
 
 Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string process,
                                                               std::string export_name) {
-  const RelayWriters::Guest* const guest = find_reconnecting_guest(process);
-  const bool is_reconnection = export_name.empty() && guest != nullptr;
-  if (is_reconnection) {
+  const RelayWriters::Guest* const guest =
+      export_name.empty() ? find_default_export_guest(process) : nullptr;
+  const bool is_reconnection = guest != nullptr && !connected_guests_.contains(*guest);
+  // This includes a second connection of the guest, which an online resize opens.
+  if (guest != nullptr) {
     export_name = guest->export_name;
   }
   CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(export_name));
@@ -173,9 +175,9 @@ Task<> Relay::record_claim(RelayWriters::Guest guest, bool is_accepted) {
   }
 }
 
-const RelayWriters::Guest* Relay::find_reconnecting_guest(const std::string& process) const {
+const RelayWriters::Guest* Relay::find_default_export_guest(const std::string& process) const {
   for (const RelayWriters::Guest& guest : writers_.default_export_guests) {
-    if (guest.process == process && !connected_guests_.contains(guest)) {
+    if (guest.process == process) {
       return &guest;
     }
   }

@@ -66,8 +66,8 @@ class Relay {
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process,
                                                          std::string export_name);
   Task<> record_claim(RelayWriters::Guest guest, bool is_accepted);
-  // Returns a default export guest of `process` whose connection has ended without DISC, or null.
-  const RelayWriters::Guest* find_reconnecting_guest(const std::string& process) const;
+  // Returns the default export guest of `process`, or null if it has none that is still open.
+  const RelayWriters::Guest* find_default_export_guest(const std::string& process) const;
   void remove_guest(const RelayWriters::Guest& guest);
   Status try_store_writers();
 

@@ -141,10 +141,12 @@ def test_guest_does_not_start_with_displaced_settings(cluster: Cluster) -> None:
     cluster.attach("vm", "--format=libvirt")
     with pytest.raises(nbd.Error, match="EPERM"):
         source.write(0, b"source")
-    returned = Client(libvirt_uri)
-    for cookie in [returned.begin_write(offset, b"returned") for offset in range(0, MIB, 65536)]:
-        returned.wait_for_reply(cookie)
-    assert other_host.read(0, 8) == b"returned"
+    with pytest.raises(nbd.Error):
+        Client(libvirt_uri)  # The process of `source` keeps its URI.
+    writes = [f"--cmd=aio_write -P 7 {offset} 512" for offset in range(0, MIB, 65536)]
+    subprocess.run(["qemu-io", "-f", "raw", *writes, "--cmd=aio_flush", libvirt_uri], check=True)
+    for offset in range(0, MIB, 65536):
+        assert other_host.read(offset, 512) == b"\7" * 512
 
 
 def test_write_to_a_full_cluster_continues_when_space_returns(

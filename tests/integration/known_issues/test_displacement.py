@@ -1,7 +1,6 @@
 """Claims of relays that displace the wrong guest."""
 
 import itertools
-import re
 import time
 from urllib.parse import urlsplit
 
@@ -10,26 +9,10 @@ from harness.cluster import BINARY, MIB
 from harness.gateway_group import run_load_balancer
 from harness.known_issue import check_promise, expect_failure
 from harness.load import run_tool
-from harness.qemu_process import run_qemu
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import TIMEOUT_SECONDS
 from known_issues.test_guest_failover import make_relay_uri
 from test_hypervisor_settings import attach_through_relay
-
-
-@expect_failure("a second connection of a process to the default export gets the newest URI")
-def test_displaced_guest_stays_displaced_after_a_guest_resize(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    with run_qemu(re.sub(r"export=\d+", "export=", cluster.attach("vm", "--format=qemu"))) as guest:
-        assert "wrote" in guest.run_io("write -P 1 0 4k")
-        replacement = Client(attach_through_relay(cluster, "vm"))
-        replacement.write(0, b"new")
-        assert "not permitted" in guest.run_io("write -P 1 0 4k")
-        cluster.run("guest", "resize", "--qmp", guest.qmp_path, expected_status=None)
-
-        guest.run_io("write -P 1 0 4k")
-        check_promise(replacement.read(0, 3) == b"new", "the displaced guest overwrote block 0")
 
 
 @expect_failure("the gateway ignores the writes in the first tenth of a claim's age")

@@ -47,4 +47,9 @@ The fault `late_messages` did not find the late open or the late map load in 400
 `requests_after_takeover`, 1 of 500 found the first. The injector still avoids some schedules with vacancies and old disks,
 no oracle requires progress during a tolerated fault, and a drain that waits for retained sources need not finish.
 
+Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
+Why the ledger had seen a new reference was not traced.
+
+`OldDisksServeNothingUntilStorageNodesAnswer` no longer covers a connection that survives. `OneSpareHostTest` waits until no
+rebalance can take the spare host, and `known_issues/test_rebalance_to_spare_host.py` has the other case.
 No test sends a forbidden `ForwardRequest` over RPC: `RequestForwardingTest` calls the handler directly.

@@ -171,6 +171,7 @@ Outcome commit_to_map(ShardState& state, MapState& map, const CommitView& reques
     return proto::CommitResponse::REJECTED;
   }
   appender.append_commit();
+  map.last_commit_time = state.apply_time;
   if (state.observer != nullptr) {
     state.observer->record_map_change(map.id);
   }

@@ -10,6 +10,7 @@
 #include "metadata/shard/paged_queue.h"
 #include "protocol/map_types.h"
 #include "protocol/usage.pb.h"
+#include "runtime/clock.h"
 
 namespace caldera {
 
@@ -74,6 +75,7 @@ struct MapState {
   Version version;
   Version destaged_version;
   uint64_t edit_count = 0;
+  Instant last_commit_time;  // Its ShardState::apply_time. A checkpoint omits it.
 
   // The number of snapshots and child maps that retain each version.
   boost::container::flat_map<Version, uint32_t> retained_versions;

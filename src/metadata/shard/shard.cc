@@ -280,7 +280,11 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
   }
   CO_RETURN_IF_ERROR(check_last_epoch(get_state(), request));
   request.set_tracks_clients(true);
-  co_return co_await replica_.propose(commands::kOpenAttachment, request);
+  CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kOpenAttachment, request));
+  if (const MapState* const map = get_state().maps.find(MapId(response.map()))) {
+    response.set_last_commit_age_us((get_time() - replica_.get_last_commit_time(*map)) / 1us);
+  }
+  co_return response;
 }
 
 Task<Result<proto::LoadRangeResponse>> Shard::load_range(proto::LoadRangeRequest request) {

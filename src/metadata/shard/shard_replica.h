@@ -10,7 +10,7 @@ namespace caldera {
 // A shard's state machine and its Raft group, with typed proposals.
 class ShardReplica {
  public:
-  explicit ShardReplica(ShardId shard) : machine_(shard) {}
+  explicit ShardReplica(ShardId shard) : machine_(shard, get_time) {}
 
   // Must succeed before any other method is called.
   Status open_group(raft::Host& host, std::vector<Address> members) {
@@ -20,6 +20,9 @@ class ShardReplica {
   }
 
   const ShardState& get_state() const { return machine_.get_state(); }
+  Instant get_last_commit_time(const MapState& map) const {
+    return machine_.get_last_commit_time(map);
+  }
   raft::Group& get_group() const { return *group_; }
   void set_observer(ShardObserver* observer) { machine_.set_observer(observer); }
 

@@ -147,6 +147,7 @@ struct ShardState : ShardTables {
   ShardId shard;
   ShardObserver* observer = nullptr;
   uint64_t request_index = 0;  // Of the command that is being applied, or 0.
+  Instant apply_time;  // Of the last commit, by this replica's clock. No result depends on it.
 
   // Derived from the tables.
   ReferenceIndex references;

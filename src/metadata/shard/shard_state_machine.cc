@@ -48,17 +48,6 @@ std::string encode_result(const Result<Response>& response) {
   return result;
 }
 
-std::string apply_commit(ShardState& state, std::string_view command) {
-  std::string result(1, '\0');
-  const Result<CommitView> commit = CommitView::parse(to_bytes(command));
-  const Status status =
-      commit ? commands::commit_entries(state, *commit, result) : std::unexpected(commit.error());
-  if (!status) {
-    return encode_error(status.error());
-  }
-  return result;
-}
-
 // A step of the cluster group's operation must never expire, so its `operation` orders it instead.
 template <typename Request>
 uint64_t find_request_index(const Request& request) {
@@ -73,11 +62,12 @@ uint64_t find_request_index(const Request& request) {
 
 }  // namespace
 
-ShardStateMachine::ShardStateMachine(ShardId shard) : state_(shard) {
+ShardStateMachine::ShardStateMachine(ShardId shard, TimeSource read_clock)
+    : state_(shard), read_clock_(read_clock) {
   std::apply([this](auto... command) { (add_handler(command), ...); }, commands::kAllCommands);
   handlers_[commands::kVersion1CommitType] = [this](std::string_view body) {
     const auto request = parse_message<proto::CommitRequest>(to_bytes(body));
-    return request ? apply_commit(state_, encode_commit(*request)) : encode_error(request.error());
+    return request ? apply_commit(encode_commit(*request)) : encode_error(request.error());
   };
   CALDERA_ASSERT(handlers_[kCommitCommandType] == nullptr);
 }
@@ -125,11 +115,23 @@ std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
 
 std::string ShardStateMachine::call_handler(std::string_view command) {
   if (command[1] == kCommitCommandType) {
-    return apply_commit(state_, command);
+    return apply_commit(command);
   }
   Handler& handler = handlers_[static_cast<uint8_t>(command.at(1))];
   CALDERA_ASSERT(handler != nullptr);
   return handler(command.substr(kCommandHeaderSize));
+}
+
+std::string ShardStateMachine::apply_commit(std::string_view command) {
+  state_.apply_time = read_clock_();
+  std::string result(1, '\0');
+  const Result<CommitView> commit = CommitView::parse(to_bytes(command));
+  const Status status =
+      commit ? commands::commit_entries(state_, *commit, result) : std::unexpected(commit.error());
+  if (!status) {
+    return encode_error(status.error());
+  }
+  return result;
 }
 
 std::unique_ptr<raft::Checkpoint> ShardStateMachine::capture_checkpoint() {
@@ -137,6 +139,7 @@ std::unique_ptr<raft::Checkpoint> ShardStateMachine::capture_checkpoint() {
 }
 
 std::unique_ptr<raft::CheckpointRestorer> ShardStateMachine::begin_restore() {
+  restore_time_ = read_clock_();
   return make_checkpoint_restorer(state_);
 }
 

@@ -12,9 +12,16 @@ namespace caldera {
 
 class ShardStateMachine final : public raft::StateMachine {
  public:
-  explicit ShardStateMachine(ShardId shard);
+  using TimeSource = Instant (*)();
+
+  explicit ShardStateMachine(ShardId shard, TimeSource read_clock = [] { return Instant(); });
 
   const ShardState& get_state() const { return state_; }
+
+  // Returns an upper bound for the time of the last applied commit to `map`.
+  Instant get_last_commit_time(const MapState& map) const {
+    return std::max(map.last_commit_time, restore_time_);
+  }
 
   // `observer` may be nullptr.
   void set_observer(ShardObserver* observer) { state_.observer = observer; }
@@ -41,8 +48,11 @@ class ShardStateMachine final : public raft::StateMachine {
   template <typename Request, typename Response>
   void add_handler(commands::Command<Request, Response> command);
   std::string call_handler(std::string_view command);
+  std::string apply_commit(std::string_view command);
 
   ShardState state_;
+  TimeSource read_clock_;
+  Instant restore_time_ = read_clock_();
   std::array<Handler, 256> handlers_;  // By command type.
 };
 

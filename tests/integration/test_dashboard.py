@@ -84,7 +84,17 @@ def check_busiest_volumes(cluster: Cluster, page: Page) -> None:
                          "#operations tr:has(.discards) td:nth-child(2)",
                          f"#throughput {WRITE_LEGEND}", f"#latency {WRITE_LEGEND}", "#stages"):
             wait_until(lambda: re.search("[1-9]", page.get_text(selector)), f"{selector} is not 0")
-        page.click_element("#busiest [data-name=web-39000]")
+        assert "without waits for rate limits" in page.get_text("#latency h3")
+        x, y = page.driver.execute_script("""
+            const button = document.querySelector("#busiest [data-name=web-39000]");
+            button.scrollIntoView({block: "center"});
+            const {x, y} = button.getBoundingClientRect();
+            return [x + 5, y + 5];""")
+        event = {"x": x, "y": y, "button": "left", "clickCount": 1}
+        page.driver.execute_cdp_cmd("Input.dispatchMouseEvent", event | {"type": "mousePressed"})
+    # The click spans the refreshes that report the end of the load.
+    page.wait_for_texts(f"#operations {WRITE_LEGEND}", ["0"])
+    page.driver.execute_cdp_cmd("Input.dispatchMouseEvent", event | {"type": "mouseReleased"})
     page.wait_for_texts(VOLUME_NAMES, ["web-39000"])
 
 

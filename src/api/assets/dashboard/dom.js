@@ -49,6 +49,9 @@ export const defineTextColumn = (label, getContent) => ({label, getContent, type
 export const defineNumberColumn = (label, getContent) => ({label, getContent, type: "number"});
 
 export function renderTable(table, columns, items) {
+  if (table.querySelector("button:active")) {
+    return;  // Replacing or moving a pressed button would lose its click.
+  }
   const header = columns.map(({label, type}) => createElement("th", {class: type}, label));
   const rows = items.map((item) => columns.map(({label, type, getContent}) =>
     createElement("td", {class: type, "data-label": label}, ...[getContent(item)].flat())));

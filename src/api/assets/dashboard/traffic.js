@@ -53,7 +53,7 @@ const VOLUME_COLUMNS = [
   defineNumberColumn("Discards/s", ({discards}) => formatNumber(discards.per_second)),
   defineNumberColumn("Throughput", ({reads, writes}) =>
     formatThroughput(reads.bytes_per_second + writes.bytes_per_second)),
-  defineNumberColumn("Write latency", ({writes}) => formatMean(writes)),
+  defineNumberColumn("Write latency after rate limit", ({writes}) => formatMean(writes)),
 ];
 
 let samples = [];

@@ -221,6 +221,14 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
   co_return co_await attach_targets(context, targets, std::move(existing), std::move(options));
 }
 
+Task<Result<std::vector<std::string>>> list_running_gateways(Context context) {
+  CO_ASSIGN_OR_RETURN(Gateways gateways, co_await load_gateways(context));
+  std::ranges::partition(gateways.running_names, [&](const std::string& name) {
+    return !gateways.endpoints[name].address.starts_with('/');
+  });
+  co_return std::move(gateways.running_names);
+}
+
 Task<Status> move_volumes(Context context, std::vector<std::string> names, std::string gateway) {
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
   CO_ASSIGN_OR_RETURN(const proto::Membership membership,

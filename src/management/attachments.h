@@ -32,6 +32,9 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
                                                        std::vector<SnapshotName> names,
                                                        AttachOptions options);
 
+// Returns the gateways or groups over which new attachments are spread, with Unix sockets last.
+Task<Result<std::vector<std::string>>> list_running_gateways(Context context);
+
 // Makes `gateway` the member of its group that serves the volumes, from their clients' next
 // connections on. The URIs stay valid. kConflict: a volume is not attached at that group.
 Task<Status> move_volumes(Context context, std::vector<std::string> names, std::string gateway);

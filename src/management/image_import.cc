@@ -12,17 +12,47 @@
 namespace caldera::management {
 namespace {
 
-// Returns the offset of the first block of `data` from `offset` on that is all zeros if `is_zero`,
-// and otherwise of the first that is not. Returns the size if there is none.
-size_t find_block(ByteSpan data, size_t offset, bool is_zero) {
-  static constexpr std::array<std::byte, kBlockSize> kZeros{};
-  for (; offset < data.size(); offset += kBlockSize) {
-    const size_t length = std::min<size_t>(kBlockSize, data.size() - offset);
-    if ((std::memcmp(&data[offset], kZeros.data(), length) == 0) == is_zero) {
-      return offset;
+// A gateway gets the connection attempts that start within this time.
+constexpr Duration kGatewayConnectTimeout = 100ms;
+
+struct GatewayConnection {
+  std::string gateway;
+  std::unique_ptr<nbd::ReconnectingClient> client;
+};
+
+std::unexpected<Error> make_transfer_error(const std::string& gateway, const Error& error) {
+  return make_error(error.code, "the transfer to gateway '{}' failed: {}", gateway, error);
+}
+
+// Attaches the volume `name` at each gateway in turn, until one serves it to this host. Another
+// host's Unix socket or loopback address is unreachable, or leads to a gateway that refuses.
+Task<Result<GatewayConnection>> connect_to_any_gateway(RenewableContext steps, Network& network,
+                                                       TlsStarter start_tls, std::string name) {
+  const Instant deadline = steps.renew_deadline().deadline;
+  const nbd::ConnectTimeouts timeouts{kGatewayConnectTimeout, deadline - get_time()};
+  AttachOptions options;
+  std::vector<std::string> candidates;
+  bool is_retriable = true;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto attachments,
+                        co_await attach_volumes(steps.renew_deadline(), {name}, options));
+    const std::string& gateway = attachments.front().gateway;
+    CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+    auto client = co_await nbd::ReconnectingClient::connect(network, uri, start_tls, timeouts);
+    if (client) {
+      co_return GatewayConnection{gateway, *std::move(client)};
     }
+    is_retriable |= has_error(client, ErrorCode::kUnavailable);
+    if (candidates.empty() && std::exchange(is_retriable, false)) {
+      CO_ASSIGN_OR_RETURN(candidates, co_await list_running_gateways(steps.renew_deadline()));
+      candidates.push_back(gateway);  // It may be restarting.
+    }
+    if (candidates.empty() || get_time() >= deadline) {
+      co_return make_transfer_error(gateway, client.error());
+    }
+    options = {.gateway = candidates.front(), .is_forced = candidates.front() != gateway};
+    candidates.erase(candidates.begin());
   }
-  return data.size();
 }
 
 // Writes the blocks of `data` that are not zero.
@@ -42,41 +72,41 @@ Task<Status> upload_data(nbd::ReconnectingClient& client, uint64_t offset, Buffe
   co_return Status();
 }
 
-Task<Result<uint64_t>> upload_image(Context context, Network& network, TlsStarter start_tls,
-                                    ImageSource& image, std::string uri_text,
-                                    Interruption interruption) {
+Task<Result<uint64_t>> upload_image(Context context, nbd::ReconnectingClient& client,
+                                    ImageSource& image, Interruption interruption) {
   const Duration timeout = context.deadline - get_time();
-  CO_ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(uri_text));
-  CO_ASSIGN_OR_RETURN(const auto client, co_await nbd::ReconnectingClient::connect(
-                                             network, uri, start_tls, {timeout, timeout}));
   uint64_t byte_count = 0;
   StallDetector stall_detector(timeout, interruption);
   TransferWindow window;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ImageSource::Extent extent, image.read_next_extent());
     if (extent.data.empty()) {
-      CO_RETURN_IF_ERROR(co_await window.finish_transfers());
-      co_return byte_count;
+      break;
     }
     CO_RETURN_IF_ERROR(co_await window.start_transfer(
-        extent.data.size(), upload_data(*client, extent.offset, extent.data, byte_count)));
+        extent.data.size(), upload_data(client, extent.offset, extent.data, byte_count)));
     stall_detector.record_progress();
     co_await yield_to_loop();  // An extent of zeros never waits.
   }
+  CO_RETURN_IF_ERROR(co_await window.finish_transfers());
+  for (bool has_extents = true; has_extents;) {
+    CO_ASSIGN_OR_RETURN(has_extents, image.verify_next_extent());
+    stall_detector.record_progress();
+    co_await yield_to_loop();
+  }
+  co_return byte_count;
 }
 
 Task<Result<uint64_t>> fill_volume(RenewableContext steps, Network& network, TlsStarter start_tls,
                                    ImageSource& image, std::string name,
                                    Interruption interruption) {
-  CO_ASSIGN_OR_RETURN(const auto attachments,
-                      co_await attach_volumes(steps.renew_deadline(), {name}, {}));
-  const auto byte_count =
-      co_await run_until_interrupted(upload_image(steps.renew_deadline(), network, start_tls, image,
-                                                  attachments.front().uri, interruption),
-                                     interruption);
+  CO_ASSIGN_OR_RETURN(const GatewayConnection connection,
+                      co_await run_until_interrupted(
+                          connect_to_any_gateway(steps, network, start_tls, name), interruption));
+  const auto byte_count = co_await run_until_interrupted(
+      upload_image(steps.renew_deadline(), *connection.client, image, interruption), interruption);
   if (has_error(byte_count, ErrorCode::kUnavailable)) {
-    co_return make_error(ErrorCode::kUnavailable, "the transfer to gateway '{}' failed: {}",
-                         attachments.front().gateway, byte_count.error());
+    co_return make_transfer_error(connection.gateway, byte_count.error());
   }
   co_return byte_count;
 }
@@ -120,6 +150,17 @@ Task<Status> prepare_import(RenewableContext steps, std::string name, std::strin
 }
 
 }  // namespace
+
+size_t find_block(ByteSpan data, size_t offset, bool is_zero) {
+  static constexpr std::array<std::byte, kBlockSize> kZeros{};
+  for (; offset < data.size(); offset += kBlockSize) {
+    const size_t length = std::min<size_t>(kBlockSize, data.size() - offset);
+    if ((std::memcmp(&data[offset], kZeros.data(), length) == 0) == is_zero) {
+      return offset;
+    }
+  }
+  return data.size();
+}
 
 Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
                                     ImageSource& image, std::string name,

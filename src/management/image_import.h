@@ -21,7 +21,15 @@ class ImageSource {
   // Returns disjoint extents in any order, and then one without data. All other bytes are zero. An
   // extent may pad the image with zeros to kVolumeSizeAlignment. An error invalidates all of them.
   virtual Result<Extent> read_next_extent() = 0;
+
+  // After the last extent, checks a further part of the source for changes, and returns whether any
+  // part is left. A source with its own checksums needs no such pass.
+  virtual Result<bool> verify_next_extent() { return false; }
 };
+
+// Returns the offset of the first block of `data` from `offset` on that is all zeros if `is_zero`,
+// and otherwise of the first that is not. Returns the size if there is none.
+size_t find_block(ByteSpan data, size_t offset, bool is_zero);
 
 // Creates the volume `name` from `image`, through a gateway that `nbd_network` reaches, with
 // `start_tls` if it requires TLS. Blocks of zeros use no space. The size is rounded up to

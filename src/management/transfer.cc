@@ -12,21 +12,6 @@ constexpr size_t kMaxTransferCount = 256;
 
 }  // namespace
 
-Task<Result<uint64_t>> run_until_interrupted(Task<Result<uint64_t>> task,
-                                             Interruption interruption) {
-  std::optional<Result<uint64_t>> result;
-  std::optional<Error> error;
-  TaskScope scope;
-  scope.spawn(store_result(interruption.wait(), error));
-  if (!error) {
-    scope.spawn(store_result(std::move(task), result));
-  }
-  if (scope.size() == 2) {
-    co_await scope.wait_for_next();
-  }
-  co_return result ? *std::move(result) : std::unexpected(*std::move(error));
-}
-
 StallDetector::StallDetector(Duration timeout, Interruption interruption) {
   detector_.spawn(report_stall(timeout, std::move(interruption)));
 }

@@ -15,8 +15,20 @@ inline constexpr uint64_t kMaxTransferSize = 8 * kMiB;
 using Interruption = Future<Error>;
 
 // Returns the result of `task`, or cancels it and returns the error of `interruption`.
-Task<Result<uint64_t>> run_until_interrupted(Task<Result<uint64_t>> task,
-                                             Interruption interruption);
+template <typename T>
+Task<Result<T>> run_until_interrupted(Task<Result<T>> task, Interruption interruption) {
+  std::optional<Result<T>> result;
+  std::optional<Error> error;
+  TaskScope scope;
+  scope.spawn(store_result(interruption.wait(), error));
+  if (!error) {
+    scope.spawn(store_result(std::move(task), result));
+  }
+  if (scope.size() == 2) {
+    co_await scope.wait_for_next();
+  }
+  co_return result ? *std::move(result) : std::unexpected(*std::move(error));
+}
 
 // Sets `interruption` after `timeout` without a call of record_progress().
 class StallDetector {

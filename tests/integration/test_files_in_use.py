@@ -1,13 +1,15 @@
 """Commands whose files change or are in use, or whose terminal closes."""
 
+import mmap
 import os
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness.client import Client, generate_data
+from harness.client import BLOCK_SIZE, Client, generate_data
 from harness.cluster import BINARY, MIB, run_caldera
 from harness.load import run_tool
 from harness.scenarios import SMALL_CLUSTER
@@ -75,3 +77,25 @@ def test_erase_refuses_both_paths_of_a_loop_device(start_cluster):
         run_caldera("disk", "erase", device, "--yes")
     finally:
         run_tool("losetup", "--detach", device)
+
+
+def test_import_does_not_mix_versions_of_a_mapped_file(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    path = cluster.directory / "image.raw"
+    path.write_bytes(b"a" * 32 * MIB)
+    with (path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
+          ThreadPoolExecutor() as executor):
+        mapping[:8] = mapping[-8:] = bytes(8)
+        command = executor.submit(cluster.run, "volume", "import", path, "vm", expected_status=None)
+        version = 0
+        while not command.done():
+            version += 1
+            mapping[:8] = mapping[-8:] = version.to_bytes(8, "little")
+
+    if command.result().returncode != 0:
+        assert "was modified" in command.result().stderr
+        return
+    client = Client(cluster.attach("vm"))
+    first = int.from_bytes(client.read(0, BLOCK_SIZE)[:8], "little")
+    last = int.from_bytes(client.read(client.size - BLOCK_SIZE, BLOCK_SIZE)[-8:], "little")
+    assert first - last in (0, 1), f"the volume has versions {first} and {last}"

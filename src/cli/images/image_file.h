@@ -15,11 +15,17 @@ class RawImageReader final : public management::ImageSource {
   uint64_t get_size() const override { return file_.get_size(); }
   Result<Extent> read_next_extent() override;
 
+  // Reads the image again: a write to a block device or through a memory mapping may leave the
+  // modification time unchanged.
+  Result<bool> verify_next_extent() override;
+
  private:
   const InputFile& file_;
   ProgressBar& progress_;
   uint64_t next_offset_ = 0;
   uint64_t data_end_ = 0;  // The next hole, rounded up to a block.
+  uint32_t checksum_ = 0;  // Of the nonzero blocks of this pass, with their offsets.
+  std::optional<uint32_t> first_pass_checksum_;
 };
 
 // `file` must be empty.

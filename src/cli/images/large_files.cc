@@ -108,9 +108,13 @@ Status InputFile::check_is_unchanged() const {
   }
   ASSIGN_OR_RETURN(const auto modification_time, read_modification_time(file_, path_));
   if (modification_time != modification_time_) {
-    return make_error(ErrorCode::kIo, "{} was modified while it was read", path_.string());
+    return make_modification_error();
   }
   return {};
+}
+
+std::unexpected<Error> InputFile::make_modification_error() const {
+  return make_error(ErrorCode::kIo, "{} was modified while it was read", path_.string());
 }
 
 Result<OutputFile> OutputFile::create(const std::filesystem::path& path) {

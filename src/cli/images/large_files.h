@@ -27,6 +27,8 @@ class InputFile {
   // open().
   Status check_is_unchanged() const;
 
+  std::unexpected<Error> make_modification_error() const;
+
  private:
   std::filesystem::path path_;
   FileDescriptor file_;

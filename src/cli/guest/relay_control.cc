@@ -66,7 +66,7 @@ Result<RelayEndpoint> add_relay_uri(const std::string& uri,
     config.uris.push_back(uri);
   }
   config.authority_certificate = authority_certificate;
-  config.socket_owner = socket_owner.value_or(config.socket_owner);
+  config.socket_owner = socket_owner.value_or(geteuid());
   RETURN_IF_ERROR(relay.store_config(config));
   RETURN_IF_ERROR(start_relay(relay));
   RETURN_IF_ERROR(relay.set_socket_owner(config.socket_owner));

@@ -12,7 +12,7 @@ struct RelayEndpoint {
 };
 
 // Adds `uri` to the relay of its attachment, which it creates and starts if necessary. Without
-// `socket_owner`, an existing relay keeps its owner, and a new one gets the calling user.
+// `socket_owner`, the calling user gets the socket.
 Result<RelayEndpoint> add_relay_uri(const std::string& uri,
                                     const std::string& authority_certificate,
                                     std::optional<uid_t> socket_owner);

@@ -97,6 +97,16 @@ void MapView::observe_edit_count(uint64_t edit_count) {
   }
 }
 
+Task<Status> MapView::observe_flattening() {
+  if (parent_reference_) {
+    CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await load_header());
+    if (!header.has_parent()) {
+      CO_RETURN_IF_ERROR(co_await load_root());
+    }
+  }
+  co_return Status();
+}
+
 Status MapView::apply_destage(Version last_version, const proto::DestageResponse& response) {
   // The response covers its own edit, so only other edits make the remaining ranges stale.
   observe_edit_count(response.header().edit_count() - 1);

@@ -38,6 +38,9 @@ class MapView : public std::enable_shared_from_this<MapView> {
   // If `edit_count` shows an unknown edit, each cached range is revalidated on its next use.
   void observe_edit_count(uint64_t edit_count);
 
+  // Stops reading from the parent if the map has been flattened.
+  Task<Status> observe_flattening();
+
   // Applies the response to a destage of the entries up to `last_version`. A range without runs in
   // `response` is loaded on its next use.
   Status apply_destage(Version last_version, const proto::DestageResponse& response);

@@ -43,6 +43,9 @@ Task<Result<std::vector<nbd::DirtyExtent>>> DirtyBitmap::get_extents(uint64_t of
   const uint64_t first_block = offset / kBlockSize;
   const uint64_t end_block =
       std::min(first_block + kMaxComparedBlockCount, divide_round_up(offset + length, kBlockSize));
+  // Only views from the same side of a flattening agree on the writes that they share.
+  CO_RETURN_IF_ERROR(co_await base_->observe_flattening());
+  CO_RETURN_IF_ERROR(co_await target_->observe_flattening());
   CO_ASSIGN_OR_RETURN(const auto compared,
                       co_await compare_views(base_.get(), *target_, first_block, end_block));
   std::vector<nbd::DirtyExtent> extents;

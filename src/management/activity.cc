@@ -7,12 +7,14 @@
 #include "base/hash_map.h"
 #include "base/request_counters.h"
 #include "management/statistics_client.h"
+#include "management/targets.h"
 #include "runtime/task_scope.h"
 
 namespace caldera::management {
 namespace {
 
 constexpr Duration kLivenessPollInterval = 1s;
+constexpr Duration kNameLookupTimeout = 2s;
 
 using Requests = proto::VolumeActivity::Requests;
 
@@ -34,10 +36,16 @@ struct Sample {
   Instant time;
 };
 
+struct IdentifiedLoad : VolumeLoad {
+  uint64_t volume_id = 0;  // 0 if the gateway does not report it.
+};
+
 // The increases of all nodes during the interval.
 struct Measurement {
   Duration interval;
   ActivityReport report;
+  std::vector<IdentifiedLoad> busy_volumes;
+  std::vector<IdentifiedLoad> stalled_volumes;
   std::set<std::string> unmeasured_nodes;
   std::map<std::pair<NodeRole, std::string>, DurationTotals> stages;
   Load total;
@@ -115,7 +123,7 @@ void add_volumes(const NodeInfo& gateway, const proto::VolumeActivity& earlier,
   }
   for (const auto& volume : later.volumes()) {
     const auto& baseline = baselines[volume.serial()];
-    VolumeLoad load{{}, volume.name(), gateway.name};
+    IdentifiedLoad load{{{}, volume.name(), gateway.name}, volume.volume()};
     bool is_stalled = false;
     for (const auto& [counter_name, get_requests, summary] : kOperations) {
       Load::Requests& requests = load.*summary;
@@ -125,10 +133,10 @@ void add_volumes(const NodeInfo& gateway, const proto::VolumeActivity& earlier,
       is_stalled |= requests.stall_duration != Duration::zero();
     }
     if (is_stalled) {
-      measurement.report.stalled_volumes.push_back(load.name);
+      measurement.stalled_volumes.push_back(load);
     }
     if (get_request_rate(load) > 0) {
-      measurement.report.volumes.push_back(std::move(load));
+      measurement.busy_volumes.push_back(std::move(load));
     }
   }
 }
@@ -194,6 +202,34 @@ void keep_highest_rows(std::vector<Row>& rows, size_t max_count, auto get_value)
   rows.resize(std::min(rows.size(), max_count));
 }
 
+// A gateway reports the name that a volume had when it was opened. That name remains only if the
+// volume's shard does not answer, so that an outage is still reported.
+Task<> report_volumes_by_current_name(Context context, Measurement& measurement) {
+  const std::array lists{&measurement.busy_volumes, &measurement.stalled_volumes};
+  std::vector<uint64_t> ids;
+  for (const auto* loads : lists) {
+    std::ranges::transform(*loads, std::back_inserter(ids), &IdentifiedLoad::volume_id);
+  }
+  std::erase(ids, 0);
+  std::map<uint64_t, Target> targets;
+  if (!ids.empty()) {
+    context.deadline = get_time() + kNameLookupTimeout;
+    std::ignore = co_await locate_volume_ids(context, std::move(ids), targets);
+  }
+  const auto update_name = [&](IdentifiedLoad& load) -> const VolumeLoad& {
+    if (const auto target = targets.find(load.volume_id); target != targets.end()) {
+      load.name.replace(0, load.name.find('@'), target->second.name);
+    }
+    return load;
+  };
+  for (IdentifiedLoad& load : measurement.busy_volumes) {
+    measurement.report.volumes.push_back(update_name(load));
+  }
+  for (IdentifiedLoad& load : measurement.stalled_volumes) {
+    measurement.report.stalled_volumes.push_back(update_name(load).name);
+  }
+}
+
 }  // namespace
 
 Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions options) {
@@ -222,8 +258,9 @@ Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions o
   if (measurement.has_gateway) {
     report.total = measurement.total;
   }
+  keep_highest_rows(measurement.busy_volumes, options.max_row_count, get_request_rate);
+  co_await report_volumes_by_current_name(context, measurement);
   std::ranges::sort(report.stalled_volumes);
-  keep_highest_rows(report.volumes, options.max_row_count, get_request_rate);
   keep_highest_rows(report.nodes, options.max_row_count, get_highest_mean);
   report.unresponsive_nodes.assign(measurement.unmeasured_nodes.begin(),
                                    measurement.unmeasured_nodes.end());

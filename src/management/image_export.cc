@@ -9,43 +9,76 @@ namespace {
 
 constexpr Duration kDeletionCheckInterval = 5s;
 
-Task<Result<ExportedSnapshot>> describe_snapshot(Context context, SnapshotName name) {
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {name}));
+// Names are resolved once, so that a rename of a volume does not affect the export.
+struct LocatedSnapshot : ExportedSnapshot {
+  Target target;
+};
+
+Task<Result<LocatedSnapshot>> describe_snapshot(Context context, SnapshotName name, Target target) {
+  const Targets targets{target};
   CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));
   const proto::SnapshotInfo& info = snapshots.front();
-  co_return ExportedSnapshot{
-      name,
-      {info.volume(), info.reference().map(), info.reference().version(), info.created_at_ms()},
-      info.size_bytes()};
+  co_return LocatedSnapshot{
+      {name,
+       {info.volume(), info.reference().map(), info.reference().version(), info.created_at_ms()},
+       info.size_bytes()},
+      target};
 }
 
-Task<Status> check_snapshot_exists(Context context, ExportedSnapshot expected) {
-  CO_ASSIGN_OR_RETURN(const auto current, co_await describe_snapshot(context, expected.name));
+Task<Status> check_snapshot_exists(Context context, LocatedSnapshot expected) {
+  CO_ASSIGN_OR_RETURN(const auto current,
+                      co_await describe_snapshot(context, expected.name, expected.target));
   if (current.identity != expected.identity) {
     co_return make_error(ErrorCode::kNotFound, "'{}' is now the name of a different snapshot",
-                         format_snapshot_name(expected.name));
+                         expected.target.name);
   }
   co_return Status();
 }
 
+Task<Result<LocatedSnapshot>> locate_base(Context context, ExportedSnapshot base) {
+  std::map<uint64_t, Target> volumes;
+  CO_RETURN_IF_ERROR(co_await locate_volume_ids(context, {base.identity.volume_id}, volumes));
+  if (volumes.empty()) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "its volume '{}' was deleted, or is in another cluster", base.name.volume);
+  }
+  Target& target = volumes.begin()->second;
+  target.name = format_snapshot_name({target.name, base.name.snapshot});
+  target.id.set_snapshot(base.name.snapshot);
+  co_return LocatedSnapshot{std::move(base), target};
+}
+
+template <typename T>
+Result<T> explain_missing_base(Result<T> result) {
+  if (has_error(result, ErrorCode::kNotFound)) {
+    result.error().message =
+        fmt::format("the base's snapshot no longer exists: {}; make a full backup", result.error());
+  }
+  return result;
+}
+
+Task<Result<MappedDisk>> load_disk(MapScanner& scanner, const LocatedSnapshot& snapshot) {
+  return scanner.load_version({snapshot.target.shard, MapId(snapshot.identity.map_id),
+                               Version(snapshot.identity.map_version)},
+                              snapshot.size_bytes);
+}
+
 class SnapshotExport {
  public:
-  SnapshotExport(Context context, ExportedSnapshot snapshot, ImageSink& image,
-                 ExportOptions options)
+  SnapshotExport(Context context, LocatedSnapshot snapshot, ImageSink& image, ExportOptions options)
       : steps_(context),
         snapshot_(std::move(snapshot)),
         image_(image),
         options_(std::move(options)),
-        stall_detector_(context.deadline - get_time(), failure_) {
-    if (auto& base = options_.base;
-        base && base->identity.volume_id == snapshot_.identity.volume_id) {
-      base->name.volume = snapshot_.name.volume;  // It may have been renamed.
-    }
-  }
+        stall_detector_(context.deadline - get_time(), failure_) {}
 
   // Nothing pins the snapshots, and compaction changes what the version of a deleted one shows. A
   // snapshot that exists before and after the copy has existed throughout.
   Task<Result<uint64_t>> run_export() {
+    if (options_.base) {
+      CO_ASSIGN_OR_RETURN(base_, explain_missing_base(co_await locate_base(steps_.renew_deadline(),
+                                                                           *options_.base)));
+    }
     CO_RETURN_IF_ERROR(co_await check_snapshots_exist());
     TaskScope watcher;
     watcher.spawn(report_deletion());
@@ -56,13 +89,9 @@ class SnapshotExport {
 
  private:
   Task<Status> check_snapshots_exist() {
-    if (options_.base) {
-      Status status = co_await check_snapshot_exists(steps_.renew_deadline(), *options_.base);
-      if (has_error(status, ErrorCode::kNotFound)) {
-        status.error().message = fmt::format(
-            "the base's snapshot no longer exists: {}; make a full backup", status.error());
-      }
-      CO_RETURN_IF_ERROR(status);
+    if (base_) {
+      CO_RETURN_IF_ERROR(
+          explain_missing_base(co_await check_snapshot_exists(steps_.renew_deadline(), *base_)));
     }
     co_return co_await check_snapshot_exists(steps_.renew_deadline(), snapshot_);
   }
@@ -80,10 +109,10 @@ class SnapshotExport {
   Task<Result<uint64_t>> copy_changes() {
     MapScanner scanner(steps_.renew_deadline());
     MappedDisk base;
-    if (options_.base) {
-      CO_ASSIGN_OR_RETURN(base, co_await scanner.load_snapshot(options_.base->name));
+    if (base_) {
+      CO_ASSIGN_OR_RETURN(base, co_await load_disk(scanner, *base_));
     }
-    CO_ASSIGN_OR_RETURN(const MappedDisk disk, co_await scanner.load_snapshot(snapshot_.name));
+    CO_ASSIGN_OR_RETURN(const MappedDisk disk, co_await load_disk(scanner, snapshot_));
     std::vector<ComparedRange> ranges;
     CO_RETURN_IF_ERROR(
         co_await MapScanner::compare_disks(base, disk, [&](const ComparedRange& range) {
@@ -121,7 +150,8 @@ class SnapshotExport {
   }
 
   RenewableContext steps_;
-  ExportedSnapshot snapshot_;
+  LocatedSnapshot snapshot_;
+  std::optional<LocatedSnapshot> base_;
   ImageSink& image_;
   ExportOptions options_;
   Interruption failure_;
@@ -130,17 +160,19 @@ class SnapshotExport {
   uint64_t total_bytes_ = 0;
 };
 
-Task<Result<uint64_t>> copy_snapshot(RenewableContext steps, SnapshotName name, ImageSink& image,
-                                     ExportOptions options) {
-  CO_ASSIGN_OR_RETURN(auto snapshot, co_await describe_snapshot(steps.renew_deadline(), name));
+Task<Result<uint64_t>> copy_snapshot(RenewableContext steps, SnapshotName name, Target target,
+                                     ImageSink& image, ExportOptions options) {
+  CO_ASSIGN_OR_RETURN(auto snapshot,
+                      co_await describe_snapshot(steps.renew_deadline(), name, target));
   SnapshotExport operation(steps.renew_deadline(), std::move(snapshot), image, options);
   co_return co_await operation.run_export();
 }
 
-Task<Result<uint64_t>> export_snapshot(RenewableContext steps, SnapshotName name, ImageSink& image,
-                                       const ExportOptions& options) {
-  return run_until_interrupted(copy_snapshot(steps, std::move(name), image, options),
-                               options.interruption);
+Task<Result<uint64_t>> export_snapshot(RenewableContext steps, SnapshotName name, Target target,
+                                       ImageSink& image, const ExportOptions& options) {
+  return run_until_interrupted(
+      copy_snapshot(steps, std::move(name), std::move(target), image, options),
+      options.interruption);
 }
 
 }  // namespace
@@ -148,14 +180,20 @@ Task<Result<uint64_t>> export_snapshot(RenewableContext steps, SnapshotName name
 Task<Result<uint64_t>> export_image(Context context, std::string source, ImageSink& image,
                                     ExportOptions options) {
   const RenewableContext steps(context);
-  if (source.contains('@')) {
-    CO_ASSIGN_OR_RETURN(const SnapshotName name, parse_snapshot_name(source));
-    co_return co_await export_snapshot(steps, name, image, options);
+  const bool is_snapshot = source.contains('@');
+  CO_ASSIGN_OR_RETURN(
+      const SnapshotName name,
+      is_snapshot ? parse_snapshot_name(source)
+                  : Result<SnapshotName>({source, make_temporary_name(context, "export-")}));
+  CO_ASSIGN_OR_RETURN(const Targets targets,
+                      co_await resolve_snapshots(steps.renew_deadline(), {name}));
+  const Target& target = targets.front();
+  if (is_snapshot) {
+    co_return co_await export_snapshot(steps, name, target, image, options);
   }
-  const SnapshotName name{source, make_temporary_name(context, "export-")};
-  CO_RETURN_IF_ERROR(co_await create_snapshots(steps.renew_deadline(), {name}));
-  const Result<uint64_t> byte_count = co_await export_snapshot(steps, name, image, options);
-  const Status deleted = co_await delete_snapshots(steps.renew_deadline(), {name});
+  CO_RETURN_IF_ERROR(co_await create_target_snapshot(steps.renew_deadline(), target));
+  const Result<uint64_t> byte_count = co_await export_snapshot(steps, name, target, image, options);
+  const Status deleted = co_await delete_target_snapshot(steps.renew_deadline(), target);
   co_return byte_count && !deleted ? std::unexpected(deleted.error()) : byte_count;
 }
 

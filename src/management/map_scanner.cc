@@ -20,9 +20,13 @@ Task<Result<MappedDisk>> MapScanner::load_snapshot(SnapshotName name) {
                       co_await resolve_snapshots(context_.renew_deadline(), {name}));
   CO_ASSIGN_OR_RETURN(const auto snapshots,
                       co_await get_snapshots(context_.renew_deadline(), targets));
-  CO_ASSIGN_OR_RETURN(
-      auto view, co_await MapView::load_snapshot(maps_, from_proto(snapshots.front().reference())));
-  co_return MappedDisk{std::move(view), snapshots.front().size_bytes()};
+  co_return co_await load_version(from_proto(snapshots.front().reference()),
+                                  snapshots.front().size_bytes());
+}
+
+Task<Result<MappedDisk>> MapScanner::load_version(MapReference reference, uint64_t size_bytes) {
+  CO_ASSIGN_OR_RETURN(auto view, co_await MapView::load_snapshot(maps_, reference));
+  co_return MappedDisk{std::move(view), size_bytes};
 }
 
 Task<Status> MapScanner::compare_disks(MappedDisk base, MappedDisk target,

@@ -31,6 +31,7 @@ class MapScanner {
   explicit MapScanner(Context context);
 
   Task<Result<MappedDisk>> load_snapshot(SnapshotName name);
+  Task<Result<MappedDisk>> load_version(MapReference reference, uint64_t size_bytes);
 
   // Passes ascending ranges that cover `target` to `visit_range`. An empty `base` stands for zeros.
   static Task<Status> compare_disks(MappedDisk base, MappedDisk target,

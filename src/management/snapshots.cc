@@ -295,6 +295,19 @@ Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) 
   co_return co_await run_all(std::move(tasks));
 }
 
+Task<Status> create_target_snapshot(Context context, Target target) {
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
+  co_return co_await create_batches(context, {Targets{std::move(target)}});
+}
+
+Task<Status> delete_target_snapshot(Context context, Target target) {
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
+  const Targets targets{std::move(target)};
+  co_return co_await apply_to_targets(context, targets, methods::kDeleteSnapshots);
+}
+
 Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> names) {
   if (names.size() > kMaxBatchSize) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} atomic snapshots exceed the limit of {}",

@@ -4,8 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "management/context.h"
-#include "management/names.h"
+#include "management/targets.h"
 
 namespace caldera::management {
 
@@ -20,6 +19,10 @@ struct SnapshotInfo {
 // Up to 2,048 snapshots of volumes in one shard are taken at one instant, and so are those of one
 // name in a volume group.
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names);
+
+// Both act on a resolved volume, whatever its name is by now.
+Task<Status> create_target_snapshot(Context context, Target target);
+Task<Status> delete_target_snapshot(Context context, Target target);
 
 // Takes all snapshots at one instant, or none. kConflict: they are in several shards, and have
 // several names.

@@ -22,7 +22,45 @@ Task<Result<Targets>> locate_volumes(Context context, std::vector<std::string> v
   co_return targets;
 }
 
+Task<Status> locate_in_shard(Context context, ShardId shard, std::span<const uint64_t> ids,
+                             std::map<uint64_t, Target>& targets) {
+  for (const auto batch : split_into_batches(ids)) {
+    proto::GetVolumesRequest request;
+    request.mutable_volumes()->Add(batch.begin(), batch.end());
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await call_shard(context, shard, methods::kGetVolumes, request));
+    for (int index = 0; index < request.volumes_size(); ++index) {
+      if (from_item_status(response.statuses(index))) {
+        Target& target = targets[batch[index]] = {response.volumes(index).name(), shard};
+        target.id.set_volume(batch[index]);
+      }
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace
+
+Task<Status> locate_volume_ids(Context context, std::vector<uint64_t> ids,
+                               std::map<uint64_t, Target>& targets) {
+  const auto is_located = [&](uint64_t id) { return targets.contains(id); };
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  std::map<ShardId, std::optional<Status>> statuses;
+  TaskScope tasks;
+  for (const ShardId shard : context.cluster.get_shards()) {
+    tasks.spawn(store_result(locate_in_shard(context, shard, ids, targets), statuses[shard]));
+  }
+  while (!std::ranges::all_of(ids, is_located)) {
+    if (tasks.empty()) {
+      for (const auto& [shard, status] : statuses) {
+        CO_RETURN_IF_ERROR(status.value_or(Status()));
+      }
+      break;
+    }
+    co_await tasks.wait_for_next();
+  }
+  co_return Status();
+}
 
 Task<Result<std::vector<proto::VolumeLocation>>> find_volumes(Context context,
                                                               std::span<const std::string> names) {

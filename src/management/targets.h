@@ -28,6 +28,11 @@ Task<Result<std::vector<proto::VolumeLocation>>> find_volumes(Context context,
 Task<Result<Targets>> resolve_volumes(Context context, std::vector<std::string> names);
 Task<Result<Targets>> resolve_snapshots(Context context, std::vector<SnapshotName> names);
 
+// Finds volumes by identifier, in all shards, and adds each to `targets` as its shard answers.
+// Returns once all are found or all shards have answered.
+Task<Status> locate_volume_ids(Context context, std::vector<uint64_t> ids,
+                               std::map<uint64_t, Target>& targets);
+
 // Both return one element for each target, and fail with kNotFound if it does not exist. In a
 // replay the elements are empty.
 Task<Result<std::vector<proto::VolumeInfo>>> get_volumes(Context context, const Targets& targets);

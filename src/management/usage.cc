@@ -22,9 +22,15 @@ class UsageListing {
         indexes_.try_emplace({shard, MapId(map.map()), Version(row.version())}, rows_.size());
         rows_.push_back(make_usage(shard, map, row));
       }
+    }
+    add_dependents(shard, page);
+  }
+
+  void add_dependents(ShardId shard, const proto::ListUsageResponse& page) {
+    for (const proto::MapUsage& map : page.maps()) {
       if (map.has_parent() && !map.rows().empty()) {
-        dependents_[from_proto(map.parent())].insert(
-            rows_.back().volume.value_or(rows_.back().name));
+        const Usage row = make_usage(shard, map, *map.rows().rbegin());
+        dependents_[from_proto(map.parent())].insert(row.volume.value_or(row.name));
       }
     }
   }
@@ -66,17 +72,20 @@ class UsageListing {
   std::map<MapReference, std::set<std::string>> dependents_;
 };
 
-Task<Status> load_shard_usage(Context context, ShardId shard, UsageListing& listing) {
-  const auto add_page = [&](const auto& page) { listing.add_page(shard, page); };
-  proto::ListUsageRequest request;
+// If `request` has parents, adds only the dependents.
+Task<Status> load_shard_usage(Context context, ShardId shard, UsageListing& listing,
+                              proto::ListUsageRequest request = {}) {
+  const auto add_page = [&](const auto& page) {
+    request.parents().empty() ? listing.add_page(shard, page) : listing.add_dependents(shard, page);
+  };
   CO_RETURN_IF_ERROR(co_await read_pages(context, shard, methods::kListUsage, request, add_page));
   request.set_lists_maps_without_volume(true);
   co_return co_await read_pages(context, shard, methods::kListUsage, request, add_page);
 }
 
-}  // namespace
-
-Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume) {
+// Returns the shard of `volume` and its current figures.
+Task<Result<std::pair<ShardId, proto::ListUsageResponse>>> measure_volume(Context context,
+                                                                          std::string volume) {
   const RenewableContext steps(context);
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {volume}));
   const ShardId shard = targets.front().shard;
@@ -94,8 +103,28 @@ Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume)
   }
   CO_ASSIGN_OR_RETURN(
       page, co_await call_shard(steps.renew_deadline(), shard, methods::kListUsage, request));
+  co_return std::pair(shard, std::move(page));
+}
+
+}  // namespace
+
+Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume) {
+  const RenewableContext steps(context);
+  CO_ASSIGN_OR_RETURN(const auto measurement, co_await measure_volume(context, volume));
+  const auto& [volume_shard, page] = measurement;
   UsageListing listing;
-  listing.add_page(shard, page);
+  listing.add_page(volume_shard, page);
+  proto::ListUsageRequest request;
+  for (const proto::MapUsage& map : page.maps()) {
+    if (map.may_have_children()) {
+      *request.add_parents() = to_proto(MapReference{volume_shard, MapId(map.map()), Version()});
+    }
+  }
+  if (!request.parents().empty()) {
+    const Context step = steps.renew_deadline();
+    CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+        step, [&](ShardId shard) { return load_shard_usage(step, shard, listing, request); }));
+  }
   co_return listing.take_rows();
 }
 
@@ -128,7 +157,7 @@ Task<Result<VolumeInfo>> describe_volume(Context context, std::string name) {
     co_return volume;
   }
   const Duration timeout = std::min(kPromptMeasurementTimeout, (context.deadline - get_time()) / 2);
-  (void)co_await run_until_deadline(list_usage(context, name), get_time() + timeout);
+  (void)co_await run_until_deadline(measure_volume(context, name), get_time() + timeout);
   co_return co_await get_volume_info(context, name);
 }
 

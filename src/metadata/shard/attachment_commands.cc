@@ -320,7 +320,8 @@ Result<proto::Empty> set_volume_limits(ShardState& state,
   if (request.keeps_burst_seconds() && volume.limits) {
     limits.set_burst_seconds(current.burst_seconds());
   }
-  const bool is_limited = limits.iops() != 0 || limits.bytes_per_second() != 0;
+  const bool is_limited = limits.iops() != 0 || limits.bytes_per_second() != 0 ||
+                          (state.format_version >= kFormatVersion3 && limits.burst_seconds() > 1);
   volume.limits = is_limited ? std::optional(limits) : std::nullopt;
   revoke_volume_lease(state, volume);
   return proto::Empty();

@@ -79,6 +79,22 @@ proto::MapUsage describe_map(const MapState& map, const VolumeState* volume) {
   return result;
 }
 
+bool is_retained_by_child(const MapState& map, const VolumeState& volume) {
+  int64_t reference_count = 0;
+  for (const auto& [version, count] : map.retained_versions) {
+    reference_count += count;
+  }
+  return reference_count > std::ranges::count(volume.snapshots, map.id, &SnapshotState::map);
+}
+
+bool has_requested_parent(const MapState& map, const proto::ListUsageRequest& request) {
+  return request.parents().empty() ||
+         std::ranges::any_of(request.parents(), [&](const auto& parent) {
+           return map.parent && map.parent->shard.value == parent.shard() &&
+                  map.parent->map.value == parent.map();
+         });
+}
+
 Result<proto::ListUsageResponse> list_one_volume(const ShardState& state,
                                                  const proto::ListUsageRequest& request,
                                                  size_t page_size) {
@@ -92,12 +108,14 @@ Result<proto::ListUsageResponse> list_one_volume(const ShardState& state,
       }
     }
     proto::MapUsage& usage = *response.add_maps() = describe_map(map, volume);
+    usage.set_may_have_children(is_retained_by_child(map, *volume));
     *usage.mutable_job() = make_measure_job(map, page_size);
   }
   return response;
 }
 
-proto::ListUsageResponse list_maps_without_volume(const ShardState& state, MapId start_after,
+proto::ListUsageResponse list_maps_without_volume(const ShardState& state,
+                                                  const proto::ListUsageRequest& request,
                                                   size_t page_size) {
   HashSet<MapId> volume_maps;
   for (const auto& [id, volume] : state.volumes) {
@@ -106,11 +124,12 @@ proto::ListUsageResponse list_maps_without_volume(const ShardState& state, MapId
   }
   proto::ListUsageResponse response;
   const auto add_map = [&](MapId id, const MapState& map) {
-    return volume_maps.contains(id)
+    return volume_maps.contains(id) || !has_requested_parent(map, request)
                ? 0
                : (*response.add_maps() = describe_map(map, nullptr)).rows_size();
   };
-  response.set_next_start_after(visit_page(state.maps, start_after, page_size, add_map));
+  response.set_next_start_after(
+      visit_page(state.maps, MapId(request.start_after()), page_size, add_map));
   return response;
 }
 
@@ -148,12 +167,14 @@ Result<proto::ListUsageResponse> list_usage(const ShardState& state,
     return list_one_volume(state, request, page_size);
   }
   if (request.lists_maps_without_volume()) {
-    return list_maps_without_volume(state, MapId(request.start_after()), page_size);
+    return list_maps_without_volume(state, request, page_size);
   }
   proto::ListUsageResponse response;
   const auto add_volume = [&](VolumeId /*id*/, const VolumeState& volume) {
     for (const MapId map : list_volume_maps(state, volume)) {
-      *response.add_maps() = describe_map(state.maps.get(map), &volume);
+      if (has_requested_parent(state.maps.get(map), request)) {
+        *response.add_maps() = describe_map(state.maps.get(map), &volume);
+      }
     }
     return 1 + volume.snapshots.size();
   };

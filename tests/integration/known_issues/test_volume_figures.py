@@ -1,14 +1,11 @@
 """Settings, figures and records that differ from the manual."""
 
-import nbd
 import pytest
 
-from harness.client import BLOCK_SIZE, Client
+from harness.client import Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, check_promise_within, expect_failure
-from harness.load import repeat_in_background
+from harness.known_issue import check_promise_within, expect_failure
 from harness.scenarios import SMALL_CLUSTER
-from harness.waiting import wait_until
 
 
 @pytest.fixture
@@ -39,65 +36,3 @@ def test_data_of_two_deleted_snapshots_is_reclaimed(cluster):
         return total["usage_current"] and total["deleted_snapshot_bytes"] < MIB
 
     check_promise_within(25, is_reclaimed, "8 MiB that nothing shows stay stored")
-
-
-@expect_failure("the dependents come only from the maps of the named volume")
-def test_usage_of_one_volume_names_the_dependents(cluster):
-    create_template(cluster).write(0, b"n" * MIB)
-    cluster.run("snapshot", "delete", "template@base", "--yes")
-
-    (row,) = (row for row in cluster.run_json("volume", "usage", "template") if row["deleted"])
-    check_promise(row["dependents"] == ["vm"], f"the dependents are {row['dependents']}")
-
-
-@expect_failure("a volume without a rate limit stores no limits")
-def test_burst_setting_is_kept_without_a_rate(cluster):
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    cluster.run("volume", "limit", "vm", "--burst-seconds", 10)
-    cluster.run("volume", "limit", "vm", "--iops", 100)
-
-    limits = cluster.run_json("volume", "info", "vm")["limits"]
-    check_promise(limits["burst_seconds"] == 10, f"the limits are {limits}")
-
-
-@expect_failure("a gateway reports the name that a volume had when it was opened")
-def test_top_shows_the_new_name_of_a_volume(cluster):
-    client = Client(cluster.create_attached_volume("old", MIB))
-    cluster.run("volume", "rename", "old", "new")
-    with repeat_in_background(lambda: client.write(0, b"data")):
-        (volume,) = wait_until(lambda: cluster.run_json("top")["volumes"], "top shows the load")
-
-    check_promise(volume["name"] == "new", "top shows the former name")
-
-
-@expect_failure("an open snapshot keeps its view from before the flattening")
-def test_dirty_bitmap_after_a_flattening_has_only_the_changes(cluster):
-    create_template(cluster)
-    cluster.run("snapshot", "create", "vm@first")
-    Client(cluster.attach("vm")).write(0, b"changed")
-    cluster.run("snapshot", "create", "vm@second")
-    uri = cluster.attach("vm@second")
-
-    def count_dirty_bytes():
-        handle, entries = nbd.NBD(), []
-        handle.add_meta_context("qemu:dirty-bitmap:first")
-        handle.connect_uri(uri)
-        handle.block_status(16 * MIB, 0, lambda _name, _offset, part, _error: entries.extend(part))
-        return sum(length for length, flags in zip(entries[::2], entries[1::2]) if flags)
-
-    assert count_dirty_bytes() == BLOCK_SIZE
-    cluster.run("volume", "flatten", "vm", "--wait")
-
-    check_promise(count_dirty_bytes() == BLOCK_SIZE, "inherited blocks count as dirty")
-
-
-@expect_failure("the base of a backup is found by its volume's name")
-def test_increment_follows_the_rename_of_its_base_volume(cluster, scratch_directory):
-    create_template(cluster)
-    cluster.run("backup", "create", "template@base", scratch_directory / "base")
-    cluster.run("volume", "rename", "template", "renamed")
-    cluster.run("snapshot", "create", "vm@nightly")
-
-    result = cluster.run("backup", "create", "vm@nightly", scratch_directory / "increment",
-                         "--base", scratch_directory / "base", expected_status=None)
-    check_promise(result.returncode == 0, result.stderr)

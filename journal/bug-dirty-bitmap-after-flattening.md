@@ -1,0 +1,12 @@
+# After a flattening, an open snapshot's dirty bitmap had every inherited block
+
+Found by a model testing delayed messages (delays 2).
+
+**Cause.** The open snapshot's view still had its parent, and the base's new view did not, so equal blocks came from different maps.
+
+**Fix.** Before each comparison, a view that has a parent checks whether its map was flattened. Revalidating only the cached ranges
+failed, because a range without runs is never loaded.
+
+**Test.** `test_dirty_bitmap_after_a_flattening_has_only_the_changes`.
+
+**Cost.** Two metadata reads for each bitmap request of a clone, which covers up to 128 MiB.

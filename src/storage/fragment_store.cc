@@ -295,9 +295,11 @@ proto::NodeSpace FragmentStore::get_space() const {
   return space;
 }
 
-Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position) {
-  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_history_record(group, position)),
-                                         state_->pacer.get_record_delay()));
+Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position,
+                                                   bool is_urgent) {
+  CO_RETURN_IF_ERROR(
+      state_->log->append(to_bytes(encode_history_record(group, position)),
+                          is_urgent ? Duration() : state_->pacer.get_record_delay()));
   cleaner_.notify_change();
   state_->index.raise_history_position(group, position);
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());

@@ -90,8 +90,9 @@ class FragmentStore {
   Task<Status> raise_format_version(FormatVersion version);
   FormatVersion get_format_version() const { return state_->log->get_format_version(); }
 
-  // Raises FragmentIndex::get_history_position() at once, and returns when that is durable.
-  Task<Status> store_history_position(ShardId group, uint64_t position);
+  // Raises FragmentIndex::get_history_position() at once, and returns when that is durable. Unless
+  // `is_urgent`, the record waits briefly to share the flush of an append.
+  Task<Status> store_history_position(ShardId group, uint64_t position, bool is_urgent);
 
   // Writes a checkpoint if `revocations` has grown. After a failure, the next one stores them.
   Task<Status> store_revocations(Revocations revocations);

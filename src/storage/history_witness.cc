@@ -2,7 +2,8 @@
 
 namespace caldera::storage {
 
-Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim) {
+Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim,
+                                                  bool is_urgent) {
   const NodeIdentity& identity = store.get_identity();
   if (claim.cluster_uuid() != identity.cluster_uuid) {
     co_return make_error(ErrorCode::kPermissionDenied,
@@ -21,8 +22,9 @@ Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::H
   response.set_is_accepted(
       known_position == claim.verified_position() ||
       (claim.timeline_start() <= known_position && known_position <= claim.position()));
-  if (response.is_accepted() && claim.position() > known_position) {
-    CO_RETURN_IF_ERROR(co_await store.store_history_position(group, claim.position()));
+  // The record of `known_position` may not be durable yet.
+  if (response.is_accepted() && claim.position() > (is_urgent ? 0 : known_position)) {
+    CO_RETURN_IF_ERROR(co_await store.store_history_position(group, claim.position(), is_urgent));
   }
   co_return response;
 }

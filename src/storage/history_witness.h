@@ -8,6 +8,8 @@ namespace caldera::storage {
 
 // Durably stores the position of `claim`, if the claim covers the one that is stored. Only then may
 // the sender's garbage verdicts be executed. Fails with kPermissionDenied for another cluster.
-Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim);
+// `is_urgent` means that acknowledgements of writes wait for the response.
+Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim,
+                                                  bool is_urgent = false);
 
 }  // namespace caldera::storage

@@ -107,7 +107,7 @@ Task<Result<proto::ClaimResponse>> StorageServer::handle_claim(proto::ClaimHisto
     const Semaphore::Permit lock = co_await format_lock_.acquire();
     CO_RETURN_IF_ERROR(co_await store_.raise_format_version(request.format_version()));
   }
-  co_return co_await evaluate_claim(store_, request.claim());
+  co_return co_await evaluate_claim(store_, request.claim(), /*is_urgent=*/true);
 }
 
 Task<Result<proto::VerifyResponse>> StorageServer::handle_verify(proto::VerifyRequest request) {

@@ -57,7 +57,7 @@ bool FaultInjector::mount_old_metadata_disks() {
 }
 
 // Only the storage nodes can tell that the copies are old, from format version 2 on. So the copies
-// must lack a write, and the storage nodes get a second without faults to learn of its commit.
+// must lack an acknowledged write.
 bool FaultInjector::mount_old_metadata_copies(const NodeList& nodes) {
   if (!has_newest_format()) {
     return false;
@@ -76,7 +76,6 @@ bool FaultInjector::mount_old_metadata_copies(const NodeList& nodes) {
       cluster_.get_monitor().get_commit_response_count() == response_count) {
     return false;
   }
-  run_actions_for(1s);
   wait_for_disk_write();
   const bool is_injected = mount_metadata_substitutes(images);
   cut_power(draw_nodes(NodeRole::kStorage, draw_one_of(random_, {0, 100})));

@@ -1,6 +1,7 @@
 #include "metadata/recovery/history_guard.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/log.h"
 #include "base/scope_exit.h"
@@ -17,6 +18,10 @@ constexpr Duration kPublishInterval = 100ms;
 // Also bounds the delay of a change that notify_change() has not announced.
 constexpr Duration kWitnessSelectionInterval = 1s;
 constexpr uint64_t kMaxMissedRoundCount = 3s / kPublishInterval;
+// Commits do not wait for a witness that has missed more rounds, if enough others answer.
+constexpr uint64_t kMaxAwaitedRoundCount = 500ms / kPublishInterval;
+// Bounds the responses that wait, because their senders repeat the requests.
+constexpr Duration kPublicationTimeout = 8s;
 // No command works before a confirmation, so none could give up hosts that never return.
 constexpr Duration kPreferredWitnessTimeout = 10min;
 constexpr Duration kTransferInterval = 1s;
@@ -45,6 +50,11 @@ HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster)
   tasks_.spawn(guard_history());
 }
 
+HistoryGuard::~HistoryGuard() {
+  publication_->is_ended = true;
+  publication_->changed.notify_all();
+}
+
 HistoryStatus HistoryGuard::get_status() const {
   HistoryStatus status = status_;
   status.set_group(group_.id.value);
@@ -71,6 +81,29 @@ Status HistoryGuard::check_not_rolled_back() const {
                       group_.id);
   }
   return {};
+}
+
+void HistoryGuard::record_commit() {
+  commit_position_ = group_.get_history().get_position();
+  publish_callback_.schedule_last();
+}
+
+Task<Status> HistoryGuard::wait_until_witnessed() {
+  return wait_for_position(publication_, group_.requires_witnesses ? commit_position_ : 0);
+}
+
+Task<Status> HistoryGuard::wait_for_position(std::shared_ptr<Publication> publication,
+                                             uint64_t position) {
+  const Instant deadline = get_time() + kPublicationTimeout;
+  while (publication->witnessed_position < position) {
+    if (publication->is_ended || get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "too few storage nodes have stored position {}: see 'caldera status'",
+                           position);
+    }
+    co_await publication->changed.wait_until(deadline);
+  }
+  co_return Status();
 }
 
 Result<proto::HistoryClaim> HistoryGuard::make_claim(NodeId node, uint64_t known_position) {
@@ -293,7 +326,40 @@ Task<> HistoryGuard::publish_positions() {
   }
 }
 
+void HistoryGuard::publish_commits() {
+  for (const NodeId node : witnesses_) {
+    if (published_positions_[node] < commit_position_ && called_nodes_.insert(node).second) {
+      tasks_.spawn(publish_position(node));
+    }
+  }
+}
+
+bool HistoryGuard::is_node_up(NodeId node) const {
+  const StorageNode* const storage_node = cluster_.find_storage_node(node);
+  return storage_node != nullptr && storage_node->info.is_up();
+}
+
+// A confirmation replaces the witnesses that are down, so the minimum suffices only while the
+// selection stays the same. Therefore all but 3 of the responsive witnesses count.
+void HistoryGuard::update_witnessed_position() {
+  std::array<uint64_t, kWitnessCount> positions{};
+  std::ranges::transform(witnesses_, positions.begin(),
+                         [&](NodeId node) { return published_positions_[node]; });
+  std::ranges::sort(positions, std::greater());
+  const size_t responsive_count = std::ranges::count_if(witnesses_, [&](NodeId node) {
+    return is_node_up(node) && missed_round_counts_[node] <= kMaxAwaitedRoundCount;
+  });
+  const size_t required_count = std::max<size_t>(
+      kMinInformedWitnessCount, subtract_saturating(responsive_count, kMaxSilentWitnessCount));
+  if (const uint64_t position = positions[required_count - 1];
+      position > publication_->witnessed_position) {
+    publication_->witnessed_position = position;
+    publication_->changed.notify_all();
+  }
+}
+
 void HistoryGuard::update_publication_lag() {
+  update_witnessed_position();
   const auto has_enough = [&](const auto& predicate) {
     return std::cmp_greater_equal(std::ranges::count_if(witnesses_, predicate),
                                   kMinInformedWitnessCount);
@@ -305,11 +371,8 @@ void HistoryGuard::update_publication_lag() {
   is_publication_late_ =
       group_.requires_witnesses && witnesses_.size() == kWitnessCount &&
       !has_enough([&](NodeId node) { return published_positions_[node] != 0 && is_timely(node); });
-  status_.set_has_lagging_witnesses(
-      is_publication_late_ && check_current() && has_enough([&](NodeId node) {
-        const StorageNode* const witness = cluster_.find_storage_node(node);
-        return witness != nullptr && witness->info.is_up();
-      }));
+  status_.set_has_lagging_witnesses(is_publication_late_ && check_current() &&
+                                    has_enough([&](NodeId node) { return is_node_up(node); }));
   if (status_.has_lagging_witnesses() && !has_enough(is_timely) && group_.id != ShardId() &&
       leadership_transfer_.empty()) {
     leadership_transfer_.spawn(transfer_leadership());
@@ -339,6 +402,7 @@ Task<> HistoryGuard::publish_position(NodeId node) {
     published_positions_[node] = position;
     missed_round_counts_.erase(node);
     update_publication_lag();
+    publish_callback_.schedule_last();
   }
   called_nodes_.erase(node);
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "metadata/recovery/history.h"
@@ -30,6 +31,7 @@ class HistoryGuard {
 
   // Proposes the start of a timeline, which should be the first command of the term.
   HistoryGuard(GuardedGroup group, ClusterClient& cluster);
+  ~HistoryGuard();
 
   proto::HistoryStatus get_status() const;
 
@@ -45,6 +47,13 @@ class HistoryGuard {
 
   // Sends the new position to the witnesses soon. May be called while a command is applied.
   void notify_change() { position_changed_.notify_all(); }
+
+  // Sends the current position to the witnesses at once. May be called while a command is applied.
+  void record_commit();
+
+  // Succeeds once enough witnesses have stored the recorded commits, and those of earlier terms, to
+  // detect their loss. Fails with kUnavailable after a timeout, or when this object is destroyed.
+  Task<Status> wait_until_witnessed();
 
   // Returns a claim that covers `known_position`, which `node` has stored. Halts the group if its
   // history lacks that position.
@@ -73,6 +82,15 @@ class HistoryGuard {
  private:
   static constexpr int kMaxClaimAttemptCount = 4;
 
+  struct Publication {
+    uint64_t witnessed_position = 0;
+    bool is_ended = false;
+    WaitQueue changed;
+  };
+
+  static Task<Status> wait_for_position(std::shared_ptr<Publication> publication,
+                                        uint64_t position);
+
   Task<> guard_history();
   Task<> commit_change(proto::ChangeHistoryRequest change);
   Task<> set_needs_confirmation(bool needs_confirmation);
@@ -82,6 +100,9 @@ class HistoryGuard {
   Task<> wait_for_other_groups();
   Task<> publish_positions();
   Task<> publish_position(NodeId node);
+  void publish_commits();
+  void update_witnessed_position();
+  bool is_node_up(NodeId node) const;
   void update_publication_lag();
   Task<> transfer_leadership();
   void advance_state(proto::HistoryStatus::State state);
@@ -96,6 +117,10 @@ class HistoryGuard {
   std::map<NodeId, uint64_t> missed_round_counts_;
   bool is_publication_late_ = group_.requires_witnesses;
   std::vector<NodeId> witnesses_;
+  // Of the last commit. Any position that this term publishes includes those of earlier terms.
+  uint64_t commit_position_ = 1;
+  const std::shared_ptr<Publication> publication_ = std::make_shared<Publication>();
+  Callback publish_callback_{[this] { publish_commits(); }};
   WaitQueue position_changed_;
   TaskScope rollback_checks_;
   TaskScope leadership_transfer_;

@@ -73,17 +73,6 @@ bool lacks_version(const ShardState& state, const proto::KnownVersion& known) {
                         : known.map() > state.last_identifier;
 }
 
-bool references_objects(const CommitView& commit) {
-  bool has_chunks = false;
-  commit.visit_maps([&](const MapCommit& map) { has_chunks |= !map.chunks.empty(); });
-  return has_chunks || commit.get_header().placement_count != 0;
-}
-
-void send_command_result(rpc::Responder& responder, const Result<std::string>& result) {
-  const Result<ByteSpan> body = result ? get_result_body(*result) : std::unexpected(result.error());
-  body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
-}
-
 }  // namespace
 
 Shard::Shard(ShardId id, ClusterClient& cluster, const ShardOptions& options)
@@ -281,6 +270,8 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
   CO_RETURN_IF_ERROR(check_last_epoch(get_state(), request));
   request.set_tracks_clients(true);
   CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kOpenAttachment, request));
+  // The holder serves the map's unanswered commits, and acknowledges those that it has sent.
+  CO_RETURN_IF_ERROR(co_await wait_until_witnessed());
   if (const MapState* const map = get_state().maps.find(MapId(response.map()))) {
     response.set_last_commit_age_us((get_time() - replica_.get_last_commit_time(*map)) / 1us);
   }
@@ -313,9 +304,7 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
     responder.send_error(status.error());
     return;
   }
-  // Discards must work without storage nodes.
-  if (get_leader().value()->get_history_guard().is_publication_late() &&
-      references_objects(commit)) {
+  if (get_leader().value()->get_history_guard().is_publication_late()) {
     responder.send_error(
         {ErrorCode::kOverloaded, "the witnesses of the shard lag: see 'caldera status'"});
     return;
@@ -326,9 +315,31 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
           : "";
   replica_.get_group().start_proposal(
       old_entry.empty() ? to_string_view(commit.get_bytes()) : old_entry,
-      [responder = std::move(responder)](const Result<std::string>& result) mutable {
-        send_command_result(responder, result);
+      [this, responder = std::move(responder)](const Result<std::string>& result) mutable {
+        if (result) {
+          tasks_.spawn(answer_commit(*result, std::move(responder)));
+        } else {
+          responder.send_error(result.error());
+        }
       });
+}
+
+Task<> Shard::answer_commit(std::string result, rpc::Responder responder) {
+  if (leader_) {
+    leader_->get_history_guard().record_commit();
+  }
+  const Status status = co_await wait_until_witnessed();
+  const Result<ByteSpan> body = status ? get_result_body(result) : std::unexpected(status.error());
+  body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
+}
+
+Task<Status> Shard::wait_until_witnessed() {
+  if (get_leader_term() == 0) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "shard {} changed its leader before its witnesses answered",
+                         get_state().shard);
+  }
+  co_return co_await leader_->get_history_guard().wait_until_witnessed();
 }
 
 Task<Result<proto::BatchResponse>> Shard::prepare_snapshots(

@@ -74,6 +74,11 @@ class Shard final : public ShardView {
 
   Task<> commit_after_delay(Buffer request, rpc::Responder responder);
   void propose_commit(const CommitView& commit, rpc::Responder responder);
+  Task<> answer_commit(std::string result, rpc::Responder responder);
+
+  // As HistoryGuard::wait_until_witnessed(). Its errors leave the outcome of a request unknown.
+  Task<Status> wait_until_witnessed();
+
   Task<> follow_leadership();
 
   ClusterClient& cluster_;

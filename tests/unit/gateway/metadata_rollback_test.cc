@@ -79,6 +79,38 @@ TEST_F(MetadataRollbackTest, OldDisksServeNothingUntilStorageNodesAnswer) {
   expect_block_after_return(current_images, 'b');
 }
 
+TEST_F(MetadataRollbackTest, OldDisksServeNoSurvivingConnectionWithoutStorageNodes) {
+  start_cluster();
+  const Images old_images = save_images();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(1s);
+  const Images current_images = save_images();
+
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.crash();
+  }
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(10s);
+  const Reply& stalled = start_request(client, nbd::Command::kRead, 0, kBlockSize);
+  for (size_t index = 0; index < kMetadataNodeCount; ++index) {
+    get_process(NodeRole::kMetadata, index).restart();
+    run_for(5s);
+  }
+  expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
+  EXPECT_FALSE(stalled);
+
+  restart_nodes(NodeRole::kStorage);
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  EXPECT_FALSE(stalled);
+
+  restart_nodes(NodeRole::kMetadata, current_images);
+  const Result<Buffer>& data = wait_for_reply(stalled);
+  ASSERT_TRUE(data);
+  EXPECT_EQ(to_string_view(data->get_bytes()), make_block('b'));
+}
+
 TEST_F(MetadataRollbackTest, FormatVersion1DetectsTheRollbackFromFragmentNames) {
   start_cluster(kFormatVersion1);
   const Images old_images = save_images();

@@ -6,6 +6,7 @@
 #include "protocol/history_methods.h"
 #include "protocol/shard_methods.h"
 #include "simulation/message_interceptor.h"
+#include "simulation/nbd_requests.h"
 #include "unit/gateway/metadata_loss_fixture.h"
 
 namespace caldera {
@@ -27,17 +28,17 @@ class RollbackWitnessesTest : public MetadataLossFixture {
     });
   }
 
-  // Writes 'b' to block 0, and restarts the metadata nodes on disks without that write, of which
-  // only the gateway knows. Returns the current disks.
-  Images lose_unpublished_write(nbd::Client& client) {
+  // Writes 'b' to block 0, and restarts all nodes on disks without that write, of which only the
+  // gateway then knows. Returns the current metadata and storage disks.
+  std::pair<Images, Images> lose_write_on_all_disks(nbd::Client& client) {
     EXPECT_TRUE(write_block(client, 0, 'a'));
     run_for(3s);
     const Images old_images = save_images();
-    drop_claims();
+    const Images old_storage_images = save_images(NodeRole::kStorage);
     EXPECT_TRUE(write_block(client, 0, 'b'));
-    Images current_images = save_images();
+    std::pair current_images{save_images(), save_images(NodeRole::kStorage)};
     restart_nodes(NodeRole::kMetadata, old_images);
-    interceptor.reset();
+    restart_nodes(NodeRole::kStorage, old_storage_images);
     return current_images;
   }
 
@@ -60,13 +61,14 @@ class RollbackWitnessesTest : public MetadataLossFixture {
 TEST_F(RollbackWitnessesTest, AGatewayDoesNotResumeWithoutItsOwnCommit) {
   start_cluster(kFormatVersion2);
   nbd::Client& client = connect(volume_uri);
-  const Images current_images = lose_unpublished_write(client);
+  const auto [metadata_images, storage_images] = lose_write_on_all_disks(client);
   const Reply& stalled = start_request(client, nbd::Command::kWrite, kBlockSize, kBlockSize, 'c');
   run_for(30s);
   EXPECT_FALSE(stalled);
   expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
 
-  restart_nodes(NodeRole::kMetadata, current_images);
+  restart_nodes(NodeRole::kMetadata, metadata_images);
+  restart_nodes(NodeRole::kStorage, storage_images);
   EXPECT_TRUE(wait_for_reply(stalled));
   run_for(30s);
   ASSERT_THAT(get_status().problems, testing::IsEmpty());
@@ -75,7 +77,7 @@ TEST_F(RollbackWitnessesTest, AGatewayDoesNotResumeWithoutItsOwnCommit) {
 
 TEST_F(RollbackWitnessesTest, TheReportOfAnIdleGatewayOutlastsRestartsUntilAQuorumIsForced) {
   start_cluster();
-  lose_unpublished_write(connect(volume_uri));
+  lose_write_on_all_disks(connect(volume_uri));
   run_for(5s);
   restart_nodes(NodeRole::kGateway);
   restart_nodes(NodeRole::kMetadata);
@@ -86,6 +88,40 @@ TEST_F(RollbackWitnessesTest, TheReportOfAnIdleGatewayOutlastsRestartsUntilAQuor
   ASSERT_TRUE(plan);
   ASSERT_TRUE(run(management::execute_recovery(cluster->make_context(), *std::move(plan))));
   EXPECT_EQ(read_block(connect(attach_volume(kVolume)), 0).front(), 'a');
+}
+
+TEST_F(RollbackWitnessesTest, APowerLossAtTheAcknowledgementLeavesEvidenceOfTheCommit) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  run_for(20ms);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.lose_power();
+    node->process.restart();
+  }
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "rolled back: storage node");
+}
+
+TEST_F(RollbackWitnessesTest, ANewHolderDoesNotServeAnUnwitnessedCommit) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  drop_claims();
+  start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(500ms);
+  restart_nodes(NodeRole::kGateway);
+  Process& process = cluster->get_client();
+  auto& connection = process.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
+  process.spawn(store_result(
+      simulation::connect_with_retries(process.get_runtime().network, volume_uri), connection));
+  run_for(10s);
+  EXPECT_FALSE(connection);
+  interceptor.reset();
+  EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
 }
 
 TEST_F(RollbackWitnessesTest, ALeaderThatCannotPublishIsReplaced) {
@@ -110,10 +146,8 @@ TEST_F(RollbackWitnessesTest, WritesWaitWhileNoLeaderCanPublish) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);
   drop_claims();
-  ASSERT_TRUE(write_block(client, 0, 'a'));
-  run_for(20s);
   const Reply& stalled = start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
-  run_for(5s);
+  run_for(25s);
   EXPECT_FALSE(stalled);
   expect_problem(Health::kUnavailable, "cannot store its position on the storage nodes");
   interceptor.reset();

@@ -8,12 +8,10 @@ import pytest
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, can_read
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-@expect_failure("a write is acknowledged before the witnesses know of its commit")
 def test_rollback_of_the_last_write_is_detected_without_its_gateway(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     names = cluster.get_node_names("metadata")
@@ -27,11 +25,12 @@ def test_rollback_of_the_last_write_is_detected_without_its_gateway(start_cluste
     with drop_packets(cluster, names, cluster.get_node_names("storage")):
         for path in disk_paths:
             subprocess.run(["cp", "--sparse=always", path, path.with_suffix(".old")], check=True)
-        client.write_zeroes(0, BLOCK_SIZE)
-        cluster.kill_nodes(*cluster.get_nodes())
+        cookie = client.handle.aio_zero(BLOCK_SIZE, 0)
+        assert not client.poll_reply(cookie, 1), "the write was acknowledged without a witness"
+    client.wait_for_reply(cookie)
+    cluster.kill_nodes(*cluster.get_nodes())
     for path in disk_paths:
         path.with_suffix(".old").rename(path)
     cluster.start_nodes(*cluster.get_nodes())
 
-    check_promise(not can_read(uri, 20) or Client(uri).read(0, BLOCK_SIZE) == bytes(BLOCK_SIZE),
-                  "the block has its content from before an acknowledged write")
+    assert not can_read(uri, 20), "metadata without an acknowledged write serves the volume"

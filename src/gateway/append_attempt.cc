@@ -80,6 +80,8 @@ void AppendAttempt::assign_segments(JournalBatch& batch) {
   for (size_t index = 0; index < positions_.size(); ++index) {
     batch.groups[index].segment = std::move(positions_[index].segment);
     batch.groups[index].segment_offset = positions_[index].block_offset;
+    batch.groups[index].store_time = start_time_;
+    batch.groups[index].store_duration = get_cached_time() - start_time_;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "blockmap/location.h"
 #include "chunk/chunk_writer.h"
 #include "gateway/attachment_lease.h"
 #include "gateway/block_locks.h"
@@ -26,12 +27,15 @@ struct BlockWrite : ListHook {
 
   uint64_t first_block = 0;
   uint32_t block_count = 0;
-  Buffer data;  // Empty for zeros.
+  Buffer data;           // Empty for zeros.
+  bool is_copy = false;  // Of a committed write that has lost fragments.
 
   // The current submission.
   std::shared_ptr<AttachmentLease> lease;
-  uint32_t entry_count = 0;  // That it adds to the tail.
-  Version last_version;      // Set when it is sent in a commit.
+  uint32_t entry_count = 0;                       // That it adds to the tail.
+  Version last_version;                           // Set when it is sent in a commit.
+  std::unique_ptr<Location> unverified_location;  // Set if that commit has ended late.
+  Duration store_duration{};                      // Of `unverified_location`.
 
   VolumeWriter* writer = nullptr;
   std::list<BlockWrite>::iterator position;  // In the list of `writer`.
@@ -86,7 +90,8 @@ struct WriteGroup {
   std::shared_ptr<OpenSegment> segment;
   boost::container::small_vector<uint32_t, 16> checksums;  // Of each block in `segment`.
   std::unique_ptr<WrittenChunk> chunk;
-  Instant chunk_store_time;
+  Instant store_time;  // All fragments were present at some moment since.
+  Duration store_duration{};
 };
 
 }  // namespace caldera

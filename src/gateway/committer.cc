@@ -5,6 +5,7 @@
 #include "base/block_pool.h"
 #include "base/duration_histogram.h"
 #include "base/log.h"
+#include "chunk/fragment_verification.h"
 #include "gateway/commit_sender.h"
 #include "gateway/shard_session.h"
 
@@ -54,7 +55,7 @@ bool has_outcome(const Result<CommitResults>& results, proto::CommitResponse::Ou
 // Returns one block of `write` in an allocation of its own, so that the write buffer's accounting
 // is exact.
 Buffer take_block(BlockWrite& write, uint32_t block_index) {
-  return write.block_count == 1 && !write.data.is_shared()
+  return write.block_count == 1 && !write.data.is_shared() && !write.unverified_location
              ? std::move(write.data)
              : copy_to_block(write.data.get_bytes().subspan(block_index * kBlockSize, kBlockSize));
 }
@@ -74,6 +75,26 @@ void apply_to_view(WriteGroup& group, const MapCommitResult& result) {
   });
   CALDERA_ASSERT(tail.get_last_version() == group.writes.back().last_version);
   group.lease->view->observe_edit_count(result.edit_count);
+}
+
+void require_verification(WriteGroup& group) {
+  Location location{.shard = group.lease->session->get_session().get_shard()};
+  if (group.chunk) {
+    location.chunk = std::make_shared<Chunk>(group.chunk->chunk);
+  } else if (group.segment) {
+    location.segment = std::make_shared<Segment>(
+        Segment{.id = group.segment->id, .placement = *group.segment->placement});
+  } else {
+    return;
+  }
+  group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t block_index) {
+    if (block_index == 0) {
+      location.entry = entry;
+      location.entry.block_count = write.block_count;
+      write.store_duration = group.store_duration;
+      write.unverified_location = std::make_unique<Location>(location);
+    }
+  });
 }
 
 }  // namespace
@@ -150,6 +171,9 @@ void Committer::finish_group(WriteGroup& group, const Result<MapCommitResult>& r
                              bool may_be_applied) {
   AttachmentLease& lease = *group.lease;
   if (result && result->outcome == proto::CommitResponse::APPLIED) {
+    if (get_cached_time() > group.store_time + kMaxUnverifiedAge) {
+      require_verification(group);
+    }
     lease.known_version.set_version(group.writes.back().last_version.value);
     lease.session->get_session().record_commit(lease.known_version);
     if (group.segment) {
@@ -170,6 +194,9 @@ void Committer::finish_group(WriteGroup& group, const Result<MapCommitResult>& r
                  {"error", result ? proto::CommitResponse::Outcome_Name(result->outcome)
                                   : result.error().message}});
     lease.end();
+  }
+  if (may_be_applied) {
+    require_verification(group);
   }
   group.finish_writes(may_be_applied ? Outcome::kUnknown : Outcome::kNotApplied);
 }

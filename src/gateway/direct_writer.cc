@@ -96,13 +96,15 @@ Task<Status> DirectWriter::store_blocks(std::span<const ByteSpan> blocks, WriteG
   Session& session = group.lease->session->get_session();
   auto written = std::make_unique<WrittenChunk>();
   const IoJob job = [&](ObjectIo& io) { return write_user_chunk(io, session, blocks, *written); };
+  const Instant start_time = get_time();
   CO_RETURN_IF_ERROR(co_await run_job_(job));
   // This thread throttles writes by the space that it knows of.
   for (const auto& [node, space] : written->node_spaces) {
     nodes_.record_space(node, space);
   }
   group.chunk = std::move(written);
-  group.chunk_store_time = get_time();
+  group.store_time = get_time();
+  group.store_duration = group.store_time - start_time;
   co_return Status();
 }
 

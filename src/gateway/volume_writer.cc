@@ -3,10 +3,19 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
+#include "base/counters.h"
+#include "gateway/write_verification.h"
+
 namespace caldera {
 namespace {
 
 using Outcome = BlockWrite::Outcome;
+
+const Counter kRewrittenBlocks("rewritten_blocks");
+
+// A rewrite avoids a hung node. The longer timeout of its copies lets slow disks pass.
+constexpr Duration kVerificationTimeout = 1s;
+constexpr Duration kCopyVerificationTimeout = 30s;
 
 // kFenced promises that nothing was applied, so it is the result only if it is that of both parts.
 Status combine_parts(const Status& first, const Status& second) {
@@ -40,7 +49,7 @@ void VolumeWriter::start_write(uint64_t writer_term, nbd::Operation operation, B
 }
 
 void VolumeWriter::finish_submission(BlockWrite& write, Outcome outcome) {
-  if (outcome == Outcome::kApplied) {
+  if (outcome == Outcome::kApplied && !write.unverified_location) {
     complete_write(write, {});
   } else {
     tasks_.spawn(submit_after_waiting(write, outcome));
@@ -64,6 +73,7 @@ BlockWrite& VolumeWriter::create_write(uint64_t offset, uint64_t length, Buffer 
   write.first_block = offset / kBlockSize;
   write.block_count = length / kBlockSize;
   write.data = std::move(data);
+  write.is_copy = false;
   write.writer = this;
   write.position = writes_.begin();
   return write;
@@ -102,8 +112,24 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
       co_return make_error(ErrorCode::kUnavailable, "fenced while a commit was unanswered");
     }
     if (write.last_version <= write.lease->final_version.value()) {
+      previous_outcome = Outcome::kApplied;
+    }
+  }
+  const std::unique_ptr<Location> location = std::move(write.unverified_location);
+  if (previous_outcome == Outcome::kApplied) {
+    const Duration timeout =
+        write.is_copy ? kCopyVerificationTimeout : kVerificationTimeout + 2 * write.store_duration;
+    if (!location ||
+        co_await has_all_fragments(volume_.get_map_context().io.cluster, *location, timeout)) {
       co_return Status();
     }
+    // Any other error would state that nothing was applied.
+    if (const Status status = co_await rewrite_visible_blocks(write, *location); !status) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "a committed write has lost fragments, and was not stored again: {}",
+                           status.error());
+    }
+    co_return Status();
   }
   // While the tail cannot shrink, its remaining entries are for discards that free something.
   if (write.data.empty() && write_path.is_out_of_space() &&
@@ -118,6 +144,40 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
     }
   }
   co_return std::nullopt;
+}
+
+// Under an exclusive lock, this changes the content of no block: it omits those that a later write
+// has replaced, and those that a destage or a compaction has copied.
+Task<Status> VolumeWriter::rewrite_visible_blocks(BlockWrite& write, const Location& written) {
+  const uint64_t end_block = write.first_block + write.block_count;
+  if (write.lock) {
+    write.lock.emplace(locks_, write.first_block, end_block, BlockLocks::Mode::kExclusive,
+                       writer_term_);
+    co_await write.lock->wait_until_granted();
+  }
+  CO_ASSIGN_OR_RETURN(const LocationList locations,
+                      co_await volume_.find_locations(write.first_block, end_block));
+  std::vector<Future<Status>> results;
+  for (const Location& location : locations) {
+    if (references_write(location, written)) {
+      const MapEntry& entry = location.entry;
+      const uint64_t length = uint64_t{entry.block_count} * kBlockSize;
+      BlockWrite& copy = create_write(
+          entry.first_block * kBlockSize, length,
+          write.data.get_slice((entry.first_block - write.first_block) * kBlockSize, length));
+      copy.is_copy = true;
+      copy.result = results.emplace_back();
+      kRewrittenBlocks.add(entry.block_count);
+      submit_write(copy);
+    }
+  }
+  Status status;
+  for (Future<Status>& result : results) {
+    if (Status copy_status = co_await result.wait(); !copy_status) {
+      status = std::move(copy_status);
+    }
+  }
+  co_return status;
 }
 
 void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {

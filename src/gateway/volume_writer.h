@@ -47,6 +47,7 @@ class VolumeWriter {
   Task<> submit_after_waiting(BlockWrite& write, BlockWrite::Outcome previous_outcome);
   Task<std::optional<Status>> resolve_or_submit(BlockWrite& write,
                                                 BlockWrite::Outcome previous_outcome);
+  Task<Status> rewrite_visible_blocks(BlockWrite& write, const Location& written);
   void complete_write(BlockWrite& write, const Status& status);
 
   Task<> write_unaligned(nbd::Operation operation, Buffer data);

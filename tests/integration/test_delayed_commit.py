@@ -5,14 +5,12 @@ import time
 
 from harness.client import Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import wait_until
 
 STORAGE_NAMES = [f"storage-{index}" for index in range(4)]
 
 
-@expect_failure("the gateway acknowledges an applied commit although its verification has failed")
 def test_write_is_repeated_after_a_failed_verification(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_volume("vm", MIB)
@@ -48,5 +46,5 @@ def test_write_is_repeated_after_a_failed_verification(start_cluster):
     client = Client(uri)
     cookie, data = client.begin_read(0, MIB)
     outcome = get_outcome(client, cookie, 10)
-    check_promise(outcome == "ok", f"the read of an acknowledged write ended with {outcome}")
+    assert outcome == "ok", f"the read of an acknowledged write ended with {outcome}"
     assert data == b"b" * MIB

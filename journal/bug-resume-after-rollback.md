@@ -23,10 +23,7 @@ without telling any witness.
 
 **Rejected.** With a grace period of 3 s for each leader, leaders that are all cut off would take turns without a bound.
 
-**What remains.** Writes that no witness has heard of are lost unnoticed if their gateway stops too. After that, no
-surviving disk differs from a run in which the commit was never sent. Only a durable write on 4 witnesses between each
-commit and its acknowledgement would differ. That adds a third serial disk write to every request, and makes discards
-depend on storage nodes, which the guarantees exclude. It was not built.
+[A later fix](bug-unwitnessed-commit.md) covers writes whose gateway stops too.
 
 **Tests.** `RollbackWitnessesTest`.
 

@@ -6,7 +6,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 | Lead | Where |
 |---|---|
-| A journaled write is not verified while its commit waits, so four disk losses in that time can make it unreadable. The simulation has no oracle for fragments that are lost before an edit. | `gateway/committer.cc` |
+| The simulation has no oracle for fragments that are lost before an edit. | `tests/simulation` |
+| A snapshot or another management change succeeds before the witnesses have stored it, so a rollback of all metadata disks by 1 s can undo it unnoticed. | `metadata/shard_server.cc` |
 | A gateway whose clock stops, as in a paused VM, serves stale reads. | `protocol/session.h` |
 | A rollback of under about 10 s passes if the gateway has stopped and every informed witness stays down for 10 minutes. | `metadata/recovery/witnesses.cc` |
 | The isolated source of a forced quorum may overwrite the others if it already has a second voter. | `raft/` |
@@ -50,6 +51,6 @@ no oracle requires progress during a tolerated fault, and a drain that waits for
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 Why the ledger had seen a new reference was not traced.
 
-`OldDisksServeNothingUntilStorageNodesAnswer` no longer covers a connection that survives. `OneSpareHostTest` waits until no
+`OneSpareHostTest` waits until no
 rebalance can take the spare host, and `known_issues/test_rebalance_to_spare_host.py` has the other case.
 No test sends a forbidden `ForwardRequest` over RPC: `RequestForwardingTest` calls the handler directly.

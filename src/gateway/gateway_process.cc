@@ -77,11 +77,30 @@ struct BackgroundService {
   BackgroundThread thread;
 };
 
+// Clients and forwarding members would refuse a gateway that otherwise reports itself healthy.
+Status check_certified_hosts(const GatewayProcessOptions& options) {
+  std::vector addresses{options.advertised_nbd_address};
+  if (!options.gateway.group.name.empty()) {
+    ASSIGN_OR_RETURN(addresses.emplace_back(), parse_address(options.gateway.group.address));
+  }
+  for (const Address& address : addresses) {
+    if (!address.is_unix_socket() && !rpc::certifies_host(options.credentials, address.host)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "nbd_tls is required, but the certificate does not name the host {}: move "
+                        "the credentials file away, and run 'caldera credentials create {} --role "
+                        "gateway --hosts HOST,...' with the hosts of nbd_address and group_address",
+                        address.host, options.gateway.name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status run_gateway_process(GatewayProcessOptions options) {
   TlsStarter start_tls;
   if (options.requires_nbd_tls) {
+    RETURN_IF_ERROR(check_certified_hosts(options));
     ASSIGN_OR_RETURN(start_tls, rpc::create_server_tls_starter(options.credentials));
     ASSIGN_OR_RETURN(options.gateway.start_forwarding_tls,
                      rpc::create_client_tls_starter(options.credentials.authority_certificate));

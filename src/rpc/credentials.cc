@@ -153,6 +153,12 @@ Result<Identity> read_identity(const Credentials& credentials) {
   return read_identity(*certificate);
 }
 
+bool certifies_host(const Credentials& credentials, const std::string& host) {
+  const CertificatePointer certificate = parse_certificate(credentials.certificate);
+  return certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+                         X509_check_host(certificate.get(), host.c_str(), 0, 0, nullptr) == 1);
+}
+
 std::string format_credentials(const Credentials& credentials) {
   return credentials.private_key + credentials.certificate + credentials.authority_certificate;
 }

@@ -30,6 +30,9 @@ Result<Credentials> issue_credentials(const Credentials& authority, std::string_
 // Returns the serial number and the role in the certificate.
 Result<Identity> read_identity(const Credentials& credentials);
 
+// Returns whether clients accept the certificate for `host`, a DNS name or an IP address.
+bool certifies_host(const Credentials& credentials, const std::string& host);
+
 // Returns the contents of a credentials file.
 std::string format_credentials(const Credentials& credentials);
 

@@ -142,3 +142,17 @@ def test_group_forwards_tls(cluster: Cluster, certificates: Path) -> None:
         for uri in (first, second):
             assert_disconnect_answers_reads(f"{uri}?tls-certificates={certificates}")
     assert "NBD connection forwarded" in cluster.read_logs()["gateway-1"]
+
+
+@pytest.mark.parametrize("key", ["nbd_address", "group_address"])
+def test_gateway_needs_a_certificate_for_its_hosts(cluster: Cluster, key: str) -> None:
+    cluster.kill_nodes("gateway-0")
+    settings = {"nbd_tls": "required", "group": GROUP_NAME,
+                "group_address": cluster.get_nodes()["gateway-0"]["host"] + ":10810"}
+    for name, value in (settings | {key: "127.0.0.77:10877"}).items():
+        cluster.set_config_value("gateway-0", name, value)
+
+    result = subprocess.run(
+        [BINARY, "run", "gateway", "--config", cluster.directory / "config/gateway-0.toml"],
+        capture_output=True, text=True, timeout=60)
+    assert result.returncode != 0 and "does not name the host 127.0.0.77" in result.stderr

@@ -163,7 +163,8 @@ Task<> Gateway::run_volume(std::shared_ptr<OpenVolume> open_volume) {
     balancer_task_.spawn(balance_load());
   }
   const auto is_in_use = [&] {
-    return open_volume.use_count() > 1 || !open_volume->writer.is_idle();
+    return open_volume.use_count() > 1 || !open_volume->writer.is_idle() ||
+           open_volume->arbiter.has_unrecorded_clients();
   };
   while (co_await open_volume->volume.run(volume_context_, is_in_use)) {
     if (co_await try_migrate_volume(open_volume)) {

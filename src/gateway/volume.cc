@@ -122,6 +122,14 @@ bool Volume::is_readable() const {
   return !failure_ && lease_ && !lease_->is_ended && lease_->session->get_session().has_lease();
 }
 
+Result<Version> Volume::get_current_version() const {
+  if (!is_readable()) {
+    return std::unexpected(
+        failure_.value_or(Error{ErrorCode::kBusy, "the read lease has expired"}));
+  }
+  return Version(get_known_version().version());
+}
+
 Task<Result<BufferChain>> Volume::read_blocks(uint64_t first_block, uint64_t end_block) {
   return read_view(&MapView::read_blocks, first_block, end_block);
 }
@@ -170,6 +178,9 @@ Task<Status> Volume::open_lease() {
     session->start_release(opened.lease->attachment, opened.lease->epoch);
     co_return status;
   }
+  const Duration commit_age = std::chrono::microseconds(opened.description.last_commit_age_us());
+  inherited_write_time_ =
+      std::min(inherited_write_time_, get_time() - commit_age + get_max_clock_error(commit_age));
   limiter_.set_limits(opened.description.limits());
   if (lease_ && lease_->session == session && lease_->epoch == opened.lease->epoch) {
     description_ = std::move(opened.description);

@@ -11,6 +11,10 @@
 
 namespace caldera {
 
+// The largest error of a `duration` that another host has measured. NTP keeps the rate of each
+// clock within 500 ppm.
+constexpr Duration get_max_clock_error(Duration duration) { return duration / 1000; }
+
 // What the volumes of one gateway thread share.
 struct VolumeContext {
   const GatewayOptions& options;
@@ -51,6 +55,9 @@ class Volume {
   // Whether no other process has ever served the attachment. It may be false in error.
   bool is_first_holder() const { return is_first_holder_; }
 
+  // An upper bound for the time of the last write before this object's first open.
+  Instant get_inherited_write_time() const { return inherited_write_time_; }
+
   // Lags behind the shard only while claim_attachment() runs.
   std::optional<ClientId> get_writing_client() const { return writing_client_; }
 
@@ -60,6 +67,9 @@ class Volume {
   // Whether a request that has arrived may read the view of get_lease(). A read lease that is still
   // valid shows that no other gateway has written yet.
   bool is_readable() const;
+
+  // Returns the version of the last acknowledged write. Fails with kBusy without a read lease.
+  Result<Version> get_current_version() const;
 
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
@@ -100,6 +110,7 @@ class Volume {
   proto::OpenAttachmentResponse description_;
   RateLimiter limiter_;
   bool is_first_holder_ = false;
+  Instant inherited_write_time_ = Instant::max();
   std::optional<ClientId> writing_client_;
   uint64_t started_open_count_ = 0;
   uint64_t finished_open_count_ = 0;

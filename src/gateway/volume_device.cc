@@ -52,6 +52,15 @@ void VolumeDevice::publish_writer_presence() {
   open_volume_->activity.has_writer = open_volume_->arbiter.has_connected_writer();
 }
 
+Result<uint64_t> VolumeDevice::query_version() {
+  if (info_.allows_multiple_connections) {
+    return BlockDevice::query_version();
+  }
+  connection_.query_time = get_time();
+  ASSIGN_OR_RETURN(const Version version, open_volume_->volume.get_current_version());
+  return open_volume_->writer.is_idle() ? version.value : nbd::kUnstableVersion;
+}
+
 Task<Status> VolumeDevice::claim_disk(Duration request_age) {
   if (info_.allows_multiple_connections) {
     co_return co_await BlockDevice::claim_disk(request_age);

@@ -10,7 +10,11 @@ namespace {
 
 // A first write that is at most this old may overtake the writes of another connection. Otherwise
 // no client could displace a busy one.
-constexpr Duration kMaxTakeoverDelay = 2s;
+constexpr Duration kMaxTakeoverDelay = 500ms;
+// A claim that took longer is repeated, if its time in transit could decide the result.
+constexpr Duration kMaxClaimRoundTripTime = 50ms;
+// The time for a client behind a proxy to send its first write on a new connection.
+constexpr Duration kMaxResendDelay = 2s;
 constexpr size_t kMaxConnectedClientCount = 256;
 
 Task<Status> record_connection(Volume& volume, ClientId client) {
@@ -48,13 +52,13 @@ Task<Status> WriterArbiter::add_connection(Connection& connection) {
     connected_clients_.erase(connected_clients_.begin());
   }
   connection.serial = ++last_serial_;
-  connection.open_time = get_cached_time();
+  connection.open_time = connection.query_time = get_cached_time();
   connections_.push_back(connection);
   co_return Status();
 }
 
 void WriterArbiter::record_acknowledgement(Instant arrival_time) {
-  last_acknowledged_write_time_ = std::max(last_acknowledged_write_time_, {arrival_time});
+  last_acknowledged_write_time_ = std::max(last_acknowledged_write_time_, arrival_time);
 }
 
 void WriterArbiter::record_close(const Connection& connection) {
@@ -83,6 +87,11 @@ std::set<ClientId> WriterArbiter::list_earlier_used_clients(ClientId client) con
   return clients;
 }
 
+bool WriterArbiter::has_unrecorded_clients() const {
+  return volume_.is_first_holder() && !volume_.get_writing_client() &&
+         volume_.get_description().client_key().empty();
+}
+
 bool WriterArbiter::has_connected_writer() const {
   const proto::OpenAttachmentResponse& description = volume_.get_description();
   // The shard does not record which clients of a shared attachment wrote under earlier holders.
@@ -99,37 +108,56 @@ bool WriterArbiter::is_outranked(const Connection& connection) const {
   return connection.client == volume_.get_writing_client() && connection.serial < writer_serial_;
 }
 
+bool WriterArbiter::has_possible_successor(const Connection& writer) const {
+  return std::ranges::any_of(connections_, [&](const Connection& connection) {
+    return !connection.is_displaced && connection.client != writer.client;
+  });
+}
+
 nbd::LivenessCheck WriterArbiter::get_liveness_check(const Connection& connection) const {
-  if (connection.has_written || connection.is_displaced || is_outranked(connection) ||
-      last_write_time_ < connection.open_time) {
+  if (connection.has_written) {
+    // After a pause of this process, the queued writes of a dead client would refuse its successor.
+    const bool may_be_delayed =
+        get_cached_time() > std::max(last_write_time_, election_time_) + kMaxTakeoverDelay;
+    return may_be_delayed && is_writer(connection) && has_possible_successor(connection)
+               ? nbd::LivenessCheck::kAcknowledgement
+               : nbd::LivenessCheck::kNone;
+  }
+  if (connection.claim || connection.is_displaced || is_outranked(connection) ||
+      std::max(last_write_time_, last_acknowledged_write_time_) < connection.open_time) {
     return nbd::LivenessCheck::kNone;
   }
-  return may_be_proxied_ && get_time() - connection.open_time > kMaxTakeoverDelay
+  return may_be_proxied_ && get_time() - connection.open_time > kMaxResendDelay
              ? nbd::LivenessCheck::kReconnection
              : nbd::LivenessCheck::kAcknowledgement;
 }
 
 Task<Status> WriterArbiter::elect_claimant(Connection& connection, Duration request_age) {
-  // The client's clock may run faster than this one.
-  const Instant latest_request_time = get_time() - request_age * 9 / 10;
+  const Duration round_trip_time = get_time() - connection.query_time;
+  const Instant earliest_request_time =
+      connection.query_time - request_age - get_max_clock_error(request_age);
   co_await claims_.join();
-  if (!connection.has_written && !is_outranked(connection)) {
-    const std::optional<Instant> write_time =
-        std::max(last_write_time_, last_acknowledged_write_time_);
-    // The age of its connection bounds the time for which a claim has been in transit.
-    if (write_time && get_time() - connection.open_time > kMaxTakeoverDelay) {
-      replacement_serial_ = connection.serial == last_serial_ ? last_serial_ + 1 : 0;
-      co_return make_error(ErrorCode::kUnavailable, "the claim may have been delayed");
-    }
-    if (request_age > kMaxTakeoverDelay && write_time > latest_request_time) {
-      co_return log_refusal(
-          volume_,
-          make_error(ErrorCode::kPermissionDenied,
-                     "another client has written since client {} issued its first write, {} ms ago",
-                     connection.client, request_age / 1ms));
-    }
+  const Instant write_time = std::max(
+      {last_write_time_, last_acknowledged_write_time_, volume_.get_inherited_write_time()});
+  // A client repeats an accepted claim if the reply is lost. Its takeover ended the other's writes.
+  const bool may_be_repeated =
+      connection.client == volume_.get_writing_client() && last_write_time_ == Instant::min();
+  const Instant takeover_time = may_be_repeated ? write_time : get_time();
+  if (connection.has_written || is_outranked(connection) || write_time < earliest_request_time ||
+      takeover_time - earliest_request_time <= kMaxTakeoverDelay) {
+    co_return co_await elect_writer(connection);
   }
-  co_return co_await elect_writer(connection);
+  if (round_trip_time > kMaxClaimRoundTripTime &&
+      write_time < earliest_request_time + round_trip_time) {
+    co_return make_error(ErrorCode::kBusy, "the claim arrived {} ms after its version query",
+                         round_trip_time / 1ms);
+  }
+  co_return log_refusal(
+      volume_,
+      make_error(
+          ErrorCode::kPermissionDenied,
+          "another client may have written since client {} issued its first write, {} ms ago",
+          connection.client, (get_time() - earliest_request_time) / 1ms));
 }
 
 Task<Status> WriterArbiter::elect_writer(Connection& connection) {
@@ -141,8 +169,7 @@ Task<Status> WriterArbiter::elect_writer(Connection& connection) {
   }
   co_await claims_.join();
   if (connection.client != volume_.get_writing_client()) {
-    co_return make_error(ErrorCode::kPermissionDenied, "client {} has been displaced",
-                         connection.client);
+    co_return make_error(ErrorCode::kFenced, "client {} has been displaced", connection.client);
   }
   if (is_outranked(connection)) {
     // This may be the destination of a live migration whose source has reconnected.
@@ -154,15 +181,17 @@ Task<Status> WriterArbiter::elect_writer(Connection& connection) {
     connection.has_written = true;
     writer_serial_ = connection.serial;
     ++term_;
-    last_write_time_.reset();
-    if (connection.serial == replacement_serial_) {
-      ++disconnect_count_;  // That reconnection has overtaken no connection.
-    }
+    record_election();
     // Besides the writer and the connection that it overtakes, there must be one that it replaced.
     may_writer_have_reconnected_ =
         !volume_.is_first_holder() || last_serial_ - disconnect_count_ > 2;
   }
   co_return Status();
+}
+
+void WriterArbiter::record_election() {
+  election_time_ = get_cached_time();
+  last_write_time_ = Instant::min();
 }
 
 Task<> WriterArbiter::claim_attachment(ClientId client, Future<Status> result) {
@@ -175,7 +204,7 @@ Task<> WriterArbiter::claim_attachment(ClientId client, Future<Status> result) {
   Status status = co_await volume_.claim_attachment(client, list_earlier_used_clients(client));
   if (status) {
     writer_serial_ = 0;
-    last_write_time_.reset();
+    record_election();
     for (Connection& connection : connections_) {
       connection.is_displaced |= connection.client < client || connection.client == previous_client;
     }

@@ -23,6 +23,7 @@ class WriterArbiter {
     ClientId client;
     uint64_t serial = 0;  // Higher for a newer connection.
     Instant open_time;
+    Instant query_time;  // Of its last version query, or `open_time`. A claim is sent after it.
     bool is_displaced = false;
     bool has_written = false;
     std::optional<Future<Status>> claim;
@@ -52,15 +53,21 @@ class WriterArbiter {
 
   nbd::LivenessCheck get_liveness_check(const Connection& connection) const;
 
+  // Whether only this object knows which clients the first claim must not displace. The shard
+  // records them from format version 3.
+  bool has_unrecorded_clients() const;
+
   // Whether an open connection that is not displaced has written, or may replace one that has.
   bool has_connected_writer() const;
 
-  // Makes `connection` the writer. kPermissionDenied: it has been displaced. kUnavailable: the
-  // client must show that it is alive, by repeating the write on a new connection.
+  // Makes `connection` the writer. kFenced: its client has been displaced. kPermissionDenied: a
+  // newer connection of its client has written, or the shard has refused the claim. kUnavailable:
+  // the client must show that it is alive, by repeating the write on a new connection.
   Task<Status> elect_writer(Connection& connection);
 
   // The same for a write that the client has held back for `request_age`. Also fails with
-  // kPermissionDenied if that is a long time, in which another connection has written.
+  // kPermissionDenied if that is a long time, in which another connection may have written. kBusy:
+  // the result depends on the claim's time in transit, so the client must repeat it.
   Task<Status> elect_claimant(Connection& connection, Duration request_age);
 
   // Increases whenever the writer changes.
@@ -72,6 +79,8 @@ class WriterArbiter {
   bool is_listed_as_unused(ClientId client) const;
   std::set<ClientId> list_earlier_used_clients(ClientId client) const;
   bool is_outranked(const Connection& connection) const;
+  bool has_possible_successor(const Connection& writer) const;
+  void record_election();
   Task<> claim_attachment(ClientId client, Future<Status> result);
 
   Volume& volume_;
@@ -81,11 +90,10 @@ class WriterArbiter {
   uint64_t last_serial_ = 0;
   uint64_t disconnect_count_ = 0;
   uint64_t writer_serial_ = 0;  // 0 until a connection of the writing client has written.
-  // The serial that directly follows the last connection that was closed for a claim.
-  uint64_t replacement_serial_ = 0;
   uint64_t term_ = 0;
-  std::optional<Instant> last_write_time_;               // Of the current writer.
-  std::optional<Instant> last_acknowledged_write_time_;  // Its arrival, for any writer.
+  Instant last_write_time_ = Instant::min();               // Of the current writer.
+  Instant last_acknowledged_write_time_ = Instant::min();  // Its arrival, for any writer.
+  Instant election_time_ = Instant::min();                 // Of the last change of the writer.
   bool may_writer_have_reconnected_ = false;
   Semaphore claim_lock_{1};
   TaskScope claims_;  // A claim outlives its connection, so its outcome is always known.

@@ -51,13 +51,20 @@ class BlockDevice {
   // Called before the reply that ends the negotiation, but not for INFO.
   virtual Task<Status> begin_transmission() { co_return Status(); }
 
+  // Returns a number that changes with each modification, or kUnstableVersion. kBusy: the client
+  // must repeat the query.
+  virtual Result<uint64_t> query_version() {
+    return make_error(ErrorCode::kUnsupported, "the device has no version");
+  }
+
   // Makes this connection the writer, for a modification that the client has held back for
-  // `request_age`. kUnavailable closes the connection.
+  // `request_age`. kUnavailable closes the connection. kBusy: the client must repeat
+  // query_version() and the claim.
   virtual Task<Status> claim_disk(Duration /*request_age*/) {
     co_return make_error(ErrorCode::kUnsupported, "the device accepts no claim");
   }
 
-  // Returns the check that precedes the connection's first modification.
+  // Returns the check that precedes the connection's next modification.
   virtual LivenessCheck get_liveness_check() const { return LivenessCheck::kNone; }
 
   // Called with the successful reply to a modification that arrived at `arrival_time`.

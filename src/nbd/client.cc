@@ -69,6 +69,8 @@ std::unexpected<Error> make_reply_error(uint32_t number) {
       return make_error(ErrorCode::kPermissionDenied, "the server replied EPERM");
     case ReplyError::kNoSpace:
       return make_error(ErrorCode::kNoSpace, "the server replied ENOSPC");
+    case ReplyError::kRetry:
+      return make_error(ErrorCode::kBusy, "the server replied EAGAIN");
     case ReplyError::kInvalid:
       return make_error(ErrorCode::kInvalidArgument, "the server replied EINVAL");
     default:
@@ -109,7 +111,8 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
   }
   const uint64_t cookie = next_cookie_++;
   Call call;
-  sent_requests_[cookie] = {&call, command == Command::kRead ? length : 0};
+  const bool has_reply_payload = command == Command::kRead || command == Command::kQueryVersion;
+  sent_requests_[cookie] = {&call, has_reply_payload ? length : 0};
   const ScopeExit forget_call([&] {
     if (!call.result) {
       sent_requests_[cookie].call = nullptr;

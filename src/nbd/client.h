@@ -43,8 +43,8 @@ class Client {
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
 
   // Sends a request, with `data` for a write, and returns the data of a read. Error replies become
-  // kPermissionDenied, kNoSpace, kInvalidArgument or kIo. Once the connection has failed, the error
-  // is kUnavailable.
+  // kPermissionDenied, kNoSpace, kInvalidArgument, kBusy or kIo. Once the connection has failed,
+  // the error is kUnavailable.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
 
   Progress get_progress() const;

@@ -96,25 +96,6 @@ void ReconnectingClient::replace_connection() {
   }
 }
 
-Task<Result<bool>> ReconnectingClient::claim_disk(Instant request_time) {
-  std::optional<Result<Buffer>> result;
-  while (!result) {
-    CO_RETURN_IF_ERROR(co_await ensure_connection());
-    if (is_displaced_) {
-      co_return false;
-    }
-    result = co_await attempt_call(Command::kClaim, (get_time() - request_time) / 1us, 0, {});
-  }
-  if (has_error(*result, ErrorCode::kPermissionDenied)) {
-    co_return false;
-  }
-  // A gateway of release 0.2.0 replies EINVAL, and takes the first write as the claim.
-  if (!has_error(*result, ErrorCode::kInvalidArgument)) {
-    CO_RETURN_IF_ERROR(*result);
-  }
-  co_return true;
-}
-
 Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command command,
                                                                      uint64_t offset,
                                                                      uint32_t length, Buffer data) {
@@ -127,8 +108,7 @@ Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command com
     co_return result;
   }
   if (connection == connection_) {
-    // A gateway routinely closes an old connection for a claim, to bound its time in transit.
-    command == Command::kClaim ? replace_connection() : drop_connection(result.error());
+    drop_connection(result.error());
   }
   co_return std::nullopt;
 }

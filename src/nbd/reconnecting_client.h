@@ -37,10 +37,12 @@ class ReconnectingClient {
   // to_retry_result() for a modification that it has resent.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
 
-  // Makes this client the writer, for a write that was issued at `request_time`. Returns false if
-  // it is displaced, or if another client has written while that write was delayed. Fails like
-  // call().
-  Task<Result<bool>> claim_disk(Instant request_time);
+  // Like call(), but returns nullopt if the connection fails before the reply.
+  Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
+                                                   uint32_t length, Buffer data = {});
+
+  // Reconnects if there is no connection. Fails like connect().
+  Task<Status> ensure_connection();
 
   // Makes the unanswered and later requests use a new connection.
   void replace_connection();
@@ -53,11 +55,7 @@ class ReconnectingClient {
 
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
 
-  // Returns nullopt if the connection fails before the reply.
-  Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
-                                                   uint32_t length, Buffer data);
   bool overlaps_earlier_modification(const Modification& modification) const;
-  Task<Status> ensure_connection();
   Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
   void drop_connection(const Error& error);
   void close_connection(const std::string& reason);

@@ -1,7 +1,7 @@
 #include "nbd/relay.h"
 
 #include "base/log.h"
-#include "nbd/reconnecting_client.h"
+#include "nbd/disk_claimant.h"
 #include "nbd/server.h"
 
 namespace caldera::nbd {
@@ -78,14 +78,14 @@ class Relay::RemoteDevice final : public BlockDevice {
   }
 
   Task<Status> send_claim() {
-    const Instant request_time = get_time();
+    claimant_.record_write_request();
     const Semaphore::Permit lock = co_await relay_.write_lock_.acquire(UINT64_MAX);
     if (!is_claim_decided_ && !relay_.writers_.displaced.contains(guest_)) {
       // The gateway would rank this connection below that of a local guest that connected later.
       if (open_term_ != relay_.writer_term_) {
         client_->replace_connection();
       }
-      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await client_->claim_disk(request_time));
+      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await claimant_.claim_disk());
       if (is_accepted) {
         writer_term_ = ++relay_.writer_term_;
       }
@@ -114,6 +114,7 @@ class Relay::RemoteDevice final : public BlockDevice {
   Relay& relay_;
   RelayWriters::Guest guest_;
   std::unique_ptr<ReconnectingClient> client_;
+  DiskClaimant claimant_{*client_};
   DeviceInfo info_;
   uint64_t open_term_;
   bool has_disconnected_ = false;

@@ -44,6 +44,11 @@ void ReplyWriter::send_status(Command command, uint64_t cookie, ReplyError error
   record_queued_reply();
 }
 
+void ReplyWriter::send_version(uint64_t cookie, uint64_t version) {
+  send_records(SimpleReplyHeader{.error = 0, .cookie = cookie}, BigUint64(version));
+  record_queued_reply();
+}
+
 void ReplyWriter::send_reply_prefix() {
   if (prefix_size_ == 0) {
     const BigUint32 magic = uses_structured_replies_ ? kChunkMagic : kSimpleReplyMagic;

@@ -22,6 +22,9 @@ class ReplyWriter {
   // Sends a reply without a payload.
   void send_status(Command command, uint64_t cookie, ReplyError error);
 
+  // Sends the reply to Command::kQueryVersion. Structured replies must not be in use.
+  void send_version(uint64_t cookie, uint64_t version);
+
   // Sends the first byte of the next reply in advance, unless it is already sent. With structured
   // replies, that reply is then structured for any command.
   void send_reply_prefix();

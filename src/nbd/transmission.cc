@@ -119,6 +119,11 @@ Task<Status> Transmission::receive_requests() {
       device_.record_disconnect();
       co_return co_await finish_requests();
     }
+    if (command == Command::kQueryVersion && header.length == sizeof(BigUint64) &&
+        !extensions_.has_structured_replies) {
+      CO_RETURN_IF_ERROR(co_await answer_version_query(header));
+      continue;
+    }
     if (command == Command::kClaim && header.length == 0) {
       CO_RETURN_IF_ERROR(co_await answer_claim(header));
       continue;
@@ -161,8 +166,9 @@ Task<Status> Transmission::receive_requests() {
               co_await receive_payload(data.get_bytes().subspan(byte_count), length));
         }
       }
-      if (is_valid && !std::exchange(has_received_modification_, true)) {
-        CO_RETURN_IF_ERROR(co_await verify_client_liveness());
+      if (const LivenessCheck check = device_.get_liveness_check();
+          is_valid && check != LivenessCheck::kNone) {
+        CO_RETURN_IF_ERROR(co_await verify_client_liveness(check));
       }
       start_modification(request, std::move(data));
     }
@@ -200,36 +206,56 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
   co_return Status();
 }
 
+Task<Status> Transmission::answer_version_query(RequestHeader header) {
+  co_await wait_for_streamed_read();
+  const Result<uint64_t> version = device_.query_version();
+  if (!version) {
+    co_return send_extension_error(header, version.error());
+  }
+  replies_.send_version(header.cookie, *version);
+  co_return Status();
+}
+
 Task<Status> Transmission::answer_claim(RequestHeader header) {
   constexpr uint64_t kMaxAgeMicroseconds = std::chrono::years(10) / 1us;
   start_hangup_checks();
   const Status status = co_await device_.claim_disk(
       std::chrono::microseconds(std::min(header.offset.value(), kMaxAgeMicroseconds)));
-  if (status) {
-    send_status(header, ReplyError::kNone);
-  } else if (requires_reconnection(status.error().code)) {
-    co_return status;
-  } else {
-    send_status(header, has_error(status, ErrorCode::kUnsupported)
-                            ? ReplyError::kInvalid
-                            : to_reply_error(status.error().code));
+  if (!status) {
+    co_return send_extension_error(header, status.error());
   }
+  send_status(header, ReplyError::kNone);
   co_return Status();
 }
 
-Task<Status> Transmission::verify_client_liveness() {
-  const LivenessCheck check = device_.get_liveness_check();
-  if (check == LivenessCheck::kNone) {
-    co_return Status();
+Status Transmission::send_extension_error(const RequestHeader& header, const Error& error) {
+  if (requires_reconnection(error.code)) {
+    return std::unexpected(error);
   }
+  if (error.code == ErrorCode::kBusy) {
+    send_status(header, ReplyError::kRetry);
+  } else if (error.code == ErrorCode::kUnsupported) {
+    send_status(header, ReplyError::kInvalid);
+  } else {
+    send_status(header, to_reply_error(error.code));
+  }
+  return {};
+}
+
+Task<> Transmission::wait_for_streamed_read() {
+  while (streamed_read_ != nullptr) {
+    start_hangup_checks();
+    co_await state_changed_.wait();
+  }
+}
+
+Task<Status> Transmission::verify_client_liveness(LivenessCheck check) {
   if (check == LivenessCheck::kReconnection) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the connection's first write may have been delayed");
   }
   start_hangup_checks();
-  while (streamed_read_ != nullptr) {
-    co_await state_changed_.wait();
-  }
+  co_await wait_for_streamed_read();
   replies_.send_reply_prefix();
   const Instant deadline = get_time() + limits_.stall_timeout;
   for (size_t poll_count = 1; stream_.get_queued_bytes() > 0 || !stream_.is_output_acknowledged();

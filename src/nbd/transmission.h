@@ -38,8 +38,12 @@ class Transmission {
   Task<Status> receive_requests();
   bool may_receive_request() const;
   Task<Status> receive_payload(MutableByteSpan missing_bytes, size_t allocated_size);
+  Task<Status> answer_version_query(RequestHeader header);
   Task<Status> answer_claim(RequestHeader header);
-  Task<Status> verify_client_liveness();
+  // Fails instead if `error` requires a reconnection.
+  Status send_extension_error(const RequestHeader& header, const Error& error);
+  Task<Status> verify_client_liveness(LivenessCheck check);
+  Task<> wait_for_streamed_read();
   void send_status(const RequestHeader& header, ReplyError error);
   void start_modification(Request& request, Buffer data);
   Task<Status> finish_requests();
@@ -71,7 +75,6 @@ class Transmission {
   bool is_paused_ = false;
   bool is_parsing_request_ = false;
   bool is_receiving_payload_ = false;
-  bool has_received_modification_ = false;
   bool is_disconnecting_ = false;
   IntrusiveList<Request> waiting_reads_;  // Only the first may have started.
   // A read whose reply is partly sent. The finished requests wait for it.

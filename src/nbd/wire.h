@@ -127,7 +127,12 @@ enum class Command : uint16_t {
   kBlockStatus = 7,
   // An extension for BlockDevice::claim_disk(). The offset is `request_age` in microseconds.
   kClaim = 0x4343,
+  // An extension for BlockDevice::query_version(). The simple reply's payload is a BigUint64.
+  kQueryVersion = 0x4344,
 };
+
+// The result of Command::kQueryVersion while a modification is in progress.
+inline constexpr uint64_t kUnstableVersion = UINT64_MAX;
 
 constexpr bool is_modification(Command command) {
   return command == Command::kWrite || command == Command::kTrim ||
@@ -145,6 +150,7 @@ enum class ReplyError : uint32_t {
   kNone = 0,
   kPermission = 1,  // EPERM
   kIo = 5,          // EIO
+  kRetry = 11,      // EAGAIN, only for Command::kClaim and Command::kQueryVersion.
   kInvalid = 22,    // EINVAL
   kNoSpace = 28,    // ENOSPC
 };

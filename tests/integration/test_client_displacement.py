@@ -1,11 +1,18 @@
 """A client that another has replaced cannot take the volume back."""
 
+import os
+import socket
+import time
+
 import nbd
 import pytest
 
-from harness.client import Client, expect_nbd_error
-from harness.cluster import Cluster
+from harness.client import BLOCK_SIZE, Client, expect_nbd_error
+from harness.cluster import MIB, Cluster
+from harness.load import run_tool
 from harness.qemu_disk import open_qemu_disk
+from harness.releases import run_release
+from test_relay_claims import write_in_new_process
 
 
 def test_writer_displaces_an_earlier_client_that_has_lost_its_connection(cluster: Cluster) -> None:
@@ -23,6 +30,22 @@ def test_writer_displaces_an_earlier_client_that_has_lost_its_connection(cluster
 
     cluster.restart_gateways()
     Client(unused_uri).write(0, b"unused")
+
+
+def test_displacement_during_a_large_write_closes_the_connection(cluster: Cluster) -> None:
+    old_writer = Client(cluster.create_attached_volume("vm", "32M"))
+    new_writer = Client(cluster.attach("vm"))
+    with socket.socket(fileno=os.dup(old_writer.handle.aio_get_fd())) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BLOCK_SIZE)
+    cookie = old_writer.begin_write(0, b"o" * (32 * MIB))
+    # libnbd sends the payload only while it is polled.
+    assert old_writer.poll_until(lambda: new_writer.read(0, 1) == b"o")
+    new_writer.write(0, b"new")
+
+    with pytest.raises(nbd.Error):
+        old_writer.wait_for_reply(cookie)
+    assert old_writer.handle.aio_is_dead() or old_writer.handle.aio_is_closed()
+    assert (new_writer.read(0, 3), new_writer.read(31 * MIB, 1)) == (b"new", b"\0")
 
 
 def test_displaced_client_cannot_edit_its_number(cluster: Cluster) -> None:
@@ -56,3 +79,19 @@ def test_paused_gateway_drops_the_first_write_of_a_client_that_has_exited(cluste
         qemu_destination.write_and_verify()
     with expect_nbd_error("EPERM"):
         destination.write(0, b"libnbd")
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("inspects_first", [False, True])
+def test_unused_uri_survives_a_later_writer_before_finalization(scratch_directory, inspects_first):
+    with run_release("0.2.0", scratch_directory) as old:
+        new = Cluster(old.directory)
+        new.restart_gateways()
+        new.run("node", "wait", *new.get_node_names("gateway"))
+        guest_uri = new.create_attached_volume("vm", MIB)
+        fill_uri = new.attach("vm")
+        if inspects_first:
+            run_tool("nbdinfo", "--size", fill_uri)
+            time.sleep(35)  # The gateway closes an idle volume after 30 s.
+        assert "wrote" in write_in_new_process(fill_uri, 1)
+        assert "wrote" in write_in_new_process(guest_uri, 2)

@@ -6,12 +6,12 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness.cluster import BINARY, MIB, Cluster
+from harness.cluster import BINARY, MIB
 from harness.gateway_group import run_gateway_group
 from harness.known_issue import check_promise, expect_failure
 from harness.load import run_tool
 from harness.qemu_process import run_qemu
-from harness.releases import RELEASE_DIRECTORY, run_release
+from harness.releases import RELEASE_DIRECTORY
 from harness.scenarios import SMALL_CLUSTER
 from known_issues.test_guest_failover import make_relay_uri
 from test_relay_claims import write_in_new_process
@@ -50,20 +50,3 @@ def test_guest_starts_after_its_disk_is_filled_through_another_uri(start_cluster
     time.sleep(7)  # An idle relay checks its URI after 5 s.
     assert "wrote" in write_in_new_process(cluster.attach("vm"), 1)
     check_promise("wrote" in write_in_new_process(guest_uri, 2), "the unused URI is displaced")
-
-
-@pytest.mark.previous_release
-@pytest.mark.parametrize("inspects_first", [False, pytest.param(True, marks=expect_failure(
-    "format version 2 does not record which clients have connected"))])
-def test_unused_uri_survives_a_later_writer_before_finalization(scratch_directory, inspects_first):
-    with run_release("0.2.0", scratch_directory) as old:
-        new = Cluster(old.directory)
-        new.restart_gateways()
-        new.run("node", "wait", *new.get_node_names("gateway"))
-        guest_uri = new.create_attached_volume("vm", MIB)
-        fill_uri = new.attach("vm")
-        if inspects_first:
-            run_tool("nbdinfo", "--size", fill_uri)
-            time.sleep(35)  # The gateway closes an idle volume after 30 s.
-        assert "wrote" in write_in_new_process(fill_uri, 1)
-        check_promise("wrote" in write_in_new_process(guest_uri, 2), "the unused URI is displaced")

@@ -32,6 +32,7 @@ class DelayedWriteFixture : public GatewayFixture {
     start_cluster(configuration);
     gateway_name = is_forwarded ? "group" : get_process(NodeRole::kGateway).get_name();
     nbd::Uri uri = attach_client(/*is_forced=*/true);
+    source_uri = uri;
     source = &connect(uri);
     ASSERT_TRUE(write_block(*source, 0, 'a'));
 
@@ -85,6 +86,7 @@ class DelayedWriteFixture : public GatewayFixture {
   std::string gateway_name;
   std::string last_hop;  // The host from which the holder receives the destination's requests.
   Process* host = nullptr;
+  nbd::Uri source_uri;
   nbd::Client* source = nullptr;
   nbd::Client* destination = nullptr;
   Reply reply;
@@ -119,6 +121,7 @@ TEST_F(DelayedWriteFixture, RelayDoesNotResendOverTheWritesOfAResumedSource) {
 
 TEST_F(DelayedWriteFixture, DelayedWriteCompletesAMigrationIfTheSourceStaysStopped) {
   start_migration(/*uses_relay=*/true, /*is_forwarded=*/true, /*shares_uri=*/false);
+  run_for(1100ms);  // The relay polls the version. Its clock drifts too much to order the writes.
   start_delayed_write();
   run_for(1min);
   get_links().heal();
@@ -154,6 +157,113 @@ TEST_F(DelayedWriteFixture, RelayDisplacesABusyWriter) {
   }
   EXPECT_TRUE(wait_for_reply(reply));
   EXPECT_EQ(read_block(*source, 0).front(), 'D');
+}
+
+// The clocks run at one rate, so that a claim's age is accurate.
+class RelayClaimTest : public DelayedWriteFixture {
+ protected:
+  void SetUp() override {
+    simulator_options.max_clock_drift = 0;
+    start_migration(/*uses_relay=*/true, /*is_forwarded=*/false, /*shares_uri=*/false);
+  }
+
+  void restart_nodes(NodeRole role) {
+    for (simulation::Node* node : cluster->get_nodes(role)) {
+      node->process.crash();
+      node->process.restart();
+    }
+  }
+
+  // Ends the partition, and returns the first byte of block 0 once the destination has its reply.
+  char finish_delayed_write() {
+    get_links().heal();
+    const bool is_accepted = wait_for_reply(reply).has_value();
+    const char value = read_block(connect(attach_client()), 0).front();
+    EXPECT_EQ(is_accepted, value == 'D');
+    return value;
+  }
+};
+
+TEST_F(RelayClaimTest, WriteAtTheStartOfALongPartitionRefusesTheClaim) {
+  get_links().block_link(last_hop, gateway_name);
+  start_destination_write();
+  run_for(10ms);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  run_for(10min);
+  EXPECT_EQ(finish_delayed_write(), 'c');
+}
+
+TEST_F(RelayClaimTest, WriteDuringAShortPartitionRefusesTheClaim) {
+  get_links().block_link(last_hop, gateway_name);
+  start_destination_write();
+  run_for(600ms);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  EXPECT_EQ(finish_delayed_write(), 'c');
+}
+
+TEST_F(RelayClaimTest, WriteBeforeAGatewayRestartRefusesTheClaim) {
+  start_delayed_write();
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  restart_nodes(NodeRole::kGateway);
+  EXPECT_EQ(finish_delayed_write(), 'c');
+}
+
+TEST_F(RelayClaimTest, WriteBeforeAMetadataRestartRefusesTheClaim) {
+  start_delayed_write();
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata);
+  EXPECT_EQ(finish_delayed_write(), 'c');
+}
+
+TEST_F(RelayClaimTest, MigrationOfABusyGuestSurvivesAGatewayRestart) {
+  get_links().block_link(last_hop, gateway_name);  // The relay's version is outdated.
+  run_for(100ms);
+  start_delayed_write();
+  restart_nodes(NodeRole::kGateway);
+  run_for(30s);
+  EXPECT_EQ(finish_delayed_write(), 'D');
+}
+
+TEST_F(RelayClaimTest, UnchangedVersionSurvivesAMetadataRestartAndALongPartition) {
+  run_for(1100ms);  // The relay polls the version.
+  start_delayed_write();
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata);
+  run_for(30min);
+  EXPECT_EQ(finish_delayed_write(), 'D');
+}
+
+TEST_F(RelayClaimTest, AcceptedClaimSucceedsAgainAfterItsReplyIsLost) {
+  get_links().block_link(last_hop, gateway_name);
+  start_destination_write();
+  run_for(10ms);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.pause();
+  }
+  get_links().heal();
+  run_for(400ms);  // The gateway accepts the claim, and waits for the shard.
+  get_links().block_link(gateway_name, last_hop);
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.resume();
+  }
+  ASSERT_TRUE(has_error(write_block(*source, 0, 'e'), ErrorCode::kPermissionDenied));
+  run_for(30s);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(finish_delayed_write(), 'D');
+}
+
+TEST_F(DelayedWriteFixture, DeadDestinationIsCheckedAfterTheSourceClaimsAgain) {
+  start_migration(/*uses_relay=*/false, /*is_forwarded=*/false, /*shares_uri=*/false);
+  start_delayed_write();
+  host->lose_power();
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  nbd::Client& reconnected_source = connect(source_uri);
+  ASSERT_TRUE(run(reconnected_source.call(nbd::Command::kClaim, 0, 0)));
+  get_links().heal();
+  run_for(2min);
+  EXPECT_EQ(read_block(reconnected_source, 0).front(), 'c');
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ void GatewayFixture::TearDown() { EXPECT_EQ(cluster->get_report().get_violation(
 
 void GatewayFixture::start_cluster(simulation::ClusterConfiguration configuration, bool is_shared) {
   configuration.gateway.read_cache_size = read_cache_size;
-  cluster.emplace(1, std::move(configuration));
+  cluster.emplace(1, std::move(configuration), simulator_options);
   ASSERT_TRUE(run(cluster->wait_until_ready()));
   ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {kVolume}, kMiB)));
   volume_uri = attach_volume(kVolume, is_shared);

@@ -53,6 +53,7 @@ class GatewayFixture : public testing::Test {
   uint64_t get_counter(const std::string& name);
 
   uint64_t read_cache_size = 0;  // Without a cache, reads verify what is stored.
+  SimulatorOptions simulator_options;
   std::optional<simulation::Cluster> cluster;
   nbd::Uri volume_uri;
 };

@@ -12,7 +12,7 @@ successful migration: the destination connects, the source writes, and the desti
 
 | Client | Evidence |
 |---|---|
-| A relay | It holds the write back, and sends a claim with its age. The connection's age bounds the claim's time in transit. A claim older than 2 s is refused if another connection has written meanwhile. |
+| A relay | It holds the write back, and sends a claim with its age. See [bug-claim-overtakes-later-write.md](bug-claim-overtakes-later-write.md). |
 | Another client of a single gateway | Its host must acknowledge the first byte of the reply. |
 | Another client of a group | A load balancer or a member would acknowledge that byte. So a connection older than 2 s is closed, and a live client resends. |
 
@@ -24,14 +24,16 @@ A relay reconnects before it claims from another local guest, so the later write
 **Rejected.** Closing every such connection would fail each migration of a client that does not reconnect.
 
 **A failed attempt.** The first version compared the age exactly. The simulator's clock drift of 1% then refused a valid
-migration after an outage of a minute. The gateway now discounts the age by 10%.
+migration after an outage of a minute. The second discounted the age by 10%, and so accepted stale writes.
 
 **Cost.** A guest's first write takes one more handshake. A direct client's takes a delayed TCP acknowledgement, about 40 ms.
 A direct destination in a gateway group must be able to reconnect.
 
-**What remains.** A destination that is still running can displace a resumed source, because its write is then still in flight:
-a direct client resends it without an age, and a gateway that has reopened the volume since the source's last write does not know
-that write's time. Refusing in that case would fail every migration that overlaps a gateway restart. A new attach for the guest that
-continues displaces the destination in all cases. A proxy in front of a single gateway hides a dead direct client.
+**What remains.** NBD requests have no timestamp, and a server cannot make a client answer. So these pairs of histories are the same
+bytes at the gateway:
 
+| Must be refused | Must succeed | Choice |
+|---|---|---|
+| A direct destination resends its first write after the source was resumed. | It sends that write for the first time, after a gateway restart. | Accept. Refusing would fail every direct migration that overlaps a restart. |
+| A load balancer delivers the write of a dead destination. | It delivers that of a live one, which cannot reconnect. | Close the connection in a group. Outside a group, a proxy hides the dead client. |
 **Tests.** `DelayedWriteTest`, `DelayedWriteFixture`, `test_later_writer_displaces_a_guest_that_connected_after_it`.

@@ -15,6 +15,11 @@ Displacing every earlier client needs no state. It was rejected because it refus
 second URI after its settings were printed.
 
 **Cost.** One Raft round in each URI's first handshake. A URI that has only read is displaced by a later one's write. So is
-an unused URI from before finalization, unless the gateway has held the attachment since its first open.
+an unused URI from before finalization, unless the gateway has held the attachment since its first open. It therefore keeps such an
+attachment open until the first claim.
 
-**Test.** `test_writer_displaces_an_earlier_client_that_has_lost_its_connection`.
+**What remains.** The revocation check of a relay of release 0.2.0 is a `GO`, as is the handshake of a guest whose first request is then
+lost. Recording a client only at its first request would restore this bug for that guest.
+
+**Tests.** `test_writer_displaces_an_earlier_client_that_has_lost_its_connection`,
+`test_unused_uri_survives_a_later_writer_before_finalization`.

@@ -34,7 +34,8 @@ Writes are charged to the volume and reads to the connection. An allowance for e
 grown with each reconnection.
 
 Slicing made one new case: a write that is displaced between two slices. `EPERM` promises that nothing changed. Closing
-the connection would make QEMU reconnect, and the newest connection of a URI wins. So the reply is `EIO`.
+the connection would make QEMU reconnect, and the newest connection of a URI wins. So the reply is `EIO`, unless
+[another client has displaced it](bug-displaced-large-write.md).
 
 ## Block status
 

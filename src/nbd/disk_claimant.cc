@@ -5,6 +5,10 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kClaimRetryDelay = 20ms;
+constexpr Duration kPauseCheckInterval = 500ms;
+// A shorter time between two checks can result from load, and must not fail a migration.
+constexpr Duration kMinPauseDuration = 2s;
+constexpr Duration kMaxArrivalDelay = 2s;
 
 Task<Result<Buffer>> call_once(ReconnectingClient& client, Command command, uint64_t offset,
                                uint32_t length) {
@@ -16,14 +20,20 @@ Task<Result<Buffer>> call_once(ReconnectingClient& client, Command command, uint
 
 }  // namespace
 
-DiskClaimant::DiskClaimant(ReconnectingClient& client) : client_(client) {
-  poller_.spawn(poll_version());
+DiskClaimant::DiskClaimant(ReconnectingClient& client, std::optional<uint64_t> stored_version,
+                           VersionStore store_version)
+    : client_(client),
+      store_version_(std::move(store_version)),
+      version_(stored_version.value_or(kUnstableVersion)),
+      last_run_time_(stored_version ? Instant() : get_time()) {
+  tasks_.spawn(detect_pauses());
+  tasks_.spawn(poll_version());
 }
 
 void DiskClaimant::record_write_request() {
   if (!request_time_) {
-    request_time_ = get_time();
-    poller_.cancel_all();
+    request_time_ = detect_recent_pause() ? pause_start_time_ : get_time();
+    tasks_.cancel_all();
   }
 }
 
@@ -48,13 +58,34 @@ Task<Result<bool>> DiskClaimant::claim_disk() {
   }
 }
 
-Task<> DiskClaimant::poll_version() {
+bool DiskClaimant::detect_recent_pause() {
+  const Instant previous_run_time = std::exchange(last_run_time_, get_time());
+  if (last_run_time_ - previous_run_time >= kMinPauseDuration) {
+    if (previous_run_time >= arrival_deadline_) {
+      pause_start_time_ = previous_run_time;
+    }
+    arrival_deadline_ = last_run_time_ + kMaxArrivalDelay;
+  }
+  return last_run_time_ < arrival_deadline_;
+}
+
+Task<> DiskClaimant::detect_pauses() {
   while (true) {
+    detect_recent_pause();
+    co_await sleep_for(kPauseCheckInterval);
+  }
+}
+
+Task<> DiskClaimant::poll_version() {
+  while (!client_.is_displaced()) {
     const Result<uint64_t> version = co_await query_version();
-    if (!version && !has_error(version, ErrorCode::kBusy)) {
+    if (has_error(version, ErrorCode::kPermissionDenied)) {
       co_return;
     }
-    version_ = version.value_or(version_);
+    if (version && *version != kUnstableVersion && *version != version_ && !detect_recent_pause()) {
+      version_ = *version;
+      store_version_(version_);
+    }
     co_await sleep_for(kPollInterval);
   }
 }

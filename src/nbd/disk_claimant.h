@@ -10,8 +10,12 @@ namespace caldera::nbd {
 // decides.
 class DiskClaimant {
  public:
-  // `client` must outlive this object.
-  explicit DiskClaimant(ReconnectingClient& client);
+  using VersionStore = std::function<void(uint64_t version)>;
+
+  // `client` must outlive this object. `stored_version` is the last argument of `store_version` in
+  // an earlier process, if the guest may resend a first write that it has issued since then.
+  DiskClaimant(ReconnectingClient& client, std::optional<uint64_t> stored_version,
+               VersionStore store_version);
 
   // Call when a write is issued, before claim_disk(). Only the first call has an effect.
   void record_write_request();
@@ -21,15 +25,22 @@ class DiskClaimant {
   Task<Result<bool>> claim_disk();
 
  private:
+  // Returns whether this process has recently not run, so that a write may precede its arrival.
+  bool detect_recent_pause();
+  Task<> detect_pauses();
   Task<> poll_version();
   Task<Status> attempt_claim();
   // kBusy: the query must be repeated.
   Task<Result<uint64_t>> query_version();
 
   ReconnectingClient& client_;
-  uint64_t version_ = kUnstableVersion;  // The last one received before `request_time_`.
-  std::optional<Instant> request_time_;  // Of the first write.
-  TaskScope poller_;
+  VersionStore store_version_;
+  uint64_t version_;                     // The last one received before `request_time_`.
+  std::optional<Instant> request_time_;  // A lower bound for that of the first write.
+  Instant last_run_time_;
+  Instant pause_start_time_;
+  Instant arrival_deadline_;  // For the writes that were issued during the last pause.
+  TaskScope tasks_;
 };
 
 }  // namespace caldera::nbd

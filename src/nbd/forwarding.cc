@@ -65,6 +65,12 @@ Task<> copy_requests(Stream& client, Stream& server) {
   co_await server.end_output();
 }
 
+Task<> wait_for_close(Stream& client) {
+  do {
+    co_await sleep_for(kHangupCheckInterval);
+  } while (client.get_peer_state() != Stream::PeerState::kClosed);
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address address,
@@ -85,8 +91,15 @@ Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address
 Task<> relay_streams(Stream& client, Stream& server) {
   TaskScope requests;
   requests.spawn(copy_requests(client, server));
-  co_await copy_stream(server, client);
+  TaskScope replies;
+  replies.spawn(wait_for_close(client));
+  replies.spawn(copy_stream(server, client));
+  if (replies.size() == 2) {
+    co_await replies.wait_for_next();
+  }
+  replies.cancel_all();
   requests.cancel_all();
+  server.enable_abortive_close();  // The reset makes the server drop its unstarted requests.
   co_await client.close_gracefully(kCloseTimeout);
 }
 

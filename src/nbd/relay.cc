@@ -24,6 +24,10 @@ class Relay::RemoteDevice final : public BlockDevice {
               .allows_multiple_connections = client_->has_flag(kExportCanMultiConn)},
         open_term_(relay.writer_term_) {
     relay_.connected_guests_.insert(guest_);
+    if (!info_.allows_multiple_connections) {
+      claimant_.emplace(*client_, relay.add_guest(guest_),
+                        std::bind_front(&Relay::store_version, &relay, guest_));
+    }
   }
 
   ~RemoteDevice() override {
@@ -78,14 +82,14 @@ class Relay::RemoteDevice final : public BlockDevice {
   }
 
   Task<Status> send_claim() {
-    claimant_.record_write_request();
+    claimant_->record_write_request();
     const Semaphore::Permit lock = co_await relay_.write_lock_.acquire(UINT64_MAX);
     if (!is_claim_decided_ && !relay_.writers_.displaced.contains(guest_)) {
       // The gateway would rank this connection below that of a local guest that connected later.
       if (open_term_ != relay_.writer_term_) {
         client_->replace_connection();
       }
-      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await claimant_.claim_disk());
+      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await claimant_->claim_disk());
       if (is_accepted) {
         writer_term_ = ++relay_.writer_term_;
       }
@@ -114,7 +118,7 @@ class Relay::RemoteDevice final : public BlockDevice {
   Relay& relay_;
   RelayWriters::Guest guest_;
   std::unique_ptr<ReconnectingClient> client_;
-  DiskClaimant claimant_{*client_};
+  std::optional<DiskClaimant> claimant_;  // Absent if all connections or none may write.
   DeviceInfo info_;
   uint64_t open_term_;
   bool has_disconnected_ = false;
@@ -185,10 +189,30 @@ const RelayWriters::Guest* Relay::find_default_export_guest(const std::string& p
   return nullptr;
 }
 
+std::optional<uint64_t> Relay::add_guest(const RelayWriters::Guest& guest) {
+  if (!writers_.open_guests.contains(guest)) {
+    store_version(guest, kUnstableVersion);
+  }
+  const auto inherited_guest = inherited_guests_.extract(guest);
+  // Among the guests of a relay that has the writer, the order of arrival decides.
+  if (!inherited_guest || writers_.open_guests.contains(writers_.current)) {
+    return std::nullopt;
+  }
+  return inherited_guest.mapped();
+}
+
+void Relay::store_version(const RelayWriters::Guest& guest, uint64_t version) {
+  if (!guest.process.empty()) {
+    writers_.open_guests[guest] = version;
+    std::ignore = try_store_writers();
+  }
+}
+
 // After DISC, the next connection of the process is a new client, and resends nothing.
 void Relay::remove_guest(const RelayWriters::Guest& guest) {
-  size_t removed_count =
-      writers_.displaced.erase(guest) + writers_.default_export_guests.erase(guest);
+  size_t removed_count = writers_.displaced.erase(guest) +
+                         writers_.default_export_guests.erase(guest) +
+                         writers_.open_guests.erase(guest);
   if (writers_.current == guest) {
     writers_.current = {};
     ++removed_count;

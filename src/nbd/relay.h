@@ -34,6 +34,8 @@ struct RelayWriters {
   std::set<Guest> displaced;
   // Those that asked for the empty export name. A reconnection must not move one to a later URI.
   std::set<Guest> default_export_guests;
+  // Those that may write and have not sent DISC, with the last version that a DiskClaimant stored.
+  std::map<Guest, uint64_t> open_guests;
 };
 
 // May remove the guests that have exited.
@@ -68,6 +70,9 @@ class Relay {
   Task<> record_claim(RelayWriters::Guest guest, bool is_accepted);
   // Returns the default export guest of `process`, or null if it has none that is still open.
   const RelayWriters::Guest* find_default_export_guest(const std::string& process) const;
+  // Returns the stored version of `guest` if it may resend a first write, and otherwise nullopt.
+  std::optional<uint64_t> add_guest(const RelayWriters::Guest& guest);
+  void store_version(const RelayWriters::Guest& guest, uint64_t version);
   void remove_guest(const RelayWriters::Guest& guest);
   Status try_store_writers();
 
@@ -75,6 +80,8 @@ class Relay {
   RelayTargetFinder find_target_;
   RelayWriters writers_;
   RelayWritersStore store_writers_;
+  // The open guests of an earlier process that have not reconnected.
+  std::map<RelayWriters::Guest, uint64_t> inherited_guests_ = writers_.open_guests;
   std::multiset<RelayWriters::Guest> connected_guests_;
   // A claim takes all units, and a write takes one.
   Semaphore write_lock_{UINT64_MAX};

@@ -73,6 +73,10 @@ void ReplyWriter::send_slices(Request& request) {
   record_sent_bytes();
   for (BufferChain& slice : request.slices) {
     for (Buffer& buffer : slice) {
+      // The buffer of a block status reply includes its header.
+      if (const size_t sent_size = std::exchange(prefix_size_, 0); sent_size > 0) {
+        buffer = buffer.get_slice(sent_size, buffer.size() - sent_size);
+      }
       stream_.write(std::move(buffer));
     }
     slice.clear();

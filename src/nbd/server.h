@@ -26,6 +26,8 @@ inline constexpr Duration kExportOpenTimeout = 5min;
 // How long the server waits, after its last reply, for the client to close the connection.
 inline constexpr Duration kCloseTimeout = 5s;
 
+inline constexpr Duration kHangupCheckInterval = 200ms;
+
 // Opens the export `export_name`. It may be cancelled, and the message of its error is sent to
 // the client. It is called for each INFO, GO and EXPORT_NAME option, so a connection may call it
 // several times, and with other names than the first. A device is destroyed before the next call.

@@ -11,7 +11,6 @@ namespace {
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
 constexpr size_t kMaxReadOperationCount = 128;
 constexpr Backoff kAcknowledgementBackoff{1ms, 20ms};
-constexpr Duration kHangupCheckInterval = 200ms;
 
 ReplyError to_reply_error(ErrorCode code) {
   switch (code) {

@@ -8,6 +8,7 @@
 #include "cli/guest/online_resize.h"
 #include "cli/guest/relay_control.h"
 #include "cli/guest/relay_process.h"
+#include "cli/guest/relay_writers.h"
 #include "cli/pid_file.h"
 #include "cli/size.h"
 
@@ -75,7 +76,7 @@ Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
   RETURN_IF_ERROR(arguments.relay.load_config());
   RETURN_IF_ERROR(stop_relay(arguments.relay, arguments.is_forced));
-  arguments.relay.remove_files();
+  remove_relay_files(arguments.relay);
   print_change(options, "Removed", "relay", {arguments.relay.name});
   return {};
 }

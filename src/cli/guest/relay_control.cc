@@ -57,6 +57,9 @@ Result<RelayEndpoint> add_relay_uri(const std::string& uri,
   if (const Status status = validate_socket_path(socket_path); !status) {
     return make_error(status.error().code, "{}: set CALDERA_RELAY_DIRECTORY", status.error());
   }
+  if (std::error_code error; !is_present(relay.get_config_path())) {
+    std::filesystem::rename(relay.get_removed_config_path(), relay.get_config_path(), error);
+  }
   RelayConfig config;
   if (is_present(relay.get_config_path())) {
     ASSIGN_OR_RETURN(config, relay.load_config());

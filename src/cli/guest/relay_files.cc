@@ -51,11 +51,11 @@ Result<Relay> Relay::from_uri(const nbd::Uri& uri) {
                            name.shard, name.attachment)};
 }
 
-std::vector<Relay> Relay::list_all() {
+std::vector<Relay> Relay::list_all(const char* extension) {
   std::vector<Relay> relays;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(get_relay_directory(), error)) {
-    if (entry.path().extension() == ".json") {
+    if (entry.path().extension() == extension) {
       relays.push_back({entry.path().stem()});
     }
   }
@@ -101,9 +101,15 @@ Status Relay::set_socket_owner(uid_t owner) const {
   return {};
 }
 
+void Relay::remove_process_files() const {
+  for (const auto& path : {get_socket_path(), get_log_path(), get_pid_path()}) {
+    unlink(path.c_str());
+  }
+}
+
 void Relay::remove_files() const {
-  for (const auto& path :
-       {get_socket_path(), get_log_path(), get_pid_path(), get_writers_path(), get_config_path()}) {
+  remove_process_files();
+  for (const auto& path : {get_writers_path(), get_removed_config_path(), get_config_path()}) {
     unlink(path.c_str());
   }
 }

@@ -19,6 +19,9 @@ std::filesystem::path get_relay_directory();
 // Creates the directory, and excludes other changes to it for the lifetime of the result.
 Result<FileDescriptor> lock_relay_directory();
 
+inline constexpr const char* kConfigExtension = ".json";
+inline constexpr const char* kRemovedConfigExtension = ".removed";
+
 struct RelayConfig {
   // One for each attach on this host. The local export "N" is the Nth, and "" is the last.
   std::vector<std::string> uris;
@@ -33,10 +36,13 @@ struct Relay {
   // The name is the same on every host, as the live migration of a libvirt domain requires.
   static Result<Relay> from_uri(const nbd::Uri& uri);
 
-  // Returns the relays that have a configuration, running or not, sorted by name.
-  static std::vector<Relay> list_all();
+  // Returns the relays that have a file with `extension`, running or not, sorted by name.
+  static std::vector<Relay> list_all(const char* extension = kConfigExtension);
 
-  std::filesystem::path get_config_path() const { return get_path(".json"); }
+  std::filesystem::path get_config_path() const { return get_path(kConfigExtension); }
+  std::filesystem::path get_removed_config_path() const {
+    return get_path(kRemovedConfigExtension);
+  }
   std::filesystem::path get_writers_path() const { return get_path(".writers"); }
   std::filesystem::path get_socket_path() const { return get_path(".sock"); }
   std::filesystem::path get_pid_path() const { return get_path(".pid"); }
@@ -47,6 +53,7 @@ struct Relay {
   Status store_config(const RelayConfig& config) const;
   Result<Address> load_gateway_address() const;
   Status set_socket_owner(uid_t owner) const;
+  void remove_process_files() const;
   void remove_files() const;
 
   std::string name;

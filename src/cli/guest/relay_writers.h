@@ -14,7 +14,12 @@ std::string identify_process(pid_t pid);
 // damaged, the result is therefore empty.
 nbd::RelayWriters load_writers(const Relay& relay);
 
-// First removes the displaced processes that have exited from `writers`.
+// First removes the processes that have exited from `writers`.
 Status store_writers(const Relay& relay, nbd::RelayWriters& writers);
+
+// Removes a stopped relay whose attachment may still exist. If one of its guests is running, and
+// may reconnect, the URIs and writers remain for the next relay of that name. A later call deletes
+// them.
+void remove_relay_files(const Relay& relay);
 
 }  // namespace caldera::cli

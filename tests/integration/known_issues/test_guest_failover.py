@@ -5,7 +5,6 @@ import itertools
 import re
 import shutil
 import time
-from urllib.parse import urlsplit
 
 import pytest
 
@@ -16,7 +15,7 @@ from harness.gateway_group import GROUP_NAME, NBD_PORT, find_holder, run_load_ba
 from harness.known_issue import check_promise, expect_failure
 from harness.load import run_tool
 from harness.qemu_process import run_qemu
-from harness.scenarios import SMALL_CLUSTER, get_outcome, reconfigure_nodes, try_write
+from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes, try_write
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_hypervisor_settings import attach_through_relay
 
@@ -207,25 +206,3 @@ def test_metadata_pause_closes_no_connection_of_a_running_holder(start_cluster):
             time.sleep(2)
             check_promise(try_write(clients[0], TIMEOUT_SECONDS) == "ok",
                           "the connection was closed")
-
-
-@expect_failure("a restarted gateway does not know the time of the source's last write")
-def test_running_destination_does_not_overwrite_a_resumed_source(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    source_uri = cluster.create_attached_volume("vm", MIB)
-    Client(source_uri).write(0, b"before")
-    with run_load_balancer(cluster, ["gateway-0"]) as balancer:
-        uri = "nbd://%s:%d%s" % (*balancer.server_address, urlsplit(cluster.attach("vm")).path)
-        destination = Client(make_relay_uri(
-            run_tool(BINARY, "relay", "add", "--format=qemu", input=uri)))
-        hosts = balancer.hosts
-        balancer.hosts = itertools.repeat(cluster.get_nodes()["storage-0"]["host"])
-        cluster.restart_gateways()  # Ends the relay's connection.
-        cookie = destination.begin_write(0, b"stale!")
-        time.sleep(3)
-        Client(source_uri).write(0, b"source")
-        cluster.restart_gateways()
-        balancer.hosts = hosts
-        get_outcome(destination, cookie, TIMEOUT_SECONDS)
-
-        check_promise(Client(source_uri).read(0, 6) == b"source", "the earlier write applied last")

@@ -1,0 +1,62 @@
+"""The queued writes of a killed guest that used a relay."""
+
+import time
+
+import pytest
+
+from harness.client import BLOCK_SIZE, Client
+from harness.cluster import MIB
+from harness.scenarios import SMALL_CLUSTER, get_outcome
+from harness.waiting import TIMEOUT_SECONDS
+from known_issues.test_guest_failover import run_routed_group
+from test_hypervisor_settings import attach_through_relay
+
+WRITE_COUNT = 16  # The queue depth of QEMU's NBD client.
+
+
+def begin_writes(guest, write_count=WRITE_COUNT):
+    for index in range(write_count):
+        guest.begin_write(index * BLOCK_SIZE, b"o" * BLOCK_SIZE)
+    guest.poll_until(lambda: False, 0.3)
+
+
+def count_written_blocks(client):
+    return client.read(0, WRITE_COUNT * BLOCK_SIZE).count(b"o") // BLOCK_SIZE
+
+
+@pytest.mark.parametrize("member", ["gateway-0", "gateway-1"])
+def test_unstarted_writes_of_a_killed_guest_are_dropped(start_cluster, member):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with run_routed_group(cluster) as route_to:
+        cluster.run("volume", "limit", "vm", "--iops", 1)
+        reader = Client(cluster.attach("vm"))
+        route_to(member)
+        guest = Client(attach_through_relay(cluster, "vm"))
+        begin_writes(guest)
+        del guest
+        time.sleep(WRITE_COUNT + 2)  # Long enough for all writes.
+
+        assert count_written_blocks(reader) < WRITE_COUNT
+
+
+@pytest.mark.parametrize("member", ["gateway-0", "gateway-1"])
+def test_forwarded_killed_guest_does_not_displace_its_replacement(start_cluster, member):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with run_routed_group(cluster) as route_to:
+        cluster.run("volume", "limit", "vm", "--iops", 20)
+        Client(cluster.attach("vm")).read(0, MIB)
+        route_to(member)
+        old_guest = Client(attach_through_relay(cluster, "vm"))
+        old_guest.write(0, b"o" * BLOCK_SIZE)
+        replacement = Client(attach_through_relay(cluster, "vm"))
+        time.sleep(2.5)
+        route_to("storage-0")  # The group's address refuses connections.
+        begin_writes(old_guest, 128)
+        del old_guest
+        time.sleep(1)
+        cookie = replacement.begin_write(0, b"new")
+        time.sleep(3)
+        route_to("gateway-0")
+
+        outcome = get_outcome(replacement, cookie, TIMEOUT_SECONDS)
+        assert outcome == "ok"

@@ -27,16 +27,15 @@ storage nodes hold another cluster's data. `metadata backup` does not replace a 
 Every leader of a provisional group needs confirmation, and a provisional shard also needs the cluster group's answer.
 The first version of the fix lacked these two rules.
 
-An explicit command to form a cluster was considered. Nodes have no writable state outside the disk that may be blank, so
-it would have to come from the operator, and would break every existing script that creates a cluster.
+Nodes that were all blank still answered as a new cluster. They have no other state, so formation now needs a request.
+`cluster init` and `dev up` write a marker file, with which the first `cluster wait` or `dev up` sends it.
 
 ## Tests
 
-`tests/unit/gateway/blank_cluster_test.cc` and `tests/integration/test_metadata_backup_identity.py`.
+`tests/unit/gateway/blank_cluster_test.cc`, `tests/integration/test_formation.py` and `tests/integration/test_metadata_backup_identity.py`.
 
 ## Cost
 
 A hand-configured new cluster with 4 to 10 storage hosts needs `initial_storage_host_count`.
 
-If the listed metadata nodes and 11 storage hosts are all blank, no metadata node with its own disk runs, and at most 3
-storage nodes with data run, the nodes cannot tell that from a new cluster, and answer as one.
+A script that creates a cluster without `cluster wait`, or with a client configuration elsewhere, must run `cluster form`.

@@ -28,5 +28,4 @@ and it never finished, because the other replicas elected a leader first.
 ## Cost
 
 A forced quorum adds its replicas about 1 s later, and needs a running storage node. The returning source may suspend
-reclamation before it yields. A generation that has a second voter still overwrites the others, and so does one
-whose peers all run release 0.2.0.
+reclamation before it yields. For a generation with a second voter, see bug-superseded-generation-published.md.

@@ -31,5 +31,6 @@ overwritten lost blocks referenced. Renumbering the tail cuts clones from versio
 ## Cost
 
 A recovery finalizes an upgrade if all running nodes have this release, and the others must be upgraded before they
-start. While a node runs release 0.2.0, a state of format version 2 still reuses versions: that test is an expected failure.
+start. While a node runs release 0.2.0, the recovery waits and its command fails (`RecoveryWaitsUntilNoNodeRunsAnOldRelease`).
+A metadata node of that release makes the plan fail.
 Runs that span a recovery may need wider version columns until they are compacted.

@@ -14,7 +14,12 @@ storage hosts as a confirmation does, normally 8.
 **Tests.** `IsolatedSourceDoesNotPublishItsGeneration` and `IsolatedSourceDoesNotFinishWithFewStorageNodes` in
 `tests/unit/gateway/recovery_fencing_test.cc`.
 
-**What remains.** If 8 storage hosts register with the source while it reaches none of its peers, it finishes, and later
-overwrites them: `tests/integration/known_issues/test_isolated_source.py`.
+**Second fix.** With 8 registered storage hosts, or a second voter, the source still overwrote the others. Now the plan
+includes each group's highest position on its witnesses. Before it sends a message or finishes, the new leader replaces
+that position on 8 witnesses by compare-and-swap. If one has a later position, the generation becomes inactive and the command fails.
+Tests: `IsolatedSourceDoesNotFinishWithAllStorageNodes`, `IsolatedMinorityDoesNotOverwriteTheReplicasThatContinued`,
+`ForcedQuorumFailsIfTheGroupsHaveServedSinceItsPlan` and `tests/integration/test_isolated_source.py`.
+A recovery that was planned without its witnesses may have to be repeated. A group that serves during the plan of a restore is
+replaced at any position, as the operator has asked.
 
 **Cost.** `force-quorum` and `restore` do not finish with fewer than 8 running storage hosts.

@@ -10,7 +10,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | A snapshot or another management change succeeds before the witnesses have stored it, so a rollback of all metadata disks by 1 s can undo it unnoticed. | `metadata/shard_server.cc` |
 | A gateway whose clock stops, as in a paused VM, serves stale reads. | `protocol/session.h` |
 | A rollback of under about 10 s passes if the gateway has stopped and every informed witness stays down for 10 minutes. | `metadata/recovery/witnesses.cc` |
-| The isolated source of a forced quorum may overwrite the others if it already has a second voter. | `raft/` |
 | Three old metadata disks from a time of vacancies elect a fork. A conflict over 256 terms old is overwritten unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a forward jump of the clock, or after a second swap of old copies with under 15% free. `select_sources_for_space` ignores pending edits, and `move_fragments` may take a fourth unconfirmed disk. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
@@ -43,6 +42,10 @@ These seeds fail at commit 769a0e2, and have not been analyzed. Any change redra
 | `declare-lost` names a node without a disk fault | 5207820, 5300822, 5302970, 5311743, 7003602 |
 | A recovery stays unfinished | 5207550, 7016808 |
 | `ENOSPC`, or space that stays used | 5313963, 5312838, 5313094 |
+
+Seed 9102088 fails at commit 8c0a61f: a finalization calls a running metadata node down, 3.3 s after the new leader's power
+loss. Probably its heartbeat waits on the dead connection for `kControlAttemptTimeout`, which exceeds the node timeout.
+In seed 7016808 a client keeps the identity of a cluster on blank disks. In 5207550 a shard never leaves `STATE_AWAITING_GROUPS`.
 
 The fault `late_messages` did not find the late open or the late map load in 400 seeds of the unfixed code. With
 `requests_after_takeover`, 1 of 500 found the first. The injector still avoids some schedules with vacancies and old disks,

@@ -32,6 +32,10 @@ std::string describe_rollback(const HistoryStatus& history, const ClusterStatus&
       evidence);
 }
 
+bool may_be_new_cluster(const HistoryStatus& history) {
+  return history.awaits_formation() && history.foreign_nodes().empty();
+}
+
 void assess_states(const std::vector<HistoryStatus>& histories, ClusterStatus& status) {
   const auto has_state = [&](HistoryStatus::State state) {
     return std::ranges::count(histories, state, &HistoryStatus::state) != 0;
@@ -40,6 +44,11 @@ void assess_states(const std::vector<HistoryStatus>& histories, ClusterStatus& s
       std::ranges::find(histories, HistoryStatus::STATE_ROLLED_BACK, &HistoryStatus::state);
   if (rolled_back != histories.end()) {
     add_problem(status, Health::kUnavailable, describe_rollback(*rolled_back, status));
+  } else if (std::ranges::any_of(histories, may_be_new_cluster)) {
+    add_problem(status, Health::kUnavailable,
+                "The metadata disks are blank. Start the nodes on their own disks, or restore a "
+                "backup with 'caldera metadata restore FILE'. Only if this is a new cluster, run "
+                "'caldera cluster form'.");
   } else if (has_state(HistoryStatus::STATE_AWAITING_WITNESSES)) {
     add_problem(status, Health::kUnavailable,
                 "Volumes stall until enough storage hosts confirm that the metadata is current. "

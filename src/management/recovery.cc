@@ -2,15 +2,19 @@
 
 #include <ranges>
 
+#include "metadata/cluster/format_support.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/shard/shard_state_machine.h"
+#include "protocol/cluster_management_methods.h"
 #include "protocol/history_methods.h"
+#include "runtime/future.h"
 
 namespace caldera::management {
 namespace {
 
 constexpr size_t kUploadPageSize = 256 * kKiB;
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRenewalInterval = 1s;
 
 // The reply to the last request waits for a checkpoint of all groups of the node.
 constexpr Duration kRequestTimeout = 5min;
@@ -53,8 +57,7 @@ Task<Status> upload_state(Context context, Address node, std::vector<std::string
 }
 
 Task<Status> start_generation(Context context, const RecoveryPlan& plan,
-                              const RecoveredGroup& group) {
-  CO_ASSIGN_OR_RETURN(const Address node, parse_address(group.address));
+                              const RecoveredGroup& group, Address node) {
   proto::StartGenerationRequest request;
   request.set_group(group.id.value);
   if (group.source == RecoverySource::kBackup) {
@@ -66,9 +69,48 @@ Task<Status> start_generation(Context context, const RecoveryPlan& plan,
         co_await upload_state(context, node, {pieces.begin(), pieces.end()}, request));
   }
   *request.mutable_recovery() = plan.request;
+  if (group.position_limit) {
+    request.set_position_limit(*group.position_limit);
+  }
   CO_RETURN_IF_ERROR(co_await send_request(context, node, request));
   if (group.id == ShardId()) {
     context.cluster.get_cluster_group().set_presumed_leader(node);
+  }
+  co_return Status();
+}
+
+// Sets `outcome` if the group has continued without `generation`. Runs until then.
+Task<> renew_generation(Context context, ShardId group, Address node, uint32_t generation,
+                        Future<Status>& outcome) {
+  proto::RenewGenerationRequest request;
+  request.set_group(group.value);
+  request.set_generation(generation);
+  while (true) {
+    co_await sleep_for(kRenewalInterval);
+    const auto response = co_await context.cluster.get_rpc().call(
+        node, methods::kRenewGeneration, request, {}, {.timeout = kDefaultQueryTimeout});
+    if (has_error(response, ErrorCode::kConflict)) {
+      outcome.set_value(make_error(ErrorCode::kConflict,
+                                   "{}. If 'caldera status' still asks for a recovery, repeat this "
+                                   "command, which also gives up the later changes",
+                                   response.error().message));
+      co_return;
+    }
+  }
+}
+
+// Fails if the reconciliation waits for a node that runs an earlier release.
+Task<Status> check_node_releases(Context context) {
+  proto::GetMembershipRequest request;
+  request.set_allows_unconfirmed_history(true);
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership,
+                      co_await context.cluster.get_cluster_group().call(
+                          methods::kGetMembership, request, context.get_retry_options()));
+  const Status support =
+      check_nodes_support_format(membership, kNewestFormatVersion, DownNodePolicy::kIgnore);
+  if (has_error(support, ErrorCode::kConflict)) {
+    co_return make_error(ErrorCode::kConflict, "{}. The recovery then finishes by itself",
+                         support.error().message);
   }
   co_return Status();
 }
@@ -101,6 +143,9 @@ Task<Status> wait_until_reconciled(Context context, uint32_t generation) {
       if (!is_unfinished) {
         co_return Status();
       }
+      if (context.cluster.get_format_version() < kNewestFormatVersion) {
+        CO_RETURN_IF_ERROR(co_await check_node_releases(context));
+      }
     }
     co_await sleep_for(kPollInterval);
   }
@@ -109,9 +154,27 @@ Task<Status> wait_until_reconciled(Context context, uint32_t generation) {
                        generation);
 }
 
+// The cluster group comes last. It records the generation, which has no effect until then.
+Task<Status> recover_groups(Context context, const RecoveryPlan& plan, Future<Status>& outcome) {
+  TaskScope renewals;
+  for (const RecoveredGroup& group : std::views::reverse(plan.groups)) {
+    CO_ASSIGN_OR_RETURN(const Address node, parse_address(group.address));
+    CO_RETURN_IF_ERROR(co_await start_generation(context, plan, group, node));
+    renewals.spawn(renew_generation(context, group.id, node, plan.request.generation(), outcome));
+  }
+  if (!plan.request.replaces_cluster_group()) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.get_cluster_group().call(
+        methods::kBeginRecovery, plan.request, context.get_retry_options()));
+  }
+  co_return co_await wait_until_reconciled(context, plan.request.generation());
+}
+
+Task<> store_outcome(Task<Status> task, Future<Status>& outcome) {
+  outcome.set_value(co_await task);
+}
+
 }  // namespace
 
-// The cluster group comes last. It records the generation, which has no effect until then.
 Task<Status> execute_recovery(Context context, RecoveryPlan plan) {
   if (plan.groups.empty()) {
     co_return Status();
@@ -122,14 +185,10 @@ Task<Status> execute_recovery(Context context, RecoveryPlan plan) {
     reservations.push_back(reserve_generation(context, address, plan.request.generation()));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(reservations)));
-  for (const RecoveredGroup& group : std::views::reverse(plan.groups)) {
-    CO_RETURN_IF_ERROR(co_await start_generation(context, plan, group));
-  }
-  if (!plan.request.replaces_cluster_group()) {
-    CO_RETURN_IF_ERROR(co_await context.cluster.get_cluster_group().call(
-        methods::kBeginRecovery, plan.request, context.get_retry_options()));
-  }
-  co_return co_await wait_until_reconciled(context, plan.request.generation());
+  Future<Status> outcome;
+  TaskScope tasks;
+  tasks.spawn(store_outcome(recover_groups(context, plan, outcome), outcome));
+  co_return co_await outcome.wait();
 }
 
 Task<Status> resume_reclamation(Context context) {

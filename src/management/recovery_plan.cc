@@ -56,6 +56,23 @@ Status check_single_history(const ReplicaSurvey& survey) {
                     descriptions.rbegin()->second);
 }
 
+// Release 0.2.0 would give the map versions of the lost states to new data.
+Status check_metadata_releases(const ReplicaSurvey& survey) {
+  std::vector<std::string> addresses;
+  for (const auto& [address, host] : survey.hosts) {
+    if (host && !std::ranges::all_of(host->replicas(), &ReplicaReport::has_configuration_index)) {
+      addresses.push_back(address);
+    }
+  }
+  if (addresses.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "a recovery needs format version {}, which these metadata nodes do not "
+                    "support: {}. Restart them with this release",
+                    kFormatVersion3, format_name_list(addresses));
+}
+
 class RecoveryPlanner {
  public:
   RecoveryPlanner(Context context, const MetadataBackup* backup, bool is_restore)
@@ -79,6 +96,7 @@ class RecoveryPlanner {
       CO_RETURN_IF_ERROR(plan_group(id));
     }
     if (!plan_.groups.empty()) {
+      CO_RETURN_IF_ERROR(check_metadata_releases(survey_));
       describe_common_consequences();
     }
     co_return std::move(plan_);
@@ -149,7 +167,7 @@ class RecoveryPlanner {
         queries.push_back(query_witness(group_count_, node));
       }
       CO_RETURN_IF_ERROR(co_await run_all(std::move(queries)));
-      if (!witnessed_groups_.contains(group_count_)) {
+      if (witnessed_positions_[group_count_] == 0) {
         break;
       }
     }
@@ -180,9 +198,8 @@ class RecoveryPlanner {
         {.timeout = context_.query_timeout});
     if (response) {
       own_witnesses_.insert(node);
-      if (response->body.known_position() != 0) {
-        witnessed_groups_.insert(id);
-      }
+      witnessed_positions_[id] =
+          std::max(witnessed_positions_[id], response->body.known_position());
       observe_index(response->body.known_position());
     } else if (has_error(response, ErrorCode::kPermissionDenied)) {
       foreign_witnesses_.insert(node);
@@ -250,7 +267,10 @@ class RecoveryPlanner {
     }
     ASSIGN_OR_RETURN(const bool is_recovered, needs_recovery(id));
     if (is_recovered) {
-      const RecoveredGroup& group = plan_.groups.emplace_back(choose_source(id, members));
+      RecoveredGroup& group = plan_.groups.emplace_back(choose_source(id, members));
+      if (needs_position_limit(group)) {
+        group.position_limit = witnessed_positions_[id];
+      }
       if (id == 0 && group.source == RecoverySource::kNone) {
         return make_error(ErrorCode::kConflict,
                           "no running node has a replica of the cluster group: start one, or use "
@@ -293,6 +313,20 @@ class RecoveryPlanner {
             *std::ranges::find_if(members, std::bind_front(&RecoveryPlanner::is_usable, this))};
   }
 
+  bool needs_position_limit(const RecoveredGroup& group) const {
+    const auto newest = newest_replicas_.find(group.id.value);
+    const bool has_leader = newest != newest_replicas_.end() &&
+                            !newest->second->leader_address().empty() &&
+                            !newest->second->hard_state().has_predecessor();
+    if (has_leader && !newest->second->is_rolled_back()) {
+      return false;  // The operator replaces a group that is still advancing.
+    }
+    // Storage nodes with new addresses stay with another leader until the generation deposes it.
+    const bool may_have_other_leader = has_leader || group.source == RecoverySource::kBackup;
+    return group.id != ShardId() || !may_have_other_leader ||
+           own_witnesses_.size() >= get_witness_quorum_size(kWitnessCount);
+  }
+
   std::string describe_loss(const RecoveredGroup& group, std::vector<std::string> members) const {
     const uint32_t id = group.id.value;
     if (group.source == RecoverySource::kNone) {
@@ -330,7 +364,7 @@ class RecoveryPlanner {
          "All volumes and snapshots of these shards are detached, so their guests must restart.",
          "The other replicas of these groups are overwritten, also those that start later.",
          "Reclamation is suspended until 'caldera metadata resume-reclamation'.",
-         "An upgrade is finalized if it is from release 0.1.0, or if all nodes run this release."});
+         "An upgrade is finalized, so every running node needs this release."});
   }
 
   Context context_;
@@ -338,7 +372,6 @@ class RecoveryPlanner {
   RecoveryPlan plan_;
   std::string cluster_uuid_;
   bool is_uuid_confirmed_ = false;
-  std::set<uint32_t> witnessed_groups_;
   std::set<NodeId> own_witnesses_;
   std::set<NodeId> foreign_witnesses_;  // Their disks belong to another cluster.
   HashMap<NodeId, StorageNode> storage_nodes_;
@@ -347,6 +380,7 @@ class RecoveryPlanner {
   ReplicaSurvey survey_;
   // By group.
   std::map<uint32_t, proto::GroupLayout> layouts_;
+  std::map<uint32_t, uint64_t> witnessed_positions_;  // The highest ones.
   std::map<uint32_t, const ReplicaReport*> newest_replicas_;
   std::map<uint32_t, proto::HistoryStatus> histories_;  // Of the groups that have a leader.
 };

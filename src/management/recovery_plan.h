@@ -1,6 +1,7 @@
 // Decides from which state each metadata group continues after a disaster. It changes nothing.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,8 @@ enum class RecoverySource { kReplica, kBackup, kNone };
 struct RecoveredGroup {
   ShardId id;  // 0 for the cluster group.
   RecoverySource source = RecoverySource::kNone;
-  std::string address;  // Of the node that holds or receives the state.
+  std::string address;                     // Of the node that holds or receives the state.
+  std::optional<uint64_t> position_limit;  // See StartGenerationRequest.
 
   friend bool operator==(const RecoveredGroup&, const RecoveredGroup&) = default;
 };

@@ -9,6 +9,7 @@
 #include "metadata/reachability_check.h"
 #include "metadata/recovery/cluster_summary.h"
 #include "metadata/recovery/confirmed_format.h"
+#include "metadata/recovery/generation_fence.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/state_transfer_service.h"
 #include "metadata/request_forwarding.h"
@@ -94,6 +95,7 @@ class MetadataNode {
     });
     server_.handle(methods::kGetClusterSummary,
                    [this](proto::Empty) { return get_cluster_summary(); });
+    server_.handle(methods::kFormCluster, [this](proto::Empty) { return form_cluster(); });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
     log_info("metadata node started", {{"name", options_.name},
                                        {"address", options_.address},
@@ -102,6 +104,9 @@ class MetadataNode {
     tasks.spawn(send_heartbeats());
     tasks.spawn(follow_format_version());
     tasks.spawn(follow_revocations());
+    tasks.spawn(fence_earlier_generations(cluster_,
+                                          std::bind_front(&MetadataNode::find_group, this),
+                                          options_.cluster.requires_witnesses));
     tasks.spawn(report_exit(supervisor_.run()));
     co_return std::unexpected(co_await host_->wait_for_failure());
   }
@@ -131,7 +136,8 @@ class MetadataNode {
         server_,
         StateTransferService::Groups{
             .find_group = std::bind_front(&MetadataNode::find_group, this),
-            .open_shard = [this](ShardId shard) { return shard_server_->open_shard(shard, {}); }});
+            .open_shard = [this](ShardId shard) { return shard_server_->open_shard(shard, {}); },
+            .get_position = std::bind_front(&MetadataNode::get_position, this)});
     // These recover without waiting for the cluster group.
     for (const raft::GroupId group : host_->list_stored_groups()) {
       CO_RETURN_IF_ERROR(shard_server_->open_shard(ShardId(group), {}));
@@ -144,6 +150,11 @@ class MetadataNode {
       return cluster_group_.get();
     }
     return shard_server_ ? shard_server_->find_group(id) : nullptr;
+  }
+
+  uint64_t get_position(ShardId id) {
+    return id == ShardId() ? cluster_machine_.get_state().history.get_position()
+                           : shard_server_->find_shard(id)->get_state().history.get_position();
   }
 
   Task<Status> transfer_leadership_after(Future<Status> termination) {
@@ -197,6 +208,11 @@ class MetadataNode {
       summary.add_foreign_cluster_uuids(uuid);
     }
     co_return summary;
+  }
+
+  Task<Result<proto::Empty>> form_cluster() {
+    CO_RETURN_IF_ERROR(cluster_service_->request_formation());
+    co_return proto::Empty();
   }
 
   Task<Status> confirm_leadership(ShardId shard) {

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "raft/state_machine.h"
@@ -24,6 +26,9 @@ struct GenerationStart {
   // Holds all pieces of the state to continue from. If null, that is the replica's whole log.
   std::unique_ptr<CheckpointRestorer> restorer;
   std::string command;  // Applied to that state, at the first index of the generation.
+  // See Group::get_position_limit(). The result of `get_position` after the whole log raises it.
+  std::optional<uint64_t> position_limit;
+  std::function<uint64_t()> get_position;
 };
 
 }  // namespace caldera::raft

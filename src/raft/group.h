@@ -152,6 +152,18 @@ class Group {
   // a later one that has neither served nor gained another voter.
   virtual void set_recorded_generation(uint32_t generation) = 0;
 
+  // Returns the highest position of the earlier history that the new generation may replace, until
+  // complete_fencing() is called. The leader sends no message before that.
+  virtual std::optional<uint64_t> get_position_limit() const = 0;
+  // Both have no effect unless the replica is in `generation`, and has a position limit. The second
+  // makes it inactive, because the earlier history has reached `position`.
+  virtual void complete_fencing(uint32_t generation) = 0;
+  virtual void supersede_generation(uint32_t generation, uint64_t position) = 0;
+
+  // Keeps a restored replica from rejoining the earlier generation for another timeout. Fails with
+  // kConflict if it has rejoined, or if `generation` is superseded.
+  virtual Status renew_generation(uint32_t generation) = 0;
+
   // Sets the address, or none, that kNotLeader errors name while this replica knows no leader.
   virtual void set_leader_hint(std::string leader) = 0;
 };

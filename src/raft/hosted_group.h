@@ -63,6 +63,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
     return replica_.get_state().hard_state.reserved_generation();
   }
   void set_recorded_generation(uint32_t generation) override;
+  std::optional<uint64_t> get_position_limit() const override;
+  void complete_fencing(uint32_t generation) override;
+  void supersede_generation(uint32_t generation, uint64_t position) override;
+  Status renew_generation(uint32_t generation) override;
   StateMachine& get_state_machine() override { return state_machine_; }
   Task<Status> start_generation(GenerationStart start) override;
   void set_leader_hint(std::string leader) override { leader_hint_ = std::move(leader); }
@@ -165,6 +169,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   uint32_t announced_generation_ = 0;  // The highest one of any message.
   uint32_t recorded_generation_ = 0;
   uint32_t superseded_generation_ = 0;   // The group has continued without it.
+  uint64_t superseding_position_ = 0;    // A later generation may replace it.
   bool had_predecessor_leader_ = false;  // The generation deliberately replaces a running group.
   struct PredecessorCheck {
     bool is_running = false;

@@ -5,9 +5,9 @@
 namespace caldera::raft {
 namespace {
 
-// A restore may start a generation while the earlier one works. Its command has this long to get
-// the generation recorded.
-constexpr Duration kRestoreTimeout = 1h;
+// A restore may start a generation while the earlier one works. Until the generation is recorded,
+// its command must renew it this often.
+constexpr Duration kRestoreTimeout = 30s;
 
 constexpr Duration kPredecessorCheckInterval = 250ms;
 constexpr Duration kPredecessorCheckTimeout = 500ms;
@@ -58,9 +58,12 @@ void HostedGroup::install_generation(GenerationStart start) {
                                           {"last_index", applied_index_ + entries.size()},
                                           {"is_restore", start.restorer != nullptr}});
   had_predecessor_leader_ = !replica_.get_leader_address().empty();
-  replica_.start_generation(get_first_index(start.generation),
-                            start.restorer == nullptr ? describe_log() : proto::Predecessor(),
-                            get_time());
+  const std::optional<uint64_t> previous_limit = get_position_limit();
+  proto::Predecessor predecessor;
+  if (start.restorer == nullptr) {
+    predecessor = previous_limit ? replica_.get_state().hard_state.predecessor() : describe_log();
+  }
+  replica_.set_inactive(true, get_time());
   removal_checks_.cancel_all();
   predecessor_check_tasks_.cancel_all();
   predecessor_checks_.clear();
@@ -77,6 +80,14 @@ void HostedGroup::install_generation(GenerationStart start) {
   } else if (Status status = start.restorer->finish(); !status) {
     context_.store.fail(std::move(status).error());
   }
+  // The position of an earlier attempt is above all of the history that it has not fenced.
+  if (start.position_limit) {
+    predecessor.set_position_limit(std::max({*start.position_limit, superseding_position_,
+                                             previous_limit.value_or(start.get_position())}));
+  } else {
+    predecessor.clear_position_limit();
+  }
+  replica_.start_generation(get_first_index(start.generation), std::move(predecessor), get_time());
   applied_index_ = get_first_index(start.generation);
   state_machine_.apply(applied_index_, start.command);
   context_.store.raise_format_version(state_machine_.get_format_version());
@@ -112,6 +123,43 @@ void HostedGroup::set_recorded_generation(uint32_t generation) {
   }
 }
 
+std::optional<uint64_t> HostedGroup::get_position_limit() const {
+  const proto::Predecessor& predecessor = replica_.get_state().hard_state.predecessor();
+  return predecessor.has_position_limit() ? std::optional(predecessor.position_limit())
+                                          : std::nullopt;
+}
+
+void HostedGroup::complete_fencing(uint32_t generation) {
+  if (generation == get_own_generation() && get_position_limit()) {
+    log_info("raft_predecessor_fenced", {{"group", id_}, {"generation", generation}});
+    replica_.clear_position_limit();
+    process_output_.schedule_last();
+  }
+}
+
+void HostedGroup::supersede_generation(uint32_t generation, uint64_t position) {
+  if (generation == get_own_generation() && get_position_limit()) {
+    log_warning("raft_generation_superseded",
+                {{"group", id_}, {"generation", generation}, {"position", position}});
+    superseded_generation_ = generation;
+    superseding_position_ = position;
+    recorded_generation_ = 0;
+    update_activity();
+  }
+}
+
+Status HostedGroup::renew_generation(uint32_t generation) {
+  if (generation > get_own_generation() || generation == superseded_generation_) {
+    return make_error(ErrorCode::kConflict, "group {} has continued without generation {}", id_,
+                      generation);
+  }
+  if (has_unrecorded_generation() &&
+      replica_.get_state().hard_state.predecessor().replica_id() == 0) {
+    removal_check_time_ = get_time() + kRestoreTimeout;
+  }
+  return {};
+}
+
 // A generation has no effect until it is recorded, not even on the choice of the newest replica.
 proto::Predecessor HostedGroup::describe_log() const {
   const ReplicaState& state = replica_.get_state();
@@ -129,15 +177,17 @@ proto::Predecessor HostedGroup::describe_log() const {
 // A message of a new generation fences its receiver. While a forced quorum has only its source,
 // which may have been isolated, each one needs a recent check of the earlier generation.
 bool HostedGroup::may_announce_generation(const std::string& peer, Instant now) {
-  if (is_inactive() || had_predecessor_leader_ ||
-      replica_.get_state().hard_state.predecessor().replica_id() == 0) {
+  if (is_inactive()) {
     return true;
+  }
+  if (had_predecessor_leader_ || replica_.get_state().hard_state.predecessor().replica_id() == 0) {
+    return !get_position_limit();
   }
   PredecessorCheck& check = predecessor_checks_[peer];
   if (!std::exchange(check.is_running, true)) {
     predecessor_check_tasks_.spawn(check_predecessor(peer));
   }
-  return now < check.expiry;
+  return now < check.expiry && !get_position_limit();
 }
 
 Task<> HostedGroup::check_predecessor(std::string peer) {

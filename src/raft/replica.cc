@@ -76,6 +76,11 @@ void Replica::forget_predecessor() {
   needs_write_ = true;
 }
 
+void Replica::clear_position_limit() {
+  state_.hard_state.mutable_predecessor()->clear_position_limit();
+  needs_write_ = true;
+}
+
 void Replica::receive_message(const Message& message, Instant now) {
   if (message.header.is_rolled_back && state_.is_recovering) {
     return;  // This disk may be the current one, which the sender would overwrite.

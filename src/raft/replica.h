@@ -79,6 +79,7 @@ class Replica {
   // These change the hard state, which the next Write stores.
   void reserve_generation(uint32_t generation);
   void forget_predecessor();
+  void clear_position_limit();
 
   void set_disk_damaged(bool is_damaged) { state_.is_disk_damaged = is_damaged; }
   void set_rolled_back(bool is_rolled_back) { state_.is_rolled_back = is_rolled_back; }

@@ -130,6 +130,8 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {708, "SeverParents"},
     {720, "GetClusterSummary"},
     {721, "ReserveGeneration"},
+    {722, "RenewGeneration"},
+    {723, "FormCluster"},
 });
 
 constexpr auto kRulesById = [] {

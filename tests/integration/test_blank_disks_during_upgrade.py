@@ -9,6 +9,7 @@ from harness.client import BLOCK_SIZE, Client
 from harness.cluster import DEFAULT_OPTIONS, MIB, Cluster
 from harness.releases import RELEASE_DIRECTORY
 from harness.scenarios import SMALL_CLUSTER, can_read
+from harness.waiting import wait_until
 
 pytestmark = [pytest.mark.previous_release,
               pytest.mark.parametrize("is_blank", [False, True], ids=["own_disks", "blank_disks"])]
@@ -62,11 +63,15 @@ def test_old_release_starts_again_before_the_finalization(scratch_directory, is_
         assert new.get_stopped_node_names() == [], new.read_logs()["storage-0"][-120:]
 
 
-def test_old_gateway_serves_after_a_restore(scratch_directory, is_blank):
-    with run_partial_upgrade(scratch_directory, old_role="gateway") as (old, new, _):
+def test_restore_waits_for_the_upgrade_of_an_old_gateway(scratch_directory, is_blank):
+    with run_partial_upgrade(scratch_directory, old_role="gateway") as (_, new, _):
         restart_metadata_nodes(new, is_blank)
-        new.run("metadata", "restore", scratch_directory / "metadata.backup", "--yes")
+        result = new.run("metadata", "restore", scratch_directory / "metadata.backup", "--yes",
+                         expected_status=1)
+        assert "'gateway-0' runs release 0.2.0" in result.stderr
         assert new.get_status()["format_version"] == 2
-        old.restart_gateways()
+        new.restart_gateways()
+        wait_until(lambda: "Reclamation is suspended" in str(new.get_status()["problems"]),
+                   "the recovery finishes")
 
         assert can_read(new.attach("vm"), 10)

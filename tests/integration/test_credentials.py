@@ -10,6 +10,7 @@ from harness.api import ApiClient
 from harness.client import Client
 from harness.cluster import Cluster, run_caldera
 from harness.load import create_populated_volume
+from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
 from harness.waiting import wait_until
 from test_listeners import RPC_PORT, is_tls_client_accepted
 
@@ -98,3 +99,17 @@ def test_revocation_needs_force_while_a_node_does_not_answer(cluster: Cluster) -
     assert "gateway-0" in refusal.stderr and "--force" in refusal.stderr
     cluster.resume_nodes("gateway-0")
     client.write(0, b"the credential is still valid")
+
+
+def test_restore_keeps_a_later_revocation(start_cluster) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER)
+    directory, backup = cluster.directory / "credentials", cluster.directory / "metadata.backup"
+    cluster.run("metadata", "backup", backup)
+    cluster.run("credentials", "create", "leaked", "--role=admin", "--dir", directory)
+    cluster.run("credentials", "revoke", directory / "leaked.pem", "--force", "--yes")
+    restart_on_blank_disks(cluster, *cluster.get_node_names("metadata"))
+
+    cluster.run("metadata", "restore", backup, "--yes")
+
+    wait_until(lambda: not list_accepting_nodes(cluster, directory / "leaked.pem"),
+               "every node refuses the credential")

@@ -17,6 +17,7 @@ def test_cluster_on_blank_disks_does_not_replace_the_backup(cluster):
     for name in names:
         shutil.rmtree(cluster.directory / name)
     cluster.start_all()
+    cluster.run("cluster", "form")
 
     assert "another cluster" in cluster.run("metadata", "backup", backup, expected_status=1).stderr
     assert backup.read_bytes() == contents

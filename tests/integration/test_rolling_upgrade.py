@@ -68,7 +68,7 @@ def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is
         new.wait_until_consistent()
 
 
-def test_upgraded_nodes_follow_a_forced_quorum_of_one_old_node(scratch_directory):
+def test_forced_quorum_needs_the_upgrade_of_its_source(scratch_directory):
     with run_release("0.2.0", scratch_directory) as old:
         new = Cluster(old.directory)
         names = old.get_node_names("storage")
@@ -78,6 +78,12 @@ def test_upgraded_nodes_follow_a_forced_quorum_of_one_old_node(scratch_directory
         volume.fill()
         old.kill_nodes(*old.get_node_names("metadata")[:-1])
 
+        result = new.run("metadata", "force-quorum", "--yes", expected_status=1)
+        assert "Restart them with this release" in result.stderr
+        old_names = [name for name, node in old.get_nodes().items()
+                     if node["pid"] and name not in names]
+        old.kill_nodes(*old_names)
+        new.start_nodes(*old_names)
         new.run("metadata", "force-quorum", "--yes", "--timeout", 90)
 
         new.run("node", "wait", *names)

@@ -5,6 +5,7 @@
 #include "cli/commands/reports.h"
 #include "cli/deployment/deployment_directory.h"
 #include "cli/deployment/layout.h"
+#include "cli/formation.h"
 #include "cli/machine_keys.h"
 #include "management/status.h"
 #include "management/upgrade.h"
@@ -88,9 +89,22 @@ Status run_wait(const GlobalOptions& options, const Arguments& arguments) {
     names.push_back(node.name);
     addresses[node.name] = format_address(node.address);
   }
-  RETURN_IF_ERROR(run_operation_for(options.get_timeout(kStartupTimeout), options,
-                                    management::wait_until_ready_at_addresses, addresses));
+  const auto wait_for_nodes = [&](management::Context context, EventLoop&) {
+    return run_with_formation(context, options.config_path,
+                              management::wait_until_ready_at_addresses(context, addresses));
+  };
+  RETURN_IF_ERROR(run_with_cluster(options.get_timeout(kStartupTimeout), options, wait_for_nodes));
   print_change(options, "Up:", "node", names);
+  return {};
+}
+
+Status run_form(const GlobalOptions& options, const Arguments& /*arguments*/) {
+  RETURN_IF_ERROR(run_operation(options, form_cluster, options.config_path));
+  if (options.prints_json) {
+    print_json({{"is_formed", true}});
+  } else {
+    print_line("The cluster is formed");
+  }
   return {};
 }
 
@@ -128,6 +142,7 @@ void add_cluster_commands(Command& program) {
               run_deployment<write_changed_files>)
       .add_text("--dir", arguments.directory, "The output directory of 'cluster init'");
   add_command("wait", "Return when every node of the inventory is up", run_wait);
+  group.add_command("form", "Let nodes on blank disks serve as a new cluster", run_form, arguments);
   group
       .add_command("finalize-upgrade", "Activate the newest format, once every node supports it",
                    run_finalize_upgrade, arguments)

@@ -177,6 +177,7 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
   if (reader.contains("shard_count")) {
     config.options.initial_shard_count = reader.get_count("shard_count", 1, kMaxShardCount);
   }
+  config.options.cluster.requires_formation_request = true;
   if (reader.contains("initial_storage_host_count")) {
     config.options.cluster.initial_storage_host_count =
         reader.get_count("initial_storage_host_count", 1, kFragmentCount);

@@ -7,6 +7,7 @@
 #include "cli/config/cluster_access.h"
 #include "cli/credential_directory.h"
 #include "cli/files.h"
+#include "cli/formation.h"
 #include "rpc/credentials.h"
 
 namespace caldera::cli {
@@ -211,6 +212,7 @@ Result<std::vector<NodeFiles>> create_deployment(const path& directory,
   RETURN_IF_ERROR(check_shard_counts(inventory));
   RETURN_IF_ERROR(create_credential_files(directory / kCredentialsDirectoryName, {}));
   ASSIGN_OR_RETURN(auto changes, write_node_files(directory, inventory, false));
+  RETURN_IF_ERROR(create_formation_marker(directory / kClientFileName));
   RETURN_IF_ERROR(write_client_config(directory, inventory));
   return changes;
 }

@@ -3,10 +3,12 @@
 #include "cli/cluster_operation.h"
 #include "cli/dev/node_control.h"
 #include "cli/files.h"
+#include "cli/formation.h"
 #include "cli/terminal.h"
 #include "management/quorum_diagnosis.h"
 #include "management/replica_survey.h"
 #include "management/status.h"
+#include "metadata/recovery/witnesses.h"
 #include "protocol/geometry.h"
 
 namespace caldera::cli {
@@ -84,8 +86,14 @@ Status start_cluster(const LocalCluster& cluster, FileDescriptor lock, Duration 
                    start_nodes(cluster.get_nodes(), timeout));
   lock = FileDescriptor();
   const uint32_t host_count = std::min(cluster.get_options().storage_node_count, kFragmentCount);
-  return run_operation_for(timeout, {.config_path = cluster.get_client_config_path()},
-                           supervise_startup, started, host_count);
+  const GlobalOptions options{.config_path = cluster.get_client_config_path()};
+  return run_with_cluster(timeout, options, [&](management::Context context, EventLoop&) {
+    Task<Status> startup = supervise_startup(context, started, host_count);
+    // Fewer hosts cannot confirm a cluster.
+    return host_count >= kMinInformedWitnessCount
+               ? run_with_formation(context, options.config_path, std::move(startup))
+               : std::move(startup);
+  });
 }
 
 }  // namespace

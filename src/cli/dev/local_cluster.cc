@@ -5,6 +5,7 @@
 #include "cli/config/node_config.h"
 #include "cli/credential_directory.h"
 #include "cli/files.h"
+#include "cli/formation.h"
 #include "management/layout_planner.h"
 #include "nbd/wire.h"
 
@@ -189,6 +190,7 @@ Status LocalCluster::create_files() const {
   RETURN_IF_ERROR(
       write_toml_file(get_client_config_path(), {{"metadata_addresses", get_metadata_addresses()},
                                                  {"credentials", "credentials/client.pem"}}));
+  RETURN_IF_ERROR(create_formation_marker(get_client_config_path()));
   return write_cluster_file(directory_ / kClusterFileName, options_, subnet_);
 }
 

@@ -7,11 +7,15 @@ namespace {
 
 constexpr size_t kMaxForeignNodeCount = 1024;
 constexpr Duration kForeignNodeTimeout = 10s;
+constexpr Duration kFormationTimeout = 3s;
+
+bool is_unformed(const ClusterContext& context) {
+  return context.get_state().generation == 0 && context.machine.is_provisional();
+}
 
 // Blank storage disks confirm any history, so a few of them must not establish a new cluster.
 bool has_initial_hosts(const ClusterContext& context) {
-  if (!context.options.requires_witnesses || context.get_state().generation != 0 ||
-      !context.machine.is_provisional()) {
+  if (!context.options.requires_witnesses || !is_unformed(context)) {
     return true;
   }
   std::set<HostId> hosts;
@@ -21,28 +25,39 @@ bool has_initial_hosts(const ClusterContext& context) {
   return hosts.size() >= context.options.initial_storage_host_count;
 }
 
-Task<Status> propose_history_change(const ClusterContext& context,
-                                    proto::ChangeHistoryRequest change) {
-  while (change.has_needs_confirmation() && !change.needs_confirmation() &&
-         !has_initial_hosts(context)) {
-    co_await context.machine.wait_for_change();
-  }
-  proto::ClusterCommand command;
-  *command.mutable_change_history() = std::move(change);
-  co_return co_await propose_cluster_command(context.group, std::move(command));
-}
-
-HistoryGuard::GuardedGroup make_guarded_group(const ClusterContext& context) {
-  return {.replica = context.group,
-          .requires_witnesses = context.options.requires_witnesses,
-          .get_history = [&context]() -> const History& { return context.get_state().history; },
-          .propose_change = std::bind_front(propose_history_change, std::cref(context))};
-}
-
 }  // namespace
 
 ClusterHistory::ClusterHistory(const ClusterContext& context)
-    : context_(context), guard_(make_guarded_group(context), context.cluster) {}
+    : context_(context),
+      guard_({.replica = context.group,
+              .requires_witnesses = context.options.requires_witnesses,
+              .get_history = [&context]() -> const History& { return context.get_state().history; },
+              .propose_change = std::bind_front(&ClusterHistory::propose_change, this)},
+             context.cluster) {}
+
+Task<Status> ClusterHistory::propose_change(proto::ChangeHistoryRequest change) {
+  while (change.has_needs_confirmation() && !change.needs_confirmation() &&
+         (!has_initial_hosts(context_) || awaits_formation())) {
+    co_await context_.machine.wait_for_change(get_time() + context_.options.liveness_interval);
+  }
+  proto::ClusterCommand command;
+  *command.mutable_change_history() = std::move(change);
+  co_return co_await propose_cluster_command(context_.group, std::move(command));
+}
+
+bool ClusterHistory::awaits_formation() const {
+  return context_.options.requires_formation_request && is_unformed(context_) &&
+         get_time() > formation_deadline_;
+}
+
+Status ClusterHistory::request_formation() {
+  if (!is_unformed(context_)) {
+    return {};
+  }
+  formation_deadline_ = get_time() + kFormationTimeout;
+  RETURN_IF_ERROR(check_established());
+  return make_error(ErrorCode::kOverloaded, "the storage nodes have not confirmed the new cluster");
+}
 
 proto::HistoryStatus ClusterHistory::get_status() {
   forget_stopped_nodes();
@@ -50,6 +65,7 @@ proto::HistoryStatus ClusterHistory::get_status() {
   for (const auto& [name, node] : foreign_nodes_) {
     status.add_foreign_nodes(name);
   }
+  status.set_awaits_formation(awaits_formation());
   if (!check_established() && guard_.check_not_rolled_back()) {
     status.set_state(proto::HistoryStatus::STATE_AWAITING_WITNESSES);
   }
@@ -70,6 +86,11 @@ Status ClusterHistory::check_established() const {
                       "the metadata is blank, and {} storage nodes belong to another cluster: see "
                       "'caldera status'",
                       foreign_count);
+  }
+  if (awaits_formation()) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "the metadata is blank, and no cluster has been formed: see 'caldera status'");
   }
   if (!has_initial_hosts(context_)) {
     return make_error(

@@ -20,6 +20,9 @@ class ClusterHistory {
   // Fails with kOverloaded unless this state may answer for the cluster.
   Status check_current() const;
 
+  // Lets a provisional cluster form in the next seconds. Fails with kOverloaded until it has.
+  Status request_formation();
+
   // Returns the cluster UUIDs on the disks of the running nodes that admit_disk() has refused.
   std::set<std::string> list_foreign_clusters() const;
 
@@ -35,11 +38,14 @@ class ClusterHistory {
     bool is_running() const { return get_time() <= expiry_time; }
   };
 
+  bool awaits_formation() const;
+  Task<Status> propose_change(proto::ChangeHistoryRequest change);
   Status check_established() const;
   void forget_stopped_nodes();
 
   const ClusterContext& context_;
   std::map<std::string, ForeignNode> foreign_nodes_;  // By name.
+  Instant formation_deadline_ = Instant::min();
   HistoryGuard guard_;
 };
 

@@ -19,6 +19,9 @@ struct ClusterOptions {
   // Tests without storage nodes turn that rule off.
   bool requires_witnesses = true;
 
+  // Whether a new cluster also waits for kFormCluster. Only simulated clusters do not.
+  bool requires_formation_request = false;
+
   // How often a metadata node sends its heartbeat and loads the cluster view.
   Duration heartbeat_interval = 1s;
 

@@ -19,6 +19,12 @@ class ClusterService {
   // Fails with kNotLeader.
   Result<proto::HistoryStatus> get_history_status();
 
+  // See ClusterHistory. Fails with kNotLeader.
+  Status request_formation() {
+    return history_ ? history_->request_formation()
+                    : std::unexpected(context_.group.make_not_leader_error());
+  }
+
   // See ClusterHistory. Empty unless this replica leads.
   std::set<std::string> list_foreign_clusters() const {
     return history_ ? history_->list_foreign_clusters() : std::set<std::string>();

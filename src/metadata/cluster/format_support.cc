@@ -59,10 +59,12 @@ Status check_nodes_support_format(const proto::Membership& membership, FormatVer
     constexpr size_t kMaxListedCount = 10;
     return make_error(
         ErrorCode::kConflict,
-        "format version {} is not known to be supported by {} of the nodes: {}. Upgrade and start "
-        "them, or remove them with 'caldera node remove'",
-        version, obstacles.size(),
-        fmt::join(std::span(obstacles).first(std::min(obstacles.size(), kMaxListedCount)), ", "));
+        "format version {} is not known to be supported by {} of the nodes: {}. {}", version,
+        obstacles.size(),
+        fmt::join(std::span(obstacles).first(std::min(obstacles.size(), kMaxListedCount)), ", "),
+        policy == DownNodePolicy::kIgnore
+            ? "Upgrade or stop them"
+            : "Upgrade and start them, or remove them with 'caldera node remove'");
   }
   if (unreported_count > 0) {
     return make_error(ErrorCode::kBusy, "{} of the nodes have not reported their version yet",

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "metadata/cluster/format_support.h"
+#include "metadata/cluster/revocation_recovery.h"
 #include "metadata/cluster/shard_calls.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/witnesses.h"
@@ -44,6 +45,7 @@ class Reconciliation {
                             methods::kGetMembership, {}, {.deadline = get_time() + kCallTimeout}));
     CO_RETURN_IF_ERROR(check_witnesses_reachable(membership));
     CO_RETURN_IF_ERROR(co_await activate_newest_format(std::move(membership)));
+    CO_RETURN_IF_ERROR(co_await recover_revocations(context_));
     // With the new format, the shards record the position of their suspension.
     CO_RETURN_IF_ERROR(co_await change_shard_phases(proto::RECOVERY_PHASE_NONE));
     // No reachable replica of the earlier generation grants a lease any more.
@@ -111,8 +113,7 @@ class Reconciliation {
     // The confirmation of a history needs as many hosts.
     const size_t witness_count =
         select_witnesses(ShardId(), context_.cluster.get_storage_nodes()).size();
-    const size_t required_count =
-        std::max(witness_count, kMinInformedWitnessCount) - kMaxSilentWitnessCount;
+    const size_t required_count = get_witness_quorum_size(witness_count);
     if (context_.options.requires_witnesses && hosts.size() < required_count &&
         !membership.storage_nodes().empty()) {
       return make_error(ErrorCode::kBusy,
@@ -127,16 +128,11 @@ class Reconciliation {
   Task<Status> activate_newest_format(proto::Membership membership) {
     proto::ActivateFormatRequest request;
     if (context_.get_state().format_version < kNewestFormatVersion) {
-      const Status support =
-          check_nodes_support_format(membership, kNewestFormatVersion, DownNodePolicy::kIgnore);
-      if (has_error(support, ErrorCode::kConflict)) {
-        log_warning("the recovery keeps the format version", {{"error", support.error()}});
-      } else {
-        CO_RETURN_IF_ERROR(support);
-        proto::ClusterCommand command;
-        command.mutable_activate_format()->set_format_version(kNewestFormatVersion);
-        CO_RETURN_IF_ERROR(co_await propose_cluster_command(context_.group, std::move(command)));
-      }
+      CO_RETURN_IF_ERROR(
+          check_nodes_support_format(membership, kNewestFormatVersion, DownNodePolicy::kIgnore));
+      proto::ClusterCommand command;
+      command.mutable_activate_format()->set_format_version(kNewestFormatVersion);
+      CO_RETURN_IF_ERROR(co_await propose_cluster_command(context_.group, std::move(command)));
     }
     request.set_format_version(context_.get_state().format_version);
     CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kActivateShardFormat, request));
@@ -156,6 +152,10 @@ class Reconciliation {
     CO_ASSIGN_OR_RETURN(const auto running_nodes, co_await list_renewed_replicas(layout));
     CO_ASSIGN_OR_RETURN(const proto::GroupHealth health,
                         co_await call_group(ShardId(layout.id()), methods::kGetGroupHealth, {}));
+    if (!running_nodes.contains(health.leader_address())) {
+      co_return make_error(ErrorCode::kBusy, "{}, the leader of group {}, has sent no report",
+                           health.leader_address(), layout.id());
+    }
     for (const std::string& voter : get_voter_addresses(layout)) {
       if (running_nodes.contains(voter) &&
           std::ranges::count(health.voters(), voter, &proto::GroupHealth::Voter::address) == 0) {
@@ -169,8 +169,10 @@ class Reconciliation {
   // Returns the replicas that answer. Fails if one could still answer for an earlier generation.
   Task<Result<std::set<std::string>>> list_renewed_replicas(const proto::GroupLayout& layout) {
     const auto is_renewed = [&](const raft::proto::ReplicaReport& replica) {
-      return replica.group() == layout.id() && raft::get_generation(replica.last_index()) >=
-                                                   raft::get_generation(layout.layout_version());
+      return replica.group() == layout.id() &&
+             !replica.hard_state().predecessor().has_position_limit() &&
+             raft::get_generation(replica.last_index()) >=
+                 raft::get_generation(layout.layout_version());
     };
     const auto may_lead = [&](const raft::proto::ReplicaReport& replica) {
       return replica.group() == layout.id() && replica.last_index() != 0 && !replica.is_inactive();

@@ -15,10 +15,13 @@ inline constexpr rpc::Method<proto::StartGenerationRequest, proto::Empty> kStart
 // Of one metadata node, without a quorum. Release 0.2.0 lacks them.
 inline constexpr rpc::Method<proto::Empty, proto::ClusterSummary> kGetClusterSummary{720};
 inline constexpr rpc::Method<proto::ReserveGenerationRequest, proto::Empty> kReserveGeneration{721};
+inline constexpr rpc::Method<proto::RenewGenerationRequest, proto::Empty> kRenewGeneration{722};
 
 // Of the cluster group.
 inline constexpr rpc::Method<proto::BeginRecoveryRequest, proto::Empty> kBeginRecovery{703};
 inline constexpr rpc::Method<proto::ChangeHistoryRequest, proto::Empty> kChangeClusterHistory{704};
+// Lets a cluster on blank disks serve, and succeeds once that is committed. Release 0.2.0 lacks it.
+inline constexpr rpc::Method<proto::Empty, proto::Empty> kFormCluster{723};
 
 // Of a shard.
 inline constexpr rpc::Method<proto::ChangeHistoryRequest, proto::Empty> kChangeShardHistory{705};

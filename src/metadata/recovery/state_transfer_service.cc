@@ -36,6 +36,9 @@ StateTransferService::StateTransferService(rpc::Server& server, Groups groups)
   server.handle(methods::kReserveGeneration, [this](proto::ReserveGenerationRequest request) {
     return reserve_generation(request.generation());
   });
+  server.handle(methods::kRenewGeneration, [this](proto::RenewGenerationRequest request) {
+    return renew_generation(ShardId(request.group()), request.generation());
+  });
   server.handle(methods::kStartGeneration,
                 std::bind_front(&StateTransferService::start_generation, this));
 }
@@ -74,6 +77,15 @@ Task<Result<proto::Empty>> StateTransferService::reserve_generation(uint32_t gen
   co_return proto::Empty();
 }
 
+Task<Result<proto::Empty>> StateTransferService::renew_generation(ShardId id, uint32_t generation) {
+  raft::Group* const group = groups_.find_group(id);
+  if (group == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "shard {} is not open", id);
+  }
+  CO_RETURN_IF_ERROR(group->renew_generation(generation));
+  co_return proto::Empty();
+}
+
 Task<Result<proto::Empty>> StateTransferService::start_generation(
     proto::StartGenerationRequest request) {
   const ShardId id(request.group());
@@ -88,7 +100,11 @@ Task<Result<proto::Empty>> StateTransferService::start_generation(
     CO_RETURN_IF_ERROR(groups_.open_shard(id));
   }
   raft::Group& group = *groups_.find_group(id);
-  raft::GenerationStart start{.generation = generation};
+  raft::GenerationStart start{.generation = generation,
+                              .get_position = std::bind_front(groups_.get_position, id)};
+  if (request.has_position_limit()) {
+    start.position_limit = request.position_limit();
+  }
   if (request.is_restore()) {
     CO_ASSIGN_OR_RETURN(Transfer* const transfer,
                         advance_transfer(request.transfer_id(), id, request.page_index()));

@@ -18,6 +18,7 @@ class StateTransferService {
   struct Groups {
     std::function<raft::Group*(ShardId)> find_group;  // Returns nullptr unless the group is open.
     std::function<Status(ShardId)> open_shard;
+    std::function<uint64_t(ShardId)> get_position;  // Of the History of an open group.
   };
 
   // `server` must not dispatch requests after this object is destroyed.
@@ -33,6 +34,7 @@ class StateTransferService {
 
   Task<Result<proto::ReadGroupStateResponse>> read_state(proto::ReadGroupStateRequest request);
   Task<Result<proto::Empty>> reserve_generation(uint32_t generation);
+  Task<Result<proto::Empty>> renew_generation(ShardId id, uint32_t generation);
   Task<Result<proto::Empty>> start_generation(proto::StartGenerationRequest request);
 
   // Creates the transfer `id` for page 0. Fails with kConflict if the page is out of sequence.

@@ -1,6 +1,7 @@
 // The witnesses of a group are the storage nodes that learn each of its positions at once.
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <vector>
 
@@ -16,6 +17,10 @@ inline constexpr size_t kMaxSilentWitnessCount = kParityFragmentCount;
 
 // Any confirmation includes one of this many.
 inline constexpr size_t kMinInformedWitnessCount = kMaxSilentWitnessCount + 1;
+
+constexpr size_t get_witness_quorum_size(size_t witness_count) {
+  return std::max(witness_count, kMinInformedWitnessCount) - kMaxSilentWitnessCount;
+}
 
 // Returns up to kWitnessCount of `nodes`, on distinct hosts. It prefers nodes that are up, and
 // otherwise depends only on the identifiers, so an outdated node list yields mostly the same ones.

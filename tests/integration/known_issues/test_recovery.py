@@ -11,7 +11,7 @@ from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_packets
 from harness.known_issue import check_promise, check_promise_within, expect_failure
 from harness.metadata_node import run_extra_metadata_node
-from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
+from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from test_credentials import list_accepting_nodes
 from test_damaged_rows import FRAGMENT_SIZE, create_filled_volume, flip_bits
@@ -110,14 +110,3 @@ def test_restarted_metadata_node_refuses_a_revoked_credential(start_cluster):
 
         check_promise(not list_accepting_nodes(cluster, directory / "leaked.pem"),
                       "metadata-7 accepts the credential")
-
-
-@expect_failure("nodes that are all blank cannot tell that from a new cluster")
-def test_cluster_without_its_disks_denies_no_volume(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    names = cluster.get_node_names("metadata") + cluster.get_node_names("storage")
-    restart_on_blank_disks(cluster, *names)
-
-    result = cluster.run("volume", "info", "vm", "--timeout", 20, expected_status=None)
-    check_promise("does not exist" not in result.stderr, result.stderr)

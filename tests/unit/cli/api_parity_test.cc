@@ -116,7 +116,7 @@ const std::map<std::string, Names> kExceptions = {
         {"metadata backup", "metadata verify-backup", "metadata restore",
          "metadata force-quorum --backup"}},
     {"It needs the authority's key or the inventory, which no node has",
-        {"cluster init", "cluster join", "cluster wait", "credentials create"}},
+        {"cluster form", "cluster init", "cluster join", "cluster wait", "credentials create"}},
     {"It acts on the hypervisor",
         {"guest", "relay", "volume attach --format", "volume attach --user"}},
     {"It runs processes, or writes a disk, on the local host", {"bench", "dev", "disk", "run"}},

@@ -1,6 +1,4 @@
 // Two generations never give one version of a map to different data.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/cluster_methods.h"
 #include "unit/gateway/grown_cluster_fixture.h"
 
@@ -32,8 +30,7 @@ class GenerationVersionsTest : public GrownClusterFixture {
   }
 
   // Returns block 0 of a clone of a new snapshot in which that block is 'b'.
-  std::string read_clone_after_restore() {
-    restore_remote_shard();
+  std::string read_new_clone() {
     EXPECT_TRUE(write_block(open_volume("remote"), 0, 'b'));
     create_snapshot_and_clone("remote", "clone");
     return read_block(open_volume("clone"), 0);
@@ -59,13 +56,15 @@ TEST_F(GenerationVersionsTest, CloneGetsNoParentFromAnotherHistory) {
 
 TEST_F(GenerationVersionsTest, NewSnapshotIsNotServedFromTheViewOfALostOne) {
   cache_snapshot_after_backup();
-  EXPECT_EQ(read_clone_after_restore(), make_block('b'));
+  restore_remote_shard();
+  EXPECT_EQ(read_new_clone(), make_block('b'));
 }
 
 TEST_F(GenerationVersionsTest, VersionsAreSkippedWhileANodeIsDown) {
   cache_snapshot_after_backup();
   get_process(NodeRole::kWorker).crash();
-  EXPECT_EQ(read_clone_after_restore(), make_block('b'));
+  restore_remote_shard();
+  EXPECT_EQ(read_new_clone(), make_block('b'));
 }
 
 Task<> send_old_release_heartbeats(Context context) {
@@ -80,12 +79,22 @@ Task<> send_old_release_heartbeats(Context context) {
   }
 }
 
-// A known issue: release 0.2.0 cannot read a tail with gaps in its versions.
-TEST_F(GenerationVersionsTest, VersionsAreSkippedWhileANodeRunsAnOldRelease) {
+// Release 0.2.0 cannot read a tail with gaps in its versions.
+TEST_F(GenerationVersionsTest, RecoveryWaitsUntilNoNodeRunsAnOldRelease) {
   cache_snapshot_after_backup();
   cluster->get_client().spawn(send_old_release_heartbeats(cluster->make_context()));
-  const bool reads_own_image = read_clone_after_restore() == make_block('b');
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reads_own_image), "reads_own_image");
+  replace_metadata_disks({3, 4, 5}, make_blank_images());
+  run_for(5s);
+  const RecoveryPlan plan = execute(plan_forced_quorum, &backup);
+  const Status status = run(execute_recovery(cluster->make_context(), plan));
+  ASSERT_TRUE(has_error(status, ErrorCode::kConflict));
+  EXPECT_THAT(status.error().message, testing::HasSubstr("'old-worker' runs release"));
+  run_for(30s);
+  expect_problem(Health::kUnavailable, "A recovery of the metadata is unfinished");
+
+  restart_client();  // Ends the heartbeats.
+  run_for(30s);
+  EXPECT_EQ(read_new_clone(), make_block('b'));
 }
 
 // Each recovery adds a gap to the versions of the tail, which is loaded in pages of two entries.

@@ -1,6 +1,4 @@
 // Delayed requests, and nodes that miss a recovery, must not change its outcome.
-#include <gtest/gtest-spi.h>
-
 #include "metadata/recovery/recovery_methods.h"
 #include "protocol/history_methods.h"
 #include "simulation/message_interceptor.h"
@@ -78,6 +76,57 @@ TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotFinishWithFewStorageNodes) {
   check_return_of_source(30s, kParityFragmentCount);
 }
 
+TEST_F(RecoveryFencingTest, IsolatedSourceDoesNotFinishWithAllStorageNodes) {
+  check_return_of_source(30s, kFragmentCount);
+}
+
+// The three nodes reach each other, so the generation could gain voters.
+TEST_F(RecoveryFencingTest, IsolatedMinorityDoesNotOverwriteTheReplicasThatContinued) {
+  start_cluster();
+  run_for(1s);
+  apply_to_nodes({3, 4, 5, 6}, &Process::pause);
+  run_for(5s);
+  const RecoveryPlan plan = execute(plan_forced_quorum, nullptr);
+  std::vector<std::string> minority;
+  std::vector<std::string> other_hosts;
+  for (const NodeRole role : {NodeRole::kMetadata, NodeRole::kStorage, NodeRole::kGateway}) {
+    for (simulation::Node* node : cluster->get_nodes(role)) {
+      (minority.size() < 3 ? minority : other_hosts).push_back(node->process.get_name());
+    }
+  }
+  SimulatedLinks& links = cluster->get_simulator().get_links();
+  links.partition(minority, other_hosts);
+  Context context = cluster->make_context();
+  context.deadline = cluster->get_client().get_clock().get_time() + 10s;
+  ASSERT_FALSE(run(execute_recovery(context, plan)));
+  apply_to_nodes({3, 4, 5, 6}, &Process::resume);
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+
+  links.heal();
+  run_for(60s);
+  restart_client();
+  resume_and_expect_consistency();
+  restart_nodes(NodeRole::kGateway);
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
+}
+
+TEST_F(RecoveryFencingTest, ForcedQuorumFailsIfTheGroupsHaveServedSinceItsPlan) {
+  start_cluster();
+  run_for(1s);
+  apply_to_nodes({3, 4, 5, 6}, &Process::pause);
+  run_for(5s);
+  const RecoveryPlan plan = execute(plan_forced_quorum, nullptr);
+  apply_to_nodes({3, 4, 5, 6}, &Process::resume);
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+
+  EXPECT_TRUE(
+      has_error(run(execute_recovery(cluster->make_context(), plan)), ErrorCode::kConflict));
+  run_for(60s);
+  resume_and_expect_consistency();
+  restart_nodes(NodeRole::kGateway);
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
+}
+
 TEST_F(RecoveryFencingTest, DuplicateResumptionDoesNotEndTheSuspensionOfALaterRecovery) {
   start_cluster();
   back_up();
@@ -110,7 +159,6 @@ TEST_F(RecoveryFencingTest, DuplicateResumptionDoesNotEndTheSuspensionOfALaterRe
   resume_and_expect_consistency();
 }
 
-// A known issue: the replica waits for an hour for its generation to be recorded.
 TEST_F(RecoveryFencingTest, ReplicaRejoinsAfterAnUnrecordedRestore) {
   start_cluster();
   back_up();
@@ -121,8 +169,18 @@ TEST_F(RecoveryFencingTest, ReplicaRejoinsAfterAnUnrecordedRestore) {
   ASSERT_FALSE(run(execute_recovery(context, plan)));
   ASSERT_EQ(get_counter("log.raft_generation_started"), 1);
   run_for(60s);
-  const std::vector<std::string> problems = get_status().problems;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, testing::IsEmpty()), "catching up");
+  EXPECT_THAT(get_status().problems, testing::IsEmpty());
+}
+
+TEST_F(RecoveryFencingTest, ReplicaKeepsAnUnrecordedRestoreWhileItsCommandRuns) {
+  start_cluster();
+  back_up();
+  RecoveryPlan plan = execute(plan_metadata_restore, &backup);
+  plan.groups = {plan.groups.back()};
+  Context context = cluster->make_context();
+  context.deadline = cluster->get_client().get_clock().get_time() + 50s;
+  EXPECT_TRUE(has_error(run(execute_recovery(context, plan)), ErrorCode::kUnavailable));
+  EXPECT_EQ(get_counter("log.raft_history_abandoned"), 0);
 }
 
 }  // namespace

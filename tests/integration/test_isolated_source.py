@@ -9,7 +9,6 @@ import pytest
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_matching_packets, drop_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, can_read
 from harness.waiting import wait_until
 
@@ -72,12 +71,11 @@ def check_return_of_source(cluster, restarted_names=(), forces_quorum=True):
     if not can_read(uri, 5):
         uri = cluster.run("volume", "attach", "vm", "--force", "--timeout", 5,
                           expected_status=None).stdout.strip()
-        check_promise(uri and can_read(uri, 5), f"reads stall: {cluster.get_status()['problems']}")
+        assert uri and can_read(uri, 5), f"reads stall: {cluster.get_status()['problems']}"
     data = Client(uri).read(0, BLOCK_SIZE)
-    check_promise(data == b"b" * BLOCK_SIZE, f"the block starts with {data[:1]}, expected b'b'")
+    assert data == b"b" * BLOCK_SIZE, f"the block starts with {data[:1]}, expected b'b'"
 
 
-@expect_failure("the registrations of 8 storage hosts let a superseded recovery finish")
 def test_returning_source_keeps_later_writes_after_all_storage_nodes_restart(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     check_return_of_source(cluster, restarted_names=cluster.get_node_names("storage"))

@@ -92,6 +92,32 @@ bool is_forked(const ReplicaReport& replica, const ReplicaReport& candidate) {
          !holds_entry_of(candidate, replica, replica.commit_index());
 }
 
+// Whether the group has removed `replica`, which may be null, in an entry that `candidate` lacks.
+bool was_removed_after(const ReplicaReport* replica, const ReplicaReport& candidate) {
+  const uint64_t version = replica == nullptr ? 0 : replica->hard_state().removal_version();
+  return version != 0 && candidate.configuration().target_version() < version;
+}
+
+// See raft::Election::Outcome::kWonWithReplacements.
+bool has_majority_with_replacements(const ReplicaSurvey& survey, const ReplicaReport& candidate) {
+  size_t covered_count = 0;
+  size_t unknown_count = 0;
+  for (const raft::proto::Member& member : candidate.configuration().members()) {
+    const ReplicaReport* replica = member.replica_id() == 0
+                                       ? survey.find_replica(member.address(), candidate.group())
+                                       : find_member_replica(survey, candidate.group(), member);
+    // Release 0.2.0 omits `configuration_index`, and its votes do not count in such an election.
+    if (replica == nullptr || !replica->has_configuration_index() || !is_writable(survey, member) ||
+        replica->last_index() == 0 || get_log_position(replica) > get_log_position(&candidate)) {
+      ++unknown_count;
+    } else if (member.role() != raft::proto::ROLE_LEARNER) {
+      ++covered_count;
+    }
+  }
+  const size_t copy_count = raft::get_min_copy_count(candidate.configuration());
+  return covered_count >= copy_count && unknown_count < copy_count;
+}
+
 // Follows the rules of raft::Election.
 GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& candidate) {
   const raft::proto::Configuration& configuration = candidate.configuration();
@@ -100,14 +126,15 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
   GroupCondition condition;
   condition.member_count = configuration.members_size();
   condition.is_inactive = candidate.is_inactive();
-  uint64_t commit_index = 0;
+  bool lacks_committed_entry = false;
   for (const auto& [address, host] : survey.hosts) {
     if (const ReplicaReport* replica = survey.find_replica(address, candidate.group())) {
       condition.conflict = std::max(condition.conflict, replica->conflict());
       if (condition.conflict.empty() && is_forked(*replica, candidate)) {
         condition.conflict = fmt::format("{} holds another history", address);
       }
-      commit_index = std::max(commit_index, replica->commit_index());
+      lacks_committed_entry |=
+          replica->commit_index() > candidate.last_index() || was_removed_after(replica, candidate);
       if (replica->is_rolled_back()) {
         condition.rolled_back.insert(address);
       }
@@ -117,13 +144,16 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
   }
   for (const raft::proto::Member& member : candidate.recovery_members()) {
     const raft::proto::HostReport* host = survey.find_host(member.address());
+    if (was_removed_after(survey.find_replica(member.address(), candidate.group()), candidate)) {
+      continue;
+    }
     bool is_awaited = find_member_replica(survey, candidate.group(), member) == nullptr;
     if (host != nullptr && !host->disk_damage().empty()) {
       condition.damaged.insert(member.address());
       is_awaited = voters.size() <= quorum_size;
     } else if (is_awaited) {
       (host == nullptr ? condition.silent : condition.blank).insert(member.address());
-    } else if (candidate.last_index() < commit_index && raft::is_voter(member)) {
+    } else if (lacks_committed_entry && raft::is_voter(member)) {
       condition.outdated.insert(member.address());
     }
     if (is_awaited) {
@@ -134,7 +164,9 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
   const size_t writable_count = std::ranges::count_if(
       configuration.members(), std::bind_front(is_writable, std::cref(survey)));
   condition.has_admitted_quorum = admitted_count >= quorum_size;
-  condition.has_intact_quorum = voters.size() >= quorum_size && condition.outdated.empty() &&
+  const bool has_majority = voters.size() >= quorum_size ||
+                            (!voters.empty() && has_majority_with_replacements(survey, candidate));
+  condition.has_intact_quorum = has_majority && condition.outdated.empty() &&
                                 writable_count >= raft::get_min_copy_count(configuration);
   return condition;
 }

@@ -1,5 +1,7 @@
 #include "raft/election.h"
 
+#include <ranges>
+
 #include "raft/configuration.h"
 
 namespace caldera::raft {
@@ -60,18 +62,18 @@ const Election::Vote* Election::find_vote(const proto::Member& member) const {
 }
 
 const Election::Vote* Election::find_granted_vote(const proto::Member& member) const {
-  const Vote* vote = is_voter(member) ? find_vote(member) : nullptr;
+  const Vote* vote = find_vote(member);
   return vote != nullptr && vote->response.is_granted ? vote : nullptr;
 }
 
 Election::Outcome Election::get_outcome() const {
   size_t granted_count = 0;
   size_t admitted_count = 0;
-  for (const proto::Member& member : configuration_.members()) {
+  for (const proto::Member& member : configuration_.members() | std::views::filter(is_voter)) {
     if (const Vote* vote = find_granted_vote(member)) {
       ++granted_count;
       admitted_count += vote->is_recovering ? 0 : 1;
-    } else if (is_voter(member) && member.replica_id() == 0) {
+    } else if (member.replica_id() == 0) {
       return Outcome::kUndecided;
     }
   }
@@ -81,12 +83,47 @@ Election::Outcome Election::get_outcome() const {
     return Outcome::kUndecided;  // The winner could commit nothing.
   }
   const size_t quorum_size = get_quorum_size(configuration_);
-  if (admitted_count >= quorum_size) {
+  if (admitted_count >= quorum_size && has_consent_of_member_majority()) {
     return Outcome::kWon;
   }
-  return granted_count >= quorum_size && !is_recovery_blocked(granted_count > quorum_size)
-             ? Outcome::kWonByRecovery
-             : Outcome::kUndecided;
+  if (is_recovery_blocked(granted_count > quorum_size)) {
+    return Outcome::kUndecided;
+  }
+  if (granted_count >= quorum_size) {
+    return Outcome::kWonByRecovery;
+  }
+  return has_majority_with_replacements() ? Outcome::kWonWithReplacements : Outcome::kUndecided;
+}
+
+// Voters that were declared lost may still run. Only a replacement can then tell them that the
+// group has continued. Without replacements, a quorum of the voters implies this condition.
+bool Election::has_consent_of_member_majority() const {
+  const size_t count =
+      std::ranges::count_if(configuration_.members(), [this](const proto::Member& member) {
+        const auto vote = votes_.find(member.address());
+        return member.role() != proto::ROLE_LEARNER && vote != votes_.end() &&
+               vote->second.response.is_granted && !vote->second.response.is_disk_damaged;
+      });
+  return count >= get_min_copy_count(configuration_);
+}
+
+// Each committed entry has get_min_copy_count() copies on members of any role. The candidate holds
+// it if fewer members than that may have a newer log.
+bool Election::has_majority_with_replacements() const {
+  size_t covered_count = 0;
+  size_t unknown_count = 0;
+  for (const proto::Member& member : configuration_.members()) {
+    const Vote* vote = find_granted_vote(member);
+    if (vote != nullptr && vote->response.is_log_covered) {
+      covered_count += member.role() == proto::ROLE_LEARNER ? 0 : 1;
+    } else if (is_voter(member) && !is_declared_lost(member.replica_id())) {
+      return false;
+    } else {
+      ++unknown_count;
+    }
+  }
+  const size_t copy_count = get_min_copy_count(configuration_);
+  return covered_count >= copy_count && unknown_count < copy_count;
 }
 
 // What a damaged disk has lost never returns, so waiting for it gains nothing. It is skipped only

@@ -29,6 +29,8 @@ class Election {
     // A majority has voted for it, every recovery member has answered or was declared lost, and no
     // answer blocks it. The leader counts these voters at once.
     kWonByRecovery,
+    // The same, but so many voters were declared lost that replacements complete the majority.
+    kWonWithReplacements,
   };
 
   struct Vote {
@@ -55,13 +57,14 @@ class Election {
 
   const proto::Configuration& get_configuration() const { return configuration_; }
 
-  // Returns nullptr unless the voter `member` has an intact disk, and has granted its vote in this
-  // round.
+  // Returns nullptr unless `member` has an intact disk, and has granted its vote in this round.
   const Vote* find_granted_vote(const proto::Member& member) const;
 
  private:
   const Vote* find_vote(const proto::Member& member) const;
   Outcome get_outcome() const;
+  bool has_consent_of_member_majority() const;
+  bool has_majority_with_replacements() const;
   bool is_recovery_blocked(bool has_spare_vote) const;
 
   proto::Configuration configuration_;

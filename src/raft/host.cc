@@ -57,6 +57,9 @@ class SharedLogHost final : public Host {
       return make_error(ErrorCode::kCorrupt,
                         "the Raft log was damaged, and group {} has no other replica", id);
     }
+    if (stored.state.hard_state.replica_id() == 0) {
+      stored.state.hard_state.set_replica_id(derive_replica_id(id));
+    }
     std::vector<std::string> initial_pieces = read_all_pieces(*state_machine.capture_checkpoint());
     if (stored.state.log.get_prefix_index() > 0) {
       RETURN_IF_ERROR(restore_state_machine(state_machine, std::move(stored.pieces)));
@@ -75,6 +78,16 @@ class SharedLogHost final : public Host {
   Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
 
  private:
+  // The first replica of a group on a disk has an id that follows from that of group 0. A copy of
+  // the disk from before the group existed then answers as an old copy of that replica, and not as
+  // a blank disk. Returns 0, for a random id, if group 0 is not open.
+  uint64_t derive_replica_id(GroupId id) const {
+    const auto client = transport_.get_clients().find(0);
+    return client == transport_.get_clients().end()
+               ? 0
+               : client->second->make_report().hard_state().replica_id() + id;
+  }
+
   Task<Result<proto::HostReport>> make_report(proto::HostReportRequest request) const {
     proto::HostReport report;
     report.set_address(context_.address);

@@ -55,7 +55,7 @@ class Host {
   virtual Result<std::unique_ptr<Group>> open_group(GroupId id, StateMachine& state_machine,
                                                     std::vector<Address> initial_members) = 0;
 
-  // The groups that have entries on the disk and are not open yet. Opening them at once, with no
+  // The groups that have a term on the disk and are not open yet. Opening them at once, with no
   // `initial_members`, lets them recover without waiting for the cluster group.
   virtual std::vector<GroupId> list_stored_groups() const = 0;
 

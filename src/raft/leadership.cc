@@ -28,13 +28,14 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
                        Instant now)
     : state_(state),
       first_index_(state.log.get_last_index() + 1),
-      is_self_trusted_(!state.is_recovering || outcome == Election::Outcome::kWonByRecovery),
+      is_self_trusted_(!state.is_recovering || outcome != Election::Outcome::kWon),
+      counts_replacements_(outcome == Election::Outcome::kWonWithReplacements),
       quorum_time_(now),
       advance_time_(now),
       activity_time_(now) {
   CALDERA_ASSERT(state_.log.get_last_term() < state_.hard_state.term() && !state_.is_disk_damaged &&
                  state_.conflict.empty());
-  if (outcome != Election::Outcome::kWonByRecovery) {
+  if (outcome == Election::Outcome::kWon) {
     predecessor_term_ = state_.log.get_last_term();
   }
   if (state_.log.empty()) {
@@ -49,7 +50,8 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
   }
   for (FollowerProgress& follower : followers_) {
     const Election::Vote* vote = election.find_granted_vote(follower.member);
-    if (vote != nullptr && outcome == Election::Outcome::kWonByRecovery) {
+    if (vote != nullptr && outcome != Election::Outcome::kWon &&
+        (is_voter(follower.member) || counts_replacements_)) {
       follower.replica_id = vote->replica_id;
       follower.boot_nonce = vote->boot_nonce;
       follower.is_trusted = true;
@@ -76,6 +78,9 @@ Result<uint64_t> Leadership::propose(std::string_view command) {
   if (command.size() > kMaxCommandSize) {
     return make_error(ErrorCode::kInvalidArgument, "command size {} exceeds the limit {}",
                       command.size(), kMaxCommandSize);
+  }
+  if (counts_replacements_) {
+    return make_error(ErrorCode::kOverloaded, "the group is replacing its lost voters");
   }
   const uint64_t uncommitted_bytes = state_.log.get_bytes_after(state_.commit_index);
   if (uncommitted_bytes >= state_.options.max_uncommitted_bytes) {
@@ -138,13 +143,18 @@ T Leadership::get_quorum_value(T FollowerProgress::* field, T own_value) const {
       values.push_back(own_value);
     }
     for (const FollowerProgress& follower : followers_) {
-      if (includes_all_members || follower.counts_in_quorum()) {
+      if (includes_all_members || follower.counts_in_quorum() ||
+          (counts_replacements_ && follower.is_trusted &&
+           follower.member.role() == proto::ROLE_REPLACEMENT)) {
         values.push_back(follower.*field);
       }
     }
     std::ranges::sort(values, std::greater());
     return values.size() < count ? T() : values[count - 1];
   };
+  if (counts_replacements_) {
+    return std::min(own_value, get_nth_highest(min_copy_count_, false));
+  }
   const T value = get_nth_highest(quorum_size_, false);
   return min_copy_count_ == quorum_size_ ? value
                                          : std::min(value, get_nth_highest(min_copy_count_, true));
@@ -158,6 +168,10 @@ uint64_t Leadership::get_min_commit_index() const {
 }
 
 void Leadership::update_quorum_state(Instant now) {
+  if (counts_replacements_) {
+    const size_t count = std::ranges::count_if(followers_, &FollowerProgress::counts_in_quorum);
+    counts_replacements_ = count + 1 < quorum_size_;
+  }
   quorum_time_ = std::max(quorum_time_, get_quorum_value(&FollowerProgress::response_time, now));
   const uint64_t index = get_quorum_value(&FollowerProgress::match_index, durable_index_);
   const uint64_t round = get_quorum_value(&FollowerProgress::confirmed_read_round, read_round_);

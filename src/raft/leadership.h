@@ -105,6 +105,10 @@ class Leadership {
   std::optional<uint64_t> predecessor_term_;
   uint64_t durable_index_ = 0;
   bool is_self_trusted_;
+  // True from an election that replacements completed until the trusted voters form a quorum. A
+  // quorum is then a trusted majority of the members that includes the leader, and commits no
+  // command: a later election would ignore the copies on replacements.
+  bool counts_replacements_;
   uint64_t read_round_ = 0;
   uint64_t confirmed_read_round_ = 0;
   bool is_read_round_requested_ = false;

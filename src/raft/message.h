@@ -26,6 +26,8 @@ struct VoteResponse {
   uint16_t is_granted = 0;
   uint16_t blocks_recovery = 0;  // A refusal that prevents a recovery election.
   uint16_t is_disk_damaged = 0;
+  // The sender has entries, and none is newer than the candidate's last. Release 0.2.0 sends 0.
+  uint64_t is_log_covered = 0;
 };
 
 // Without entries, a heartbeat or a probe for the end of the follower's log.

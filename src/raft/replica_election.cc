@@ -131,7 +131,9 @@ void Replica::handle_vote_request(const Message& message, Instant now) {
                    .is_granted = is_granted,
                    .blocks_recovery = is_outdated || lacks_committed_entry ||
                                       (!is_granted && find_voting_configuration() != nullptr),
-                   .is_disk_damaged = state_.is_disk_damaged});
+                   .is_disk_damaged = state_.is_disk_damaged,
+                   .is_log_covered = !state_.log.empty() &&
+                                     candidate_rank >= get_rank(state_.log.get_last_index())});
   if (request.is_pre_vote && message.peer == state_.address) {
     handle_vote_response(reply, now);
   } else {
@@ -154,7 +156,7 @@ void Replica::handle_vote_response(const Message& message, Instant now) {
     return;
   }
   if (phase_ == Phase::kPreVote) {
-    const bool is_recovery = outcome == Election::Outcome::kWonByRecovery;
+    const bool is_recovery = outcome != Election::Outcome::kWon;
     start_round(Phase::kVote, now,
                 1 + (is_recovery ? random_.draw_below(kMaxRecoveryTermIncrement) : 0));
     return;

@@ -41,7 +41,7 @@ GroupCapture capture_stored_group(const DurableState& state) {
 std::vector<GroupId> Store::list_stored_groups() const {
   std::vector<GroupId> ids;
   for (const auto& [id, group] : groups_) {
-    if (!group.stored.state.log.empty()) {
+    if (!group.stored.state.log.empty() || group.stored.state.hard_state.term() != 0) {
       ids.push_back(id);
     }
   }

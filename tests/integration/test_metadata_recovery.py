@@ -2,12 +2,14 @@
 
 import re
 import shutil
+import subprocess
 import time
 
 import pytest
 
 from harness.firewall import CAN_PARTITION, drop_packets
 from harness.load import create_populated_volume
+from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
 NAMES = [f"metadata-{index}" for index in range(7)]
@@ -62,4 +64,22 @@ def test_printed_command_recovers_from_a_power_loss_that_destroyed_two_nodes(clu
 
     volume.verify()
     cluster.start_nodes(NAMES[0])
+    cluster.wait_until_healthy()
+
+
+def test_old_disk_from_before_a_new_shard_is_tolerated(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 7})
+    names = cluster.get_node_names("metadata")
+    disk_path, copy_path = cluster.directory / "metadata-6/disk", cluster.directory / "copy"
+    cluster.wait_until_healthy()
+    cluster.pause_nodes("metadata-6")
+    subprocess.run(["cp", "--sparse=always", disk_path, copy_path], check=True)
+    cluster.resume_nodes("metadata-6")
+    cluster.wait_until_healthy()
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(*names)
+    copy_path.rename(disk_path)
+    cluster.start_nodes(*names)
+
     cluster.wait_until_healthy()

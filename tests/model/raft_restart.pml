@@ -2,7 +2,7 @@
 //
 // Each of these macros disables one rule, and must produce a counterexample:
 // COUNT_RECOVERING_VOTES, COUNT_RECOVERING_ACKS, ADMIT_WITHOUT_COMMIT, SKIP_SILENT_MEMBER,
-// TRUST_BLANK_DISK, SKIP_UNCONFIRMED_VACANCY, SKIP_LEARNER, VACATE_LAST_COPY.
+// TRUST_BLANK_DISK, SKIP_UNCONFIRMED_VACANCY, SKIP_LEARNER, VACATE_LAST_COPY, REPLACE_SILENT_VOTER.
 //
 // The restart and vacancy rules of src/raft for three replicas, of which at most one has lost data
 // at a time. Any replica may be silent for any number of steps, which covers pauses and partitions.
@@ -79,7 +79,15 @@
 #define MAY_VACATE(leader, voter) HOLDS(leader, voter, commit_index[leader])
 #endif
 
-#define HOLDS(leader, node, index) (ACK_COUNTS(leader, node) && IS_VOTER(leader, node) && \
+// Whether MOVABLE may complete a majority in place of the voter `node`.
+#ifdef REPLACE_SILENT_VOTER
+#define MAY_REPLACE(candidate, node) (!is_recovering[candidate] && !is_recovering[MOVABLE])
+#else
+#define MAY_REPLACE(candidate, node) (damaged_node == (node))
+#endif
+
+#define HOLDS(leader, node, index) (ACK_COUNTS(leader, node) && \
+    (IS_VOTER(leader, node) || counts_replacement[leader]) && \
     ((node) == (leader) || match_index[PAIR(leader, node)] >= (index)))
 
 byte term[REPLICA_COUNT];
@@ -87,6 +95,7 @@ byte last_index[REPLICA_COUNT];
 byte entries[REPLICA_COUNT * (MAX_INDEX + 1)];
 bool is_recovering[REPLICA_COUNT] = true;
 bool is_leader[REPLICA_COUNT];
+bool counts_replacement[REPLICA_COUNT];
 byte commit_index[REPLICA_COUNT];
 
 // What each leader knows about each replica.
@@ -100,12 +109,14 @@ bool has_leader[MAX_TERM + 1];
 byte committed_entry[MAX_INDEX + 1];
 byte commit_term[MAX_INDEX + 1];
 byte damaged_node = NOBODY;
+byte replacement_term;  // A replaced voter is the one fault until it recovers in this term or later.
 byte restart_count;
 
 hidden byte i;
 
 inline step_down(node) {
   is_leader[node] = false;
+  counts_replacement[node] = false;
   commit_index[node] = 0;
   for (i : 0 .. REPLICA_COUNT - 1) {
     match_index[PAIR(node, i)] = 0;
@@ -122,7 +133,7 @@ inline append_entry(node, role) {
 
 inline finish_recovery(node) {
   is_recovering[node] = false;
-  damaged_node = (damaged_node == node -> NOBODY : damaged_node)
+  damaged_node = (damaged_node == node && term[node] >= replacement_term -> NOBODY : damaged_node)
 }
 
 inline grant_vote(voter, candidate) {
@@ -184,7 +195,9 @@ inline replicate_log(leader, follower) {
       finish_recovery(follower)
     :: else
     fi
-  fi
+  fi;
+  counts_replacement[leader] = counts_replacement[leader] && ROLE(leader) != VOTER &&
+      !is_trusted[PAIR(leader, 1 - leader)]
 }
 
 inline commit_log(leader) {
@@ -243,6 +256,12 @@ proctype run_replica(byte self; byte peer; byte third) {
     HAS_MAJORITY &&
         (MAY_SKIP(self, third) || (!IS_VOTER(third, third) && term[third] <= term[self])) ->
     win_recovery_election(self, peer)
+  }
+  :: d_step {
+    CAN_STAND && GRANTS(peer, self) && !IS_VOTER(self, peer) && MAY_REPLACE(self, third) ->
+    win_recovery_election(self, peer);
+    replacement_term = term[self];
+    counts_replacement[self] = true
   }
   :: d_step {
     CAN_CHANGE_ROLE && (ROLE(self) != VOTER || MAY_VACATE(self, peer)) ->

@@ -2,7 +2,6 @@
 
 import contextlib
 import signal
-import subprocess
 
 import pytest
 
@@ -19,25 +18,6 @@ from test_damaged_rows import FRAGMENT_SIZE, create_filled_volume, flip_bits
 
 def check_health_returns(cluster):
     check_promise_within(20, lambda: cluster.get_status()["health"] == "ok", "health is not ok")
-
-
-@expect_failure("a disk without a replica of a shard counts as blank for it")
-def test_old_disk_from_before_a_new_shard_is_tolerated(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 7})
-    names = cluster.get_node_names("metadata")
-    disk_path, copy_path = cluster.directory / "metadata-6/disk", cluster.directory / "copy"
-    cluster.wait_until_healthy()
-    cluster.pause_nodes("metadata-6")
-    subprocess.run(["cp", "--sparse=always", disk_path, copy_path], check=True)
-    cluster.resume_nodes("metadata-6")
-    cluster.wait_until_healthy()
-    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
-    cluster.wait_until_healthy()
-    cluster.kill_nodes(*names)
-    copy_path.rename(disk_path)
-    cluster.start_nodes(*names)
-
-    check_health_returns(cluster)
 
 
 @expect_failure("a deleted snapshot keeps its lost blocks while a map inherits from it")

@@ -239,6 +239,26 @@ TEST(RaftHost, CommandsSurviveAPowerLossOfTheWholeGroup) {
   }
 }
 
+// A recovery election waits for such a member, which must not look like a blank disk.
+TEST(RaftHost, GroupWithAVoteAndNoEntryIsStored) {
+  HostCluster cluster(3);
+  const auto has_entry = [&](size_t index) {
+    bool has_members = false;
+    if (const Group* group = cluster.find_group(index)) {
+      cluster.processes[index]->execute(
+          [&] { has_members = !group->get_status().members.empty(); });
+    }
+    return has_members;
+  };
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return has_entry(0); }));
+  cluster.processes[0]->lose_power();
+  cluster.processes[1]->lose_power();
+  cluster.processes[2]->restart();
+  cluster.simulator.run_for(1s);
+  EXPECT_FALSE(has_entry(2));
+  EXPECT_EQ(std::ranges::count(cluster.get_node(2).stored_groups, 1), 1);
+}
+
 TEST(RaftHost, FollowerNamesTheLeader) {
   HostCluster cluster(3);
   cluster.commit_commands(1);
@@ -476,7 +496,9 @@ TEST(RaftHost, LeaderMovesToANewMemberAndDiscardsItsReplica) {
   EXPECT_TRUE(cluster.get_node(old_leader).states[1].commands.empty());
   cluster.processes[old_leader]->restart();
   cluster.commit_commands(50);
-  EXPECT_EQ(cluster.get_node(old_leader).stored_groups, std::vector<GroupId>{0});
+  EXPECT_TRUE(cluster.get_node(old_leader).states[1].commands.empty());
+  cluster.processes[old_leader]->execute(
+      [&] { EXPECT_TRUE(cluster.find_group(old_leader)->get_status().members.empty()); });
 
   cluster.reach_target(cluster.make_target(3, {0, 1, 2}));
   cluster.expect_convergence(old_leader);

@@ -227,6 +227,85 @@ TEST_F(RaftRecoveryElection, VoterIsNotVacatedWhileACommitDependsOnItsCopy) {
   EXPECT_EQ(get_voter_count(), 7);
 }
 
+// Nodes 0 to 2 return from their vacancies when this many of the four voters are cut off.
+class RaftLostVoters : public RaftRecoveryElection, public testing::WithParamInterface<int> {
+ protected:
+  RaftLostVoters() {
+    cluster.connect_only({3, 4, 5, 6});
+    cluster.run_for(kVacancyTimeout + 1s);
+    cluster.expect_commit(0s);
+    for (const size_t node : all_nodes) {
+      old_disks[node] = cluster.get_node(node).disk;
+    }
+    cluster.connect_only(remaining_nodes);
+  }
+
+  void continue_without_lost_nodes() {
+    cluster.run_for(5s);
+    EXPECT_FALSE(cluster.wait_for_leader(10s));
+    declare_nodes_lost(lost_nodes);
+    cluster.run_for(3s);
+    cluster.expect_commit(0s);
+  }
+
+  const Nodes remaining_nodes{all_nodes.begin(), all_nodes.end() - GetParam()};
+  const Nodes lost_nodes{all_nodes.end() - GetParam(), all_nodes.end()};
+};
+
+INSTANTIATE_TEST_SUITE_P(LostCounts, RaftLostVoters, testing::Values(2, 3));
+
+TEST_P(RaftLostVoters, VacantMembersCompleteTheMajorityAfterADeclaration) {
+  restart_nodes(remaining_nodes);
+  continue_without_lost_nodes();
+  EXPECT_EQ(get_voter_count(), remaining_nodes.size());
+  restart_nodes(lost_nodes, blank_disks);
+  cluster.connect_all();
+  cluster.run_for(3s);
+  EXPECT_EQ(get_voter_count(), 7);
+}
+
+TEST_P(RaftLostVoters, DeclaredVotersThatStillRunElectNoLeader) {
+  continue_without_lost_nodes();
+  cluster.connect_only({0, 4, 5, 6});
+  cluster.run_for(1min);
+  cluster.connect_all();
+  cluster.run_for(3s);
+  cluster.expect_commit(0s);
+  EXPECT_EQ(get_voter_count(), 7);
+}
+
+// The four voters are then in the state of LongDeadVotersAreSkippedAndTakenBack. This is why the
+// group must not continue without the declaration, which excludes that many old disks.
+TEST_P(RaftLostVoters, OldDisksOfAllRemainingVotersForkTheContinuedHistory) {
+  continue_without_lost_nodes();
+  cluster.disable_checks();
+  cluster.connect_only({3, 4, 5, 6});
+  restart_nodes({3, 4, 5, 6}, old_disks);
+  cluster.run_for(5s);
+  cluster.connect_all();
+  expect_halted_group();
+}
+
+TEST_F(RaftRecoveryElection, VoterThatLacksTheEntryOfAReplacementIsNotElected) {
+  cluster.connect_only({3, 4, 5, 6});
+  cluster.run_for(kVacancyTimeout + 1s);
+  cluster.connect_only({4, 5, 6});
+  cluster.replicate_command(6, "fourth copy");
+  const uint64_t index = cluster.get_state(6).log.get_last_index();
+  cluster.set_filter([&](const Packet& packet) {
+    return packet.recipient > 3 ||
+           (packet.recipient == 0 && cluster.get_state(0).log.get_last_index() < index);
+  });
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_committed("fourth copy"); }));
+  crash_nodes({4, 5, 6});
+  cluster.connect_only({0, 1, 2, 3});
+  cluster.run_for(3s);
+  declare_nodes_lost({4, 5, 6});
+  EXPECT_FALSE(cluster.wait_for_leader(10s));
+  restart_nodes({0}, blank_disks);
+  EXPECT_FALSE(cluster.wait_for_leader(10s));
+}
+
 // The histories differ at the end of the shorter one, or in entries that the leader has discarded.
 class RaftConflict : public RaftRecoveryElection, public testing::WithParamInterface<int> {
  protected:

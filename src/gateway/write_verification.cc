@@ -1,8 +1,22 @@
 #include "gateway/write_verification.h"
 
+#include <algorithm>
+
 #include "chunk/stripe_data.h"
 
 namespace caldera {
+namespace {
+
+Task<bool> is_fragment_readable(ClusterClient& cluster, const StripeRequest& request,
+                                uint32_t index, Duration timeout) {
+  const ReadMessage message{
+      {request.get_fragment_id(index), request.get_node(index), ReadClass::kForeground},
+      {request.ranges.front()}};
+  const Result<Buffer> payload = co_await cluster.read_from_node(message, {timeout});
+  co_return payload.has_value() && is_payload_intact(request, index, payload->get_bytes());
+}
+
+}  // namespace
 
 Task<bool> has_all_fragments(ClusterClient& cluster, const Location& written, Duration timeout) {
   StripeRequest request{
@@ -14,20 +28,13 @@ Task<bool> has_all_fragments(ClusterClient& cluster, const Location& written, Du
     request.add_range((written.entry.object_offset + written.entry.block_count - 1) * kCellSize,
                       kCellSize);
   }
-  uint32_t intact_count = 0;
-  const auto read_fragment = [&](uint32_t index) -> Task<> {
-    const ReadMessage message{
-        {request.get_fragment_id(index), request.get_node(index), ReadClass::kForeground},
-        {request.ranges.front()}};
-    const Result<Buffer> payload = co_await cluster.read_from_node(message, {timeout});
-    intact_count += payload && is_payload_intact(request, index, payload->get_bytes()) ? 1 : 0;
-  };
-  TaskScope reads;
+  std::vector<Task<bool>> reads;
+  reads.reserve(kFragmentCount);
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    reads.spawn(read_fragment(index));
+    reads.push_back(is_fragment_readable(cluster, request, index, timeout));
   }
-  co_await reads.join();
-  co_return intact_count == kFragmentCount;
+  const std::vector<bool> results = co_await wait_for_all(std::move(reads));
+  co_return std::ranges::count(results, false) == 0;
 }
 
 bool references_write(const Location& current, const Location& written) {

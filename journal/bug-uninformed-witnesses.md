@@ -25,3 +25,6 @@ minutes, or boots after 4 fixed hosts that had all been down.
 `RollbackWitnessesTest.FixedWitnessesThatWereDownDoNotConfirmAHistory` and `RollbackWitnessesTest.AColdStart*`.
 
 **Cost.** After a cold start without 8 or more of those 11 hosts, all groups wait for 10 minutes.
+
+**Next attempt.** Wait without a limit, and let `force-quorum` give up the fixed hosts. Its planner would have to recover a
+group that only waits for them, and a reconciling group would have to confirm without them.

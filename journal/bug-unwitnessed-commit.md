@@ -19,5 +19,6 @@ sent, so every power loss under load would halt the cluster.
 **Tests.** `RollbackWitnessesTest.APowerLossAtTheAcknowledgementLeavesEvidenceOfTheCommit`,
 `RollbackWitnessesTest.ANewHolderDoesNotServeAnUnwitnessedCommit` and `test_unwitnessed_rollback.py`.
 
-**Cost.** Every write has a third serial disk write. Discards and write-zeroes need 4 storage hosts, and so does the first
+**Cost.** Every write has a third serial disk write. In runs of 2 s on a loaded machine, the median at queue depth 1
+rose from 2.5 ms to between 5 and 7 ms. Discards and write-zeroes need 4 storage hosts, and so does the first
 open after a commit or a change of leader.

@@ -8,7 +8,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 |---|---|
 | The simulation has no oracle for fragments that are lost before an edit. | `tests/simulation` |
 | A snapshot or another management change succeeds before the witnesses have stored it, so a rollback of all metadata disks by 1 s can undo it unnoticed. | `metadata/shard_server.cc` |
-| A gateway whose clock stops, as in a paused VM, serves stale reads. | `protocol/session.h` |
 | A rollback of under about 10 s passes if the gateway has stopped and every informed witness stays down for 10 minutes. | `metadata/recovery/witnesses.cc` |
 | Three old metadata disks from a time of vacancies elect a fork. A conflict over 256 terms old is overwritten unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a forward jump of the clock, or after a second swap of old copies with under 15% free. `select_sources_for_space` ignores pending edits, and `move_fragments` may take a fourth unconfirmed disk. | `metadata/shard/source_retainer.cc` |

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/block_pool.h"
+#include "gateway/epoch_confirmation.h"
 #include "nbd/wire.h"
 
 namespace caldera {
@@ -125,6 +126,7 @@ Task<> VolumeDevice::elect_writer_and_write(nbd::Operation operation, Buffer dat
 
 Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(uint64_t offset,
                                                                               uint64_t length) {
+  co_await confirm_epoch(open_volume_->volume);
   const uint64_t end = offset + length;
   std::vector<nbd::AllocationExtent> extents;
   for (size_t location_count = 0; offset < end && location_count < kAllocationStepBlockCount;) {

@@ -1,5 +1,6 @@
 #include "gateway/volume_reader.h"
 
+#include "gateway/epoch_confirmation.h"
 #include "gateway/volume.h"
 
 namespace caldera {
@@ -17,6 +18,25 @@ void complete_operation(nbd::Operation& operation, BufferChain& blocks) {
 }  // namespace
 
 void VolumeReader::start_read(nbd::Operation operation) {
+  unconfirmed_reads_.push_back(std::move(operation));
+  if (confirmations_.empty()) {
+    confirmations_.spawn(confirm_reads());
+  }
+}
+
+// The reads that arrive together, or during one confirmation, share the next one.
+Task<> VolumeReader::confirm_reads() {
+  co_await yield_to_ready_tasks();
+  while (!unconfirmed_reads_.empty()) {
+    std::vector<nbd::Operation> operations = std::exchange(unconfirmed_reads_, {});
+    co_await confirm_epoch(volume_);
+    for (nbd::Operation& operation : operations) {
+      start_confirmed_read(std::move(operation));
+    }
+  }
+}
+
+void VolumeReader::start_confirmed_read(nbd::Operation operation) {
   if (!volume_.is_readable()) {
     tasks_.spawn(read_with_retries(std::move(operation)));
     return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <vector>
 
 #include "blockmap/map_read.h"
 #include "blockmap/read_ahead.h"
@@ -46,6 +47,8 @@ class VolumeReader {
   void start_read(nbd::Operation operation);
 
  private:
+  Task<> confirm_reads();
+  void start_confirmed_read(nbd::Operation operation);
   void update_poller();
   Task<> read_from_window(nbd::Operation operation);
   Task<> read_with_retries(nbd::Operation operation);
@@ -55,6 +58,8 @@ class VolumeReader {
   ReadList reads_;
   ScanState scan_;
   TaskScope tasks_;
+  std::vector<nbd::Operation> unconfirmed_reads_;
+  TaskScope confirmations_;
 };
 
 }  // namespace caldera

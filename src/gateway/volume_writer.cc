@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/counters.h"
+#include "gateway/epoch_confirmation.h"
 #include "gateway/write_verification.h"
 
 namespace caldera {
@@ -132,9 +133,11 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
     co_return Status();
   }
   // While the tail cannot shrink, its remaining entries are for discards that free something.
-  if (write.data.empty() && write_path.is_out_of_space() &&
-      co_await volume_.is_known_zero(write.first_block, write.first_block + write.block_count)) {
-    co_return Status();
+  if (write.data.empty() && write_path.is_out_of_space()) {
+    co_await confirm_epoch(volume_);
+    if (co_await volume_.is_known_zero(write.first_block, write.first_block + write.block_count)) {
+      co_return Status();
+    }
   }
   for (std::optional outcome = previous_outcome; outcome;) {
     CO_ASSIGN_OR_RETURN(write.lease, co_await volume_.wait_for_lease());

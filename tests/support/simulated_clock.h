@@ -15,6 +15,9 @@ class SimulatedClock final : public Clock {
 
   void shift_wall_time(Duration shift) { wall_origin_ += shift; }
 
+  // Lets a paused process continue at `time`, as if its clock had stopped then.
+  void set_time(Instant time) { origin_ += time - get_time(); }
+
   // Returns a virtual time at which get_time() has just reached `local_time`.
   Instant to_virtual_time(Instant local_time) const {
     if (local_time <= origin_) {

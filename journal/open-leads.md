@@ -12,8 +12,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Three old metadata disks from a time of vacancies elect a fork. A conflict over 256 terms old is overwritten unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a forward jump of the clock, or after a second swap of old copies with under 15% free. `select_sources_for_space` ignores pending edits, and `move_fragments` may take a fourth unconfirmed disk. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
-| A first write under 2 s old may overtake another client's. A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
-| A displaced client returns after a loss of metadata. A displaced large write is partly applied. | [writer-identity.md](writer-identity.md) |
+| A pause of a relay under 2 s does not count towards a first write's age. A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
+| A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
 | Two swaps of volume names during a backup may back up the wrong volume. A dangling `disk` link is replaced by a blank file. | `management/image_export.cc`, `runtime/uring/disk_file.cc` |

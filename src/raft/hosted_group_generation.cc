@@ -82,8 +82,11 @@ void HostedGroup::install_generation(GenerationStart start) {
   }
   // The position of an earlier attempt is above all of the history that it has not fenced.
   if (start.position_limit) {
-    predecessor.set_position_limit(std::max({*start.position_limit, superseding_position_,
-                                             previous_limit.value_or(start.get_position())}));
+    // With a leader, this replica may have advanced since the plan, and the group needs no
+    // recovery.
+    const uint64_t own_position = had_predecessor_leader_ ? 0 : start.get_position();
+    predecessor.set_position_limit(std::max(
+        {*start.position_limit, superseding_position_, previous_limit.value_or(own_position)}));
   } else {
     predecessor.clear_position_limit();
   }

@@ -56,8 +56,16 @@ bool HostedGroup::prepare_to_store(std::string_view command) {
   return version <= context_.store.get_format_version();
 }
 
-// The leader sends a dropped message's entries again.
 void HostedGroup::receive_message(const Message& message) {
+  if (!needs_history_check(message)) {
+    deliver_message(message);
+  } else if (history_check_peers_.insert(message.peer).second) {
+    history_checks_.spawn(check_history(message));
+  }
+}
+
+// The leader sends a dropped message's entries again.
+void HostedGroup::deliver_message(const Message& message) {
   const bool is_storable = std::ranges::all_of(message.entries, [this](const Entry& entry) {
     return entry.get_type() != EntryType::kCommand || prepare_to_store(entry.get_data());
   });
@@ -99,6 +107,7 @@ void HostedGroup::process_output() {
   timer_.schedule_at(deadline);
   context_.store.raise_format_version(state_machine_.get_format_version());
   update_leadership();
+  replica_.set_confirmed_index(state_machine_.get_confirmed_index());
   replica_.discard_entries(applied_index_, !transfer_targets_.empty(), now);
   leader_deadline_ = Instant::max();
   if (Leadership* const leadership = replica_.get_leadership()) {

@@ -107,6 +107,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Task<> transfer_checkpoint(std::string address);
   void install_checkpoint(ReceivedCheckpoint checkpoint);
 
+  void deliver_message(const Message& message);
+  bool needs_history_check(const Message& message) const;
+  Task<> check_history(Message message);
+
   bool is_provisional_formation() const;
   bool admit_history(const Message& message);
   void start_removal_check(std::vector<std::string> addresses);
@@ -163,6 +167,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Instant removal_check_time_ = Instant::min();  // No check starts before it.
   std::vector<std::string> initial_pieces_;
   std::string leader_hint_;
+  bool is_abandoning_fork_ = false;  // Implies `is_abandoning_`.
+  uint64_t min_target_version_ = 0;  // Members with a lower one may continue a fork.
+  uint64_t checked_term_ = 0;        // Its leader has passed check_history().
+  std::set<std::string> history_check_peers_;
 
   // So does the start of a generation.
   std::optional<GenerationStart> generation_start_;
@@ -187,6 +195,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Instant leader_deadline_ = Instant::max();  // Of `timer_`, if this replica leads.
   TaskScope transfers_;
   TaskScope removal_checks_;
+  TaskScope history_checks_;
   TaskScope predecessor_check_tasks_;
 };
 

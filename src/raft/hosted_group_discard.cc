@@ -101,7 +101,11 @@ bool HostedGroup::may_discard(const proto::ReplicaReport& other) const {
 
 void HostedGroup::discard_requested_state() {
   const bool is_removed = removal_proof_ && may_discard(*removal_proof_);
-  if (is_abandoning_ || (is_removed && has_unrecorded_generation())) {
+  if (std::exchange(is_abandoning_fork_, false)) {
+    log_warning("raft_fork_abandoned", {{"group", id_}, {"index", applied_index_}});
+    replica_.abandon_fork();
+    is_abandoning_ = false;
+  } else if (is_abandoning_ || (is_removed && has_unrecorded_generation())) {
     log_warning("raft_history_abandoned", {{"group", id_}, {"generation", get_own_generation()}});
     // The real cluster may yet add a shard with this number.
     replica_.abandon_history(std::exchange(is_abandoning_, false) && id_ != kClusterGroup);

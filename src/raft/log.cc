@@ -89,7 +89,8 @@ void Log::discard_first_entry() {
     configurations_.erase(configurations_.begin(),
                           std::prev(configurations_.find(prefix_index_ + 1)));
   }
-  if (terms_.size() > kMaxKnownTermCount && std::next(terms_.begin())->first <= prefix_index_) {
+  if (terms_.size() > kMaxKnownTermCount &&
+      std::next(terms_.begin())->first <= std::min(prefix_index_, retained_index_)) {
     terms_.erase(terms_.begin());
   }
   prefix_term_ = slot.entry.get_term();

@@ -54,6 +54,9 @@ class Log {
   }
   uint64_t get_previous_configuration_index() const { return find_previous_configuration()->first; }
 
+  // Exempts the terms from `index` on from the bound of lacks_entry(). Zero exempts none.
+  void retain_terms_from(uint64_t index) { retained_index_ = index == 0 ? UINT64_MAX : index; }
+
   void append(Entry entry);
   void truncate_after(uint64_t index);
   void discard_first_entry();
@@ -78,6 +81,7 @@ class Log {
   uint64_t prefix_index_;
   uint64_t prefix_term_;
   uint64_t prefix_end_offset_ = 0;
+  uint64_t retained_index_ = UINT64_MAX;
   std::deque<Slot> slots_;
   Configurations configurations_;       // One or two of them are at or before the prefix index.
   std::map<uint64_t, uint64_t> terms_;  // By the first index known to have the term.

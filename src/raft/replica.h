@@ -81,6 +81,7 @@ class Replica {
   void forget_predecessor();
   void clear_position_limit();
 
+  void set_confirmed_index(uint64_t index) { state_.log.retain_terms_from(index); }
   void set_disk_damaged(bool is_damaged) { state_.is_disk_damaged = is_damaged; }
   void set_rolled_back(bool is_rolled_back) { state_.is_rolled_back = is_rolled_back; }
 
@@ -96,6 +97,9 @@ class Replica {
   // As discard_state(), for a history that has never served. It also forgets the term, which would
   // disturb the group that this replica joins next.
   void abandon_history(bool may_form_group);
+
+  // The same, but keeps the replica id: the disk was an old copy, and now is a still older one.
+  void abandon_fork();
 
   // Makes this the only member, with a log and a term that start at `first_index`. The driver must
   // store the new state before the next Write.

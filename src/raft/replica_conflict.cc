@@ -35,6 +35,12 @@ std::string Replica::find_conflict(const Message& message) const {
   return {};
 }
 
+void Replica::abandon_fork() {
+  const uint64_t replica_id = state_.hard_state.replica_id();
+  abandon_history(false);
+  state_.hard_state.set_replica_id(replica_id);
+}
+
 void Replica::halt_replica(std::string conflict, const std::string& peer, Instant now) {
   state_.conflict = std::move(conflict);
   become_follower(now);

@@ -20,4 +20,8 @@ bool proves_removal(const proto::ReplicaReport& other, const proto::ReplicaRepor
 // a history that continues that of the predecessor without it, or another start of that generation.
 bool proves_abandonment(const proto::ReplicaReport& other, const proto::ReplicaReport& replica);
 
+// Whether `replica` has left the history of `other` under an earlier layout, and has served nothing
+// since.
+bool proves_unserved_fork(const proto::ReplicaReport& other, const proto::ReplicaReport& replica);
+
 }  // namespace caldera::raft

@@ -39,17 +39,7 @@ bool FaultInjector::mount_blank_metadata_disks() {
   for (Node* node : draw_metadata_majority()) {
     images.emplace_back(node, node->monitored_disk->make_blank_image());
   }
-  if (!mount_metadata_substitutes(images)) {
-    return false;
-  }
-  // A leader that keeps running may fill the substitutes, and then commit on them.
-  for (Node* node : cluster_.get_nodes(NodeRole::kMetadata)) {
-    if (!options_.permits_metadata_disasters && !node->has_substitute_disk &&
-        node->process.is_running()) {
-      node->process.restart();
-    }
-  }
-  return true;
+  return mount_metadata_substitutes(images);
 }
 
 bool FaultInjector::mount_old_metadata_disks() {

@@ -43,6 +43,17 @@ bool may_abandon_generation(const HistoryGuard::GuardedGroup& group) {
                             &raft::MemberStatus::is_learner) == 1;
 }
 
+std::vector<Address> list_members(const raft::Group& group) {
+  std::vector<Address> addresses;
+  const raft::GroupStatus status = group.get_status();
+  for (const raft::MemberStatus& member : status.members) {
+    if (!member.is_learner) {
+      addresses.push_back(member.address);
+    }
+  }
+  return addresses;
+}
+
 }  // namespace
 
 HistoryGuard::HistoryGuard(GuardedGroup group, ClusterClient& cluster)
@@ -152,12 +163,8 @@ Task<> HistoryGuard::guard_history() {
   if (!needs_confirmation) {
     advance_state(HistoryStatus::STATE_CURRENT);
   }
-  proto::ChangeHistoryRequest timeline;
-  if (group_.replica.get_format_version() >= kFormatVersion2) {
-    timeline.set_gap_length(1 + cluster_.get_runtime().random.draw_below(UINT32_MAX));
-  }
-  timeline.set_needs_confirmation(needs_confirmation);
-  co_await commit_change(timeline);
+  std::vector<Address> members = list_members(group_.replica);
+  co_await start_timeline(needs_confirmation);
   if (const std::string& gateway = group_.get_history().get_record().witness_gateway();
       !gateway.empty()) {
     halt_for_lost_commit(gateway);
@@ -177,7 +184,29 @@ Task<> HistoryGuard::guard_history() {
     while (may_abandon_generation(group_)) {
       co_await sleep_for(kRetryInterval);
     }
+    tasks_.spawn(record_member_changes(std::move(members)));
     co_await publish_positions();
+  }
+}
+
+Task<> HistoryGuard::start_timeline(bool needs_confirmation) {
+  proto::ChangeHistoryRequest timeline;
+  if (group_.replica.get_format_version() >= kFormatVersion2) {
+    timeline.set_gap_length(1 + cluster_.get_runtime().random.draw_below(UINT32_MAX));
+  }
+  timeline.set_needs_confirmation(needs_confirmation);
+  co_await commit_change(timeline);
+}
+
+// An idle group has no other new position, by which the witnesses could tell it from a fork of
+// its earlier members.
+Task<> HistoryGuard::record_member_changes(std::vector<Address> members) {
+  while (check_current()) {
+    if (std::vector<Address> current = list_members(group_.replica); current != members) {
+      members = std::move(current);
+      co_await start_timeline(false);
+    }
+    co_await sleep_for(kWitnessSelectionInterval);
   }
 }
 

@@ -306,6 +306,27 @@ TEST_F(RaftRecoveryElection, VoterThatLacksTheEntryOfAReplacementIsNotElected) {
   EXPECT_FALSE(cluster.wait_for_leader(10s));
 }
 
+TEST_F(RaftRecoveryElection, UnconfirmedForkDetectsItsConflictAfterAnyNumberOfTerms) {
+  const uint64_t confirmed_index = cluster.get_committed_count();
+  cluster.expect_commit(0s);
+  cluster.expect_commit(0s);
+  const std::vector current_disks{cluster.get_node(0).disk};
+  cluster.disable_checks();
+  restart_nodes(all_nodes, old_disks);
+  for (const size_t node : all_nodes) {
+    cluster.get_node(node).replica->set_confirmed_index(confirmed_index);
+  }
+  for (int term_count = 0; term_count < 300; ++term_count) {
+    cluster.run_for(1s);
+    const size_t leader = cluster.find_leader().value();
+    ASSERT_TRUE(cluster.get_leadership(leader)->start_transfer(leader == 6 ? "5" : "6",
+                                                               cluster.get_time()));
+  }
+  cluster.run_for(1s);
+  restart_nodes({0}, current_disks);
+  expect_halted_group();
+}
+
 // The histories differ at the end of the shorter one, or in entries that the leader has discarded.
 class RaftConflict : public RaftRecoveryElection, public testing::WithParamInterface<int> {
  protected:

@@ -198,14 +198,6 @@ Scenario draw_scenario(uint64_t seed) {
         draw_one_of(random, {kFormatVersion1, kFormatVersion2});
     scenario.faults.weights["finalize_upgrade"] = draw_one_of(random, {0, 2, 8});
   }
-  // A disk that is lost while other members are vacant can leave only a forced quorum, and that
-  // revokes the workload's attachments. Only `disaster_faults` include that schedule.
-  const auto& weights = scenario.faults.weights;
-  const bool loses_disks = scenario.audits_status_under_faults || weights.contains("empty_disk") ||
-                           weights.contains("bit_rot") || weights.contains("damaged_sectors");
-  if (scenario.faults.limit != FaultLimit::kFaultModel && loses_disks) {
-    scenario.cluster.metadata.raft.replica.vacancy_timeout = 1h;
-  }
   if (random.draw_bool(0.25)) {
     scenario.disaster_faults = draw_disaster_options(random);
   }

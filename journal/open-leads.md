@@ -9,7 +9,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | The simulation has no oracle for fragments that are lost before an edit. | `tests/simulation` |
 | A snapshot or another management change succeeds before the witnesses have stored it, so a rollback of all metadata disks by 1 s can undo it unnoticed. | `metadata/shard_server.cc` |
 | A rollback of under about 10 s passes if the gateway has stopped and every informed witness stays down for 10 minutes. | `metadata/recovery/witnesses.cc` |
-| Three old metadata disks from a time of vacancies elect a fork. A conflict over 256 terms old is overwritten unseen. | [metadata-forks.md](metadata-forks.md) |
+| Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a forward jump of the clock, or after a second swap of old copies with under 15% free. `select_sources_for_space` ignores pending edits, and `move_fragments` may take a fourth unconfirmed disk. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
 | A pause of a relay under 2 s does not count towards a first write's age. A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
@@ -36,9 +36,7 @@ These seeds fail at commit 769a0e2, and have not been analyzed. Any change redra
 
 | Symptom | Seeds |
 |---|---|
-| No quorum with a minority of disks lost | 5007618, 5218169, 7005306, 7009393 |
 | Four fragments stay missing unreported; probably the delayed edit that is fixed | 5209283 |
-| `declare-lost` names a node without a disk fault | 5207820, 5300822, 5302970, 5311743, 7003602 |
 | A recovery stays unfinished | 5207550, 7016808 |
 | `ENOSPC`, or space that stays used | 5313963, 5312838, 5313094 |
 
@@ -47,11 +45,11 @@ loss. Probably its heartbeat waits on the dead connection for `kControlAttemptTi
 In seed 7016808 a client keeps the identity of a cluster on blank disks. In 5207550 a shard never leaves `STATE_AWAITING_GROUPS`.
 
 The fault `late_messages` did not find the late open or the late map load in 400 seeds of the unfixed code. With
-`requests_after_takeover`, 1 of 500 found the first. The injector still avoids some schedules with vacancies and old disks,
+`requests_after_takeover`, 1 of 500 found the first. The injector loses no metadata disk among substitutes outside the last round,
 no oracle requires progress during a tolerated fault, and a drain that waits for retained sources need not finish.
 
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
-Why the ledger had seen a new reference was not traced.
+The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.
 
 `OneSpareHostTest` waits until no
 rebalance can take the spare host, and `known_issues/test_rebalance_to_spare_host.py` has the other case.

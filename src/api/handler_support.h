@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <queue>
 
 #include "api/handlers.h"
 #include "management/json.h"
@@ -53,6 +54,28 @@ inline std::string get_page_key(const management::NodeCredential& credential) {
   return credential.node.name;
 }
 
+inline bool matches_page(const std::string& key, const std::string& after,
+                         const std::string& search) {
+  return key > after && key.contains(search);
+}
+
+// Returns a filter for keys in any order. It accepts at least those that load_page() needs: the
+// page, and the key after it.
+inline auto make_page_filter(const Json& arguments) {
+  return [limit = arguments.value("limit", kDefaultPageSize), after = arguments.value("after", ""),
+          search = arguments.value("search", ""),
+          lowest_keys = std::priority_queue<std::string>()](const std::string& key) mutable {
+    if (!matches_page(key, after, search)) {
+      return false;
+    }
+    lowest_keys.push(key);
+    if (lowest_keys.size() - 1 > limit) {
+      lowest_keys.pop();
+    }
+    return key <= lowest_keys.top();
+  };
+}
+
 // The cursor is a key, so concurrent changes make a client skip or repeat no other item.
 template <typename Item>
 Task<Result<Json>> load_page(Task<Result<std::vector<Item>>> listing,
@@ -67,7 +90,7 @@ Task<Result<Json>> load_page(Task<Result<std::vector<Item>>> listing,
   CO_ASSIGN_OR_RETURN(const std::vector<Item> items, co_await listing);
   std::multimap<std::string, const Item*> matches;
   for (const Item& item : items) {
-    if (std::string key = get_page_key(item); key > after && key.contains(search)) {
+    if (std::string key = get_page_key(item); matches_page(key, after, search)) {
       matches.emplace(std::move(key), &item);
     }
   }

@@ -40,6 +40,9 @@ struct Route {
   // `arguments` is an object with the path variables and the validated parameters.
   Task<Result<Json>> (*handler)(management::Context context, const Json& arguments);
 
+  // The handler holds a row for every snapshot of the cluster, unless it has the argument "volume".
+  bool loads_all_snapshots = false;
+
   bool is_read_only() const { return method == "GET"; }
   std::vector<std::string> get_path_variables() const;
 

@@ -183,6 +183,14 @@ Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, AccessL
 Task<HttpResponse> Service::run_operation(const Route& route, const Json& arguments,
                                           std::optional<std::string> idempotency_key) {
   const management::Context context{cluster_, get_time() + options_.operation_timeout};
+  std::optional<Semaphore::Permit> lock;
+  if (route.loads_all_snapshots && !arguments.contains("volume")) {
+    lock = co_await run_until_deadline(snapshot_listing_lock_.acquire(), context.deadline);
+    if (!lock) {
+      co_return make_error_response(
+          {ErrorCode::kOverloaded, "other listings of all snapshots are in progress"});
+    }
+  }
   const auto permit = co_await run_until_deadline(operation_slots_.acquire(), context.deadline);
   if (!permit) {
     co_return make_error_response(

@@ -34,6 +34,7 @@ class Service {
   ServiceOptions options_;
   ClusterClient cluster_;
   Semaphore operation_slots_;
+  Semaphore snapshot_listing_lock_{1};  // One such listing can take hundreds of MiB.
   Instant next_refusal_log_time_ = Instant::min();
 };
 

@@ -223,7 +223,8 @@ Task<Result<Json>> list_volume_usage(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> list_cluster_usage(Context context, const Json& arguments) {
-  return load_page(management::list_cluster_usage(context), management::make_usage_json, arguments);
+  return load_page(management::list_cluster_usage(context, make_page_filter(arguments)),
+                   management::make_usage_json, arguments);
 }
 
 Task<Result<Json>> get_usage_total(Context context, const Json& /*arguments*/) {

@@ -16,11 +16,21 @@ constexpr Duration kPromptMeasurementTimeout = 2s;
 
 class UsageListing {
  public:
+  explicit UsageListing(UsageFilter is_selected = {}) : is_selected_(std::move(is_selected)) {}
+
   void add_page(ShardId shard, const proto::ListUsageResponse& page) {
     for (const proto::MapUsage& map : page.maps()) {
+      std::optional<uint64_t> previous_version;
       for (const proto::MapUsage::Row& row : map.rows()) {
-        indexes_.try_emplace({shard, MapId(map.map()), Version(row.version())}, rows_.size());
-        rows_.push_back(make_usage(shard, map, row));
+        const bool is_oldest = std::exchange(previous_version, row.version()) != row.version();
+        Usage usage = make_usage(shard, map, row);
+        if (is_selected_ && !is_selected_(usage.name)) {
+          continue;
+        }
+        if (is_oldest) {
+          indexes_.try_emplace({shard, MapId(map.map()), Version(row.version())}, rows_.size());
+        }
+        rows_.push_back(std::move(usage));
       }
     }
     add_dependents(shard, page);
@@ -67,6 +77,7 @@ class UsageListing {
             .figures = make_usage_figures(row.figures())};
   }
 
+  UsageFilter is_selected_;
   std::vector<Usage> rows_;
   std::map<MapReference, size_t> indexes_;  // Of the oldest row of each version.
   std::map<MapReference, std::set<std::string>> dependents_;
@@ -128,8 +139,8 @@ Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume)
   co_return listing.take_rows();
 }
 
-Task<Result<std::vector<Usage>>> list_cluster_usage(Context context) {
-  UsageListing listing;
+Task<Result<std::vector<Usage>>> list_cluster_usage(Context context, UsageFilter is_selected) {
+  UsageListing listing(std::move(is_selected));
   CO_RETURN_IF_ERROR(co_await run_for_each_shard(
       context, [&](ShardId shard) { return load_shard_usage(context, shard, listing); }));
   co_return listing.take_rows();

@@ -1,6 +1,7 @@
 // The space that volumes and snapshots use. docs/usage.md defines the figures.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,8 +32,11 @@ struct UsageTotal {
 // that have changed since their last measurement.
 Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume);
 
+using UsageFilter = std::function<bool(const std::string& name)>;
+
 // Returns the recorded usage of all volumes, the trash and the deleted snapshots, by volume name.
-Task<Result<std::vector<Usage>>> list_cluster_usage(Context context);
+// If `is_selected` is set, it gets each row's name once, in any order.
+Task<Result<std::vector<Usage>>> list_cluster_usage(Context context, UsageFilter is_selected = {});
 
 // `rows` is a result of list_cluster_usage().
 UsageTotal sum_usage(const std::vector<Usage>& rows);

@@ -45,10 +45,11 @@ Status run_usage(const GlobalOptions& options, const Arguments& arguments) {
   if (arguments.volume && arguments.prints_total) {
     return make_error(ErrorCode::kInvalidArgument, "NAME and --total exclude each other");
   }
-  ASSIGN_OR_RETURN(const auto usage,
-                   arguments.volume
-                       ? run_operation(options, management::list_usage, *arguments.volume)
-                       : run_operation(options, management::list_cluster_usage));
+  ASSIGN_OR_RETURN(
+      const auto usage,
+      arguments.volume
+          ? run_operation(options, management::list_usage, *arguments.volume)
+          : run_operation(options, management::list_cluster_usage, management::UsageFilter()));
   if (arguments.prints_total) {
     print_total(options, management::sum_usage(usage));
   } else {

@@ -1,53 +1,15 @@
 """One client or command that stalls the others, or takes their resources."""
 
-import contextlib
-import re
-import time
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-
-from harness.api import ApiClient
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import GIB, MIB, TIB
-from harness.known_issue import check_promise, check_promise_within, expect_failure
+from harness.known_issue import check_promise, expect_failure
 from harness.load import repeat_in_background
+from harness.overload import read_process_file, write_scattered_blocks
 from harness.scenarios import SMALL_CLUSTER
-
-
-def write_scattered_blocks(client, block_count):
-    for start in range(0, block_count, 500):
-        for cookie in [client.begin_write(2 * index * BLOCK_SIZE, b"s" * BLOCK_SIZE)
-                       for index in range(start, start + 500)]:
-            client.wait_for_reply(cookie)
-
-
-def read_process_file(cluster, name, file_name):
-    return Path(f"/proc/{cluster.get_nodes()[name]['pid']}/{file_name}").read_text()
 
 
 def get_cpu_ticks(cluster, name):
     return int(read_process_file(cluster, name, "stat").split()[13])
-
-
-@expect_failure("a diff has no deadline, and keeps its slot after its client has left")
-def test_abandoned_diff_requests_do_not_block_the_api(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    client = Client(cluster.create_attached_volume("vm", 16 * MIB))
-    cluster.run("snapshot", "create", "vm@first")
-    write_scattered_blocks(client, 2000)
-    cluster.run("snapshot", "create", "vm@second")
-    cluster.run("volume", "detach", "vm", "--force")
-    time.sleep(5)  # A destage moves the entries to pages on the storage nodes.
-    cluster.kill_nodes(*cluster.get_node_names("storage"))
-    api = ApiClient(cluster, "read-only")
-    for _ in range(16):
-        with contextlib.closing(api.create_connection()) as connection:
-            connection.request("GET", "/v1/volumes/vm/snapshots/second/diff?base=vm@first",
-                               headers={"Authorization": f"Bearer {api.token}"})
-            time.sleep(0.2)
-
-    check_promise_within(35, lambda: api.send_request("GET", "/v1/volumes").status == 200,
-                         "the API refuses every request")
 
 
 @expect_failure("the requests of one connection run back to back, each over a million blocks")
@@ -66,26 +28,6 @@ def test_block_status_requests_take_turns_with_other_volumes(start_cluster):
             scanner.wait_for_reply(cookie)
 
     check_promise(len(reads) >= request_count // 2, f"the neighbor had {len(reads)} turns")
-
-
-@expect_failure("each request builds the whole list, whatever its limit")
-def test_concurrent_listings_share_their_memory(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    cluster.run("volume", "create", "--size", GIB, *(f"vm-{index}" for index in range(5000)))
-    for index in range(10):
-        cluster.run("snapshot", "create", "--all", f"nightly-{index}")
-    api = ApiClient(cluster, "read-only")
-
-    def get_peak_bytes():
-        return int(re.search(r"VmHWM:\s*(\d+)",
-                             read_process_file(cluster, "metadata-0", "status"))[1]) << 10
-
-    initial_bytes = get_peak_bytes()
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(lambda _: api.send_request("GET", "/v1/usage?limit=1"), range(16)))
-
-    growth = get_peak_bytes() - initial_bytes
-    check_promise(growth < 128 * MIB, f"16 rows took {growth // MIB} MiB")
 
 
 @expect_failure("each snapshot command scans the snapshots of its volume")

@@ -186,7 +186,8 @@ Task<Result<uint64_t>> export_image(Context context, std::string source, ImageSi
       is_snapshot ? parse_snapshot_name(source)
                   : Result<SnapshotName>({source, make_temporary_name(context, "export-")}));
   CO_ASSIGN_OR_RETURN(const Targets targets,
-                      co_await resolve_snapshots(steps.renew_deadline(), {name}));
+                      co_await run_until_interrupted(
+                          resolve_snapshots(steps.renew_deadline(), {name}), options.interruption));
   const Target& target = targets.front();
   if (is_snapshot) {
     co_return co_await export_snapshot(steps, name, target, image, options);

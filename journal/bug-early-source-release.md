@@ -15,5 +15,14 @@ disks returned, in each of these cases:
 **Cost.** After over 3 disks of one stripe were replaced within 7 days, sources use space, and writes can fail
 or wait until the operator sets `accept_data_loss`. `status` warns of that. Repairs can grow the table beyond its limit.
 
-**What remains.** Nothing tells a replacement from an interim disk, so the 7 days stay. A complete copy of a
-stopped disk has the same bytes as its original, and so gets no sources: see `known_issues/test_interim_disks.py`.
+## Further causes
+
+| Cause | Fix | Test |
+|---|---|---|
+| A forward step of the wall clock confirmed the disks. | Leaders count monotonic time, and log it from format version 3 on. Each change of the leader can add 10 minutes. | `ChunksSurviveAForwardStepOfTheWallClock` |
+| A release for space judged a chunk by its placement before a pending edit. | No release selects a chunk with a pending edit or retention. | `PendingEditTest` |
+| A complete copy of a disk file passed for a restart. | The registration identifies the file by its inode and birth time. | `test_interim_disks.py` |
+
+**What remains.** Nothing tells a replacement from an interim disk, so the 7 days stay. A node that continues on its own
+file sees the same bytes and messages whether or not a copy exists. To survive a rollback to that copy, the cluster could
+never delete moved data: see `known_issues/test_storage_rollback.py`. Copies of block devices are not recognized.

@@ -10,7 +10,7 @@ fragments after four original disks returned.
 
 **Test.** `test_repeated_disk_swaps.py`. Both cases failed before the fix.
 
-**Cost.** A returned original is unconfirmed for 7 days too. Fewer sources are released without `accept_data_loss`.
+**Cost.** A returned original is unconfirmed for 7 days too, [unless it is still referenced](bug-retention-costs.md). Fewer sources are released without `accept_data_loss`.
 
 **What remains.** Copies of a disk share its identifier. For them, only the first retention in a map tells
 older sources from newer ones, so a second swap within 7 days is not protected below 15% of free space.

@@ -15,6 +15,15 @@ unconfirmed disk only if no other host can store it.
 **Cost.** Such a read first probes one row of each placement. A replacement may exceed a rack's limit until the
 chunk is spread again.
 
-**What remains.** With fewer than 8 confirmed hosts, that repair may have to take a fourth interim disk, also
-because a rebalance has taken the last confirmed one. The chunk then needs an interim disk. `known_issues/test_interim_disks.py` shows it. A source for the first three fragments too
-would add a record for every chunk of every replaced disk, for 7 days. That was not built.
+## A forced fourth interim disk
+
+With fewer than 8 confirmed hosts, the repair has to take a fourth interim disk. It now also stores the fragment on a
+confirmed disk, beside another fragment of the chunk, and names that copy in the source. A source for the first three
+fragments instead would add a record for every chunk of every replaced disk.
+
+**Tests.** `InterimSpareHostsTest`, `test_interim_disks.py` and `test_chunks_survive_a_rebalance_onto_the_spare_host`,
+which failed before the fix.
+
+**Cost.** One more fragment for each such repair, for up to 7 days.
+
+**What remains.** The copy is omitted if no confirmed disk accepts it, and is not rebuilt if its node dies.

@@ -10,7 +10,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | A snapshot or another management change succeeds before the witnesses have stored it, so a rollback of all metadata disks by 1 s can undo it unnoticed. | `metadata/shard_server.cc` |
 | A rollback of under about 10 s passes if the gateway has stopped and every informed witness stays down for 10 minutes. | `metadata/recovery/witnesses.cc` |
 | Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
-| Retained sources are released after 7 days, or early after a forward jump of the clock, or after a second swap of old copies with under 15% free. `select_sources_for_space` ignores pending edits, and `move_fragments` may take a fourth unconfirmed disk. | `metadata/shard/source_retainer.cc` |
+| Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
 | A pause of a relay under 2 s does not count towards a first write's age. A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
@@ -46,7 +46,7 @@ In seed 7016808 a client keeps the identity of a cluster on blank disks. In 5207
 
 The fault `late_messages` did not find the late open or the late map load in 400 seeds of the unfixed code. With
 `requests_after_takeover`, 1 of 500 found the first. The injector loses no metadata disk among substitutes outside the last round,
-no oracle requires progress during a tolerated fault, and a drain that waits for retained sources need not finish.
+and no oracle requires progress during a tolerated fault.
 
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.

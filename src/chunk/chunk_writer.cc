@@ -3,6 +3,7 @@
 #include "chunk/chunk_encoder.h"
 #include "chunk/failure_domain_map.h"
 #include "chunk/source_list.h"
+#include "chunk/source_placement.h"
 #include "protocol/storage_methods.h"
 
 namespace caldera {
@@ -58,31 +59,30 @@ class ChunkWriter::Upload {
 
   // Gives fragment `index` a new name, on `node`.
   void redirect_fragment(uint32_t index, NodeId node) {
-    output_.reservations.push_back(session_.reserve_object());
-    output_.chunk.replace_fragment(index, node, output_.reservations.back().get_id());
+    output_.chunk.replace_fragment(index, node, reserve_name());
   }
 
-  Result<NodeId> choose_replacement(uint32_t index) {
-    const Placement& placement = output_.chunk.placement;
+  // `unplaced` are the fragments that have yet to be redirected, possibly to unconfirmed disks.
+  Result<NodeId> choose_replacement(uint32_t index, FragmentMask unplaced = 0) {
     // The source of a repair lacks the lost fragment, so it may not replace an eighth confirmed
-    // disk.
-    if (count_fragments(find_unconfirmed_fragments() & ~to_fragment_mask(index)) >=
+    // disk. The second choice is the successor of that fragment's disk, which returns if it leaves.
+    if (count_fragments((find_unconfirmed_fragments() | unplaced) & ~to_fragment_mask(index)) >=
         kParityFragmentCount) {
-      std::vector<NodeId> excluded = failed_nodes_;
-      for (const auto& [id, node] : writer_.cluster_.get_storage_nodes()) {
-        if (node.info.substitution_time() != 0) {
-          excluded.push_back(id);
-        }
+      if (const auto node = choose_matching_node(
+              index, [](const auto& info) { return info.substitution_time() == 0; })) {
+        return *node;
       }
-      if (Result<NodeId> node = nodes_.choose_replacement(placement, index, space_class_, excluded);
-          node && nodes_.accepts_writes(*node)) {
-        return node;
+      if (const auto node = choose_matching_node(index, [&](const auto& info) {
+            return has_same_name(writer_.cluster_, NodeId(info.id()),
+                                 output_.chunk.placement[index]);
+          })) {
+        return *node;
       }
     }
-    return nodes_.choose_replacement(placement, index, space_class_, failed_nodes_);
+    return nodes_.choose_replacement(output_.chunk.placement, index, space_class_, failed_nodes_);
   }
 
-  Task<Result<WrittenChunk>> store_fragments(SourceLister list_sources) {
+  Task<Status> store_fragments() {
     writer_.redirect_budget_.record_request();
     const auto interval = std::chrono::duration_cast<Duration>(
         kPutIntervalPerRow * get_row_count(output_.chunk.block_count) *
@@ -100,8 +100,34 @@ class ChunkWriter::Upload {
     while (!stores.empty() && status_) {
       co_await stores.wait_for_next();
     }
-    CO_RETURN_IF_ERROR(status_);
-    if (list_sources && count_fragments(find_unconfirmed_fragments()) > kParityFragmentCount) {
+    co_return status_;
+  }
+
+  // `source` is the chunk's previous placement. Each of its unavailable fragments that now depends
+  // on an unconfirmed disk gets a copy on a confirmed one, so that `source` stays readable.
+  Task<> store_source_fragments(Chunk& source) {
+    const ClusterClient& cluster = writer_.cluster_;
+    for (const uint32_t index :
+         list_fragments(needs_sources() ? find_unconfirmed_fragments() : 0)) {
+      if (fragments_[index].empty() ||
+          !needs_source_fragment(cluster, source, index, output_.chunk.placement[index])) {
+        continue;
+      }
+      // Without a node, failing the repair would not preserve the fragment either.
+      while (const auto node = choose_source_node(cluster, nodes_, source, failed_nodes_)) {
+        Chunk extended = source;
+        extended.replace_fragment(index, *node, reserve_name());
+        if (co_await send_put(extended, index, proto::SPACE_CLASS_MOVE)) {
+          source = std::move(extended);
+          break;
+        }
+        failed_nodes_.push_back(*node);
+      }
+    }
+  }
+
+  Task<Result<WrittenChunk>> finish_upload(SourceLister list_sources) {
+    if (list_sources && needs_sources()) {
       SourceList sources(session_.get_shard());
       list_sources(sources);
       CO_RETURN_IF_ERROR(co_await sources.retain_sources(writer_.cluster_, output_.chunk));
@@ -110,6 +136,27 @@ class ChunkWriter::Upload {
   }
 
  private:
+  ObjectId reserve_name() {
+    return output_.reservations.emplace_back(session_.reserve_object()).get_id();
+  }
+
+  std::optional<NodeId> choose_matching_node(
+      uint32_t index, const std::function<bool(const proto::StorageNodeInfo&)>& predicate) {
+    std::vector<NodeId> excluded = failed_nodes_;
+    for (const auto& [id, node] : writer_.cluster_.get_storage_nodes()) {
+      if (!predicate(node.info)) {
+        excluded.push_back(id);
+      }
+    }
+    const Result<NodeId> node =
+        nodes_.choose_replacement(output_.chunk.placement, index, space_class_, excluded);
+    return node && nodes_.accepts_writes(*node) ? std::optional(*node) : std::nullopt;
+  }
+
+  bool needs_sources() const {
+    return count_fragments(find_unconfirmed_fragments()) > kParityFragmentCount;
+  }
+
   FragmentMask find_unconfirmed_fragments() const {
     return possible_old_copies_ | select_fragments([&](uint32_t index) {
              const StorageNode* node =
@@ -171,22 +218,28 @@ class ChunkWriter::Upload {
             writer_.redirect_budget_.try_acquire());
   }
 
-  Task<> put_fragment(uint32_t index, std::optional<Status>& status) {
+  Task<PutResult> send_put(const Chunk& chunk, uint32_t index, proto::SpaceClass space_class) {
     const ShardId shard = session_.get_shard();
-    const NodeId node = output_.chunk.placement[index];
+    const NodeId node = chunk.placement[index];
     proto::PutRequest request;
-    append_record(*request.mutable_fragment(), output_.chunk.get_fragment_id(shard, index));
-    request.set_fragment_seed(compute_fragment_seed(shard, output_.chunk.id, index));
-    request.set_space_class(space_class_);
+    append_record(*request.mutable_fragment(), chunk.get_fragment_id(shard, index));
+    request.set_fragment_seed(compute_fragment_seed(shard, chunk.id, index));
+    request.set_space_class(space_class);
     request.set_cluster_used_fraction(
         static_cast<float>(1 - nodes_.get_space().get_free_fraction()));
     const rpc::Lane lane = is_foreground() ? rpc::Lane::kForegroundBulk : rpc::Lane::kBulk;
-    const PutResult result = co_await writer_.cluster_.call_node(
+    PutResult result = co_await writer_.cluster_.call_node(
         node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});
     nodes_.record_write(
         node,
         result ? Result<proto::NodeSpace>(result->body.space()) : std::unexpected(result.error()),
-        space_class_);
+        space_class);
+    co_return result;
+  }
+
+  Task<> put_fragment(uint32_t index, std::optional<Status>& status) {
+    const NodeId node = output_.chunk.placement[index];
+    const PutResult result = co_await send_put(output_.chunk, index, space_class_);
     possible_old_copies_ |= result && result->body.may_be_old_copy() ? to_fragment_mask(index) : 0;
     status = result ? Status() : std::unexpected(result.error());
     if (result) {
@@ -238,7 +291,8 @@ Task<Result<WrittenChunk>> ChunkWriter::write_borrowed_blocks(Session& session,
                   .live_block_count = block_count};
   FragmentBuffers fragments = co_await encode_chunk(session.get_shard(), output.chunk.id, blocks);
   Upload upload(*this, session, std::move(output), std::move(fragments), space_class);
-  co_return co_await upload.store_fragments(std::move(list_sources));
+  CO_RETURN_IF_ERROR(co_await upload.store_fragments());
+  co_return co_await upload.finish_upload(std::move(list_sources));
 }
 
 Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chunk chunk,
@@ -246,17 +300,19 @@ Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chun
                                                           proto::SpaceClass space_class,
                                                           NodeId destination) {
   Upload upload(*this, session, {.chunk = chunk}, fragments, space_class);
-  for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    if (fragments[index].empty()) {
-      continue;
-    }
+  const FragmentMask targets =
+      select_fragments([&](uint32_t index) { return !fragments[index].empty(); });
+  for (FragmentMask unplaced = targets; const uint32_t index : list_fragments(targets)) {
+    unplaced &= ~to_fragment_mask(index);
     NodeId node = destination != NodeId() ? destination : chunk.placement[index];
     if (!nodes_.accepts_writes(node)) {
-      CO_ASSIGN_OR_RETURN(node, upload.choose_replacement(index));
+      CO_ASSIGN_OR_RETURN(node, upload.choose_replacement(index, unplaced));
     }
     upload.redirect_fragment(index, node);
   }
-  co_return co_await upload.store_fragments([&](SourceList& sources) {
+  CO_RETURN_IF_ERROR(co_await upload.store_fragments());
+  co_await upload.store_source_fragments(chunk);
+  co_return co_await upload.finish_upload([&](SourceList& sources) {
     sources.add_blocks(session.get_shard(), chunk, {.block_count = chunk.block_count});
   });
 }

@@ -82,9 +82,11 @@ Task<Status> move_fragments(ObjectIo& io, Session& session, NewFragments& added,
     CO_ASSIGN_OR_RETURN(const NodeId destination,
                         io.nodes.choose_replacement(added.chunk.placement, index,
                                                     proto::SPACE_CLASS_USER, failed_nodes));
-    CO_ASSIGN_OR_RETURN(RebuiltChunk rebuilt, co_await rebuild_fragments(
-                                                  io, session, added.chunk, to_fragment_mask(index),
-                                                  proto::SPACE_CLASS_USER, destination));
+    Chunk degraded = added.chunk;
+    degraded.missing_fragments |= to_fragment_mask(index);
+    CO_ASSIGN_OR_RETURN(RebuiltChunk rebuilt,
+                        co_await rebuild_fragments(io, session, degraded, to_fragment_mask(index),
+                                                   proto::SPACE_CLASS_USER, destination));
     CO_RETURN_IF_ERROR(rebuilt.status);
     rebuilt.chunk.has_lost_rows = added.chunk.has_lost_rows;
     added.chunk = std::move(rebuilt.chunk);

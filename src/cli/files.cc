@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -30,6 +31,17 @@ Result<std::string> read_to_end(const FileDescriptor& file, const std::filesyste
 }  // namespace
 
 bool is_present(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
+
+// The device number is omitted, because a reboot can change it.
+Result<uint64_t> read_file_id(const std::filesystem::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &status) != 0) {
+    return make_file_error("stat", path);
+  }
+  const uint64_t birth_time_ns =
+      static_cast<uint64_t>(status.stx_btime.tv_sec) * std::nano::den + status.stx_btime.tv_nsec;
+  return S_ISREG(status.stx_mode) ? birth_time_ns + status.stx_ino : 0;
+}
 
 Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC, mode);

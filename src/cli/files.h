@@ -17,6 +17,10 @@ inline constexpr mode_t kPrivateFileMode = 0600;
 
 bool is_present(const std::filesystem::path& path);
 
+// Returns a value that a rename preserves and a copy does not, or 0 unless `path` is a regular
+// file.
+Result<uint64_t> read_file_id(const std::filesystem::path& path);
+
 // Adds O_CLOEXEC to `flags`.
 Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
 

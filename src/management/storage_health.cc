@@ -160,7 +160,8 @@ void assess_drains(const ClusterReports& reports, ClusterStatus& status) {
         "These draining nodes keep the previous copy of data that was moved onto unconfirmed "
         "disks: "
         "{}. These nodes are down, or run on disks that have replaced others: {}. Start them on "
-        "their original disks if those exist. Otherwise the drain ends within 7 days. For a dead "
+        "their original disks if those exist. Otherwise the drain ends within 7 days, or when "
+        "they run with accept_data_loss = \"yes\". For a dead "
         "draining node, 'caldera node remove --force' discards its copies.",
         format_name_list(retaining_names), format_name_list(unconfirmed_names)));
   }

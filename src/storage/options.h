@@ -58,6 +58,7 @@ struct StorageOptions {
   Address advertised_address;  // If its host is empty, the bound address is advertised.
   std::vector<Address> metadata_addresses;
   bool accepts_data_loss = false;  // See RegisterStorageNodeRequest.
+  uint64_t file_id = 0;            // See RegisterStorageNodeRequest.
   Duration heartbeat_interval = 1s;
   storage::StoreOptions store;
   storage::SweepOptions sweep;

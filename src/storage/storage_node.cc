@@ -53,6 +53,7 @@ class ClusterMembership {
     request.set_disk_uuid(std::string(to_string_view(store_.get_disk_uuid())));
     request.set_stored_node(store_.get_identity().node.value);
     request.set_stored_cluster_uuid(store_.get_identity().cluster_uuid);
+    request.set_file_id(options_.file_id);
     request.set_name(options_.name);
     request.set_host(options_.host);
     request.set_rack(options_.rack);
@@ -121,6 +122,9 @@ class ClusterMembership {
     *request.mutable_version() = get_node_version();
     TaskScope tasks;
     tasks.spawn(store_view_changes());
+    // Replies to puts announce a substitution until the writers' views show it.
+    const Instant announcement_end_time =
+        registration.is_substitute() ? get_time() + kViewRefreshInterval : Instant::min();
     for (;;) {
       if (maintenance.has_foreign_view()) {
         std::ignore = co_await cluster_.refresh_view(get_time() + options_.heartbeat_interval);
@@ -139,7 +143,8 @@ class ClusterMembership {
       request.set_is_reconciled(maintenance.is_reconciled() && self_test.was_reached());
       request.set_may_be_old_copy(maintenance.may_be_old_copy());
       if (request.is_reconciled()) {
-        server_.set_may_be_old_copy(request.may_be_old_copy());
+        server_.set_may_be_old_copy(request.may_be_old_copy() ||
+                                    get_time() < announcement_end_time);
       }
       *request.mutable_space() = store_.get_space();
       const auto response = co_await cluster_.get_cluster_group().call(

@@ -1,11 +1,12 @@
 """Interim disks in a cluster whose disks have been replaced before."""
 
+import random
 import time
 
 from harness.client import Client
-from harness.cluster import GIB, MIB
-from harness.scenarios import SMALL_CLUSTER, get_outcome, reconfigure_nodes
-from harness.waiting import wait_until
+from harness.cluster import GIB, KIB, MIB
+from harness.scenarios import SMALL_CLUSTER, can_read, get_outcome, reconfigure_nodes, try_write
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 INTERIM_NAMES = [f"storage-{index}" for index in range(4, 8)]
 RELEASE_DELAY_SECONDS = 7  # Several iterations of SourceRetainer::run_release_loop().
@@ -74,3 +75,48 @@ def test_chunk_survives_a_second_period_on_the_same_interim_disks(start_cluster)
     swap_disks(cluster, INTERIM_NAMES, "interim", "original")
 
     check_read(cluster, uri, 0)
+
+
+def test_chunks_survive_a_rebalance_onto_the_spare_host(start_cluster):
+    volume_size = 64 * MIB
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
+    reconfigure_nodes(cluster, *cluster.get_node_names("storage"), accept_data_loss="no")
+    cluster.kill_nodes("storage-11")
+    wait_until(lambda: cluster.get_status()["usable_host_count"] == 11, "storage-11 is down")
+    uri = cluster.create_attached_volume("vm", volume_size)
+    client = Client(uri)
+    for offset in range(0, volume_size, MIB):
+        client.write(offset, b"a" * MIB)
+    swap_and_rebuild_disks(cluster, INTERIM_NAMES, "original")
+    cluster.kill_nodes("storage-10")
+    wait_until(lambda: cluster.get_status()["tolerated_data_failure_count"] == 2,
+               "storage-10 is down")
+    cluster.start_nodes("storage-11")
+    wait_until(lambda: cluster.get_status()["tolerated_data_failure_count"] == 3,
+               "the fragments of storage-10 are rebuilt")
+    cluster.kill_nodes("worker-0")
+    swap_disks(cluster, INTERIM_NAMES, "interim", "original")
+    time.sleep(3)  # The original disks delete their unreferenced fragments.
+    cluster.restart_gateways()
+
+    assert can_read(uri, TIMEOUT_SECONDS, volume_size), cluster.get_status()["problems"]
+
+
+def test_overwrites_continue_after_the_original_disks_return(start_cluster):
+    volume_size = 112 * MIB  # 40% of writable_bytes.
+    write_size = 64 * KIB
+    pass_count = 3
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 14})
+    names = cluster.get_node_names("storage")
+    reconfigure_nodes(cluster, *names, accept_data_loss="no")
+    cluster.wait_until_healthy()
+    client = Client(cluster.create_attached_volume("vm", volume_size))
+    client.write(0, b"a" * volume_size)
+    swap_disks(cluster, names[:8], "original")
+    swap_disks(cluster, names[:8], "interim", "original")
+
+    offsets = list(range(0, volume_size, write_size)) * pass_count
+    random.Random(1).shuffle(offsets)
+    for index, offset in enumerate(offsets):
+        outcome = try_write(client, 70, offset, write_size)
+        assert outcome == "ok", f"overwrite {index} ended with {outcome}"

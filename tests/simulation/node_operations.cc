@@ -1,10 +1,8 @@
 #include "simulation/node_operations.h"
 
 #include <map>
-#include <set>
 #include <span>
 
-#include "chunk/failure_domain_map.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
 #include "management/membership.h"
@@ -76,36 +74,6 @@ Task<Result<NodeId>> get_node_id(management::Context operation, std::string name
   co_return node->id;
 }
 
-// Whether the drain of `name` has moved every fragment, and must keep their sources because more
-// than 3 hosts have substitute disks. That can last for 7 days.
-Task<Result<bool>> is_waiting_for_substitutes(management::Context operation, std::string name) {
-  CO_ASSIGN_OR_RETURN(const auto drains, co_await management::list_drains(operation));
-  CO_ASSIGN_OR_RETURN(const auto membership, co_await management::load_membership(operation));
-  std::set<HostDomain> substitute_hosts;
-  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
-    if (!node.is_replaced() && node.info().substitution_time() != 0 && node.info().name() != name) {
-      substitute_hosts.insert(get_host_domain(NodeId(node.info().id()), node.info()));
-    }
-  }
-  const auto drain = std::ranges::find(drains, name, &management::DrainProgress::name);
-  co_return substitute_hosts.size() > kParityFragmentCount&& drain != drains.end() &&
-      drain->fragment_count == 0 && drain->has_retained_sources;
-}
-
-Task<Status> wait_for_drain(management::Context operation, std::string name) {
-  constexpr Duration kCheckInterval = 30s;
-  std::optional<Status> status;
-  TaskScope scope;
-  scope.spawn(store_result(management::wait_until_drained(operation, {name}), status));
-  while (!status) {
-    co_await scope.wait_for_next(get_time() + kCheckInterval);
-    if (!status && (co_await is_waiting_for_substitutes(operation, name)).value_or(false)) {
-      co_return Status();
-    }
-  }
-  co_return *status;
-}
-
 // Only a change of its disk ends a drain early: the node then joins under its name with another
 // identifier, and is drained again.
 Task<Status> drain_completely(WorkloadContext& context, management::NodeSelection selection) {
@@ -116,7 +84,7 @@ Task<Status> drain_completely(WorkloadContext& context, management::NodeSelectio
     const uint32_t return_count = node.disk_return_count;
     CO_ASSIGN_OR_RETURN(const NodeId drained_id, co_await get_node_id(operation, name));
     CO_RETURN_IF_ERROR(co_await start_drain_with_retries(context, selection));
-    const Status status = co_await wait_for_drain(operation, name);
+    const Status status = co_await management::wait_until_drained(operation, {name});
     CO_ASSIGN_OR_RETURN(const NodeId current_id, co_await get_node_id(operation, name));
     if (!has_error(status, ErrorCode::kConflict) ||
         (current_id == drained_id && node.disk_return_count == return_count)) {
@@ -125,7 +93,12 @@ Task<Status> drain_completely(WorkloadContext& context, management::NodeSelectio
   }
 }
 
-Task<Status> check_retired_nodes_are_unreferenced(management::Context operation) {
+}  // namespace
+
+Task<Status> check_retired_nodes_are_unreferenced(Cluster& cluster, std::string drained_name) {
+  const management::Context operation = cluster.make_context();
+  const bool has_used_version_1 =
+      cluster.get_configuration().metadata.cluster.initial_format_version == kFormatVersion1;
   CO_ASSIGN_OR_RETURN(const auto membership, co_await management::load_membership(operation));
   proto::GetShardStatisticsRequest request;
   request.set_skips_maps(true);
@@ -134,15 +107,16 @@ Task<Status> check_retired_nodes_are_unreferenced(management::Context operation)
   const NodeUsage usage(shards);
   for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
     const uint64_t fragment_count = usage.get_fragment_count(NodeId(node.info().id()));
-    if (node.info().state() == proto::NODE_STATE_RETIRED && fragment_count > 0) {
+    const bool is_retired_by_replacement =
+        has_used_version_1 && node.is_replaced() && node.info().name() != drained_name;
+    if (node.info().state() == proto::NODE_STATE_RETIRED && fragment_count > 0 &&
+        !is_retired_by_replacement) {
       co_return make_error(ErrorCode::kConflict, "retired node {} has {} referenced fragments",
                            node.info().name(), fragment_count);
     }
   }
   co_return Status();
 }
-
-}  // namespace
 
 Task<Status> operate_storage_node(WorkloadContext& context) {
   const management::Context operation = context.cluster.make_context();
@@ -171,7 +145,7 @@ Task<Status> operate_storage_node(WorkloadContext& context) {
     CO_RETURN_IF_ERROR(co_await rebalance_briefly(context));
   }
   CO_RETURN_IF_ERROR(co_await drain_completely(context, selection));
-  co_return co_await check_retired_nodes_are_unreferenced(operation);
+  co_return co_await check_retired_nodes_are_unreferenced(context.cluster, node.get_name());
 }
 
 }  // namespace caldera::simulation

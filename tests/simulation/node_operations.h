@@ -9,4 +9,8 @@ namespace caldera::simulation {
 // Faults may make the cluster refuse the maintenance, but may only delay the drain.
 Task<Status> operate_storage_node(WorkloadContext& context);
 
+// Fails with kConflict if a map references a retired disk. Format version 1 retires a replaced disk
+// before its fragments are rebuilt, so it may be referenced unless it belongs to `drained_name`.
+Task<Status> check_retired_nodes_are_unreferenced(Cluster& cluster, std::string drained_name);
+
 }  // namespace caldera::simulation

@@ -176,6 +176,11 @@ Scenario draw_scenario(uint64_t seed) {
   if (random.draw_bool(0.3)) {
     scenario.cluster.gateway.group = {"group", fmt::format("{}:10809", Cluster::kClientHost)};
   }
+  if (scenario.workload.drains_node) {
+    // A drain may wait until substitute disks are confirmed. These periods outlast the faults.
+    scenario.cluster.metadata.cluster.provisional_period = 20s;
+    scenario.cluster.metadata.cluster.unconfirmed_period = 40s;
+  }
   if (scenario.workload.fills_cluster) {
     scenario.cluster.disk.size = 2 * kMiB;
   }

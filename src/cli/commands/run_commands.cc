@@ -82,7 +82,11 @@ Status serve_disk_role(const Config& config) {
     return make_error(ErrorCode::kInvalidArgument, "device {} is too small: size_bytes={}",
                       config.disk.path.string(), disk->get_size());
   }
-  Status status = tls.loop->run(serve(tls, *disk, config.options));
+  auto options = config.options;
+  if constexpr (std::same_as<Config, StorageConfig>) {
+    ASSIGN_OR_RETURN(options.file_id, read_file_id(config.disk.path));
+  }
+  Status status = tls.loop->run(serve(tls, *disk, std::move(options)));
   if (has_error(status, ErrorCode::kCorrupt) ||
       (!status && status.error().detail == wal::kNotBlankDetail)) {
     status.error().message += fmt::format(

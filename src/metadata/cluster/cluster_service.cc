@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "metadata/cluster/disk_substitution.h"
 #include "metadata/cluster/format_support.h"
 #include "metadata/cluster/leader_announcer.h"
 #include "metadata/cluster/live_data_monitor.h"
@@ -250,7 +251,7 @@ Task<> ClusterService::log_substitutions() {
   while (true) {
     std::optional<Command> command;
     if (const auto monitor = get_monitor()) {
-      command = (*monitor)->find_unlogged_substitution();
+      command = (*monitor)->find_unlogged_substitution(context_.get_state().format_version);
     }
     if (!command || !co_await propose_command(*std::move(command))) {
       co_await sleep_for(context_.options.heartbeat_interval);
@@ -333,6 +334,7 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
     proto::RegisterStorageNodeRequest request) {
   // A new leader may not have applied the previous disk's registration yet.
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  const bool is_original = co_await is_returning_original(context_, request);
   CO_RETURN_IF_ERROR(co_await check_not_outdated(context_, request));
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
   CO_RETURN_IF_ERROR(history_->admit_disk(request));
@@ -342,7 +344,8 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   const NodeRegistry& registry = context_.get_state().nodes;
   CO_RETURN_IF_ERROR(check_registration(registry, *monitor, request));
   CO_RETURN_IF_ERROR(check_registry_capacity(registry, request));
-  const bool is_provisional = registry.replaces_disk(request);
+  const bool is_provisional =
+      is_file_copy(registry, request) || (registry.replaces_disk(request) && !is_original);
   // A disk that knows its identifier accepts fragments as soon as the registration commits.
   if (is_provisional && request.stored_node() != 0) {
     CO_RETURN_IF_ERROR(co_await log_substitution(NodeId(request.stored_node())));
@@ -372,6 +375,7 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   response.set_generation(state.generation);
   response.set_cluster_uuid(state.cluster_uuid);
   response.set_format_version(state.format_version);
+  response.set_is_substitute(is_provisional || record.substitution_time() != 0);
   // Any other disk needs the response, and repeats its request if this fails.
   if (is_provisional && request.stored_node() != response.node()) {
     CO_RETURN_IF_ERROR(co_await log_substitution(NodeId(response.node())));

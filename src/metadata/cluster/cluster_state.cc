@@ -150,7 +150,7 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       nodes.set_rebalancing(command.set_rebalance().is_running());
       return {};
     case Command::kSetSubstitutionTime:
-      nodes.set_substitution_time(command.set_substitution_time());
+      nodes.set_substitution_time(command.set_substitution_time(), format_version);
       return {};
     case Command::kBeginRetirement:
       nodes.begin_retirement(command.begin_retirement(), format_version);

@@ -33,6 +33,13 @@ int64_t get_maintenance_end_time(const proto::StorageNodeRecord& record) {
   return end_time != 0 && end_time > get_unix_time() ? end_time : 0;
 }
 
+// Only the wall clock is available for a substitution that was last logged before format version 3.
+Duration get_substitution_age(const proto::StorageNodeRecord& record) {
+  return 1s * (record.has_substitution_age()
+                   ? record.substitution_age()
+                   : std::max<int64_t>(get_unix_time() - record.substitution_time(), 0));
+}
+
 // A replaced disk gets no new fragments, and its own are rebuilt at once.
 proto::NodeState get_published_state(const proto::StorageNodeRecord& record) {
   return record.is_replaced() && record.state() == proto::NODE_STATE_ACTIVE
@@ -42,10 +49,11 @@ proto::NodeState get_published_state(const proto::StorageNodeRecord& record) {
 
 }  // namespace
 
-proto::ClusterCommand make_substitution_command(NodeId node, int64_t time) {
+proto::ClusterCommand make_substitution_command(NodeId node, int64_t time, Duration age) {
   proto::ClusterCommand command;
   command.mutable_set_substitution_time()->set_node(node.value);
   command.mutable_set_substitution_time()->set_time(time);
+  command.mutable_set_substitution_time()->set_age(age / 1s);
   return command;
 }
 
@@ -93,9 +101,13 @@ void MembershipMonitor::adopt_record(const NodeRegistry& registry,
   if (record.substitution_time() >
       std::max(node.substitution_time, node.record.substitution_time())) {
     node.substitution_time = record.substitution_time();
-    const Duration age = (get_unix_time() - node.substitution_time) * 1s;
+    node.substitution_age = {};
     node.replacement_time =
-        options_.provisional_period - std::clamp<Duration>(age, 0s, options_.provisional_period);
+        std::max<Duration>(options_.provisional_period - get_substitution_age(record), 0s);
+  }
+  if (node.record.id() == 0 && record.substitution_time() != 0 &&
+      record.substitution_time() == node.substitution_time) {
+    node.substitution_age = get_substitution_age(record);
   }
   node.record = record;
   node.successor = NodeId();
@@ -125,6 +137,7 @@ void MembershipMonitor::record_registration(const proto::StorageHeartbeatRequest
   if (is_provisional) {
     node.replacement_time = options_.provisional_period;
     node.substitution_time = get_unix_time();
+    node.substitution_age = {};
   }
   adopt_heartbeat(request, node);
 }
@@ -168,6 +181,7 @@ void MembershipMonitor::adopt_heartbeat(const proto::StorageHeartbeatRequest& re
              (node.incarnation || node.substitution_time == 0)) {
     // A registration restarts the period, and a change of the leader does not.
     node.substitution_time = get_unix_time();
+    node.substitution_age = {};
   }
   publish_node(node);
 }
@@ -257,17 +271,22 @@ void MembershipMonitor::advance_time() {
 // The period does not depend on the number of substitutes, because disks are swapped one at a time.
 void MembershipMonitor::confirm_disks() {
   for (auto& [id, node] : nodes_) {
-    if (node.substitution_time != 0 &&
-        get_unix_time() - node.substitution_time > options_.unconfirmed_period / 1s) {
+    node.substitution_age += options_.liveness_interval;
+    if (node.substitution_time == 0 || node.substitution_age > options_.unconfirmed_period) {
       node.substitution_time = 0;
+      node.substitution_age = {};
     }
   }
 }
 
-std::optional<proto::ClusterCommand> MembershipMonitor::find_unlogged_substitution() const {
+std::optional<proto::ClusterCommand> MembershipMonitor::find_unlogged_substitution(
+    FormatVersion version) const {
   for (const auto& [id, node] : nodes_) {
-    if (node.substitution_time != node.record.substitution_time()) {
-      return make_substitution_command(id, node.substitution_time);
+    const bool is_age_outdated =
+        version >= kFormatVersion3 &&
+        node.substitution_age >= node.record.substitution_age() * 1s + options_.provisional_period;
+    if (node.substitution_time != node.record.substitution_time() || is_age_outdated) {
+      return make_substitution_command(id, node.substitution_time, node.substitution_age);
     }
   }
   return std::nullopt;

@@ -11,7 +11,7 @@
 namespace caldera {
 
 // `time` is in seconds since 1970, or 0 for a confirmed disk.
-proto::ClusterCommand make_substitution_command(NodeId node, int64_t time);
+proto::ClusterCommand make_substitution_command(NodeId node, int64_t time, Duration age = {});
 
 // What the leader of one term knows beyond the replicated membership: liveness, space and failure
 // domains.
@@ -41,8 +41,8 @@ class MembershipMonitor {
   // Lets one `liveness_interval` pass.
   void advance_time();
 
-  // Returns a command for a node whose substitution time differs from that in the registry.
-  std::optional<proto::ClusterCommand> find_unlogged_substitution() const;
+  // Returns a command for a node whose substitution time or age is outdated in the registry.
+  std::optional<proto::ClusterCommand> find_unlogged_substitution(FormatVersion version) const;
 
   bool is_storage_node_up(NodeId node) const { return nodes_.at(node).liveness.is_up(); }
   bool is_service_up(const ServiceKey& key) const;
@@ -68,6 +68,7 @@ class MembershipMonitor {
     Duration replacement_time{};
     Duration old_copy_time{};
     int64_t substitution_time = 0;        // See proto::StorageNodeInfo.
+    Duration substitution_age{};          // Unaffected by steps of the wall clock.
     std::optional<uint64_t> incarnation;  // If it has registered in this term.
     bool is_reconciled = false;
     uint64_t heartbeat_count = 0;

@@ -323,10 +323,13 @@ void NodeRegistry::set_rebalancing(bool is_running) {
   }
 }
 
-void NodeRegistry::set_substitution_time(
-    const proto::ClusterCommand::SetSubstitutionTime& command) {
+void NodeRegistry::set_substitution_time(const proto::ClusterCommand::SetSubstitutionTime& command,
+                                         FormatVersion version) {
   if (const auto position = nodes_.find(NodeId(command.node())); position != nodes_.end()) {
     position->second.set_substitution_time(command.time());
+    if (version >= kFormatVersion3) {
+      position->second.set_substitution_age(command.age());
+    }
   }
 }
 

@@ -60,7 +60,8 @@ class NodeRegistry {
   Status remove_nodes(const proto::RemoveNodesRequest& request);
   Status set_maintenance(const proto::ClusterCommand::SetMaintenance& command);
   void set_rebalancing(bool is_running);
-  void set_substitution_time(const proto::ClusterCommand::SetSubstitutionTime& command);
+  void set_substitution_time(const proto::ClusterCommand::SetSubstitutionTime& command,
+                             FormatVersion version);
 
   void begin_retirement(const proto::ClusterCommand::BeginRetirement& command,
                         FormatVersion version = kNewestFormatVersion);

@@ -25,17 +25,6 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
   return request;
 }
 
-Task<Result<NodeUsage>> load_node_usage(const ClusterContext& context, bool ignores_sources) {
-  proto::GetShardStatisticsRequest request;
-  request.set_skips_maps(true);
-  CO_ASSIGN_OR_RETURN(auto responses,
-                      co_await call_every_shard(context, methods::kGetShardStatistics, request));
-  if (ignores_sources) {
-    std::ranges::for_each(responses, &proto::ShardStatistics::clear_source_nodes);
-  }
-  co_return NodeUsage(responses);
-}
-
 bool has_needed_previous_disk(const NodeRegistry& registry, const NodeUsage& usage,
                               const proto::StorageNodeRecord& record) {
   return std::ranges::any_of(registry.list_previous_disks(record),
@@ -125,6 +114,17 @@ Task<Status> retire_nodes(const ClusterContext& context, proto::RetireNodesReque
 }
 
 }  // namespace
+
+Task<Result<NodeUsage>> load_node_usage(const ClusterContext& context, bool ignores_sources) {
+  proto::GetShardStatisticsRequest request;
+  request.set_skips_maps(true);
+  CO_ASSIGN_OR_RETURN(auto responses,
+                      co_await call_every_shard(context, methods::kGetShardStatistics, request));
+  if (ignores_sources) {
+    std::ranges::for_each(responses, &proto::ShardStatistics::clear_source_nodes);
+  }
+  co_return NodeUsage(responses);
+}
 
 Task<Status> retire_stopped_nodes(ClusterContext context, NodeRegistry::NameList names) {
   constexpr Duration kViewTimeout = 5s;

@@ -1,8 +1,12 @@
 #pragma once
 
 #include "metadata/cluster/cluster_context.h"
+#include "protocol/node_usage.h"
 
 namespace caldera {
+
+// Fails unless every shard answers.
+Task<Result<NodeUsage>> load_node_usage(const ClusterContext& context, bool ignores_sources);
 
 // Until it is cancelled, makes every shard reject new references to the retired nodes, and retires
 // each draining node, and then its previous disks, once no shard needs any of them. Run it while

@@ -79,10 +79,13 @@ void RebalancePlanner::load_nodes(const HashMap<NodeId, StorageNode>& nodes, boo
                       : compute_imbalance_limit(space.capacity_bytes(), total.get_free_fraction(),
                                                 is_cleaning);
     const int64_t free_bytes = space.capacity_bytes() - space.used_bytes();
+    // A move to a fourth unconfirmed disk retains its source, and so only consumes space.
+    const bool retains_sources =
+        !is_requested_ && is_unconfirmed(node.info) && !node.info.accepts_data_loss();
     nodes_[id] = {.surplus_bytes = surplus_bytes,
                   .tolerance_bytes = tolerance_bytes,
                   .balanced_free_bytes = free_bytes + surplus_bytes,
-                  .is_provisional = node.info.is_provisional()};
+                  .is_provisional = node.info.is_provisional() || retains_sources};
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "chunk/failure_domain_map.h"
 #include "protocol/cluster_space.h"
 #include "protocol/sources.h"
@@ -72,11 +73,41 @@ bool has_enough_fragments(const ClusterClient& cluster, const Chunk& chunk,
                          ~chunk.missing_fragments) >= kDataFragmentCount;
 }
 
+Placement get_placement(const proto::Source& source) {
+  return source.has_chunk() ? from_proto(source.chunk()).value().placement
+                            : from_proto(source.segment()).value().placement;
+}
+
+// Returns the disks that a drain waits for. A replaced disk is also draining in the view.
+HashSet<NodeId> find_drained_disks(const ClusterClient& cluster, const SourceTable& sources) {
+  HashSet<std::string_view> active_names;
+  for (const auto& [id, node] : cluster.get_storage_nodes()) {
+    if (node.info.state() == proto::NODE_STATE_ACTIVE) {
+      active_names.insert(node.info.name());
+    }
+  }
+  HashSet<NodeId> disks;
+  for (const NodeId id : sources.get_nodes()) {
+    if (const StorageNode* const node = cluster.find_storage_node(id);
+        node != nullptr && !active_names.contains(node->info.name())) {
+      disks.insert(id);
+    }
+  }
+  return disks;
+}
+
+bool has_source_on(const proto::ChunkSources& record, const HashSet<NodeId>& disks) {
+  return !disks.empty() && std::ranges::any_of(record.sources(), [&](const proto::Source& source) {
+    return !source.has_content() && std::ranges::any_of(get_placement(source), [&](NodeId node) {
+      return disks.contains(node);
+    });
+  });
+}
+
 // Whether the segment or chunk of `source` has a fragment on each substitute disk of `chunk`.
 bool shares_all_substitutes(const ClusterClient& cluster, const proto::Source& source,
                             const Chunk& chunk) {
-  const Placement placement = source.has_chunk() ? from_proto(source.chunk()).value().placement
-                                                 : from_proto(source.segment()).value().placement;
+  const Placement placement = get_placement(source);
   const FragmentMask shared = select_fragments(
       [&](uint32_t index) { return std::ranges::count(placement, chunk.placement[index]) != 0; });
   return (find_fragments(cluster, chunk.placement, is_unconfirmed) & ~shared) == 0;
@@ -100,6 +131,8 @@ Task<Result<proto::Empty>> SourceRetainer::retain_sources(proto::ChunkSources re
                          "disks of the storage nodes, or set accept_data_loss on their successors",
                          state_.shard, options_.max_source_table_bytes);
   }
+  const auto position = proposed_chunks_->insert(from_proto(request.chunk().id()));
+  const ScopeExit erase_chunk([chunks = proposed_chunks_, position] { chunks->erase(position); });
   co_return co_await replica_.propose(commands::kRetainSources, request);
 }
 
@@ -178,15 +211,17 @@ Task<> SourceRetainer::release_for_other_shards() {
 proto::ReleaseSources SourceRetainer::select_unneeded_sources(bool has_current_view) {
   const Instant now = get_time();
   auto previous_times = std::exchange(confirmation_times_, {});
+  const HashSet<NodeId> drained_disks = find_drained_disks(cluster_, state_.sources);
   proto::ReleaseSources request;
   for (const auto& [key, record] : state_.sources.get_records()) {
-    if (key.first != state_.shard ||
-        has_pending_edit(state_, from_proto(record->chunk()).value())) {
+    if (!is_releasable(key, *record)) {
       continue;
     }
     const std::optional<Chunk> chunk = state_.find_chunk(key.second);
     bool is_needed = chunk.has_value();
-    if (chunk && has_current_view && has_enough_fragments(cluster_, *chunk, is_confirmed)) {
+    const NodePredicate is_reliable =
+        has_source_on(*record, drained_disks) ? is_confirmed_or_accepted : is_confirmed;
+    if (chunk && has_current_view && has_enough_fragments(cluster_, *chunk, is_reliable)) {
       const Instant start_time = previous_times.try_emplace(chunk->id, now).first->second;
       confirmation_times_[chunk->id] = start_time;
       is_needed = now - start_time < options_.source_release_delay;
@@ -200,6 +235,12 @@ proto::ReleaseSources SourceRetainer::select_unneeded_sources(bool has_current_v
 
 bool SourceRetainer::is_table_full() const {
   return state_.sources.get_byte_count() >= options_.max_source_table_bytes;
+}
+
+// The chunk's present placement says nothing about the sources of an edit that is in progress.
+bool SourceRetainer::is_releasable(SourceTable::Key key, const proto::ChunkSources& record) const {
+  return key.first == state_.shard && !proposed_chunks_->contains(key.second) &&
+         !has_pending_edit(state_, from_proto(record.chunk()).value());
 }
 
 // Unless the operator has accepted the loss, writes fail before a source that protects data goes.
@@ -216,7 +257,7 @@ proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
   std::vector<SourceTable::Key> keys;
   for (const auto& [key, record] : state_.sources.get_records()) {
     if (const std::optional<Chunk> chunk = state_.find_chunk(key.second);
-        key.first == state_.shard && chunk &&
+        chunk && is_releasable(key, *record) &&
         has_enough_fragments(cluster_, *chunk, is_confirmed_or_accepted)) {
       keys.push_back(key);
     }
@@ -249,7 +290,7 @@ proto::ReleaseSources SourceRetainer::select_newer_sources() const {
   proto::ReleaseSources request;
   for (const auto& [key, record] : state_.sources.get_records()) {
     const std::optional<Chunk> chunk = state_.find_chunk(key.second);
-    if (key.first != state_.shard || !chunk || !has_enough_fragments(cluster_, *chunk, is_up)) {
+    if (!chunk || !is_releasable(key, *record) || !has_enough_fragments(cluster_, *chunk, is_up)) {
       continue;
     }
     const bool is_loss_accepted = has_enough_fragments(cluster_, *chunk, is_confirmed_or_accepted);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+#include <set>
+
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_replica.h"
 #include "protocol/cluster_client.h"
@@ -24,12 +27,16 @@ class SourceRetainer {
   proto::ReleaseSources select_sources_for_space() const;
   proto::ReleaseSources select_newer_sources() const;
   bool is_table_full() const;
+  bool is_releasable(SourceTable::Key key, const proto::ChunkSources& record) const;
 
   ShardReplica& replica_;
   const ShardState& state_ = replica_.get_state();
   ClusterClient& cluster_;
   const ShardOptions& options_;
   HashMap<ObjectId, Instant> confirmation_times_;  // Since when it has 8 confirmed disks.
+  // Their retentions are not applied yet. A proposal may outlive this leader.
+  std::shared_ptr<std::multiset<ObjectId>> proposed_chunks_ =
+      std::make_shared<std::multiset<ObjectId>>();
   TaskScope tasks_;
 };
 

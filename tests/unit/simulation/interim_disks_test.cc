@@ -1,7 +1,9 @@
 // Retained sources protect data on interim disks through further faults, and when space runs out.
+#include "management/drain.h"
 #include "management/membership.h"
 #include "management/rebalance.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/shard_methods.h"
 #include "simulation/message_interceptor.h"
 #include "unit/simulation/retained_sources_fixture.h"
 
@@ -109,6 +111,21 @@ TEST_P(SpareHostsTest, ChunksSurviveTheRepairOfADeadNode) {
 
 INSTANTIATE_TEST_SUITE_P(Disks, SpareHostsTest, testing::Values(Substitution{true, 14, 4}));
 
+using ManyReplacementsTest = InterimDisksTest;
+
+TEST_P(ManyReplacementsTest, AutomaticRebalanceRetainsNoSources) {
+  for (const char* name : {"b", "c", "d", "e", "f", "g", "h", "i"}) {
+    create_volume(name);
+    write_chunks(name);
+  }
+  swap_disks_in_turn(10s);
+  const uint64_t retention_count = count_calls("retain_sources");
+  simulator.run_for(3 * kProvisionalPeriod);
+  EXPECT_EQ(count_calls("retain_sources"), retention_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, ManyReplacementsTest, testing::Values(Substitution{true, 14, 6}));
+
 using OneSpareHostTest = InterimDisksTest;
 
 TEST_P(OneSpareHostTest, ReadCombinesTheFragmentsOfAllPlacements) {
@@ -126,6 +143,36 @@ TEST_P(OneSpareHostTest, ReadCombinesTheFragmentsOfAllPlacements) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, OneSpareHostTest, testing::Values(Substitution{true, 12, 4}));
+
+using InterimSpareHostsTest = InterimDisksTest;
+
+// The first three interim disks get fragments without sources. Every spare host is interim too.
+TEST_P(InterimSpareHostsTest, ChunksSurviveTheRepairOfDeadNodes) {
+  const auto spare_indexes = std::views::iota(size_t{kFragmentCount}, nodes.size());
+  for (const size_t index : spare_indexes) {
+    nodes[index]->process.crash();
+  }
+  simulator.run_for(1min);
+  write_chunks("a");
+  swap_disks_in_turn();
+  for (const size_t index : spare_indexes) {
+    nodes[index - spare_indexes.size()]->process.crash();
+    swap_disk(index);
+    nodes[index]->process.restart();
+  }
+  simulator.run_for(1min);
+  ASSERT_EQ(run(get_status).tolerated_data_failure_count, kParityFragmentCount);
+  worker.crash();
+  for (const size_t index : spare_indexes) {
+    swap_disk(index);
+  }
+  return_disks();
+  expect_intact("a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, InterimSpareHostsTest,
+                         testing::Values(Substitution{true, 12, 3}, Substitution{true, 14, 3},
+                                         Substitution{true, 13, 3, kFormatVersion2}));
 
 using DiskConfirmationTest = InterimDisksTest;
 
@@ -179,6 +226,29 @@ TEST_P(DiskConfirmationTest, ChunksSurviveTheReturnOfOneDiskAfterAnother) {
   worker.crash();
   swap_disks_in_turn(30s);
   expect_intact("marker");
+}
+
+TEST_P(DiskConfirmationTest, ChunksSurviveAForwardStepOfTheWallClock) {
+  swap_disks_in_turn(15s);
+  for (Node* const node : cluster.get_nodes(NodeRole::kMetadata)) {
+    node->process.get_clock().shift_wall_time(2 * kUnconfirmedPeriod);
+  }
+  simulator.run_for(30s);
+  if (GetParam().format_version >= kFormatVersion3) {
+    restart_nodes(NodeRole::kMetadata);
+    simulator.run_for(1min);
+  }
+  expect_recovery("marker");
+}
+
+TEST_P(DiskConfirmationTest, DiskIsConfirmedAlthoughNoLeaderLastsForThePeriod) {
+  swap_disk(0);
+  for (int count = 0; count < 4; ++count) {
+    simulator.run_for(kUnconfirmedPeriod * 3 / 5);
+    restart_nodes(NodeRole::kMetadata);
+  }
+  simulator.run_for(10s);
+  EXPECT_EQ(load_current_disk(0).substitution_time(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, DiskConfirmationTest,
@@ -249,6 +319,46 @@ TEST_P(FullSourceTableTest, RepairsContinueAndKeepTheirSources) {
 
 INSTANTIATE_TEST_SUITE_P(Disks, FullSourceTableTest,
                          testing::Values(Substitution{false, 11, 6, kNewestFormatVersion, 2}));
+
+using PendingEditTest = InterimDisksTest;
+
+// Until the move to the fourth interim disk commits, the chunk has 8 confirmed disks.
+TEST_P(PendingEditTest, FullSourceTableKeepsTheSourcesOfADelayedMove) {
+  nodes[11]->process.crash();
+  simulator.run_for(1min);
+  swap_disks_in_turn(40s);
+  ASSERT_EQ(run(get_status).tolerated_data_failure_count, kParityFragmentCount);
+  {
+    std::vector<simulation::InterceptedMessage> repairs;
+    const simulation::MessageInterceptor interceptor(
+        cluster, [&](const simulation::InterceptedMessage& message) {
+          if (message.is_request && message.method_id == methods::kRepair.id &&
+              count_calls("retain_sources") > 0) {
+            repairs.push_back(message);
+          } else {
+            message.deliver();
+          }
+        });
+    swap_disk(11);
+    nodes[11]->process.restart();
+    simulator.run_for(3s);
+    ASSERT_THAT(run(start_drain, {.names = {nodes[10]->get_name()}}), is_success());
+    ASSERT_TRUE(cluster.run_until([&] { return !repairs.empty(); }, 30s));
+    simulator.run_for(3s);
+    for (const simulation::InterceptedMessage& message : repairs) {
+      message.deliver();
+    }
+  }
+  simulator.run_for(30s);
+  ASSERT_EQ(run(list_drains).value().at(0).fragment_count, 0);
+  worker.crash();
+  swap_disk(11);
+  return_disks();
+  expect_intact("marker");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, PendingEditTest,
+                         testing::Values(Substitution{true, 12, 3, kNewestFormatVersion, 2}));
 
 }  // namespace
 }  // namespace caldera::management::sources_test

@@ -4,14 +4,14 @@ import shutil
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import wait_until
 
 INTERIM_NAMES = [f"storage-{index}" for index in range(4)]
 
 
-def check_read_on_original_disks(cluster, uri, length):
+def read_on_original_disks(cluster, uri):
+    """Returns the result of get_outcome() for the first MiB."""
     cluster.kill_nodes(*INTERIM_NAMES)
     for name in INTERIM_NAMES:
         (cluster.directory / name / "original").replace(cluster.directory / name / "disk")
@@ -19,32 +19,39 @@ def check_read_on_original_disks(cluster, uri, length):
     cluster.run("node", "wait", *INTERIM_NAMES)
     cluster.restart_gateways()
     client = Client(uri)
-    cookie, _ = client.begin_read(0, length)
-    outcome = get_outcome(client, cookie, 5)
-    check_promise(outcome == "ok", f"the read ended with {outcome}")
+    cookie, _ = client.begin_read(0, MIB)
+    return get_outcome(client, cookie, 20)
 
 
-@expect_failure("a copy of a disk that lacks no fragment is not recognized as an interim disk")
-def test_destaged_blocks_survive_a_period_on_complete_copies(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
+def destage_after_copying_disks(cluster, runs_on_copies):
+    """Returns the URI of the destaged volume. The unused disk files are named "original"."""
     uri = cluster.create_attached_volume("vm", MIB)
     client = Client(uri)
     for offset in range(0, MIB, 8 * BLOCK_SIZE):
         client.write(offset, b"a" * BLOCK_SIZE)
     cluster.kill_nodes("gateway-0", "worker-0", *INTERIM_NAMES)
     for name in INTERIM_NAMES:
-        shutil.copy(cluster.directory / name / "disk", cluster.directory / name / "original")
+        disk, unused_disk = cluster.directory / name / "disk", cluster.directory / name / "original"
+        if runs_on_copies:
+            shutil.copy(disk.rename(unused_disk), disk)
+        else:
+            shutil.copy(disk, unused_disk)
     cluster.start_nodes(*INTERIM_NAMES)
     cluster.run("node", "wait", *INTERIM_NAMES)
     cluster.start_nodes("gateway-0", "worker-0")
     cluster.run("volume", "detach", "vm", "--force")
     wait_until(lambda: cluster.get_status()["segment_count"] == 0, "the tail is destaged")
     cluster.wait_until_consistent()
+    return cluster.run("volume", "attach", "vm").stdout.strip()
 
-    check_read_on_original_disks(cluster, cluster.run("volume", "attach", "vm").stdout.strip(), MIB)
+
+def test_destaged_blocks_survive_a_period_on_complete_copies(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    uri = destage_after_copying_disks(cluster, runs_on_copies=True)
+
+    assert read_on_original_disks(cluster, uri) == "ok"
 
 
-@expect_failure("the first three fragments that are rebuilt onto interim disks have no source")
 def test_chunk_survives_the_repair_of_a_dead_node_onto_a_fourth_interim_disk(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
     *first_names, last_name = INTERIM_NAMES
@@ -70,4 +77,4 @@ def test_chunk_survives_the_repair_of_a_dead_node_onto_a_fourth_interim_disk(sta
     cluster.run("node", "drain", "storage-11")  # The repair then starts at once.
     wait_for_tolerance(3)
 
-    check_read_on_original_disks(cluster, uri, MIB)
+    assert read_on_original_disks(cluster, uri) == "ok"

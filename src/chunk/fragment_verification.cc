@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "chunk/chunk_repair.h"
 #include "chunk/fragment_mask.h"
@@ -26,8 +27,13 @@ constexpr std::array<Duration, 4> kRoundTimeouts{2s, 8s, kVerificationTimeout,
 
 using NodeErrors = std::map<NodeId, Error>;
 
+struct ReadResults {
+  NodeErrors errors;
+  std::map<NodeId, Instant> last_reply_times;
+};
+
 Task<> verify_fragment(ClusterClient& cluster, ShardId shard, const Chunk& chunk, uint32_t index,
-                       Duration timeout, NodeErrors& errors) {
+                       Duration timeout, ReadResults& results) {
   StripeRequest request{.shard = shard, .chunk = &chunk};
   request.add_range((get_row_count(chunk.block_count) - 1) * kRowSize, kRowSize);
   const ReadMessage message{
@@ -38,11 +44,12 @@ Task<> verify_fragment(ClusterClient& cluster, ShardId shard, const Chunk& chunk
     const Result<Buffer> row =
         co_await cluster.read_from_node(message, {deadline - get_time(), rpc::Lane::kBulk});
     if (row && is_payload_intact(request, index, row->get_bytes())) {
+      results.last_reply_times[request.get_node(index)] = get_time();
       co_return;
     }
     if (const bool is_late = get_time() + kRetryDelay >= deadline;
         is_late || attempt_count == kMaxAttemptCount) {
-      errors[request.get_node(index)] = {
+      results.errors[request.get_node(index)] = {
           is_late ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
           fmt::format("fragment {} of the new chunk {} is no longer readable: node={}: {}", index,
                       chunk.id, request.get_node(index),
@@ -54,14 +61,16 @@ Task<> verify_fragment(ClusterClient& cluster, ShardId shard, const Chunk& chunk
 }
 
 // Reads no further fragment from a node that has failed.
-Task<NodeErrors> find_failed_nodes(ClusterClient& cluster, ShardId shard,
-                                   std::span<const NewFragments> chunks, Duration timeout) {
-  NodeErrors errors;
+Task<ReadResults> read_fragments(ClusterClient& cluster, ShardId shard,
+                                 std::span<const NewFragments> chunks,
+                                 const std::set<NodeId>& excluded_nodes, Duration timeout) {
+  ReadResults results;
   TaskScope reads;
   for (const NewFragments& added : chunks) {
     for (const uint32_t index : list_fragments(added.fragments)) {
-      if (!errors.contains(added.chunk.placement[index])) {
-        reads.spawn(verify_fragment(cluster, shard, added.chunk, index, timeout, errors));
+      if (const NodeId node = added.chunk.placement[index];
+          !results.errors.contains(node) && !excluded_nodes.contains(node)) {
+        reads.spawn(verify_fragment(cluster, shard, added.chunk, index, timeout, results));
       }
     }
     while (reads.size() >= kMaxConcurrentReadCount) {
@@ -69,7 +78,27 @@ Task<NodeErrors> find_failed_nodes(ClusterClient& cluster, ShardId shard,
     }
   }
   co_await reads.join();
-  co_return errors;
+  co_return results;
+}
+
+// Reads again from the nodes whose replies exceed kMaxUnverifiedAge during the wait for slower
+// ones.
+Task<NodeErrors> find_failed_nodes(ClusterClient& cluster, ShardId shard,
+                                   std::span<const NewFragments> chunks, Duration timeout) {
+  for (std::set<NodeId> slower_nodes;;) {
+    ReadResults results = co_await read_fragments(cluster, shard, chunks, slower_nodes, timeout);
+    bool has_expired_reply = false;
+    for (const auto& [node, reply_time] : results.last_reply_times) {
+      if (get_time() - reply_time > kMaxUnverifiedAge) {
+        has_expired_reply = true;
+      } else {
+        slower_nodes.insert(node);
+      }
+    }
+    if (!has_expired_reply || !results.errors.empty()) {
+      co_return std::move(results.errors);
+    }
+  }
 }
 
 Task<Status> move_fragments(ObjectIo& io, Session& session, NewFragments& added,

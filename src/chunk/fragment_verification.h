@@ -42,12 +42,13 @@ Task<Result<Response>> publish_verified_edit(ObjectIo& io, Session& session,
   for (Instant verification_time = write_start_time;;) {
     if (get_time() - verification_time > kMaxUnverifiedAge ||
         (token && !token->down_nodes.empty())) {
+      // A reply proves only that the fragment existed at some time after the request.
+      verification_time = get_time();
       if (const Status status = co_await restore_fragments(io, session, chunks, reservations);
           !status) {
         co_return make_error(may_be_applied ? ErrorCode::kTimeout : status.error().code, "{}",
                              status.error().message);
       }
-      verification_time = get_time();
     }
     request.set_verified_down_nodes(token ? format_edit_token(*token) : "");
     options.deadline = get_time() + std::max(kVerificationInterval, options.attempt_timeout);

@@ -50,7 +50,8 @@ Task<Result<CommitResults>> send_commit(ClusterClient& cluster, std::string_view
                                         std::span<const WriteGroup> groups, RetryOptions options) {
   for (const WriteGroup& group : groups) {
     if (group.chunk) {
-      options.deadline = std::min(options.deadline, group.store_time + kVerificationInterval);
+      options.deadline = std::min(options.deadline,
+                                  group.store_time + group.store_duration + kVerificationInterval);
     }
   }
   return options.deadline == Instant::max()

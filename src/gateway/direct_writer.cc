@@ -103,8 +103,8 @@ Task<Status> DirectWriter::store_blocks(std::span<const ByteSpan> blocks, WriteG
     nodes_.record_space(node, space);
   }
   group.chunk = std::move(written);
-  group.store_time = get_time();
-  group.store_duration = group.store_time - start_time;
+  group.store_time = start_time;
+  group.store_duration = get_time() - start_time;
   co_return Status();
 }
 

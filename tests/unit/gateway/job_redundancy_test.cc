@@ -116,6 +116,31 @@ class JobRedundancyTest : public GatewayFixture, public testing::WithParamInterf
 
   void verify_clone() { verify_blocks(connect(attach_volume("clone")), kBlockCount); }
 
+  // The disks are rolled back after their replies, while the destage's verification that follows
+  // `token_count` tokens waits for another node.
+  void test_rollback_during_verification(uint64_t token_count) {
+    start_cluster(configuration);
+    run_for(10s);
+    nbd::Client& client = connect(volume_uri);
+    ASSERT_TRUE(wait_for_reply(
+        start_request(client, nbd::Command::kWrite, 0, kDataFragmentCount * kBlockSize, 'p')));
+    save_disks();
+    SimulatedDisk& slow_disk = *cluster->get_node(NodeRole::kStorage, kFragmentCount - 1).disk;
+    slow_disk.set_latency(1500ms, 1500ms);
+    ASSERT_TRUE(
+        cluster->run_until([&] { return get_counter("rpc.destage.busy") == token_count; }, 30s));
+    const uint64_t read_count = get_counter("rpc.read.ok") + kFragmentCount - 1;
+    ASSERT_TRUE(cluster->run_until([&] { return get_counter("rpc.read.ok") >= read_count; }, 30s));
+    run_for(50ms);
+    ASSERT_EQ(get_counter("rpc.destage.ok"), 0);
+    restore_disks();
+    run_for(3s);
+    slow_disk.set_latency(1ms, 1ms);
+    run_for(60s);
+    EXPECT_EQ(get_statistics().tail_entry_count(), 0);
+    verify_blocks(client, kDataFragmentCount);
+  }
+
   simulation::ClusterConfiguration configuration;
   std::vector<simulation::MonitoredDisk::Image> images;
 };
@@ -201,6 +226,15 @@ TEST_P(JobRedundancyTest, LeaderRejectsADelayedEditAfterOldDisksHaveReturned) {
   run_for(60s);
   EXPECT_EQ(get_statistics().tail_entry_count(), 0);
   verify_blocks(client, kDataFragmentCount);
+}
+
+TEST_P(JobRedundancyTest, DestageDetectsARollbackDuringItsFirstVerification) {
+  test_rollback_during_verification(0);
+}
+
+// The lifetime of the second token exceeds the duration of the verification.
+TEST_P(JobRedundancyTest, DestageDetectsARollbackDuringItsLastVerification) {
+  test_rollback_during_verification(2);
 }
 
 TEST_P(JobRedundancyTest, FlatteningDiscardsChunksThatOldDisksLack) {

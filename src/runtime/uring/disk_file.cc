@@ -29,6 +29,12 @@ Result<std::shared_ptr<DiskFile>> DiskFile::open_path(const std::filesystem::pat
   // Without O_CREAT, O_EXCL refuses a block device that is mounted or otherwise in use.
   Result<std::shared_ptr<DiskFile>> file = open_locked(path, O_EXCL);
   if (has_error(file, ErrorCode::kNotFound) && create_size > 0) {
+    if (std::error_code error; std::filesystem::is_symlink(path, error)) {
+      return make_error(ErrorCode::kNotFound,
+                        "disk {} is a symbolic link whose target does not exist: mount the target, "
+                        "or remove the link to create a blank disk",
+                        path.string());
+    }
     file = create_file(path, create_size);
   }
   if (!file) {

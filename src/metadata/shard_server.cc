@@ -166,6 +166,10 @@ void ShardServer::register_data_methods() {
     JobService& service = job_services_.at(ShardId(request.shard()));
     return service.poll_job(std::move(request));
   });
+  route_method(methods::kListFlattenJobs,
+               [this](Shard&, const proto::ListFlattenJobsRequest& request) {
+                 return job_services_.at(ShardId(request.shard())).list_flatten_jobs();
+               });
 }
 
 void ShardServer::register_management_methods() {

@@ -117,6 +117,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {583, "ProtectVolumes"},
 
     {600, "PollJob", kWorker},
+    {601, "ListFlattenJobs", kWorker},
     {650, "GetVolumeActivity", kNoOtherRole, kGateway},
 
     {700, "GetHistoryStatus"},

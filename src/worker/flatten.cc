@@ -7,6 +7,7 @@
 #include "chunk/fragment_verification.h"
 #include "chunk/source_list.h"
 #include "protocol/shard_methods.h"
+#include "worker/flatten_admission.h"
 #include "worker/inherited_run_merge.h"
 
 namespace caldera {
@@ -250,6 +251,10 @@ class MapFlattener {
                            "flattening range {} of map {} needs {} blocks, and {} are available",
                            index, job_.map(), block_count, available_block_count_);
     }
+    if (block_count > 0 && !std::exchange(is_admitted_, true)) {
+      CO_RETURN_IF_ERROR(
+          co_await admit_flatten_job(view_.get_context().io.cluster, session_.get_shard(), job_));
+    }
     available_block_count_ -= block_count;
     while (block_count > 0 && !blocks.empty()) {
       CO_ASSIGN_OR_RETURN(blocks.first_block, co_await run_step(index, blocks));
@@ -311,6 +316,7 @@ class MapFlattener {
   const CompactionOptions& options_;
   uint64_t range_size_ = view_.get_range_block_count();
   uint64_t available_block_count_ = job_.available_block_count();
+  bool is_admitted_ = false;
   uint64_t next_range_index_ = job_.first_range_index();
   uint64_t next_block_offset_ = job_.first_block_offset();
   uint64_t merged_entry_count_ = 0;  // Of the run that the next step rewrites, if it is known.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/shard/map_usage.h"
+
 namespace caldera {
 namespace {
 
@@ -121,6 +123,22 @@ std::optional<proto::Job> JobScheduler::claim_job(const proto::PollJobRequest& r
     workers_.at(SessionId(request.session())).claims.push_back(*job);
   }
   return job;
+}
+
+proto::ListFlattenJobsResponse JobScheduler::list_flatten_jobs() const {
+  proto::ListFlattenJobsResponse response;
+  for (const auto& [session, worker] : workers_) {
+    for (const proto::Job& job : worker.claims) {
+      const MapState* const map =
+          job.has_flatten() ? state_.maps.find(MapId(job.flatten().map())) : nullptr;
+      if (map != nullptr && map->flattening) {
+        auto& item = *response.add_items();
+        item.set_map(map->id.value);
+        item.set_max_block_count(find_inherited_block_count(*map).value_or(map->block_count));
+      }
+    }
+  }
+  return response;
 }
 
 std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& request) {

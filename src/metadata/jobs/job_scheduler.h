@@ -39,6 +39,8 @@ class JobScheduler {
   // Returns a job that `request` accepts, claimed for its session. Requires !is_superseded().
   std::optional<proto::Job> claim_job(const proto::PollJobRequest& request);
 
+  proto::ListFlattenJobsResponse list_flatten_jobs() const;
+
   // Whether neither commits nor a sweep call for frequent checks.
   bool is_idle() const {
     return compactions_.is_idle() && !compactions_.awaits_deletions() && repairs_.is_idle() &&

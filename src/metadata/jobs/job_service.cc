@@ -28,6 +28,18 @@ Task<Result<proto::PollJobResponse>> JobService::poll_job(proto::PollJobRequest 
   co_return response;
 }
 
+Task<Result<proto::ListFlattenJobsResponse>> JobService::list_flatten_jobs() const {
+  const uint64_t term = shard_.get_leader_term();
+  if (term == 0) {
+    co_return make_error(ErrorCode::kNotLeader, "this replica does not lead shard {}",
+                         shard_.get_state().shard);
+  }
+  if (!scheduler_ || scheduler_->get_term() != term) {
+    co_return proto::ListFlattenJobsResponse();
+  }
+  co_return scheduler_->list_flatten_jobs();
+}
+
 Status JobService::refresh_scheduler(SessionId session) {
   const ShardState& state = shard_.get_state();
   const uint64_t term = shard_.get_leader_term();

@@ -17,6 +17,9 @@ class JobService {
   // Fails with kNotLeader or kSessionClosed.
   Task<Result<proto::PollJobResponse>> poll_job(proto::PollJobRequest request);
 
+  // Fails with kNotLeader.
+  Task<Result<proto::ListFlattenJobsResponse>> list_flatten_jobs() const;
+
  private:
   // Brings `scheduler_` up to date, and checks that `session` is open.
   Status refresh_scheduler(SessionId session);

@@ -24,16 +24,6 @@ bool has_lost_data(const MapState& map) {
                              [](const auto& entry) { return entry.second->has_lost_data(); });
 }
 
-// Returns an upper bound for the blocks that flattening `map` copies, if one is known. The oldest
-// version inherits the most, and a later write only reduces that.
-std::optional<uint64_t> find_inherited_block_count(const MapState& map) {
-  const std::vector<VersionUsage> versions = list_version_usage(map);
-  if (versions.empty() || versions.front().measurement == nullptr) {
-    return std::nullopt;
-  }
-  return versions.front().measurement->inherited_block_count();
-}
-
 }  // namespace
 
 HiddenVersionReclaimer::HiddenVersionReclaimer(ShardReplica& replica, ClusterClient& cluster,

@@ -73,6 +73,14 @@ std::vector<VersionUsage> list_version_usage(const MapState& map) {
   return versions;
 }
 
+std::optional<uint64_t> find_inherited_block_count(const MapState& map) {
+  const std::vector<VersionUsage> versions = list_version_usage(map);
+  if (versions.empty() || versions.front().measurement == nullptr) {
+    return std::nullopt;
+  }
+  return versions.front().measurement->inherited_block_count();
+}
+
 proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_count) {
   proto::MeasureJob job;
   job.set_map(map.id.value);

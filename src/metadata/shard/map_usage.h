@@ -1,6 +1,7 @@
 // Derives the usage of one map from its recorded measurements. See journal/usage-accounting.md.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "metadata/shard/map_state.h"
@@ -22,6 +23,10 @@ struct VersionUsage {
 
 // Oldest first. The result is valid until `map` changes.
 std::vector<VersionUsage> list_version_usage(const MapState& map);
+
+// Returns an upper bound for the blocks that flattening `map` copies, if one is known. The oldest
+// version inherits the most, and a later write only reduces that.
+std::optional<uint64_t> find_inherited_block_count(const MapState& map);
 
 // The job has no measurements if all versions are current.
 proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_count);

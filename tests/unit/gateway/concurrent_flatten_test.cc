@@ -1,0 +1,61 @@
+// Flattenings that each fit into the free space, but do not fit together.
+#include "management/flatten.h"
+#include "management/snapshots.h"
+#include "management/volumes.h"
+#include "protocol/cluster_space.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace caldera {
+namespace {
+
+// The parameter is the number of shards.
+class ConcurrentFlattenTest : public GatewayFixture, public testing::WithParamInterface<uint32_t> {
+ protected:
+  // Creates image@base with 40% of the writable space.
+  void create_image() {
+    const management::Context context = cluster->make_context();
+    const uint64_t size = round_down(
+        measure_cluster_space(context.cluster.get_storage_nodes()).get_writable_bytes() * 2 / 5,
+        kMiB);
+    ASSERT_TRUE(run(management::create_volumes_in_shard(context, {"image"}, size, {})));
+    nbd::Client& client = connect(attach_volume("image"));
+    for (uint64_t offset = 0; offset < size; offset += kMiB) {
+      ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, offset, kMiB, 'i')));
+    }
+    ASSERT_TRUE(run(management::create_snapshots(context, {{"image", "base"}})));
+  }
+
+  bool is_flattened(const std::string& name) {
+    const auto wait_briefly = [&]() -> Task<bool> {
+      const std::optional<Status> status = co_await run_until_deadline(
+          management::wait_until_flattened(cluster->make_context(), std::vector(1, name)),
+          get_time() + 1s);
+      co_return status && *status;
+    };
+    return run(wait_briefly());
+  }
+};
+
+TEST_P(ConcurrentFlattenTest, OneFinishesIfOnlyOneFits) {
+  simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount,
+                                                 .worker_count = 2};
+  configuration.metadata.initial_shard_count = GetParam();
+  configuration.worker.compaction.output_chunk_block_count = 64;
+  configuration.worker.compaction.flatten_step_chunk_count = 16;
+  start_cluster(configuration);
+  run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(create_image());
+  const std::vector<std::string> names{"clone-0", "clone-1", "clone-2", "clone-3"};
+  for (const std::string& name : names) {
+    ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {"image", "base"}, name)));
+  }
+  run_for(10s);
+  ASSERT_TRUE(run(management::start_flattening(cluster->make_context(), names)));
+  run_for(60s);
+  EXPECT_EQ(std::ranges::count_if(names, [&](const auto& name) { return is_flattened(name); }), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, ConcurrentFlattenTest, testing::Values(1, 4));
+
+}  // namespace
+}  // namespace caldera

@@ -16,12 +16,16 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
-| Two swaps of volume names during a backup may back up the wrong volume. A dangling `disk` link is replaced by a blank file. | `management/image_export.cc`, `runtime/uring/disk_file.cc` |
+| Two swaps of volume names during a backup may back up the wrong volume. | `management/image_export.cc` |
 
 ## Availability
 
 - A chunk on a moved disk may find no replacement, so that a drain never ends. With fewer than 8 other hosts, a stripe takes
   a fourth node in maintenance.
+- Each shard's automatic flattening may take half of the free space, so several shards together can exceed that half.
+- A deletion during a node's first reconciliation may mark its disk as an old copy for 7 days.
+- With a moved disk, a repair of two fragments may rebuild neither.
+- An interrupted `node remove --force` can leave nodes retired.
 - Without a spare host, a disk that fails only reads fails every job that takes over 1 s.
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
   from 51 to 9 MiB/s.

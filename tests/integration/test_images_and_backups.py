@@ -16,6 +16,7 @@ from xml.etree import ElementTree
 import nbd
 import pytest
 
+from harness.api import ApiClient
 from harness.client import Client, ModelClient, assert_contents, assert_same_data, generate_data
 from harness.cluster import BINARY, GIB, KIB, MIB, TIB, Cluster, run_caldera
 from harness.gateway_group import GROUP_NAME, run_gateway_group
@@ -138,6 +139,11 @@ def test_import_continues_after_a_gateway_restart(cluster: Cluster,
     source.write_bytes(os.urandom(MIB))
 
     def kill_holder() -> str:
+        # Until it has connected, an import would move to another gateway.
+        target = "/v1/top?gateways_only=true&interval_seconds=1"
+        api = ApiClient(cluster)
+        wait_until(lambda: json.loads(api.send_request("GET", target).text).get("stalled_volumes"),
+                   "the import has sent a write")
         gateway = wait_until(
             lambda: next((volume["holder"] for volume in cluster.run_json("volume", "list")), None),
             "a gateway has opened the volume")

@@ -10,8 +10,15 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import DEFAULT_OPTIONS, REPOSITORY_DIRECTORY, Cluster, run_caldera
+from harness.stored_state import FIXTURE_DIRECTORY, reserve_fixture_subnet
 
 LOG_TAIL_LINE_COUNT = 15
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if not hasattr(config, "workerinput"):
+        for archive_path in FIXTURE_DIRECTORY.glob("*/cluster.tar.xz"):
+            config.add_cleanup(reserve_fixture_subnet(archive_path).close)
 
 
 @contextlib.contextmanager

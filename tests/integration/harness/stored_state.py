@@ -4,11 +4,14 @@ Run it from tests/integration. CALDERA_BINARY is that release's executable, besi
     /usr/bin/python3 -m harness.stored_state
 """
 
+import contextlib
 import json
 import random
 import shutil
+import socket
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +24,7 @@ from harness.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/integration/stored_state"
 MAX_ARCHIVE_BYTES = 2_000_000
+RESERVATION_PORT = 7399  # See src/cli/dev/loopback.cc.
 
 CLUSTER_OPTIONS = {"storage_nodes": 13, "metadata_nodes": 3, "shards": 2, "gateways": 1,
                    "workers": 1, "gateway_threads": 1, "disk_size": "64M", "write_buffer": "4M"}
@@ -212,6 +216,17 @@ def write_archive(cluster: Cluster, archive_path: Path) -> None:
                     "--directory", cluster.directory, "."], check=True)
     size_bytes = archive_path.stat().st_size
     assert size_bytes <= MAX_ARCHIVE_BYTES, f"{size_bytes} bytes exceed {MAX_ARCHIVE_BYTES}"
+
+
+def reserve_fixture_subnet(archive_path: Path) -> socket.socket:
+    """Keeps `dev up` from giving the fixture's addresses to a new cluster, until it is closed."""
+    config = tomllib.loads(subprocess.check_output(
+        ["tar", "--extract", "--to-stdout", "--occurrence", "--file", archive_path, "--wildcards",
+         "*config/storage-0.toml"], text=True))
+    reservation = socket.socket()
+    with contextlib.suppress(OSError):  # Another run of the tests holds it.
+        reservation.bind((config["source_host"], RESERVATION_PORT))
+    return reservation
 
 
 def extract_fixture(release: str, directory: Path) -> dict[str, Any]:

@@ -31,7 +31,9 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
 - After a restore, a snapshot's view may keep an abandoned parent and loop. Deleting a dirty bitmap's base may give `EIO`.
-- Large reads under a rate limit may make a relay time out without end.
+- Seen once: a holder with revoked credentials kept running, and its guest hung.
+- A relay in another PID namespace than QEMU identifies no process, so it may store no displacement.
+- A displaced guest may hang instead of failing after its relay restarts.
 - Pinned segments, held snapshots and runs can outgrow a message. A lost map leaf blocks compaction without being listed.
 
 ## Simulation

@@ -25,14 +25,11 @@ class ConcurrentFlattenTest : public GatewayFixture, public testing::WithParamIn
     ASSERT_TRUE(run(management::create_snapshots(context, {{"image", "base"}})));
   }
 
-  bool is_flattened(const std::string& name) {
-    const auto wait_briefly = [&]() -> Task<bool> {
-      const std::optional<Status> status = co_await run_until_deadline(
-          management::wait_until_flattened(cluster->make_context(), std::vector(1, name)),
-          get_time() + 1s);
-      co_return status && *status;
-    };
-    return run(wait_briefly());
+  Task<bool> is_flattened(std::string name) {
+    const std::optional<Status> status = co_await run_until_deadline(
+        management::wait_until_flattened(cluster->make_context(), std::vector(1, name)),
+        get_time() + 1s);
+    co_return status && *status;
   }
 };
 
@@ -52,7 +49,8 @@ TEST_P(ConcurrentFlattenTest, OneFinishesIfOnlyOneFits) {
   run_for(10s);
   ASSERT_TRUE(run(management::start_flattening(cluster->make_context(), names)));
   run_for(60s);
-  EXPECT_EQ(std::ranges::count_if(names, [&](const auto& name) { return is_flattened(name); }), 1);
+  EXPECT_EQ(std::ranges::count_if(names, [&](const auto& name) { return run(is_flattened(name)); }),
+            1);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, ConcurrentFlattenTest, testing::Values(1, 4));

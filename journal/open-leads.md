@@ -20,6 +20,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Availability
 
+- Reads share a confirmation of the epoch only within one connection, so many readers may overload a shard. The fall of cached reads to
+  5,000 a second is unexplained. `confirm_epoch` ends the lease on any error, and may need more witnesses than a renewal.
+- The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
+  node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
 - A chunk on a moved disk may find no replacement, so that a drain never ends. With fewer than 8 other hosts, a stripe takes
   a fourth node in maintenance.
 - Each shard's automatic flattening may take half of the free space, so several shards together can exceed that half.
@@ -57,6 +61,6 @@ and no oracle requires progress during a tolerated fault.
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.
 
-`OneSpareHostTest` waits until no
-rebalance can take the spare host, and `known_issues/test_rebalance_to_spare_host.py` has the other case.
+`ReadLatencyTest` bounds only a snapshot's reads, and no longer those of an idle volume. `WritesWaitWhileNoLeaderCanPublish` lacks
+a write that is sent after 20 s of lag. `lose_write_on_all_disks` leaves no surviving fragments. Block status has no test with a stopped clock.
 No test sends a forbidden `ForwardRequest` over RPC: `RequestForwardingTest` calls the handler directly.

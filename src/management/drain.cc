@@ -8,6 +8,7 @@
 #include "management/requests.h"
 #include "management/usage_guards.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/disk_ownership.h"
 
 namespace caldera::management {
 namespace {
@@ -23,6 +24,38 @@ constexpr Duration kStopPollInterval = 250ms;
 // Covers five heartbeat intervals. The node timeout is three.
 int64_t get_stop_poll_count(const ClusterClient& cluster) {
   return 5 * cluster.scale_heartbeat_interval(1s) / kStopPollInterval;
+}
+
+// Returns the disks that the drain of each name waits for, as in cluster/node_retirement.cc.
+std::map<std::string, std::vector<NodeId>> list_needed_disks(const proto::Membership& membership,
+                                                             const NodeUsage& usage) {
+  std::map<std::string, std::string> hosts;  // By the name of a current node.
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    if (!node.is_replaced()) {
+      hosts.emplace(node.info().name(), node.host());
+    }
+  }
+  std::map<std::string, std::vector<NodeId>> needed_disks;
+  for (const proto::Membership::StorageNode& disk : membership.storage_nodes()) {
+    const proto::StorageNodeInfo& info = disk.info();
+    const NodeId id(info.id());
+    const bool is_discarded = disk.is_replaced() && info.state() == proto::NODE_STATE_RETIRED &&
+                              info.is_declared_lost() && usage.get_fragment_count(id) == 0;
+    if (!usage.is_needed(id) || is_discarded) {
+      continue;
+    }
+    if (!disk.is_replaced()) {
+      needed_disks[info.name()].push_back(id);
+      continue;
+    }
+    const std::string successor_host = hosts.contains(info.name()) ? hosts.at(info.name()) : "";
+    for (const auto& [name, host] : hosts) {
+      if (is_disk_of_node({info.name(), disk.host()}, {name, host}, successor_host)) {
+        needed_disks[name].push_back(id);
+      }
+    }
+  }
+  return needed_disks;
 }
 
 template <typename Request>
@@ -107,12 +140,7 @@ Task<Result<std::vector<DrainProgress>>> list_drains(Context context) {
 
 std::vector<DrainProgress> make_drain_list(const proto::Membership& membership,
                                            const NodeUsage& usage) {
-  std::map<std::string, std::vector<NodeId>> needed_disks;  // By name.
-  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
-    if (const NodeId disk(node.info().id()); usage.is_needed(disk)) {
-      needed_disks[node.info().name()].push_back(disk);
-    }
-  }
+  std::map<std::string, std::vector<NodeId>> needed_disks = list_needed_disks(membership, usage);
   std::vector<DrainProgress> drains;
   for (const NodeInfo& node : make_node_list(membership, {})) {
     if (node.state == NodeState::kActive) {

@@ -7,6 +7,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -157,6 +158,31 @@ bool certifies_host(const Credentials& credentials, const std::string& host) {
   const CertificatePointer certificate = parse_certificate(credentials.certificate);
   return certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
                          X509_check_host(certificate.get(), host.c_str(), 0, 0, nullptr) == 1);
+}
+
+std::vector<std::string> list_certified_hosts(const Credentials& credentials) {
+  const CertificatePointer certificate = parse_certificate(credentials.certificate);
+  if (!certificate) {
+    return {};
+  }
+  const std::unique_ptr<GENERAL_NAMES, OpensslDeleter<GENERAL_NAMES_free>> names(
+      static_cast<GENERAL_NAMES*>(
+          X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> hosts;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const auto* const value = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type));
+    if (type == GEN_DNS) {
+      hosts.emplace_back(value->data, value->data + value->length);
+    } else if (type == GEN_IPADD &&
+               (value->length == sizeof(in_addr) || value->length == sizeof(in6_addr))) {
+      std::array<char, INET6_ADDRSTRLEN> text{};
+      hosts.emplace_back(inet_ntop(value->length == sizeof(in_addr) ? AF_INET : AF_INET6,
+                                   value->data, text.data(), text.size()));
+    }
+  }
+  return hosts;
 }
 
 std::string format_credentials(const Credentials& credentials) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/identity.h"
@@ -32,6 +33,9 @@ Result<Identity> read_identity(const Credentials& credentials);
 
 // Returns whether clients accept the certificate for `host`, a DNS name or an IP address.
 bool certifies_host(const Credentials& credentials, const std::string& host);
+
+// Returns the `hosts` with which the certificate was issued.
+std::vector<std::string> list_certified_hosts(const Credentials& credentials);
 
 // Returns the contents of a credentials file.
 std::string format_credentials(const Credentials& credentials);

@@ -24,3 +24,29 @@ def test_refused_forced_removal_retires_no_node(start_cluster):
         assert states == {"draining"}
     cluster.run("node", "remove", *OLD_NAMES, "--force")
     assert cluster.run_json("node", "drain-status") == []
+
+
+def test_drain_ends_after_a_forced_removal_on_the_same_host(start_cluster):
+    name = "storage-15"
+    cluster = start_storage_nodes(start_cluster, 16)
+    hosts = {node["name"]: node["host"] for node in cluster.run_json("node", "list")}
+    cluster.run("node", "drain", name, "--wait")
+    cluster.kill_nodes(name)
+    cluster.run("node", "remove", name)
+    write_without_new_nodes(cluster)
+    swap_disks(cluster, NEW_NAMES)
+    cluster.run("node", "drain", *OLD_NAMES)
+    wait_until(lambda: not any(drain["fragment_count"]
+                               for drain in cluster.run_json("node", "drain-status")),
+               "all fragments have moved")
+    cluster.kill_nodes(*OLD_NAMES)
+    cluster.run("node", "remove", *OLD_NAMES, "--force")
+    (cluster.directory / name / "disk").unlink()
+    cluster.set_config_value(name, "host", hosts["storage-0"])
+    cluster.start_nodes(name)
+    wait_until(lambda: cluster.get_status()["usable_host_count"] == 12, f"{name} has joined")
+
+    cluster.run("node", "drain", name, "--wait", "--timeout", 120)
+    cluster.kill_nodes(name)
+    cluster.run("node", "remove", name)
+    assert name not in {node["name"] for node in cluster.run_json("node", "list")}

@@ -80,8 +80,17 @@ bool has_role(const path& credentials_path, Role role) {
 
 Status add_credentials(FileSet& files, const rpc::Credentials& authority, const InventoryNode& node,
                        const path& file_path) {
-  const auto credentials = rpc::issue_credentials(
-      authority, node.name, get_credential_role(node.role), list_certificate_hosts(node));
+  const Role role = get_credential_role(node.role);
+  std::vector<std::string> hosts = list_certificate_hosts(node);
+  // The URIs of running guests name the previous hosts of a gateway.
+  if (const auto previous = rpc::load_credentials(file_path); previous && role == Role::kGateway) {
+    for (const std::string& host : rpc::list_certified_hosts(*previous)) {
+      if (std::ranges::count(hosts, host) == 0) {
+        hosts.push_back(host);
+      }
+    }
+  }
+  const auto credentials = rpc::issue_credentials(authority, node.name, role, hosts);
   if (!credentials) {
     return make_error(credentials.error().code, "{}: {}", node.location, credentials.error());
   }

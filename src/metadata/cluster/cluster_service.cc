@@ -96,6 +96,19 @@ void add_group_layouts(const ClusterState& state, proto::Membership& membership)
   membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
 }
 
+// Returns the identifier that the disk of `request` has stored, if `state` has it for that disk and
+// the registration keeps it. Otherwise returns 0.
+NodeId find_stored_node(const proto::RegisterStorageNodeRequest& request,
+                        const ClusterState& state) {
+  const proto::StorageNodeRecord* const known = state.nodes.find_disk(request.disk_uuid());
+  if (known == nullptr || known->id() != request.stored_node() ||
+      request.stored_cluster_uuid() != state.cluster_uuid ||
+      (known->is_replaced() && known->state() == proto::NODE_STATE_RETIRED)) {
+    return {};
+  }
+  return NodeId(known->id());
+}
+
 // Passes `request` to `propose`. Until the state machine checks its AssumedNodes, this does, and
 // `mutex` keeps another such request from taking effect in between.
 template <typename Request, typename Function>
@@ -337,6 +350,8 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   const bool is_original = co_await is_returning_original(context_, request);
   CO_RETURN_IF_ERROR(co_await check_not_outdated(context_, request));
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
+  // admit_disk() removes a known identifier from `request`.
+  const NodeId stored_node = find_stored_node(request, context_.get_state());
   CO_RETURN_IF_ERROR(history_->admit_disk(request));
   // This error ends the node, so a disk of another cluster must not get it.
   CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
@@ -344,11 +359,11 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   const NodeRegistry& registry = context_.get_state().nodes;
   CO_RETURN_IF_ERROR(check_registration(registry, *monitor, request));
   CO_RETURN_IF_ERROR(check_registry_capacity(registry, request));
-  const bool is_provisional =
-      is_file_copy(registry, request) || (registry.replaces_disk(request) && !is_original);
+  const bool is_provisional = is_file_copy(registry, request) ||
+                              (registry.replaces_disk(request, stored_node) && !is_original);
   // A disk that knows its identifier accepts fragments as soon as the registration commits.
-  if (is_provisional && request.stored_node() != 0) {
-    CO_RETURN_IF_ERROR(co_await log_substitution(NodeId(request.stored_node())));
+  if (is_provisional && stored_node != NodeId()) {
+    CO_RETURN_IF_ERROR(co_await log_substitution(stored_node));
   }
   Command command;
   *command.mutable_register_storage_node() = request;
@@ -377,7 +392,7 @@ Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storag
   response.set_format_version(state.format_version);
   response.set_is_substitute(is_provisional || record.substitution_time() != 0);
   // Any other disk needs the response, and repeats its request if this fails.
-  if (is_provisional && request.stored_node() != response.node()) {
+  if (is_provisional && stored_node != NodeId(response.node())) {
     CO_RETURN_IF_ERROR(co_await log_substitution(NodeId(response.node())));
   }
   co_return response;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/disk_ownership.h"
 #include "protocol/failure_domain.h"
 #include "runtime/network.h"
 
@@ -87,9 +88,9 @@ const proto::StorageNodeRecord* NodeRegistry::find_disk(const std::string& disk_
 std::vector<NodeId> NodeRegistry::list_previous_disks(const proto::StorageNodeRecord& node) const {
   const auto belongs_to_node = [&](const proto::RegisterStorageNodeRequest& disk) {
     const proto::StorageNodeRecord* const successor = find_storage_node(disk.name());
-    return disk.name() == node.registration().name() ||
-           (disk.host() == node.registration().host() &&
-            (successor == nullptr || successor->registration().host() != disk.host()));
+    return is_disk_of_node({disk.name(), disk.host()},
+                           {node.registration().name(), node.registration().host()},
+                           successor == nullptr ? "" : successor->registration().host());
   };
   std::vector<NodeId> disks;
   for (const auto& [id, record] : nodes_) {
@@ -136,7 +137,8 @@ Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeReque
   return {};
 }
 
-bool NodeRegistry::replaces_disk(const proto::RegisterStorageNodeRequest& request) const {
+bool NodeRegistry::replaces_disk(const proto::RegisterStorageNodeRequest& request,
+                                 NodeId stored_node) const {
   const proto::StorageNodeRecord* const current = find_storage_node(request.name());
   if (current == nullptr) {
     return false;
@@ -147,7 +149,7 @@ bool NodeRegistry::replaces_disk(const proto::RegisterStorageNodeRequest& reques
   };
   // The disk may repeat a request that has committed, and whose response it has not received.
   return is_other_disk(*current) ||
-         (request.stored_node() != current->id() &&
+         (stored_node != NodeId(current->id()) &&
           std::ranges::any_of(std::views::values(nodes_), is_other_disk));
 }
 

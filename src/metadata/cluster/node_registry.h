@@ -46,7 +46,8 @@ class NodeRegistry {
                                FormatVersion version = kNewestFormatVersion);
 
   // Whether `request` would take its name from another disk. Either one may be the interim disk.
-  bool replaces_disk(const proto::RegisterStorageNodeRequest& request) const;
+  // `stored_node` is the identifier that both the disk and this registry have for it, or 0.
+  bool replaces_disk(const proto::RegisterStorageNodeRequest& request, NodeId stored_node) const;
 
   // Applies validate_domain_name() to the host and the rack, unless a node already has them.
   Status validate_new_domains(const proto::RegisterStorageNodeRequest& request) const;

@@ -25,10 +25,18 @@ proto::RetireNodesRequest make_retire_request(const ClusterState& state,
   return request;
 }
 
+// A drain that has ended despite retained sources was forced, which discards them.
+bool is_previous_disk_needed(const NodeRegistry& registry, const NodeUsage& usage, NodeId disk) {
+  const proto::StorageNodeRecord& record = registry.get_storage_nodes().at(disk);
+  const bool is_drained = record.is_retiring() && record.state() == proto::NODE_STATE_RETIRED;
+  return is_drained ? usage.get_fragment_count(disk) != 0 : usage.is_needed(disk);
+}
+
 bool has_needed_previous_disk(const NodeRegistry& registry, const NodeUsage& usage,
                               const proto::StorageNodeRecord& record) {
-  return std::ranges::any_of(registry.list_previous_disks(record),
-                             [&](NodeId disk) { return usage.is_needed(disk); });
+  return std::ranges::any_of(registry.list_previous_disks(record), [&](NodeId disk) {
+    return is_previous_disk_needed(registry, usage, disk);
+  });
 }
 
 Task<Result<std::set<uint32_t>>> select_unneeded_nodes(const ClusterContext& context,
@@ -176,7 +184,7 @@ Task<Status> check_previous_disks_unneeded(ClusterContext context, NodeRegistry:
   }
   CO_ASSIGN_OR_RETURN(const NodeUsage usage, co_await load_node_usage(context, ignores_sources));
   for (const auto& [disk, name] : names_by_disk) {
-    if (usage.is_needed(disk)) {
+    if (is_previous_disk_needed(context.get_state().nodes, usage, disk)) {
       co_return make_error(ErrorCode::kConflict,
                            "a previous disk of storage node '{}' holds needed fragments: 'caldera "
                            "status' shows any obstacle to their repair",

@@ -170,6 +170,19 @@ TEST_F(DeploymentTest, JoinIssuesACertificateForANewHostName) {
   EXPECT_NE(rpc::load_credentials(path)->certificate, previous_certificate);
 }
 
+TEST_F(DeploymentTest, JoinKeepsAllPreviousHostsOfAGateway) {
+  ASSERT_TRUE(create_deployment(directory, parse_inventory(make_inventory()).value()));
+  for (const char* address : {"e.example:1", "[fd00::1]:1", "10.9.9.9:1", "f.example:1"}) {
+    const std::string text = boost::replace_first_copy(
+        make_inventory(), "nbd_tls", fmt::format("group=e group_address={} nbd_tls", address));
+    ASSERT_TRUE(update_deployment(directory, parse_inventory(text).value()));
+  }
+  const auto credentials = rpc::load_credentials(directory / "hosts/10.0.2.1/g.pem").value();
+  for (const char* host : {"10.0.2.1", "e.example", "fd00::1", "10.9.9.9", "f.example"}) {
+    EXPECT_TRUE(rpc::certifies_host(credentials, host)) << host;
+  }
+}
+
 TEST_F(DeploymentTest, JoinAddsAndReplacesMetadataNodesButNotAllOfThem) {
   const auto join = [&](const std::string& text) {
     return update_deployment(directory, parse_inventory(text).value());

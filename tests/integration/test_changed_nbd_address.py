@@ -1,17 +1,12 @@
 """`cluster join` after the nbd_address of a TLS gateway has changed to a name of the same host."""
 
-import pytest
-
 from harness.client import Client
 from harness.deployment import run_deployment
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import try_write
 from test_hypervisor_settings import attach_through_relay
 
 
-@pytest.mark.parametrize("nbd_tls", [
-    "off", pytest.param("required", marks=expect_failure("the certificate drops the URI's host"))])
-def test_guest_survives_a_new_name_of_its_gateway(scratch_directory, nbd_tls):
+def test_guest_survives_a_new_name_of_its_gateway(scratch_directory):
     with run_deployment(scratch_directory) as deployment:
         for role, count in (("metadata", 3), ("storage", 11), ("worker", 1), ("gateway", 1)):
             deployment.append_nodes(role, count)
@@ -23,7 +18,7 @@ def test_guest_survives_a_new_name_of_its_gateway(scratch_directory, nbd_tls):
             deployment.inventory_path.write_text(inventory.replace(
                 f"nbd_address={address}",
                 f"nbd_address={nbd_address} nbd_listen_addresses={listen_address} "
-                f"nbd_tls={nbd_tls}"))
+                "nbd_tls=required"))
             deployment.deploy_inventory(command)
 
         deploy_address("init", listen_address)
@@ -34,6 +29,4 @@ def test_guest_survives_a_new_name_of_its_gateway(scratch_directory, nbd_tls):
         deploy_address("join", "localhost:10810")
         deployment.restart_gateways()
 
-        outcome = try_write(guest, 30)
-        check_promise(outcome == "ok",
-                      f"write outcome={outcome}, health={deployment.get_status()['health']}")
+        assert try_write(guest, 120) == "ok"

@@ -41,8 +41,10 @@ install_build_packages() {
     libtomlplusplus-dev liburing-dev nlohmann-json3-dev
 }
 
-# Builds the targets in the remaining arguments with the CMake preset in the first.
+# Builds the targets in the remaining arguments with the CMake preset in the first. Concurrent
+# builds of one preset wait for each other.
 build_targets() {
-  cmake --preset "$1" --log-level WARNING >/dev/null &&
-    cmake --build --preset "$1" --parallel "$(get_job_count)" --target "${@:2}"
+  mkdir -p "build/$1"
+  flock "build/$1" cmake --preset "$1" --log-level WARNING >/dev/null &&
+    flock "build/$1" cmake --build --preset "$1" --parallel "$(get_job_count)" --target "${@:2}"
 }

@@ -12,10 +12,10 @@ foreach(entry IN LISTS entries)
     target_link_libraries(${name}_test PRIVATE caldera_${name} GTest::gmock GTest::gtest_main
                                                caldera_test_support)
     if(name IN_LIST sharded_modules)
-      foreach(index RANGE 11)
+      foreach(index RANGE 31)
         add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
         set_tests_properties(${name}_test_${index} PROPERTIES LABELS unit
-                             ENVIRONMENT "GTEST_TOTAL_SHARDS=12;GTEST_SHARD_INDEX=${index}")
+                             ENVIRONMENT "GTEST_TOTAL_SHARDS=32;GTEST_SHARD_INDEX=${index}")
       endforeach()
     else()
       add_test(NAME ${name}_test COMMAND ${name}_test)

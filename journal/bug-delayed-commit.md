@@ -10,8 +10,12 @@ writes were never verified.
 **Fix.** If a commit ends over 1 s after its data was stored, or with an unknown outcome, the gateway reads from all 11
 fragments before it acknowledges. If one read fails, it writes the blocks again from the request's buffer.
 
-**Rejected.** Repeating the whole write could replace a later one. The gateway takes an exclusive lock, and rewrites only
-the blocks whose map entries still reference the damaged copy.
+**Rejected.** Repeating the whole write could replace a later one. The gateway rewrites only the blocks whose map entries
+still reference the damaged copy.
+
+**A failed attempt.** The rewrite first took an exclusive lock. With 10 hosts it never released it, so an overlapping discard hung. A
+write whose blocks another damaged write had replaced was also acknowledged at once, without any intact copy. Now a later write
+supersedes an uncommitted copy instead of waiting for it, and the damaged write waits for the later writes that overlap it.
 
 **What remains.** A snapshot between the commit and the rewrite references the damaged copy. So does the volume if the
 gateway stops in that time, in which case the write is not acknowledged.

@@ -21,7 +21,7 @@ struct BlockWrite : ListHook {
   enum class Outcome {
     kApplied,
     kNoSpace,
-    kNotApplied,  // The lease ended first.
+    kNotApplied,  // The lease ended first, or its WriteGroup had a superseded copy.
     kUnknown,     // The lease ended. It was applied if `last_version` <= `lease->final_version`.
   };
 
@@ -29,11 +29,13 @@ struct BlockWrite : ListHook {
   uint32_t block_count = 0;
   Buffer data;           // Empty for zeros.
   bool is_copy = false;  // Of a committed write that has lost fragments.
+  // For a copy: an overlapping write has been submitted, so no further commit may include the copy.
+  bool is_superseded = false;
 
   // The current submission.
   std::shared_ptr<AttachmentLease> lease;
   uint32_t entry_count = 0;                       // That it adds to the tail.
-  Version last_version;                           // Set when it is sent in a commit.
+  Version last_version;                           // The maximum until it is sent in a commit.
   std::unique_ptr<Location> unverified_location;  // Set if that commit has ended late.
   Duration store_duration{};                      // Of `unverified_location`.
 
@@ -43,6 +45,7 @@ struct BlockWrite : ListHook {
   // One of these receives the result.
   nbd::Operation operation;
   std::optional<Future<Status>> result;
+  std::optional<Future<Status>> completion;  // Set if the rewrite of an earlier write awaits it.
 
   // Set while the write finds no space: the cluster's lowest use since `wait_start_time`.
   std::optional<uint64_t> min_used_bytes;

@@ -117,7 +117,8 @@ void Committer::send_waiting_commits() {
     groups.reserve(queue.waiting.size());
     auto group = queue.waiting.begin();
     for (size_t size = 0; group != queue.waiting.end() && size < kMaxCommitSize; ++group) {
-      if (group->lease->is_ended) {
+      if (group->lease->is_ended ||
+          std::ranges::any_of(group->writes, &BlockWrite::is_superseded)) {
         group->finish_writes(Outcome::kNotApplied);
       } else {
         size += kMaxGroupHeaderSize + group->entry_count * sizeof(CommitEntry);

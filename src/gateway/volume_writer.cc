@@ -26,6 +26,14 @@ Status combine_parts(const Status& first, const Status& second) {
   return second || has_error(first, ErrorCode::kUnavailable) ? first : second;
 }
 
+BlockInterval get_blocks(const BlockWrite& write) {
+  return {write.first_block, write.first_block + write.block_count};
+}
+
+bool have_common_block(BlockInterval left, BlockInterval right) {
+  return left.first_block < right.end_block && right.first_block < left.end_block;
+}
+
 }  // namespace
 
 void WriteGroup::finish_writes(Outcome outcome) {
@@ -47,6 +55,19 @@ void VolumeWriter::start_write(uint64_t writer_term, nbd::Operation operation, B
   BlockWrite& write = create_write(operation.get_offset(), operation.get_length(), std::move(data));
   write.operation = std::move(operation);
   lock_and_submit(write);
+}
+
+void VolumeWriter::record_submission(BlockWrite& write) {
+  write.last_version = Version(UINT64_MAX);
+  for (Rewrite& rewrite : starting_rewrites_) {
+    rewrite.add_if_later(write);
+  }
+  if (copy_count_ > 0 && !write.is_copy) {
+    for (BlockWrite& other : writes_) {
+      other.is_superseded |=
+          other.is_copy && have_common_block(get_blocks(other), get_blocks(write));
+    }
+  }
 }
 
 void VolumeWriter::finish_submission(BlockWrite& write, Outcome outcome) {
@@ -74,7 +95,8 @@ BlockWrite& VolumeWriter::create_write(uint64_t offset, uint64_t length, Buffer 
   write.first_block = offset / kBlockSize;
   write.block_count = length / kBlockSize;
   write.data = std::move(data);
-  write.is_copy = false;
+  write.is_copy = write.is_superseded = false;
+  write.last_version = {};
   write.writer = this;
   write.position = writes_.begin();
   return write;
@@ -118,19 +140,11 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
   }
   const std::unique_ptr<Location> location = std::move(write.unverified_location);
   if (previous_outcome == Outcome::kApplied) {
-    const Duration timeout =
-        write.is_copy ? kCopyVerificationTimeout : kVerificationTimeout + 2 * write.store_duration;
-    if (!location ||
-        co_await has_all_fragments(volume_.get_map_context().io.cluster, *location, timeout)) {
-      co_return Status();
-    }
-    // Any other error would state that nothing was applied.
-    if (const Status status = co_await rewrite_visible_blocks(write, *location); !status) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "a committed write has lost fragments, and was not stored again: {}",
-                           status.error());
-    }
-    co_return Status();
+    co_return location ? co_await verify_or_rewrite(write, *location) : Status();
+  }
+  if (write.is_superseded) {
+    co_return make_error(ErrorCode::kBusy, "a later write overlaps the copy of block {}",
+                         write.first_block);
   }
   // While the tail cannot shrink, its remaining entries are for discards that free something.
   if (write.data.empty() && write_path.is_out_of_space()) {
@@ -149,38 +163,89 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
   co_return std::nullopt;
 }
 
-// Under an exclusive lock, this changes the content of no block: it omits those that a later write
-// has replaced, and those that a destage or a compaction has copied.
-Task<Status> VolumeWriter::rewrite_visible_blocks(BlockWrite& write, const Location& written) {
-  const uint64_t end_block = write.first_block + write.block_count;
-  if (write.lock) {
-    write.lock.emplace(locks_, write.first_block, end_block, BlockLocks::Mode::kExclusive,
-                       writer_term_);
-    co_await write.lock->wait_until_granted();
-  }
-  CO_ASSIGN_OR_RETURN(const LocationList locations,
-                      co_await volume_.find_locations(write.first_block, end_block));
-  std::vector<Future<Status>> results;
-  for (const Location& location : locations) {
-    if (references_write(location, written)) {
-      const MapEntry& entry = location.entry;
-      const uint64_t length = uint64_t{entry.block_count} * kBlockSize;
-      BlockWrite& copy = create_write(
-          entry.first_block * kBlockSize, length,
-          write.data.get_slice((entry.first_block - write.first_block) * kBlockSize, length));
-      copy.is_copy = true;
-      copy.result = results.emplace_back();
-      kRewrittenBlocks.add(entry.block_count);
-      submit_write(copy);
-    }
+Task<Status> VolumeWriter::verify_or_rewrite(const BlockWrite& write, const Location& written) {
+  const uint64_t failure_count = failed_rewrite_count_;
+  const Duration timeout =
+      write.is_copy ? kCopyVerificationTimeout : kVerificationTimeout + 2 * write.store_duration;
+  if (co_await has_all_fragments(volume_.get_map_context().io.cluster, written, timeout)) {
+    co_return Status();
   }
   Status status;
-  for (Future<Status>& result : results) {
+  do {
+    status = co_await rewrite_visible_blocks(write, written);
+  } while (has_error(status, ErrorCode::kBusy));
+  if (!status) {
+    ++failed_rewrite_count_;
+  } else if (failed_rewrite_count_ == failure_count) {
+    co_return Status();
+  }
+  // Any other error would state that nothing was applied.
+  co_return make_error(
+      ErrorCode::kUnavailable, "a committed write has lost fragments, and was not stored again: {}",
+      status ? "the rewrite of a concurrent write failed" : status.error().message);
+}
+
+// A copy is ordered with its original, and never replaces another write.
+void VolumeWriter::Rewrite::add_if_later(BlockWrite& other) {
+  if (!other.is_copy && other.last_version > write.last_version &&
+      have_common_block(get_blocks(other), get_blocks(write))) {
+    other.completion = other.completion.value_or(Future<Status>());
+    later_writes.push_back({get_blocks(other), *other.completion});
+  }
+}
+
+// This changes the content of no block: it omits those that a later write has replaced, and those
+// that a destage or a compaction has copied. It blocks no later write, because a discard must not
+// wait for 11 hosts. Fails with kBusy if such a write has prevented a copy.
+Task<Status> VolumeWriter::rewrite_visible_blocks(const BlockWrite& write,
+                                                  const Location& written) {
+  Rewrite rewrite(write);
+  for (BlockWrite& other : writes_) {
+    rewrite.add_if_later(other);
+  }
+  starting_rewrites_.push_back(rewrite);
+  CO_ASSIGN_OR_RETURN(
+      const LocationList locations,
+      co_await volume_.find_locations(write.first_block, write.first_block + write.block_count));
+  rewrite.unlink();
+  Status status;
+  std::vector<Future<Status>> copy_results;
+  for (const Location& location : locations) {
+    if (!references_write(location, written)) {
+      continue;
+    }
+    const BlockInterval blocks{location.entry.first_block, location.entry.get_end_block()};
+    if (std::ranges::any_of(rewrite.later_writes, [&](const LaterWrite& later) {
+          return have_common_block(later.blocks, blocks);
+        })) {
+      status = make_error(ErrorCode::kBusy, "a later write overlaps block {}", blocks.first_block);
+    } else {
+      copy_results.push_back(submit_copy(write, blocks));
+    }
+  }
+  for (const Future<Status>& result : copy_results) {
     if (Status copy_status = co_await result.wait(); !copy_status) {
       status = std::move(copy_status);
     }
   }
+  // Those that have replaced a block may have lost fragments too.
+  for (const LaterWrite& later : rewrite.later_writes) {
+    std::ignore = co_await later.completion.wait();
+  }
   co_return status;
+}
+
+Future<Status> VolumeWriter::submit_copy(const BlockWrite& write, BlockInterval blocks) {
+  const uint64_t length = (blocks.end_block - blocks.first_block) * kBlockSize;
+  BlockWrite& copy = create_write(
+      blocks.first_block * kBlockSize, length,
+      write.data.get_slice((blocks.first_block - write.first_block) * kBlockSize, length));
+  copy.is_copy = true;
+  ++copy_count_;
+  const Future<Status> result = copy.result.emplace();
+  kRewrittenBlocks.add(copy.block_count);
+  submit_write(copy);
+  return result;
 }
 
 void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
@@ -189,6 +254,10 @@ void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
   write.lease = nullptr;
   write.lock.reset();
   write.min_used_bytes.reset();
+  copy_count_ -= write.is_copy ? 1 : 0;
+  if (write.completion) {
+    std::exchange(write.completion, std::nullopt)->set_value(status);
+  }
   if (write.result) {
     std::exchange(write.result, std::nullopt)->set_value(status);
   } else {

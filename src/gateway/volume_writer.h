@@ -21,6 +21,9 @@ class VolumeWriter {
   // fenced while the outcome was unknown, or after a part was applied.
   void start_write(uint64_t writer_term, nbd::Operation operation, Buffer data);
 
+  // Begins a submission of `write`.
+  void record_submission(BlockWrite& write);
+
   // Ends the current submission of `write`.
   void finish_submission(BlockWrite& write, BlockWrite::Outcome outcome);
 
@@ -41,13 +44,31 @@ class VolumeWriter {
     Future<Status> result;
   };
 
+  // A write that is or will be committed after `Rewrite::write`, and overlaps it.
+  struct LaterWrite {
+    BlockInterval blocks;
+    Future<Status> completion;
+  };
+
+  // One attempt to store the visible blocks of a damaged write again.
+  struct Rewrite : ListHook {
+    explicit Rewrite(const BlockWrite& damaged_write) : write(damaged_write) {}
+
+    void add_if_later(BlockWrite& other);
+
+    const BlockWrite& write;
+    std::vector<LaterWrite> later_writes;
+  };
+
   BlockWrite& create_write(uint64_t offset, uint64_t length, Buffer data);
   void lock_and_submit(BlockWrite& write);
   void submit_write(BlockWrite& write);
   Task<> submit_after_waiting(BlockWrite& write, BlockWrite::Outcome previous_outcome);
   Task<std::optional<Status>> resolve_or_submit(BlockWrite& write,
                                                 BlockWrite::Outcome previous_outcome);
-  Task<Status> rewrite_visible_blocks(BlockWrite& write, const Location& written);
+  Task<Status> verify_or_rewrite(const BlockWrite& write, const Location& written);
+  Task<Status> rewrite_visible_blocks(const BlockWrite& write, const Location& written);
+  Future<Status> submit_copy(const BlockWrite& write, BlockInterval blocks);
   void complete_write(BlockWrite& write, const Status& status);
 
   Task<> write_unaligned(nbd::Operation operation, Buffer data);
@@ -58,6 +79,9 @@ class VolumeWriter {
   uint64_t writer_term_ = 0;
   BlockLocks locks_;
   std::list<BlockWrite> writes_;
+  IntrusiveList<Rewrite> starting_rewrites_;  // They have not submitted their copies yet.
+  size_t copy_count_ = 0;                     // In `writes_`.
+  uint64_t failed_rewrite_count_ = 0;
   WaitQueue write_completed_;
   HashMap<uint64_t, std::shared_ptr<PatchGroup>> open_patch_groups_;
   TaskScope tasks_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/duration_histogram.h"
+#include "gateway/volume_writer.h"
 
 namespace caldera {
 namespace {
@@ -74,6 +75,7 @@ Task<std::optional<Outcome>> WritePath::submit_when_admitted(BlockWrite& write,
 void WritePath::submit(BlockWrite& write) {
   AttachmentLease& lease = *write.lease;
   CALDERA_ASSERT(write.block_count > 0 && !lease.is_ended);
+  write.writer->record_submission(write);
   write.entry_count = 1;
   if (write.data.empty()) {
     WriteGroup group{.lease = &lease};

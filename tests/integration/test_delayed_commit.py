@@ -1,14 +1,42 @@
-"""A large write whose chunk loses fragments while its commit waits for a quorum."""
+"""Writes that lose fragments while their commit waits for a quorum."""
 
 import shutil
 import time
 
-from harness.client import Client
+from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import wait_until
 
 STORAGE_NAMES = [f"storage-{index}" for index in range(4)]
+
+
+def list_shard_followers(cluster):
+    leader_name = wait_until(lambda: cluster.run_json("metadata", "groups")[1]["leader"],
+                             "the shard has a leader")
+    return set(cluster.get_node_names("metadata")) - {leader_name}
+
+
+def test_write_waits_while_an_equally_damaged_write_replaces_it(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    uri = cluster.create_attached_volume("vm", MIB)
+    client = Client(uri)
+    client.write(0, b"a" * BLOCK_SIZE)
+    follower_names = list_shard_followers(cluster)
+    cluster.pause_nodes(*follower_names)
+    try:
+        cookies = []
+        for value in (b"b", b"c"):
+            cookies.append(client.begin_write(0, value * BLOCK_SIZE))
+            assert not client.poll_reply(cookies[-1], 0.2)
+        cluster.kill_nodes(*STORAGE_NAMES)
+        time.sleep(1)
+    finally:
+        cluster.resume_nodes(*follower_names)
+    assert not client.poll_reply(cookies[0], 8), "the write was acknowledged with 7 fragments"
+    cluster.start_nodes(*STORAGE_NAMES)
+    for cookie in cookies:
+        client.wait_for_reply(cookie)
 
 
 def test_write_is_repeated_after_a_failed_verification(start_cluster):
@@ -22,9 +50,7 @@ def test_write_is_repeated_after_a_failed_verification(start_cluster):
     cluster.start_nodes(*STORAGE_NAMES)
     cluster.run("node", "wait", *STORAGE_NAMES)
     Client(cluster.create_attached_volume("other", MIB)).write(0, b"o" * MIB)
-    leader_name = wait_until(lambda: cluster.run_json("metadata", "groups")[1]["leader"],
-                             "the shard has a leader")
-    follower_names = set(cluster.get_node_names("metadata")) - {leader_name}
+    follower_names = list_shard_followers(cluster)
     cluster.pause_nodes(*follower_names)
     try:
         cookie = client.begin_write(0, b"b" * MIB)

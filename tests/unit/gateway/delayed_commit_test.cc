@@ -64,6 +64,33 @@ TEST_P(DelayedCommitTest, ARewriteDoesNotReplaceALaterCommit) {
               make_block(0) + std::string(GetParam() - kBlockSize, 'a'));
 }
 
+TEST_P(DelayedCommitTest, ADiscardOvertakesARewriteThatLacksAHost) {
+  const Reply& write_reply = start_write(GetParam(), 'a');
+  get_process(NodeRole::kStorage).crash();
+  resume_commits();
+  run_for(10s);
+  ASSERT_TRUE(wait_for_reply(start_request(*client, nbd::Command::kWriteZeroes, 0, kBlockSize)));
+  EXPECT_FALSE(write_reply);
+  get_process(NodeRole::kStorage).restart();
+  ASSERT_TRUE(wait_for_reply(write_reply));
+  EXPECT_TRUE(read_after_gateway_restart() ==
+              make_block(0) + std::string(GetParam() - kBlockSize, 'a'));
+}
+
+TEST_P(DelayedCommitTest, AReplacedWriteWaitsUntilItsReplacementIsIntact) {
+  const Reply& first_reply = start_write(GetParam(), 'a');
+  const Reply& second_reply = start_write(GetParam(), 'b');
+  restart_nodes(NodeRole::kStorage, old_images);
+  get_process(NodeRole::kStorage).crash();
+  resume_commits();
+  run_for(20s);
+  EXPECT_FALSE(first_reply);
+  get_process(NodeRole::kStorage).restart();
+  ASSERT_TRUE(wait_for_reply(first_reply));
+  ASSERT_TRUE(wait_for_reply(second_reply));
+  EXPECT_TRUE(read_after_gateway_restart() == std::string(GetParam(), 'b'));
+}
+
 TEST_P(DelayedCommitTest, AnIntactWriteIsNotStoredAgain) {
   const uint64_t block_count = get_counter("rewritten_blocks");
   const Reply& reply = start_write(GetParam(), 'a');

@@ -9,16 +9,28 @@ that time vanished, and health was `ok`.
 accepted earlier, but not yet made durable.
 
 **Fix.** A shard answers a commit once all but 3 of its responsive witnesses, and at least 4, have durably stored a position
-that includes it. The response to an open waits for the shard's last commit too, because a gateway resolves its unanswered
+that includes it. The response to an open waits for the last commit to its map too, because a gateway resolves its unanswered
 commits from the opened map, and serves them. No format or message changes. The simulation no longer grants the witnesses a
 second before it mounts old metadata disks.
+
+Models testing and reading this fix found four more faults.
+
+| Fault | Fix |
+|---|---|
+| An open waited for the last commit of any map, and a new leader for all earlier ones. | Each replica tracks the last commit of each map. The leader logs the witnessed position within 0.5 s, for its successors. |
+| A discard waited for 4 storage hosts. | If fewer witnesses are up, a commit without data waits only for those. |
+| A snapshot or another management change was acknowledged first, so a rollback undid it unnoticed. | It waits as a discard does. Waiting for 4 hosts kept a failed export or import from deleting its snapshot or volume in an outage. |
+| A leader that had started while the cluster group was down knew no storage node, so its commits waited. | It transfers its leadership after 0.5 s. |
+
+**What remains.** A discard or a management change with no witness up, also in a partition, changes only the metadata disks, so nothing
+can show that all of them lost it. It waits while the cluster group still reports dead witnesses as up, and behind a write of its session that awaits them. Writes wait if
+every replica of their shard has restarted since the cluster group went down.
 
 **Rejected.** Evidence in the appends is written before the commit. It cannot tell a lost commit from one that was never
 sent, so every power loss under load would halt the cluster.
 
-**Tests.** `RollbackWitnessesTest.APowerLossAtTheAcknowledgementLeavesEvidenceOfTheCommit`,
-`RollbackWitnessesTest.ANewHolderDoesNotServeAnUnwitnessedCommit` and `test_unwitnessed_rollback.py`.
+**Tests.** `RollbackWitnessesTest`, `RemoteShardWitnessesTest`, `test_unwitnessed_rollback.py` and `test_absent_witnesses.py`.
 
 **Cost.** Every write has a third serial disk write. In runs of 2 s on a loaded machine, the median at queue depth 1
-rose from 2.5 ms to between 5 and 7 ms. Discards and write-zeroes need 4 storage hosts, and so does the first
-open after a commit or a change of leader.
+rose from 2.5 ms to between 5 and 7 ms. So does each management change. The open of a volume
+whose last write may be unwitnessed needs 4 storage hosts. After storage hosts fail, discards and commands wait until they count as down.

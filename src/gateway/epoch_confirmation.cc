@@ -1,23 +1,32 @@
 #include "gateway/epoch_confirmation.h"
 
-#include "protocol/shard_methods.h"
+#include "gateway/volume.h"
 
 namespace caldera {
 
+EpochConfirmation::EpochConfirmation(const Volume& volume) : lease_(volume.get_lease()) {
+  if (!volume.get_description().has_snapshot_version()) {
+    number_ = lease_->session->request_confirmation();
+  }
+}
+
+bool EpochConfirmation::is_pending() const {
+  return !lease_->is_ended && !lease_->session->is_confirmation_finished(number_);
+}
+
+Task<> EpochConfirmation::wait_until_finished() const {
+  while (is_pending()) {
+    co_await lease_->session->wait_for_confirmation();
+  }
+}
+
 Task<> confirm_epoch(Volume& volume) {
-  while (!volume.get_description().has_snapshot_version()) {
-    const auto lease = co_await volume.wait_for_lease();
-    if (!lease) {
+  while (co_await volume.wait_for_lease()) {
+    const EpochConfirmation confirmation(volume);
+    co_await confirmation.wait_until_finished();
+    if (confirmation.has_succeeded()) {
       co_return;
     }
-    proto::LoadMapRequest request;
-    request.set_map((*lease)->view->get_map().value);
-    const auto header = co_await volume.get_map_context().io.cluster.call_shard(
-        volume.get_shard(), methods::kLoadMapHeader, request, {.hedge_delay = kDataPathHedgeDelay});
-    if (header && header->epoch() == (*lease)->epoch.value) {
-      co_return;
-    }
-    (*lease)->end();
   }
 }
 

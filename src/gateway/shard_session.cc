@@ -10,6 +10,7 @@ namespace caldera {
 namespace {
 
 constexpr Duration kReleaseRetryInterval = 100ms;
+constexpr Duration kConfirmationRetryInterval = 20ms;
 
 }  // namespace
 
@@ -104,9 +105,13 @@ void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& ren
     for (AttachmentLease& lease : leases_) {
       lease.end();
     }
+    confirmations_.cancel_all();
+    finished_confirmation_count_ = UINT64_MAX;
+    confirmation_finished_.notify_all();
     return;
   }
   revoked_leases_ = parse_leases(renewal->revoked_leases());
+  end_revoked_leases(revoked_leases_);
   const std::set<LeaseId> leases_to_destage = parse_leases(renewal->leases_to_destage());
   if (revoked_leases_.empty() && leases_to_destage.empty()) {
     return;
@@ -115,9 +120,6 @@ void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& ren
   std::set<LeaseId> unserved_leases = leases_to_destage;
   for (AttachmentLease& lease : leases_) {
     const LeaseId id{lease.attachment, lease.epoch};
-    if (revoked_leases_.contains(id)) {
-      lease.end();
-    }
     if (leases_to_destage.contains(id)) {
       lease.request_destage();
     }
@@ -130,6 +132,40 @@ void ShardSession::handle_renewal(const Result<proto::RenewSessionResponse>& ren
     if (!opening_attachments_.contains(attachment) &&
         !releasing_leases_.contains({attachment, epoch})) {
       start_release(attachment, epoch);
+    }
+  }
+}
+
+void ShardSession::end_revoked_leases(const std::set<LeaseId>& revoked_leases) {
+  if (revoked_leases.empty()) {
+    return;
+  }
+  for (AttachmentLease& lease : leases_) {
+    if (revoked_leases.contains({lease.attachment, lease.epoch})) {
+      lease.end();
+    }
+  }
+}
+
+uint64_t ShardSession::request_confirmation() {
+  requested_confirmation_count_ = started_confirmation_count_ + 1;
+  if (confirmations_.empty() && !session_->is_closed()) {
+    confirmations_.spawn(send_confirmations());
+  }
+  return requested_confirmation_count_;
+}
+
+// An error says nothing about a lease. The renewals report the end of the session.
+Task<> ShardSession::send_confirmations() {
+  while (finished_confirmation_count_ < requested_confirmation_count_) {
+    co_await yield_to_ready_tasks();  // Requests that arrive together share a confirmation.
+    const uint64_t number = ++started_confirmation_count_;
+    if (const auto response = co_await session_->load_revocations()) {
+      end_revoked_leases(parse_leases(response->revoked_leases()));
+      finished_confirmation_count_ = number;
+      confirmation_finished_.notify_all();
+    } else {
+      co_await sleep_for(kConfirmationRetryInterval);
     }
   }
 }

@@ -34,11 +34,20 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
     releases_.spawn(release_lease(attachment, epoch));
   }
 
-  // Ends all leases and each wait_for_renewal(), and then calls Session::close().
+  // Ends all leases and each wait, and then calls Session::close().
   Task<Status> close(Instant deadline);
 
   // Resumes after the next renewal, or when the session has closed.
   WaitQueue::Awaiter wait_for_renewal() { return renewed_.wait(); }
+
+  // Returns the number of a confirmation that is sent after this call. By the time that it has
+  // finished, each present lease that was revoked before this call has ended. At most one is in
+  // flight, which all volumes of the session share.
+  uint64_t request_confirmation();
+  bool is_confirmation_finished(uint64_t number) const {
+    return number <= finished_confirmation_count_;
+  }
+  WaitQueue::Awaiter wait_for_confirmation() { return confirmation_finished_.wait(); }
 
  private:
   using LeaseId = std::pair<AttachmentId, Epoch>;
@@ -47,6 +56,8 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
       const google::protobuf::RepeatedPtrField<proto::AttachmentLease>& messages);
   bool is_releasing(AttachmentId attachment) const;
   void handle_renewal(const Result<proto::RenewSessionResponse>& renewal);
+  void end_revoked_leases(const std::set<LeaseId>& revoked_leases);
+  Task<> send_confirmations();
 
   IntrusiveList<AttachmentLease> leases_;
   std::set<LeaseId> revoked_leases_;  // As of the last renewal.
@@ -54,8 +65,13 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
   std::multiset<AttachmentId> opening_attachments_;
   WaitQueue renewed_;
   WaitQueue lease_released_;
+  uint64_t requested_confirmation_count_ = 0;
+  uint64_t started_confirmation_count_ = 0;
+  uint64_t finished_confirmation_count_ = 0;  // The maximum once the session has closed.
+  WaitQueue confirmation_finished_;
   std::unique_ptr<Session> session_;
   TaskScope releases_;
+  TaskScope confirmations_;
 };
 
 // Keeps one open ShardSession for each shard that the thread uses.

@@ -1,6 +1,5 @@
 #include "gateway/volume_reader.h"
 
-#include "gateway/epoch_confirmation.h"
 #include "gateway/volume.h"
 
 namespace caldera {
@@ -18,25 +17,6 @@ void complete_operation(nbd::Operation& operation, BufferChain& blocks) {
 }  // namespace
 
 void VolumeReader::start_read(nbd::Operation operation) {
-  unconfirmed_reads_.push_back(std::move(operation));
-  if (confirmations_.empty()) {
-    confirmations_.spawn(confirm_reads());
-  }
-}
-
-// The reads that arrive together, or during one confirmation, share the next one.
-Task<> VolumeReader::confirm_reads() {
-  co_await yield_to_ready_tasks();
-  while (!unconfirmed_reads_.empty()) {
-    std::vector<nbd::Operation> operations = std::exchange(unconfirmed_reads_, {});
-    co_await confirm_epoch(volume_);
-    for (nbd::Operation& operation : operations) {
-      start_confirmed_read(std::move(operation));
-    }
-  }
-}
-
-void VolumeReader::start_confirmed_read(nbd::Operation operation) {
   if (!volume_.is_readable()) {
     tasks_.spawn(read_with_retries(std::move(operation)));
     return;
@@ -57,6 +37,7 @@ void VolumeReader::start_confirmed_read(nbd::Operation operation) {
   read.reader = this;
   read.position = reads_.begin();
   read.operation = std::move(operation);
+  read.confirmation = EpochConfirmation(volume_);
   update_poller();
   read.start_read(view, blocks);
 }
@@ -65,13 +46,38 @@ void VolumeReader::Read::handle_completion(Result<BufferChain> blocks) {
   if (blocks) {
     reader->scan_.block_count += blocks->size();
     reader->scan_.fragment_read_count += get_fragment_read_count();
-    complete_operation(operation, *blocks);
+    reader->complete_if_confirmed(
+        {std::move(operation), std::move(confirmation), *std::move(blocks)});
   } else {
+    confirmation = {};
     reader->tasks_.spawn(reader->read_with_retries(std::move(operation)));
   }
   reader->update_poller();
   ReadList& free_reads = reader->volume_.get_read_context().free_reads;
   free_reads.splice(free_reads.begin(), reader->reads_, position);
+}
+
+void VolumeReader::complete_if_confirmed(FetchedRead read) {
+  if (read.confirmation.is_pending()) {
+    unconfirmed_reads_.push_back(std::move(read));
+    if (completions_.empty()) {
+      completions_.spawn(complete_unconfirmed_reads());
+    }
+  } else if (read.confirmation.has_succeeded()) {
+    complete_operation(read.operation, read.blocks);
+  } else {
+    tasks_.spawn(read_with_retries(std::move(read.operation)));
+  }
+}
+
+Task<> VolumeReader::complete_unconfirmed_reads() {
+  while (!unconfirmed_reads_.empty()) {
+    const EpochConfirmation confirmation = unconfirmed_reads_.front().confirmation;
+    co_await confirmation.wait_until_finished();
+    for (FetchedRead& read : std::exchange(unconfirmed_reads_, {})) {
+      complete_if_confirmed(std::move(read));
+    }
+  }
 }
 
 // Call it while the read that starts or ends is in `reads_`.
@@ -93,16 +99,18 @@ Instant VolumeReader::Read::get_send_deadline(NodeId node) const {
 }
 
 Task<> VolumeReader::read_from_window(nbd::Operation operation) {
+  EpochConfirmation confirmation(volume_);
   BufferChain blocks = co_await volume_.get_read_context().read_ahead.take_blocks(
       *volume_.get_lease()->view, get_block_interval(operation));
   if (blocks.empty()) {
     co_await read_with_retries(std::move(operation));
   } else {
-    complete_operation(operation, blocks);
+    complete_if_confirmed({std::move(operation), std::move(confirmation), std::move(blocks)});
   }
 }
 
 Task<> VolumeReader::read_with_retries(nbd::Operation operation) {
+  co_await confirm_epoch(volume_);
   const auto [first_block, end_block] = get_block_interval(operation);
   Result<BufferChain> blocks = co_await volume_.read_blocks(first_block, end_block);
   blocks ? complete_operation(operation, *blocks) : operation.fail(blocks.error());

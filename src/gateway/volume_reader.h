@@ -6,14 +6,16 @@
 #include "blockmap/map_read.h"
 #include "blockmap/read_ahead.h"
 #include "gateway/busy_poller.h"
+#include "gateway/epoch_confirmation.h"
 #include "nbd/operation.h"
 
 namespace caldera {
 
 class Volume;
 
-// Serves the reads of one connection. The first attempt is a pooled MapRead. Volume::read_blocks()
-// takes over if it fails, or if the read must wait for a lease. Destruction cancels all reads.
+// Serves the reads of one connection. The first attempt is a pooled MapRead, concurrent with an
+// EpochConfirmation. Volume::read_blocks() takes over if either fails, or if the read must wait for
+// a lease. Destruction cancels all reads.
 class VolumeReader {
  public:
   class Read;
@@ -24,6 +26,7 @@ class VolumeReader {
     VolumeReader* reader = nullptr;
     ReadList::iterator position;
     nbd::Operation operation;
+    EpochConfirmation confirmation;
 
    private:
     void handle_completion(Result<BufferChain> blocks) override;
@@ -47,8 +50,14 @@ class VolumeReader {
   void start_read(nbd::Operation operation);
 
  private:
-  Task<> confirm_reads();
-  void start_confirmed_read(nbd::Operation operation);
+  struct FetchedRead {
+    nbd::Operation operation;
+    EpochConfirmation confirmation;
+    BufferChain blocks;
+  };
+
+  void complete_if_confirmed(FetchedRead read);
+  Task<> complete_unconfirmed_reads();
   void update_poller();
   Task<> read_from_window(nbd::Operation operation);
   Task<> read_with_retries(nbd::Operation operation);
@@ -58,8 +67,8 @@ class VolumeReader {
   ReadList reads_;
   ScanState scan_;
   TaskScope tasks_;
-  std::vector<nbd::Operation> unconfirmed_reads_;
-  TaskScope confirmations_;
+  std::vector<FetchedRead> unconfirmed_reads_;
+  TaskScope completions_;
 };
 
 }  // namespace caldera

@@ -1,5 +1,7 @@
 #include "management/history_status.h"
 
+#include <set>
+
 #include "management/health.h"
 #include "management/queries.h"
 #include "protocol/group_layout.h"
@@ -32,6 +34,19 @@ std::string describe_rollback(const HistoryStatus& history, const ClusterStatus&
       evidence);
 }
 
+std::string describe_awaited_witnesses(const std::vector<HistoryStatus>& histories) {
+  std::set<std::string> names;
+  for (const HistoryStatus& history : histories) {
+    names.insert(history.awaited_witnesses().begin(), history.awaited_witnesses().end());
+  }
+  if (names.empty()) {
+    return "Start the storage nodes.";
+  }
+  return fmt::format(
+      "Start the storage nodes {}. Only if they are lost, run 'caldera metadata force-quorum'.",
+      format_name_list(std::vector(names.begin(), names.end())));
+}
+
 bool may_be_new_cluster(const HistoryStatus& history) {
   return history.awaits_formation() && history.foreign_nodes().empty();
 }
@@ -51,8 +66,8 @@ void assess_states(const std::vector<HistoryStatus>& histories, ClusterStatus& s
                 "'caldera cluster form'.");
   } else if (has_state(HistoryStatus::STATE_AWAITING_WITNESSES)) {
     add_problem(status, Health::kUnavailable,
-                "Volumes stall until enough storage hosts confirm that the metadata is current. "
-                "Start the storage nodes.");
+                "Volumes stall until enough storage hosts confirm that the metadata is current. " +
+                    describe_awaited_witnesses(histories));
   } else if (has_state(HistoryStatus::STATE_AWAITING_GROUPS)) {
     add_problem(status, Health::kUnavailable,
                 "Volumes stall until all groups confirm that the metadata is current.");

@@ -243,6 +243,7 @@ class RecoveryPlanner {
   Result<bool> needs_recovery(uint32_t id) const {
     if (const auto entry = histories_.find(id); entry != histories_.end()) {
       return entry->second.state() == proto::HistoryStatus::STATE_ROLLED_BACK ||
+             !entry->second.awaited_witnesses().empty() ||
              entry->second.phase() == proto::RECOVERY_PHASE_RECONCILING ||
              raft::get_generation(entry->second.position()) <
                  raft::get_generation(layouts_.at(id).layout_version());
@@ -350,6 +351,11 @@ class RecoveryPlanner {
                     format_group(id), group.address, newest_replicas_.at(id)->last_index());
     if (histories_.contains(id) && histories_.at(id).witness() != 0) {
       return text + " Storage nodes have seen later changes, which are lost.";
+    }
+    if (histories_.contains(id) && !histories_.at(id).awaited_witnesses().empty()) {
+      const auto& names = histories_.at(id).awaited_witnesses();
+      return text + fmt::format(" Any later change that only {} have seen is lost.",
+                                format_name_list(std::vector(names.begin(), names.end())));
     }
     return text + (members.empty() ? " Any change that this replica lacks is lost."
                                    : fmt::format(" Any change that reached only {} is lost.",

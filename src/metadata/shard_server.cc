@@ -27,6 +27,32 @@ constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetS
                                         methods::kListReferences.id, methods::kRenewSession.id,
                                         methods::kReportMissing.id};
 
+// The management changes, which a rollback of all metadata disks must not undo unnoticed.
+constexpr std::array kWitnessedMethods{methods::kAttach.id,
+                                       methods::kCloseRequests.id,
+                                       methods::kCreateSnapshots.id,
+                                       methods::kCreateSnapshotSet.id,
+                                       methods::kCreateVolumes.id,
+                                       methods::kDeleteSnapshots.id,
+                                       methods::kDeleteSnapshotSet.id,
+                                       methods::kDeleteVolumes.id,
+                                       methods::kDetach.id,
+                                       methods::kFlattenVolumes.id,
+                                       methods::kMoveAttachments.id,
+                                       methods::kProtectVolumes.id,
+                                       methods::kRenameVolumes.id,
+                                       methods::kResizeVolumes.id,
+                                       methods::kResolveSnapshots.id,
+                                       methods::kRollbackVolumes.id,
+                                       methods::kSetVolumeLimits.id};
+
+template <typename Response>
+Task<Result<Response>> answer_when_witnessed(Shard& shard, Task<Result<Response>> change) {
+  CO_ASSIGN_OR_RETURN(Response response, co_await change);
+  CO_RETURN_IF_ERROR(co_await shard.wait_until_change_witnessed());
+  co_return response;
+}
+
 template <typename Response>
 Task<Result<Response>> reject_request(std::unexpected<Error> error) {
   co_return error;
@@ -110,21 +136,25 @@ void ShardServer::route_commit(const rpc::IncomingMessage& request, rpc::Respond
 template <typename Request, typename Response, typename Handler>
 void ShardServer::route_method(rpc::Method<Request, Response> method, Handler handler) {
   const bool is_inspection = std::ranges::count(kInspectionMethods, method.id) != 0;
-  server_.handle(method, [this, handler, is_inspection](Request request) -> Task<Result<Response>> {
-    const Result<Shard*> shard = get_open_shard(ShardId(request.shard()));
-    if (!shard) {
-      return reject_request<Response>(std::unexpected(shard.error()));
-    }
-    if (Status status = (*shard)->check_serving(!is_inspection); !status) {
-      return reject_request<Response>(std::unexpected(std::move(status).error()));
-    }
-    if constexpr (requires { request.verified_down_nodes(); }) {
-      if (Status status = admit_edit(cluster_, (*shard)->get_leader_term(), request); !status) {
-        return reject_request<Response>(std::unexpected(std::move(status).error()));
-      }
-    }
-    return std::invoke(handler, **shard, std::move(request));
-  });
+  const bool is_witnessed = std::ranges::count(kWitnessedMethods, method.id) != 0;
+  server_.handle(
+      method,
+      [this, handler, is_inspection, is_witnessed](Request request) -> Task<Result<Response>> {
+        const Result<Shard*> shard = get_open_shard(ShardId(request.shard()));
+        if (!shard) {
+          return reject_request<Response>(std::unexpected(shard.error()));
+        }
+        if (Status status = (*shard)->check_serving(!is_inspection); !status) {
+          return reject_request<Response>(std::unexpected(std::move(status).error()));
+        }
+        if constexpr (requires { request.verified_down_nodes(); }) {
+          if (Status status = admit_edit(cluster_, (*shard)->get_leader_term(), request); !status) {
+            return reject_request<Response>(std::unexpected(std::move(status).error()));
+          }
+        }
+        Task<Result<Response>> task = std::invoke(handler, **shard, std::move(request));
+        return is_witnessed ? answer_when_witnessed(**shard, std::move(task)) : std::move(task);
+      });
 }
 
 template <typename Request, typename Response, typename Command>

@@ -2,6 +2,8 @@
 // request are also the shard's log entry. docs/formats/shard.md has the layout.
 #pragma once
 
+#include <algorithm>
+#include <ranges>
 #include <span>
 #include <string>
 #include <vector>
@@ -86,6 +88,13 @@ struct MapCommit : MapCommitHeader {
 
   CommitEntry get_entry(size_t index) const {
     return load_record<CommitEntry>(entries.subspan(index * sizeof(CommitEntry)));
+  }
+
+  // Whether an entry references a segment or a chunk.
+  bool has_data() const {
+    return std::ranges::any_of(std::views::iota(uint64_t{0}, entry_count), [this](size_t index) {
+      return get_entry(index).kind != EntryKind::kZero;
+    });
   }
 };
 

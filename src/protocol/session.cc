@@ -32,8 +32,27 @@ Task<Result<std::unique_ptr<Session>>> Session::open(ClusterClient& cluster, Sha
 
 Session::Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer observer,
                  proto::ProcessIdentity process)
-    : cluster_(cluster), shard_(shard), id_(id), observer_(std::move(observer)) {
-  tasks_.spawn(run_renewal_loop(std::move(process)));
+    : cluster_(cluster),
+      shard_(shard),
+      id_(id),
+      observer_(std::move(observer)),
+      process_(std::move(process)) {
+  tasks_.spawn(run_renewal_loop());
+}
+
+Task<Result<proto::RenewSessionResponse>> Session::load_revocations() {
+  proto::RenewSessionRequest request;
+  request.set_is_confirmation(true);
+  // A leader of release 0.2.0 needs the other fields.
+  request.set_skips_delay(true);
+  describe_process(request);
+  return call(methods::kRenewSession, std::move(request), {.hedge_delay = kDataPathHedgeDelay});
+}
+
+void Session::describe_process(proto::RenewSessionRequest& request) const {
+  *request.mutable_process() = process_;
+  const std::vector<std::string> unreachable = cluster_.list_unreachable_replicas(shard_);
+  request.mutable_unreachable_replicas()->Assign(unreachable.begin(), unreachable.end());
 }
 
 Task<Status> Session::close(Instant deadline) {
@@ -43,9 +62,8 @@ Task<Status> Session::close(Instant deadline) {
   co_return Status();
 }
 
-Task<> Session::run_renewal_loop(proto::ProcessIdentity process) {
+Task<> Session::run_renewal_loop() {
   proto::RenewSessionRequest request;
-  *request.mutable_process() = std::move(process);
   request.set_lists_predecessors(true);
   Duration lease_duration{};
   while (!is_closed_) {
@@ -54,8 +72,7 @@ Task<> Session::run_renewal_loop(proto::ProcessIdentity process) {
     request.set_skips_delay(send_time + lease_duration / 2 >= lease_expiry_);
     *request.mutable_known_version() = known_version_;
     request.set_omits_lease(!observer_);
-    const std::vector<std::string> unreachable = cluster_.list_unreachable_replicas(shard_);
-    request.mutable_unreachable_replicas()->Assign(unreachable.begin(), unreachable.end());
+    describe_process(request);
     // The leader may hold a renewal for a small part of the lease.
     const Duration hedge_delay =
         observer_ ? lease_duration / 5 + kDataPathHedgeDelay : kIdleHedgeDelay;

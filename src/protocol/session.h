@@ -48,12 +48,17 @@ class Session {
     return cluster_.call_shard(shard_, method, std::move(request), options);
   }
 
+  // Returns the `revoked_leases` as of some moment during the call. It does not extend the read
+  // lease, and depends on no clock.
+  Task<Result<proto::RenewSessionResponse>> load_revocations();
+
   // Ends the read lease, and asks the shard to close the session, which releases its attachment
   // leases.
   Task<Status> close(Instant deadline);
 
  private:
-  Task<> run_renewal_loop(proto::ProcessIdentity process);
+  void describe_process(proto::RenewSessionRequest& request) const;
+  Task<> run_renewal_loop();
   Task<> close_predecessors(const proto::RenewSessionResponse& renewal);
   Task<> wait_for_watermark_change(uint64_t watermark, Instant deadline) const;
 
@@ -61,6 +66,7 @@ class Session {
   ShardId shard_;
   SessionId id_;
   Observer observer_;
+  proto::ProcessIdentity process_;
   bool is_closed_ = false;
   Instant lease_expiry_ = Instant::min();
   proto::KnownVersion known_version_;

@@ -63,6 +63,9 @@ class Group {
   // committed before then is applied. Concurrent calls share one round of messages.
   virtual Task<Status> read_barrier() = 0;
 
+  // Like read_barrier(), for a request that a guest waits for. It does not wait for a proposal.
+  virtual Task<Status> urgent_read_barrier() = 0;
+
   // Whether this replica leads and has applied every command of earlier terms.
   virtual bool is_leader() const = 0;
 

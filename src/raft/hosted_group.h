@@ -35,7 +35,8 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
 
   Task<Result<std::string>> propose(std::string command) override;
   void start_proposal(std::string_view command, ProposalHandler handler) override;
-  Task<Status> read_barrier() override;
+  Task<Status> read_barrier() override { return wait_for_read_round(/*is_urgent=*/false); }
+  Task<Status> urgent_read_barrier() override { return wait_for_read_round(/*is_urgent=*/true); }
   FormatVersion get_format_version() const override { return state_machine_.get_format_version(); }
   bool is_leader() const override;
   uint64_t get_term() const override { return replica_.get_state().hard_state.term(); }
@@ -94,6 +95,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   bool prepare_to_store(std::string_view command);
   void append_proposal(std::string_view command, ProposalHandler handler);
   void defer_output();
+  Task<Status> wait_for_read_round(bool is_urgent);
   void process_output();
   // Returns whether it has started a write.
   bool send_output(Instant now);

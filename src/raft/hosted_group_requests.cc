@@ -104,14 +104,18 @@ void HostedGroup::append_proposal(std::string_view command, ProposalHandler hand
   }
 }
 
-Task<Status> HostedGroup::read_barrier() {
+Task<Status> HostedGroup::wait_for_read_round(bool is_urgent) {
   if (!is_leader()) {
     co_return std::unexpected(make_not_leader_error());
   }
   const uint64_t term = get_term();
   const uint64_t read_index = replica_.get_state().commit_index;
   const uint64_t round = replica_.get_leadership()->request_read_round();
-  defer_output();
+  if (is_urgent) {
+    output_time_ = Instant::min();
+  } else {
+    defer_output();
+  }
   process_output_.schedule_last();
   while (is_leader_in(term)) {
     if (replica_.get_leadership()->get_confirmed_read_round() >= round &&

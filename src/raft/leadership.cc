@@ -183,10 +183,14 @@ void Leadership::update_quorum_state(Instant now) {
   }
   if (has_new_commit || round > confirmed_read_round_) {
     confirmed_read_round_ = std::max(confirmed_read_round_, round);
-    if (const std::optional<Instant> start_time = std::exchange(stall_start_, std::nullopt)) {
+    // A read round may overtake an entry that waits for a slow disk.
+    if (stall_start_ && (has_new_commit || state_.commit_index == state_.log.get_last_index())) {
       // The limit keeps one stall from delaying the reaction to the next.
-      const Duration latency = std::min(now - *start_time, get_eager_timeout());
-      mean_commit_latency_ += (latency - mean_commit_latency_) / kLatencySmoothingFactor;
+      const Duration latency = std::min(now - *stall_start_, get_eager_timeout());
+      if (has_new_commit) {
+        mean_commit_latency_ += (latency - mean_commit_latency_) / kLatencySmoothingFactor;
+      }
+      stall_start_.reset();
     }
     select_eager_followers();
   }

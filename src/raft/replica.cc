@@ -169,6 +169,25 @@ void Replica::handle_append(const Message& message, Instant now) {
     response.commit_term = state_.log.get_term(state_.commit_index);
   }
   deferred_messages_.push_back(state_.make_message(message.peer, response));
+  confirm_read_round(message, now);
+}
+
+// A read round needs no disk write, so it gets its own response if that of `message` waits for one.
+// The leader ignores a rejection at index 0, apart from its round. It knows the boot nonce only
+// from a response in its term, which is therefore durable.
+void Replica::confirm_read_round(const Message& message, Instant now) {
+  const auto& request = std::get<AppendRequest>(message.body);
+  const bool is_new_round = std::exchange(read_round_, request.read_round) != request.read_round;
+  // A follower with a hung disk must fall silent.
+  const bool awaits_recent_write =
+      pending_writes_.empty()
+          ? written_index_ < state_.log.get_last_index()
+          : now - pending_writes_.front().start_time < state_.options.heartbeat_interval;
+  if (is_new_round && awaits_recent_write && request.follower_nonce == state_.boot_nonce) {
+    ready_messages_.push_back(state_.make_message(
+        message.peer, AppendResponse{.read_round = request.read_round,
+                                     .follower_nonce = request.follower_nonce}));
+  }
 }
 
 // Returns the highest index that is known to match the leader's log. Committed entries do, or else

@@ -132,6 +132,7 @@ class Replica {
   void become_follower(Instant now);
   void set_term(uint64_t term);
   void handle_append(const Message& message, Instant now);
+  void confirm_read_round(const Message& message, Instant now);
   uint64_t store_entries(uint64_t previous_index, const std::vector<Entry>& entries);
   uint64_t get_match_hint(uint64_t previous_index) const;
   void finish_recovery();
@@ -157,6 +158,7 @@ class Replica {
 
   std::string leader_address_;
   uint64_t replicated_index_ = 0;
+  uint64_t read_round_ = 0;  // Of the last append.
 
   Phase phase_ = Phase::kNone;
   bool is_inactive_ = false;

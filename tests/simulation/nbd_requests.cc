@@ -36,8 +36,8 @@ std::string encode_string(std::string_view text) {
   return output += text;
 }
 
-// Returns the client's whole part of a connection. nbd::Client has no structured replies.
-std::string encode_block_status_query(std::string_view export_name, CellRange range) {
+// Returns the client's whole part of a negotiation. nbd::Client has no structured replies.
+std::string encode_negotiation(std::string_view export_name) {
   std::string output;
   const auto append_option = [&](nbd::Option option, std::string_view body) {
     append_record(output, nbd::OptionHeader{.option = std::to_underlying(option),
@@ -51,11 +51,6 @@ std::string encode_block_status_query(std::string_view export_name, CellRange ra
   append_option(nbd::Option::kSetMetaContext,
                 contexts + encode_string(nbd::kAllocationContextName));
   append_option(nbd::Option::kGo, encode_string(export_name) + std::string(2, '\0'));
-  append_record(output, nbd::RequestHeader{.flags = 0,
-                                           .type = std::to_underlying(nbd::Command::kBlockStatus),
-                                           .cookie = 1,
-                                           .offset = range.get_offset(),
-                                           .length = range.get_length()});
   return output;
 }
 
@@ -84,11 +79,29 @@ Task<Status> skip_negotiation(Stream& stream) {
 
 Task<Result<std::vector<CellRange>>> try_find_holes(Network& network, nbd::Uri uri,
                                                     CellRange range) {
-  CO_ASSIGN_OR_RETURN(const auto stream, co_await network.connect(uri.address));
-  stream->write(Buffer::copy_from(to_bytes(encode_block_status_query(uri.export_name, range))));
+  CO_ASSIGN_OR_RETURN(const auto stream, co_await connect_for_block_status(network, uri));
+  co_return co_await query_holes(*stream, range);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Stream>>> connect_for_block_status(Network& network, nbd::Uri uri) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(uri.address));
+  stream->write(Buffer::copy_from(to_bytes(encode_negotiation(uri.export_name))));
   CO_RETURN_IF_ERROR(co_await skip_negotiation(*stream));
+  co_return stream;
+}
+
+Task<Result<std::vector<CellRange>>> query_holes(Stream& stream, CellRange range) {
+  std::string request;
+  append_record(request, nbd::RequestHeader{.flags = 0,
+                                            .type = std::to_underlying(nbd::Command::kBlockStatus),
+                                            .cookie = 1,
+                                            .offset = range.get_offset(),
+                                            .length = range.get_length()});
+  stream.write(Buffer::copy_from(to_bytes(request)));
   nbd::ChunkHeader header;
-  CO_ASSIGN_OR_RETURN(const std::string body, co_await read_message(*stream, header));
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await read_message(stream, header));
   if (header.type != std::to_underlying(nbd::ChunkType::kBlockStatus)) {
     co_return make_error(ErrorCode::kIo, "the server replied with {:?}", body);
   }
@@ -107,8 +120,6 @@ Task<Result<std::vector<CellRange>>> try_find_holes(Network& network, nbd::Uri u
   }
   co_return holes;
 }
-
-}  // namespace
 
 Task<Result<std::unique_ptr<nbd::Client>>> connect_with_retries(Network& network, nbd::Uri uri) {
   return retry_while_unavailable<std::unique_ptr<nbd::Client>>(

@@ -17,4 +17,8 @@ Task<Result<CellValues>> read_export(Network& network, nbd::Uri uri, uint32_t ce
 // Returns the parts of `range` that a block status request reports as zeros.
 Task<Result<std::vector<CellRange>>> find_holes(Network& network, nbd::Uri uri, CellRange range);
 
+// The two steps of find_holes(), without retries.
+Task<Result<std::unique_ptr<Stream>>> connect_for_block_status(Network& network, nbd::Uri uri);
+Task<Result<std::vector<CellRange>>> query_holes(Stream& stream, CellRange range);
+
 }  // namespace caldera::simulation

@@ -20,6 +20,8 @@ class ClusterHistory {
   // Fails with kOverloaded unless this state may answer for the cluster.
   Status check_current() const;
 
+  Task<Status> wait_until_change_witnessed() { return guard_.wait_until_change_witnessed(); }
+
   // Lets a provisional cluster form in the next seconds. Fails with kOverloaded until it has.
   Status request_formation();
 

@@ -129,11 +129,21 @@ Task<Result<proto::Empty>> propose_with_assumed_nodes(ClusterContext context,
 template <typename Response>
 Task<Result<Response>> ClusterService::guard_request(uint16_t method,
                                                      Task<Result<Response>> handler) {
-  if (std::ranges::count(kUnguardedMethods, method) == 0) {
-    CO_RETURN_IF_ERROR(get_monitor());
-    CO_RETURN_IF_ERROR(history_->check_current());
+  if (std::ranges::count(kUnguardedMethods, method) != 0) {
+    co_return co_await handler;
   }
-  co_return co_await handler;
+  CO_RETURN_IF_ERROR(get_monitor());
+  CO_RETURN_IF_ERROR(history_->check_current());
+  CO_ASSIGN_OR_RETURN(Response response, co_await handler);
+  // Only the changes have an empty response.
+  if constexpr (std::same_as<Response, proto::Empty>) {
+    if (!get_monitor()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the cluster group changed its leader before its witnesses answered");
+    }
+    CO_RETURN_IF_ERROR(co_await history_->wait_until_change_witnessed());
+  }
+  co_return response;
 }
 
 ClusterService::ClusterService(ClusterContext context, rpc::Server& server,

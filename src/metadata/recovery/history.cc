@@ -54,6 +54,7 @@ void History::apply_change(const proto::ChangeHistoryRequest& change) {
   if (change.has_needs_confirmation()) {
     record_.set_needs_confirmation(change.needs_confirmation());
   }
+  witnessed_position_ = std::max(witnessed_position_, change.witnessed_position());
   if (!change.witness_gateway().empty()) {
     record_.set_witness_gateway(change.witness_gateway());
   }

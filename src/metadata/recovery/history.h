@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "metadata/recovery/history_log.pb.h"
@@ -21,7 +22,8 @@ proto::ChangeHistoryRequest make_phase_change(proto::RecoveryPhase expected,
 class History {
  public:
   History() = default;
-  explicit History(proto::HistoryRecord record) : record_(std::move(record)) {}
+  explicit History(proto::HistoryRecord record)
+      : record_(std::move(record)), restored_position_(std::max<uint64_t>(get_position(), 1)) {}
 
   const proto::HistoryRecord& get_record() const { return record_; }
 
@@ -29,6 +31,14 @@ class History {
   uint64_t get_position() const { return record_.position(); }
   uint64_t get_timeline_start() const;
   bool includes_position(uint64_t position) const;
+
+  // `position` is that of a change that this replica has applied, or 0. Returns the position that
+  // the witnesses must store to cover that change and the checkpoint, or 0 if they are known to.
+  uint64_t get_unwitnessed_position(uint64_t position) const {
+    position = std::max(position, restored_position_);
+    return position > witnessed_position_ ? position : 0;
+  }
+  uint64_t get_witnessed_position() const { return witnessed_position_; }
 
   // Whether all replicas may have started on old disks, and no storage node has ruled that out.
   bool needs_confirmation() const { return record_.needs_confirmation(); }
@@ -60,6 +70,8 @@ class History {
  private:
   proto::HistoryRecord record_;
   uint64_t previous_position_ = 0;  // Valid while a command is applied.
+  uint64_t restored_position_ = 0;
+  uint64_t witnessed_position_ = 0;
 };
 
 }  // namespace caldera

@@ -22,8 +22,6 @@ constexpr uint64_t kMaxMissedRoundCount = 3s / kPublishInterval;
 constexpr uint64_t kMaxAwaitedRoundCount = 500ms / kPublishInterval;
 // Bounds the responses that wait, because their senders repeat the requests.
 constexpr Duration kPublicationTimeout = 8s;
-// No command works before a confirmation, so none could give up hosts that never return.
-constexpr Duration kPreferredWitnessTimeout = 10min;
 constexpr Duration kTransferInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
 // A group without a leader must not keep the others from serving.
@@ -94,19 +92,25 @@ Status HistoryGuard::check_not_rolled_back() const {
   return {};
 }
 
-void HistoryGuard::record_commit() {
-  commit_position_ = group_.get_history().get_position();
-  publish_callback_.schedule_last();
+Task<Status> HistoryGuard::wait_until_witnessed(uint64_t position, WitnessRequirement requirement) {
+  if (position > awaited_position_) {
+    awaited_position_ = position;
+    publish_callback_.schedule_last();
+  }
+  return wait_for_position(publication_, group_.requires_witnesses ? position : 0, requirement);
 }
 
-Task<Status> HistoryGuard::wait_until_witnessed() {
-  return wait_for_position(publication_, group_.requires_witnesses ? commit_position_ : 0);
+// A new generation publishes nothing while it may be abandoned.
+Task<Status> HistoryGuard::wait_until_change_witnessed() {
+  const History& history = group_.get_history();
+  return wait_until_witnessed(history.is_reconciling() ? 0 : history.get_position(),
+                              WitnessRequirement::kRunning);
 }
 
 Task<Status> HistoryGuard::wait_for_position(std::shared_ptr<Publication> publication,
-                                             uint64_t position) {
+                                             uint64_t position, WitnessRequirement requirement) {
   const Instant deadline = get_time() + kPublicationTimeout;
-  while (publication->witnessed_position < position) {
+  while (publication->positions[std::to_underlying(requirement)] < position) {
     if (publication->is_ended || get_time() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable,
                            "too few storage nodes have stored position {}: see 'caldera status'",
@@ -258,7 +262,6 @@ Task<> HistoryGuard::wait_for_witnesses() {
   }
   std::set<NodeId> confirming_nodes;
   TaskScope queries;
-  const Instant deadline = get_time() + kPreferredWitnessTimeout;
   while (check_not_rolled_back()) {
     const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
     const bool has_witnesses = witnesses.size() > kMaxSilentWitnessCount;
@@ -270,19 +273,29 @@ Task<> HistoryGuard::wait_for_witnesses() {
         queries.spawn(query_witness(node, confirming_nodes));
       }
     }
-    const auto is_silent = [&](NodeId node) { return !confirming_nodes.contains(node); };
     for (const Instant retry_time = get_time() + kRetryInterval; get_time() < retry_time;) {
       co_await queries.wait_for_next(retry_time);
+      const auto confirmation_count = std::ranges::count_if(
+          witnesses, [&](NodeId node) { return confirming_nodes.contains(node); });
+      status_.clear_awaited_witnesses();
       if (has_witnesses &&
-          std::cmp_less_equal(std::ranges::count_if(witnesses, is_silent),
-                              kMaxSilentWitnessCount) &&
-          (get_time() >= deadline ||
-           includes_preferred_witnesses(group_.id, cluster_.get_storage_nodes(),
-                                        confirming_nodes))) {
+          std::cmp_greater_equal(confirmation_count, get_witness_quorum_size(witnesses.size())) &&
+          !update_awaited_witnesses(confirming_nodes)) {
         co_return;
       }
     }
   }
+}
+
+// Returns whether any is awaited. The operator gives them up with a recovery.
+bool HistoryGuard::update_awaited_witnesses(const std::set<NodeId>& confirming_nodes) {
+  if (!group_.get_history().is_reconciling()) {
+    const auto& nodes = cluster_.get_storage_nodes();
+    for (const NodeId node : list_awaited_witnesses(group_.id, nodes, confirming_nodes)) {
+      status_.add_awaited_witnesses(nodes.at(node).info.name());
+    }
+  }
+  return !status_.awaited_witnesses().empty();
 }
 
 Task<> HistoryGuard::query_witness(NodeId node, std::set<NodeId>& confirming_nodes) {
@@ -350,14 +363,15 @@ Task<> HistoryGuard::publish_positions() {
         tasks_.spawn(publish_position(node));
       }
     }
+    viewless_round_count_ += cluster_.get_view_count() == 0 && awaited_position_ != 0 ? 1 : 0;
     update_publication_lag();
     co_await sleep_for(kPublishInterval);
   }
 }
 
-void HistoryGuard::publish_commits() {
+void HistoryGuard::publish_awaited_position() {
   for (const NodeId node : witnesses_) {
-    if (published_positions_[node] < commit_position_ && called_nodes_.insert(node).second) {
+    if (published_positions_[node] < awaited_position_ && called_nodes_.insert(node).second) {
       tasks_.spawn(publish_position(node));
     }
   }
@@ -380,11 +394,22 @@ void HistoryGuard::update_witnessed_position() {
   });
   const size_t required_count = std::max<size_t>(
       kMinInformedWitnessCount, subtract_saturating(responsive_count, kMaxSilentWitnessCount));
-  if (const uint64_t position = positions[required_count - 1];
-      position > publication_->witnessed_position) {
-    publication_->witnessed_position = position;
-    publication_->changed.notify_all();
-  }
+  // Without a view, no node is known to be down.
+  const size_t running_count =
+      witnesses_.empty()
+          ? kWitnessCount
+          : std::ranges::count_if(witnesses_, std::bind_front(&HistoryGuard::is_node_up, this));
+  const auto advance_position = [&](WitnessRequirement requirement, size_t count) {
+    const uint64_t position =
+        count == 0 ? group_.get_history().get_position() : positions[count - 1];
+    if (uint64_t& current = publication_->positions[std::to_underlying(requirement)];
+        position > current) {
+      current = position;
+      publication_->changed.notify_all();
+    }
+  };
+  advance_position(WitnessRequirement::kEnough, required_count);
+  advance_position(WitnessRequirement::kRunning, std::min(required_count, running_count));
 }
 
 void HistoryGuard::update_publication_lag() {
@@ -402,8 +427,11 @@ void HistoryGuard::update_publication_lag() {
       !has_enough([&](NodeId node) { return published_positions_[node] != 0 && is_timely(node); });
   status_.set_has_lagging_witnesses(is_publication_late_ && check_current() &&
                                     has_enough([&](NodeId node) { return is_node_up(node); }));
-  if (status_.has_lagging_witnesses() && !has_enough(is_timely) && group_.id != ShardId() &&
-      leadership_transfer_.empty()) {
+  // This process has started while the cluster group was down. Another replica may have a view.
+  const bool lacks_view = group_.requires_witnesses && cluster_.get_view_count() == 0 &&
+                          viewless_round_count_ > kMaxAwaitedRoundCount;
+  if ((lacks_view || (status_.has_lagging_witnesses() && !has_enough(is_timely))) &&
+      group_.id != ShardId() && leadership_transfer_.empty()) {
     leadership_transfer_.spawn(transfer_leadership());
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -10,6 +11,12 @@
 #include "raft/group.h"
 
 namespace caldera {
+
+// The witnesses that must store a change before it is acknowledged.
+enum class WitnessRequirement {
+  kEnough,   // To detect its loss.
+  kRunning,  // The same, or all that are up if these are fewer.
+};
 
 // Compares a group's History with the positions on the storage nodes, for one term of its leader.
 //
@@ -39,8 +46,11 @@ class HistoryGuard {
   Status check_current() const;
   Status check_not_rolled_back() const;
 
-  // Whether too few witnesses have stored the positions of the last seconds to detect their loss.
-  bool is_publication_late() const { return is_publication_late_; }
+  // Whether too few witnesses have stored the positions of the last seconds.
+  bool is_publication_late(WitnessRequirement requirement) const {
+    return requirement == WitnessRequirement::kEnough ? is_publication_late_
+                                                      : status_.has_lagging_witnesses();
+  }
 
   // Halts the group. A read barrier must have shown that it lacks a commit that `gateway` has seen.
   void halt_for_lost_commit(const std::string& gateway);
@@ -48,12 +58,18 @@ class HistoryGuard {
   // Sends the new position to the witnesses soon. May be called while a command is applied.
   void notify_change() { position_changed_.notify_all(); }
 
-  // Sends the current position to the witnesses at once. May be called while a command is applied.
-  void record_commit();
+  // Publishes at once, and succeeds when the witnesses have stored `position`, which the history
+  // includes. Fails with kUnavailable after a timeout, or when this object is destroyed.
+  Task<Status> wait_until_witnessed(uint64_t position, WitnessRequirement requirement);
 
-  // Succeeds once enough witnesses have stored the recorded commits, and those of earlier terms, to
-  // detect their loss. Fails with kUnavailable after a timeout, or when this object is destroyed.
-  Task<Status> wait_until_witnessed();
+  // The same for the current position, after a management command. That must work without storage
+  // nodes, so it waits only for the running witnesses, and during a recovery for none.
+  Task<Status> wait_until_change_witnessed();
+
+  // Returns the highest position that enough witnesses have stored in this term.
+  uint64_t get_witnessed_position() const {
+    return publication_->positions[std::to_underlying(WitnessRequirement::kEnough)];
+  }
 
   // Returns a claim that covers `known_position`, which `node` has stored. Halts the group if its
   // history lacks that position.
@@ -83,13 +99,13 @@ class HistoryGuard {
   static constexpr int kMaxClaimAttemptCount = 4;
 
   struct Publication {
-    uint64_t witnessed_position = 0;
+    std::array<uint64_t, 2> positions{};  // The highest one that meets each WitnessRequirement.
     bool is_ended = false;
     WaitQueue changed;
   };
 
-  static Task<Status> wait_for_position(std::shared_ptr<Publication> publication,
-                                        uint64_t position);
+  static Task<Status> wait_for_position(std::shared_ptr<Publication> publication, uint64_t position,
+                                        WitnessRequirement requirement);
 
   Task<> guard_history();
   Task<> start_timeline(bool needs_confirmation);
@@ -98,11 +114,12 @@ class HistoryGuard {
   Task<> set_needs_confirmation(bool needs_confirmation);
   Task<> halt_if_rolled_back(NodeId node, uint64_t known_position);
   Task<> wait_for_witnesses();
+  bool update_awaited_witnesses(const std::set<NodeId>& confirming_nodes);
   Task<> query_witness(NodeId node, std::set<NodeId>& confirming_nodes);
   Task<> wait_for_other_groups();
   Task<> publish_positions();
   Task<> publish_position(NodeId node);
-  void publish_commits();
+  void publish_awaited_position();
   void update_witnessed_position();
   bool is_node_up(NodeId node) const;
   void update_publication_lag();
@@ -119,10 +136,11 @@ class HistoryGuard {
   std::map<NodeId, uint64_t> missed_round_counts_;
   bool is_publication_late_ = group_.requires_witnesses;
   std::vector<NodeId> witnesses_;
-  // Of the last commit. Any position that this term publishes includes those of earlier terms.
-  uint64_t commit_position_ = 1;
+  uint64_t viewless_round_count_ = 0;  // In which a position was awaited without a cluster view.
+  // Any position that this term publishes includes those of earlier terms.
+  uint64_t awaited_position_ = 0;
   const std::shared_ptr<Publication> publication_ = std::make_shared<Publication>();
-  Callback publish_callback_{[this] { publish_commits(); }};
+  Callback publish_callback_{[this] { publish_awaited_position(); }};
   WaitQueue position_changed_;
   TaskScope rollback_checks_;
   TaskScope leadership_transfer_;

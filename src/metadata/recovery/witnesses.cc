@@ -42,12 +42,14 @@ std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, Storag
   return select_by_rank(group, nodes, /*prefers_running_nodes=*/true);
 }
 
-bool includes_preferred_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
-                                  const std::set<NodeId>& confirming_nodes) {
-  const size_t silent_count =
-      std::ranges::count_if(select_by_rank(group, nodes, /*prefers_running_nodes=*/false),
-                            [&](NodeId node) { return !confirming_nodes.contains(node); });
-  return silent_count <= kWitnessCount - kMinInformedWitnessCount;
+std::vector<NodeId> list_awaited_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
+                                           const std::set<NodeId>& confirming_nodes) {
+  std::vector<NodeId> silent_nodes = select_by_rank(group, nodes, /*prefers_running_nodes=*/false);
+  std::erase_if(silent_nodes, [&](NodeId node) { return confirming_nodes.contains(node); });
+  if (silent_nodes.size() <= kWitnessCount - kMinInformedWitnessCount) {
+    silent_nodes.clear();
+  }
+  return silent_nodes;
 }
 
 }  // namespace caldera

@@ -26,9 +26,10 @@ constexpr size_t get_witness_quorum_size(size_t witness_count) {
 // otherwise depends only on the identifiers, so an outdated node list yields mostly the same ones.
 std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes);
 
-// Returns whether `confirming_nodes` include enough of the nodes that select_witnesses() chooses
-// whenever they are up. Their substitutes may never have been told a position.
-bool includes_preferred_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
-                                  const std::set<NodeId>& confirming_nodes);
+// The fixed witnesses are those that select_witnesses() chooses whenever they are up. Their
+// substitutes may never have been told a position. Returns those that are not in
+// `confirming_nodes`, or none if enough are.
+std::vector<NodeId> list_awaited_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
+                                           const std::set<NodeId>& confirming_nodes);
 
 }  // namespace caldera

@@ -76,6 +76,9 @@ struct MapState {
   Version destaged_version;
   uint64_t edit_count = 0;
   Instant last_commit_time;  // Its ShardState::apply_time. A checkpoint omits it.
+  // Of the last commit, and of the last one with data. A checkpoint omits both.
+  uint64_t commit_position = 0;
+  uint64_t data_commit_position = 0;
 
   // The number of snapshots and child maps that retain each version.
   boost::container::flat_map<Version, uint32_t> retained_versions;

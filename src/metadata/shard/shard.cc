@@ -25,6 +25,14 @@ bool has_draining_lease(const SessionState& session) {
                              [](const auto& entry) { return !entry.second.is_expired; });
 }
 
+proto::RenewSessionResponse make_renewal_response(const SessionState& session) {
+  proto::RenewSessionResponse response;
+  for (const auto& [lease, revoked] : session.revoked_leases) {
+    *response.add_revoked_leases() = to_proto(lease);
+  }
+  return response;
+}
+
 std::unexpected<Error> make_redirect(const proto::OpenAttachmentRequest& request,
                                      const std::string& member_address) {
   return std::unexpected(Error{ErrorCode::kConflict,
@@ -67,6 +75,18 @@ Status check_last_epoch(const ShardState& state, const proto::OpenAttachmentRequ
             std::to_string(attachment->epoch.value)});
 }
 
+// A discard needs no storage host.
+WitnessRequirement get_witness_requirement(const CommitView& request) {
+  bool has_data = false;
+  request.visit_maps([&](const MapCommit& commit) { has_data = has_data || commit.has_data(); });
+  return has_data ? WitnessRequirement::kEnough : WitnessRequirement::kRunning;
+}
+
+std::unexpected<Error> make_leader_change_error(ShardId shard) {
+  return make_error(ErrorCode::kUnavailable,
+                    "shard {} changed its leader before its witnesses answered", shard);
+}
+
 bool lacks_version(const ShardState& state, const proto::KnownVersion& known) {
   const MapState* const map = state.maps.find(MapId(known.map()));
   return map != nullptr ? map->version.value < known.version()
@@ -103,6 +123,9 @@ Result<proto::HistoryStatus> Shard::get_history_status() {
 }
 
 Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessionRequest request) {
+  if (request.is_confirmation()) {
+    co_return co_await list_revocations(SessionId(request.session()));
+  }
   const Instant arrival_time = get_time();
   const Instant response_time =
       arrival_time + (request.skips_delay() ? 0s : options_.renewal_delay);
@@ -120,6 +143,13 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
     co_await leases_changed_.wait_until(response_time);
   }
   co_return grant_lease(request, arrival_time);
+}
+
+Task<Result<proto::RenewSessionResponse>> Shard::list_revocations(SessionId id) {
+  CO_RETURN_IF_ERROR(co_await replica_.get_group().urgent_read_barrier());
+  CO_RETURN_IF_ERROR(check_serving(/*needs_current_history=*/true));
+  CO_ASSIGN_OR_RETURN(const SessionState* const session, get_state().get_session(id));
+  co_return make_renewal_response(*session);
 }
 
 Task<Status> Shard::verify_known_version(proto::KnownVersion known, std::string gateway) {
@@ -198,11 +228,8 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(const proto::RenewSession
   ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
   ASSIGN_OR_RETURN(const SessionState* const session, get_state().get_session(id));
   leader->get_leases().record_lease(id, arrival_time);
-  proto::RenewSessionResponse response;
+  proto::RenewSessionResponse response = make_renewal_response(*session);
   response.set_lease_duration_ms(options_.lease_duration / 1ms);
-  for (const auto& [lease, revoked] : session->revoked_leases) {
-    *response.add_revoked_leases() = to_proto(lease);
-  }
   for (const LeaseId lease : leader->get_destage_advisor().list_leases_to_destage(id)) {
     *response.add_leases_to_destage() = to_proto(lease);
   }
@@ -271,7 +298,9 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
   request.set_tracks_clients(true);
   CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kOpenAttachment, request));
   // The holder serves the map's unanswered commits, and acknowledges those that it has sent.
-  CO_RETURN_IF_ERROR(co_await wait_until_witnessed());
+  if (!response.has_snapshot_version()) {
+    CO_RETURN_IF_ERROR(co_await wait_until_map_witnessed(MapId(response.map())));
+  }
   if (const MapState* const map = get_state().maps.find(MapId(response.map()))) {
     response.set_last_commit_age_us((get_time() - replica_.get_last_commit_time(*map)) / 1us);
   }
@@ -304,7 +333,8 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
     responder.send_error(status.error());
     return;
   }
-  if (get_leader().value()->get_history_guard().is_publication_late()) {
+  const WitnessRequirement requirement = get_witness_requirement(commit);
+  if (get_leader().value()->get_history_guard().is_publication_late(requirement)) {
     responder.send_error(
         {ErrorCode::kOverloaded, "the witnesses of the shard lag: see 'caldera status'"});
     return;
@@ -315,31 +345,50 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
           : "";
   replica_.get_group().start_proposal(
       old_entry.empty() ? to_string_view(commit.get_bytes()) : old_entry,
-      [this, responder = std::move(responder)](const Result<std::string>& result) mutable {
+      [this, requirement,
+       responder = std::move(responder)](const Result<std::string>& result) mutable {
         if (result) {
-          tasks_.spawn(answer_commit(*result, std::move(responder)));
+          tasks_.spawn(answer_commit(*result, requirement, std::move(responder)));
         } else {
           responder.send_error(result.error());
         }
       });
 }
 
-Task<> Shard::answer_commit(std::string result, rpc::Responder responder) {
-  if (leader_) {
-    leader_->get_history_guard().record_commit();
+Task<> Shard::answer_commit(std::string result, WitnessRequirement requirement,
+                            rpc::Responder responder) {
+  if (get_leader_term() == 0) {
+    responder.send_error(make_leader_change_error(get_state().shard).error());
+    co_return;
   }
-  const Status status = co_await wait_until_witnessed();
+  const Status status = co_await leader_->get_history_guard().wait_until_witnessed(
+      get_state().history.get_position(), requirement);
   const Result<ByteSpan> body = status ? get_result_body(result) : std::unexpected(status.error());
   body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
 }
 
-Task<Status> Shard::wait_until_witnessed() {
+Task<Status> Shard::wait_until_change_witnessed() {
   if (get_leader_term() == 0) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "shard {} changed its leader before its witnesses answered",
-                         get_state().shard);
+    co_return make_leader_change_error(get_state().shard);
   }
-  co_return co_await leader_->get_history_guard().wait_until_witnessed();
+  co_return co_await leader_->get_history_guard().wait_until_change_witnessed();
+}
+
+Task<Status> Shard::wait_until_map_witnessed(MapId map) {
+  for (const WitnessRequirement requirement :
+       {WitnessRequirement::kEnough, WitnessRequirement::kRunning}) {
+    if (get_leader_term() == 0) {
+      co_return make_leader_change_error(get_state().shard);
+    }
+    if (const MapState* const state = get_state().maps.find(map)) {
+      const uint64_t position = requirement == WitnessRequirement::kEnough
+                                    ? state->data_commit_position
+                                    : state->commit_position;
+      CO_RETURN_IF_ERROR(co_await leader_->get_history_guard().wait_until_witnessed(
+          get_state().history.get_unwitnessed_position(position), requirement));
+    }
+  }
+  co_return Status();
 }
 
 Task<Result<proto::BatchResponse>> Shard::prepare_snapshots(

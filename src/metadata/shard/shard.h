@@ -30,6 +30,9 @@ class Shard final : public ShardView {
   // Fails unless this replica leads, and, if `needs_current_history`, is not rolled back.
   Status check_serving(bool needs_current_history);
 
+  // As HistoryGuard::wait_until_change_witnessed(). Its errors leave the outcome unknown.
+  Task<Status> wait_until_change_witnessed();
+
   Result<proto::HistoryStatus> get_history_status();
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
   Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
@@ -63,6 +66,9 @@ class Shard final : public ShardView {
   // Fails unless the history is current, and includes the last commit of the session.
   Task<Status> admit_renewal(const proto::RenewSessionRequest& request);
 
+  // Answers a request with `is_confirmation`.
+  Task<Result<proto::RenewSessionResponse>> list_revocations(SessionId id);
+
   // Confirms leadership after the arrival of `request`, and logs its watermark if that advanced.
   Task<Status> confirm_renewal(const proto::RenewSessionRequest& request);
   Result<proto::RenewSessionResponse> grant_lease(const proto::RenewSessionRequest& request,
@@ -74,10 +80,11 @@ class Shard final : public ShardView {
 
   Task<> commit_after_delay(Buffer request, rpc::Responder responder);
   void propose_commit(const CommitView& commit, rpc::Responder responder);
-  Task<> answer_commit(std::string result, rpc::Responder responder);
+  Task<> answer_commit(std::string result, WitnessRequirement requirement,
+                       rpc::Responder responder);
 
-  // As HistoryGuard::wait_until_witnessed(). Its errors leave the outcome of a request unknown.
-  Task<Status> wait_until_witnessed();
+  // Waits for the witnesses of the commits to `map`. Its errors leave the outcome unknown.
+  Task<Status> wait_until_map_witnessed(MapId map);
 
   Task<> follow_leadership();
 

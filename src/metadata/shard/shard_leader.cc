@@ -70,6 +70,7 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
     tasks_.spawn(replicate_clients(replica));
   }
   tasks_.spawn(follow_format_version());
+  tasks_.spawn(log_witnessed_positions());
   tasks_.spawn(run_advisor_loop());
   tasks_.spawn(run_drop_loop());
   tasks_.spawn(run_pager_loop());
@@ -108,6 +109,21 @@ Task<> ShardLeader::follow_format_version() {
         co_await wait_for_confirmed_format(cluster_, replica_.get_state().format_version);
     (void)co_await replica_.activate_format(version);
     co_await cluster_.wait_for_view(Instant::max());
+  }
+}
+
+// A successor can then open the idle volumes without reaching the witnesses.
+Task<> ShardLeader::log_witnessed_positions() {
+  const ShardState& state = replica_.get_state();
+  while (true) {
+    co_await sleep_for(options_.maintenance_interval);
+    proto::ChangeHistoryRequest change;
+    change.set_witnessed_position(history_guard_.get_witnessed_position());
+    if (state.history.get_unwitnessed_position(state.commit_position) != 0 &&
+        change.witnessed_position() > state.history.get_witnessed_position() &&
+        history_guard_.check_current()) {
+      (void)co_await replica_.propose(commands::kChangeHistory, change);
+    }
   }
 }
 

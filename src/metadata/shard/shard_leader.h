@@ -35,6 +35,7 @@ class ShardLeader final : private ShardObserver {
   void record_lease_end() override;
 
   Task<> follow_format_version();
+  Task<> log_witnessed_positions();
   Task<> run_advisor_loop();
   Task<> run_drop_loop();
   Task<> run_pager_loop();

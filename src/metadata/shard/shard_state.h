@@ -148,6 +148,7 @@ struct ShardState : ShardTables {
   ShardObserver* observer = nullptr;
   uint64_t request_index = 0;  // Of the command that is being applied, or 0.
   Instant apply_time;  // Of the last commit, by this replica's clock. No result depends on it.
+  uint64_t commit_position = 0;  // Of the last commit. A checkpoint omits it.
 
   // Derived from the tables.
   ReferenceIndex references;

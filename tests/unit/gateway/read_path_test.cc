@@ -1,5 +1,4 @@
 #include "base/counters.h"
-#include "management/attachments.h"
 #include "management/snapshots.h"
 #include "management/volumes.h"
 #include "unit/gateway/gateway_fixture.h"
@@ -129,13 +128,6 @@ TEST_F(ReadLatencyTest, OnlyVolumesWithWritesInFlightWaitForAnAppend) {
   start_cluster();
   nbd::Client& reader = create_filled_volume("reader");
   const Duration idle_latency = run(measure_reads(reader));
-  // Reads of a snapshot omit the confirmation of the epoch, which a busy shard delays.
-  const std::vector<management::SnapshotName> names = {{"reader", "snapshot"}};
-  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), names)));
-  const auto attachments = run(management::attach_snapshots(
-      cluster->make_context(), names, {.gateway = get_process(NodeRole::kGateway).get_name()}));
-  nbd::Client& snapshot_reader = connect(nbd::parse_uri(attachments.value().front().uri).value());
-  const Duration idle_snapshot_latency = run(measure_reads(snapshot_reader));
   nbd::Client* writer = nullptr;
   for (int index = 0; index < 24; ++index) {
     writer = &create_filled_volume(fmt::format("writer-{}", index));
@@ -143,7 +135,7 @@ TEST_F(ReadLatencyTest, OnlyVolumesWithWritesInFlightWaitForAnAppend) {
       cluster->get_client().spawn(write_repeatedly(*writer, block));
     }
   }
-  EXPECT_LT(run(measure_reads(snapshot_reader)), idle_snapshot_latency * 5 / 4);
+  EXPECT_LT(run(measure_reads(reader)), idle_latency * 5 / 4);
   const Duration writer_latency = run(measure_reads(*writer));
   EXPECT_GT(writer_latency, idle_latency * 3 / 2);
   EXPECT_LT(writer_latency, idle_latency + 3ms);

@@ -2,11 +2,15 @@
 #include <ranges>
 
 #include "management/recovery.h"
+#include "management/schedules.h"
+#include "management/snapshots.h"
+#include "management/volumes.h"
 #include "metadata/recovery/witnesses.h"
 #include "protocol/history_methods.h"
 #include "protocol/shard_methods.h"
 #include "simulation/message_interceptor.h"
 #include "simulation/nbd_requests.h"
+#include "unit/gateway/grown_cluster_fixture.h"
 #include "unit/gateway/metadata_loss_fixture.h"
 
 namespace caldera {
@@ -42,17 +46,43 @@ class RollbackWitnessesTest : public MetadataLossFixture {
     return current_images;
   }
 
-  // Returns the stopped processes.
-  std::vector<Process*> stop_witnesses(size_t count) {
+  std::vector<simulation::Node*> list_witnesses() {
     ClusterClient& cluster_client = cluster->make_context().cluster;
     EXPECT_TRUE(run(cluster_client.refresh_view()));
     const auto nodes = cluster_client.get_storage_nodes();
+    std::vector<simulation::Node*> witnesses;
+    for (const NodeId witness : select_witnesses(ShardId(1), nodes)) {
+      witnesses.push_back(&cluster->get_node(nodes.at(witness).info.name()));
+    }
+    return witnesses;
+  }
+
+  // Returns the stopped processes.
+  std::vector<Process*> stop_witnesses(size_t count) {
     std::vector<Process*> processes;
-    for (const NodeId witness : select_witnesses(ShardId(1), nodes) | std::views::take(count)) {
-      processes.push_back(&cluster->get_node(nodes.at(witness).info.name()).process);
-      processes.back()->crash();
+    for (simulation::Node* node : list_witnesses() | std::views::take(count)) {
+      processes.push_back(&node->process);
+      node->process.crash();
     }
     return processes;
+  }
+
+  // Restarts the metadata nodes on `old_images` at the instant of a power loss.
+  void expect_detected_rollback(const Images& old_images) {
+    for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+      node->process.lose_power();
+      node->process.restart();
+    }
+    restart_nodes(NodeRole::kGateway);
+    restart_nodes(NodeRole::kMetadata, old_images);
+    run_for(30s);
+    expect_problem(Health::kUnavailable, "rolled back: storage node");
+  }
+
+  void restart_last_shard_leader() {
+    Process& process = cluster->get_node(cluster->get_monitor().get_last_commit_host()).process;
+    process.crash();
+    process.restart();
   }
 
   std::optional<simulation::MessageInterceptor> interceptor;
@@ -97,14 +127,90 @@ TEST_F(RollbackWitnessesTest, APowerLossAtTheAcknowledgementLeavesEvidenceOfTheC
   run_for(20ms);
   const Images old_images = save_images();
   ASSERT_TRUE(write_block(client, 0, 'b'));
-  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
-    node->process.lose_power();
-    node->process.restart();
+  expect_detected_rollback(old_images);
+}
+
+TEST_F(RollbackWitnessesTest, APowerLossAtTheAcknowledgementLeavesEvidenceOfASnapshot) {
+  start_cluster();
+  const Images old_images = save_images();
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{kVolume, "snapshot"}})));
+  expect_detected_rollback(old_images);
+}
+
+TEST_F(RollbackWitnessesTest, APowerLossAtTheAcknowledgementLeavesEvidenceOfASchedule) {
+  start_cluster();
+  const Images old_images = save_images();
+  ASSERT_TRUE(
+      run(management::set_schedule(cluster->make_context(), {.name = "daily", .keep_count = 1})));
+  expect_detected_rollback(old_images);
+}
+
+TEST_F(RollbackWitnessesTest, ADiscardNeedsOnlyTheRunningWitnesses) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  const auto storage_nodes = cluster->get_nodes(NodeRole::kStorage);
+  for (const size_t running_count : {kMaxSilentWitnessCount, size_t{0}}) {
+    for (simulation::Node* node : storage_nodes | std::views::drop(running_count)) {
+      node->process.crash();
+    }
+    ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize)));
   }
+  restart_last_shard_leader();
   restart_nodes(NodeRole::kGateway);
+  EXPECT_EQ(read_block(connect(attach_volume(kVolume)), 0), make_block(0));
+}
+
+TEST_F(RollbackWitnessesTest, AnIdleVolumeOpensWhileNoLeaderCanPublish) {
+  GatewayFixture::start_cluster();
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"other"}, kMiB)));
+  const nbd::Uri other_uri = attach_volume("other");
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  run_for(2s);
+  restart_nodes(NodeRole::kGateway);
+  nbd::Client& other_client = connect(other_uri);
+  drop_claims();
+  start_request(other_client, nbd::Command::kWrite, 0, kBlockSize, 'o');
+  run_for(20s);
+  const auto client = run(run_until_deadline(
+      simulation::connect_with_retries(cluster->get_client().get_runtime().network, volume_uri),
+      cluster->get_client().get_clock().get_time() + 20s));
+  ASSERT_TRUE(client.has_value());
+}
+
+TEST_F(RollbackWitnessesTest, AGatewayKeepsTheFragmentsOfALostCommitFromBeingDeleted) {
+  GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount + 2});
+  const std::vector<simulation::Node*> witnesses = list_witnesses();
+  SimulatedLinks& links = cluster->get_simulator().get_links();
+  for (const simulation::Node* node : witnesses) {
+    links.block_link(get_process(NodeRole::kGateway).get_name(), node->get_name());
+  }
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  run_for(3s);
+  const Images old_images = save_images();
+  Images witness_images;
+  for (const simulation::Node* node : witnesses) {
+    witness_images.push_back(node->disk->save_image());
+  }
+  // The old history lacks this chunk, and only the witnesses' disks are rolled back.
+  constexpr uint32_t kLength = 256 * kKiB;
+  ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, 0, kLength, 'b')));
+  const Images current_images = save_images();
   restart_nodes(NodeRole::kMetadata, old_images);
+  for (size_t index = 0; index < witnesses.size(); ++index) {
+    witnesses[index]->process.crash();
+    witnesses[index]->disk->restore_image(witness_images[index]);
+    witnesses[index]->process.restart();
+  }
+  run_for(60s);
+  expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
+
+  links.heal();
+  restart_nodes(NodeRole::kMetadata, current_images);
   run_for(30s);
-  expect_problem(Health::kUnavailable, "rolled back: storage node");
+  restart_nodes(NodeRole::kGateway);
+  EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
 }
 
 TEST_F(RollbackWitnessesTest, ANewHolderDoesNotServeAnUnwitnessedCommit) {
@@ -147,11 +253,15 @@ TEST_F(RollbackWitnessesTest, WritesWaitWhileNoLeaderCanPublish) {
   nbd::Client& client = connect(volume_uri);
   drop_claims();
   const Reply& stalled = start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
-  run_for(25s);
+  run_for(20s);
+  const Reply& later = start_request(client, nbd::Command::kWrite, kBlockSize, kBlockSize, 'c');
+  run_for(5s);
   EXPECT_FALSE(stalled);
+  EXPECT_FALSE(later);
   expect_problem(Health::kUnavailable, "cannot store its position on the storage nodes");
   interceptor.reset();
   EXPECT_TRUE(wait_for_reply(stalled));
+  EXPECT_TRUE(wait_for_reply(later));
 }
 
 TEST_F(RollbackWitnessesTest, NodesThatWereNotToldDoNotConfirmAHistory) {
@@ -165,7 +275,7 @@ TEST_F(RollbackWitnessesTest, NodesThatWereNotToldDoNotConfirmAHistory) {
   stop_witnesses(kWitnessCount);
   restart_nodes(NodeRole::kGateway);
   restart_nodes(NodeRole::kMetadata, old_images);
-  run_for(30s);
+  run_for(11min);
   expect_problem(Health::kUnavailable, "confirm that the metadata is current");
 
   restart_nodes(NodeRole::kStorage);
@@ -203,13 +313,18 @@ TEST_F(RollbackWitnessesTest, AColdStartNeedsOnlyFourFixedWitnesses) {
   EXPECT_TRUE(write_block(connect(volume_uri), 0, 'a'));
 }
 
-TEST_F(RollbackWitnessesTest, AColdStartEndsWithoutAnyFixedWitness) {
+TEST_F(RollbackWitnessesTest, AForcedQuorumEndsAColdStartWithoutAnyFixedWitness) {
   GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
   stop_witnesses(kWitnessCount);
   restart_nodes(NodeRole::kMetadata);
-  run_for(11min);
+  run_for(30s);
+  expect_problem(Health::kUnavailable,
+                 "Only if they are lost, run 'caldera metadata force-quorum'");
+  auto plan = run(management::plan_forced_quorum(cluster->make_context(), nullptr));
+  ASSERT_TRUE(plan);
+  ASSERT_TRUE(run(management::execute_recovery(cluster->make_context(), *std::move(plan))));
   ASSERT_EQ(get_status().health, Health::kDegraded);
-  EXPECT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  EXPECT_TRUE(write_block(connect(attach_volume(kVolume)), 0, 'a'));
 }
 
 TEST_F(RollbackWitnessesTest, AnIdleGatewayReportsTheLossOfItsSession) {
@@ -221,6 +336,21 @@ TEST_F(RollbackWitnessesTest, AnIdleGatewayReportsTheLossOfItsSession) {
   restart_nodes(NodeRole::kStorage, storage_images);
   run_for(10s);
   expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
+}
+
+using RemoteShardWitnessesTest = management::GrownClusterFixture;
+
+TEST_F(RemoteShardWitnessesTest, ALeaderThatStartedWithoutTheClusterGroupIsReplaced) {
+  nbd::Client& client = connect(start_cluster_with_remote_shard());
+  apply_to_nodes({0, 1, 2}, &Process::crash);
+  for (const size_t index : {3, 4, 3, 4}) {
+    apply_to_nodes({index}, &Process::crash);
+    apply_to_nodes({index}, &Process::restart);
+    for (int write_count = 0; write_count < 4; ++write_count) {
+      run_for(10s);
+      ASSERT_TRUE(write_block(client, 0, 'w'));
+    }
+  }
 }
 
 }  // namespace

@@ -90,6 +90,27 @@ TEST_F(RaftReplication, ReconnectedFollowerDoesNotDisturbTheLeader) {
   EXPECT_EQ(cluster.get_state(6).hard_state.term(), term);
 }
 
+TEST_F(RaftReplication, ReadRoundWaitsOnlyForAHungDisk) {
+  const auto confirm_round_without_writes = [&] {
+    const uint64_t round = get_leadership().request_read_round();
+    cluster.process_output(0);
+    while (!cluster.get_packets().empty()) {
+      for (const Packet& packet : std::exchange(cluster.get_packets(), {})) {
+        cluster.deliver_packet(packet);
+        cluster.process_output(packet.recipient);
+      }
+    }
+    return get_leadership().get_confirmed_read_round() >= round;
+  };
+  ASSERT_TRUE(get_leadership().propose("a"));
+  EXPECT_TRUE(confirm_round_without_writes());
+  cluster.advance_time(ReplicaOptions().lazy_replication_interval);
+  EXPECT_TRUE(confirm_round_without_writes());
+  EXPECT_FALSE(cluster.is_committed("a"));
+  cluster.advance_time(ReplicaOptions().heartbeat_interval);
+  EXPECT_FALSE(confirm_round_without_writes());
+}
+
 TEST_F(RaftReplication, LeaderWithoutAQuorumConfirmsNoReadAndStepsDown) {
   cluster.connect_only({0, 1, 2});
   const uint64_t round = get_leadership().request_read_round();

@@ -5,17 +5,12 @@ import pytest
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, can_read, get_outcome, try_write
 from harness.waiting import wait_until
 
 
-def parametrize_trigger(name, reason):
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=expect_failure(reason))])
-
-
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-@parametrize_trigger("writes_other_volume", "an open waits for the shard's last commit of any map")
+@pytest.mark.parametrize("writes_other_volume", [False, True])
 def test_idle_volume_is_readable_while_metadata_is_cut_from_storage(start_cluster,
                                                                     writes_other_volume):
     cluster = start_cluster(**SMALL_CLUSTER)
@@ -29,10 +24,10 @@ def test_idle_volume_is_readable_while_metadata_is_cut_from_storage(start_cluste
                       cluster.get_node_names("storage")):
         if writes_other_volume:
             try_write(other_client, 0.5)
-        check_promise(can_read(uri, 25), "the read of an idle volume hangs")
+        assert can_read(uri, 25), "the read of an idle volume hangs"
 
 
-@parametrize_trigger("delays_commit", "a rewrite holds an exclusive lock while it awaits 11 hosts")
+@pytest.mark.parametrize("delays_commit", [False, True])
 def test_discard_succeeds_with_ten_hosts_behind_a_waiting_write(start_cluster, delays_commit):
     cluster = start_cluster(**SMALL_CLUSTER)
     client = Client(cluster.create_attached_volume("vm", MIB))
@@ -52,4 +47,13 @@ def test_discard_succeeds_with_ten_hosts_behind_a_waiting_write(start_cluster, d
     client.poll_until(lambda: False, 3)
 
     outcome = get_outcome(client, client.handle.aio_trim(MIB, 0), 20)
-    check_promise(outcome == "ok", f"the discard ended with {outcome}")
+    assert outcome == "ok", f"the discard ended with {outcome}"
+
+
+def test_discard_succeeds_with_three_storage_hosts(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    client = Client(cluster.create_attached_volume("vm", MIB))
+    client.write(0, b"d" * BLOCK_SIZE)
+    cluster.kill_nodes(*cluster.get_node_names("storage")[3:])
+
+    assert client.poll_reply(client.handle.aio_trim(BLOCK_SIZE, 0), 10), "the discard waits"

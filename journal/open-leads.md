@@ -7,8 +7,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Lead | Where |
 |---|---|
 | The simulation has no oracle for fragments that are lost before an edit. | `tests/simulation` |
-| A snapshot or another management change succeeds before the witnesses have stored it, so a rollback of all metadata disks by 1 s can undo it unnoticed. | `metadata/shard_server.cc` |
-| A rollback of under about 10 s passes if the gateway has stopped and every informed witness stays down for 10 minutes. | `metadata/recovery/witnesses.cc` |
 | Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
@@ -20,8 +18,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Availability
 
-- Reads share a confirmation of the epoch only within one connection, so many readers may overload a shard. The fall of cached reads to
-  5,000 a second is unexplained. `confirm_epoch` ends the lease on any error, and may need more witnesses than a renewal.
+- The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
 - A chunk on a moved disk may find no replacement, so that a drain never ends. With fewer than 8 other hosts, a stripe takes
@@ -61,6 +58,4 @@ and no oracle requires progress during a tolerated fault.
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.
 
-`ReadLatencyTest` bounds only a snapshot's reads, and no longer those of an idle volume. `WritesWaitWhileNoLeaderCanPublish` lacks
-a write that is sent after 20 s of lag. `lose_write_on_all_disks` leaves no surviving fragments. Block status has no test with a stopped clock.
 No test sends a forbidden `ForwardRequest` over RPC: `RequestForwardingTest` calls the handler directly.

@@ -20,6 +20,11 @@ struct FaultOptions {
   bool permits_metadata_disasters = false;
 };
 
+struct ImpairedStorage {
+  NodeList stopped_nodes;  // These serve no peer for long, and so must be repaired.
+  NodeList cut_nodes;      // These still serve some peers.
+};
+
 // Injects random faults within a FaultBudget. It knows nothing of the workload. The cluster must
 // have full redundancy at construction.
 class FaultInjector {
@@ -34,6 +39,10 @@ class FaultInjector {
 
   // Pauses the workers until end_faults(), and takes cells from some storage nodes.
   void reduce_redundancy();
+
+  // Impairs storage nodes, metadata nodes and all workers but one until end_faults(), in ways that
+  // destroy no data.
+  ImpairedStorage inject_lasting_faults(uint32_t max_storage_count, uint32_t max_metadata_count);
 
   // Ends the faults of processes and of the network.
   void end_faults();
@@ -66,6 +75,9 @@ class FaultInjector {
   void schedule_action(Duration delay, Action action);
   // Like schedule_action(), but end_faults() discards `fault`.
   void schedule_fault(Duration delay, Action fault);
+
+  // Returns the type of the fault.
+  std::string_view inject_lasting_fault(Node& node);
 
   // Network faults.
   bool reset_connections();

@@ -39,8 +39,11 @@ class Run {
     if (is_passing && scenario_.disaster_faults && !ledger_.has_lost_rows()) {
       is_passing = wait_for_scrub() && run_disaster_round();
     }
+    if (is_passing && scenario_.checks_progress && !ledger_.has_lost_rows()) {
+      is_passing = wait_for_scrub() && run_progress_round();
+    }
     if (is_passing && run_step("volume deletion", workload_.delete_volumes()) &&
-        run_step("reclamation", wait_until(&Run::check_reclamation))) {
+        run_step("reclamation", wait_until([this] { return check_reclamation(); }))) {
       report.record_event("run ended: sent_bytes={}",
                           cluster_.get_simulator().get_links().get_sent_bytes());
     }
@@ -84,6 +87,26 @@ class Run {
            run_step("deletion of the sequence volume", writer.delete_volume()) && verify_recovery();
   }
 
+  // The faults are as many as the status tolerates, and end only after the checks.
+  bool run_progress_round() {
+    const auto status = cluster_.get_client().run(get_status(cluster_.make_context()));
+    cluster_.get_client().execute([&] { workload_.start(); });
+    FaultInjector injector(cluster_, {});
+    const ImpairedStorage storage = injector.inject_lasting_faults(
+        std::min<uint32_t>(status.tolerated_write_failure_count, kParityFragmentCount),
+        status.tolerated_metadata_failure_count);
+    run_for(scenario_.round_duration);
+    const bool is_passing =
+        run_step("operations under lasting faults", workload_.stop()) &&
+        run_step("writes under lasting faults", workload_.verify_progress()) &&
+        run_step("reads under lasting faults", workload_.verify_content()) &&
+        run_step("repair under lasting faults",
+                 wait_until([&] { return check_repair(storage.stopped_nodes); })) &&
+        verify_content_without(add_storage_failures(storage.cut_nodes, storage.stopped_nodes));
+    injector.end_faults();
+    return is_passing && verify_recovery();
+  }
+
   void return_disks(FaultInjector& injector) {
     injector.return_disks();
     injector.apply_pending_rollbacks();
@@ -124,8 +147,14 @@ class Run {
 
   // Includes at least kParityFragmentCount storage nodes, even if the status tolerates fewer.
   NodeList choose_failures_at_full_redundancy() {
-    NodeList failures = choose_failures().value_or(NodeList());
-    const NodeList storage_nodes = cluster_.get_nodes(NodeRole::kStorage);
+    return add_storage_failures(choose_failures().value_or(NodeList()), {});
+  }
+
+  // Extends `failures` to kParityFragmentCount storage nodes, with none of `excluded_nodes`.
+  NodeList add_storage_failures(NodeList failures, const NodeList& excluded_nodes) {
+    NodeList storage_nodes = cluster_.get_nodes(NodeRole::kStorage);
+    std::erase_if(storage_nodes,
+                  [&](const Node* node) { return std::ranges::count(excluded_nodes, node) != 0; });
     while (std::cmp_less(std::ranges::count(failures, NodeRole::kStorage, &Node::role),
                          kParityFragmentCount)) {
       if (Node* node = draw_element(random_, storage_nodes);
@@ -138,7 +167,7 @@ class Run {
 
   bool wait_for_redundancy() {
     const bool is_passing =
-        run_step("return to full redundancy", wait_until(&Run::check_redundancy));
+        run_step("return to full redundancy", wait_until([this] { return check_redundancy(); }));
     ledger_.forget_faults();
     for (Node& node : cluster_.get_nodes()) {
       node.was_metadata_disk_substituted = false;
@@ -240,9 +269,9 @@ class Run {
     return !report.get_violation();
   }
 
-  Task<Status> wait_until(Task<Status> (Run::*check)()) {
+  Task<Status> wait_until(std::function<Task<Status>()> check) {
     while (true) {
-      const Status status = co_await (this->*check)();
+      const Status status = co_await check();
       if (status) {
         co_return status;
       }
@@ -258,6 +287,17 @@ class Run {
       co_return make_error(ErrorCode::kBusy, "{}", fmt::join(status.problems, " "));
     }
     CO_RETURN_IF_ERROR(co_await check_fragments());
+    co_return Status();
+  }
+
+  // A status that hides a stopped node would also report no degraded chunk.
+  Task<Status> check_repair(NodeList stopped_nodes) {
+    const management::ClusterStatus status = co_await get_status(cluster_.make_context());
+    if (!status.is_metadata_available || status.degraded_chunk_count != 0 ||
+        (!stopped_nodes.empty() && status.health == management::Health::kOk)) {
+      co_return make_error(ErrorCode::kBusy, "health={} degraded_chunk_count={}",
+                           format_health(status.health), status.degraded_chunk_count);
+    }
     co_return Status();
   }
 

@@ -206,6 +206,16 @@ Scenario draw_scenario(uint64_t seed) {
   if (random.draw_bool(0.25)) {
     scenario.disaster_faults = draw_disaster_options(random);
   }
+  scenario.checks_progress =
+      random.draw_bool(0.4) && !scenario.disaster_faults && !scenario.workload.may_run_out_of_space;
+  if (scenario.checks_progress) {
+    // With a shorter delay, a node in a restart loop takes a shard back before each restart, and no
+    // leader lasts for the fixed period that precedes the reassignment of a flattening.
+    scenario.cluster.metadata.cluster.leader_return_delay = ClusterOptions().leader_return_delay;
+  }
+  if (random.draw_bool(0.25)) {
+    scenario.cluster.metadata.shard.lease_duration = ShardOptions().lease_duration;
+  }
   return scenario;
 }
 

@@ -21,6 +21,8 @@ struct Scenario {
   Duration round_duration;
   // Whether the failures that the status tolerates are inflicted before the cluster has healed.
   bool audits_status_under_faults = false;
+  // Whether a last round requires requests and repair to finish while tolerated faults last.
+  bool checks_progress = false;
 };
 
 Scenario draw_scenario(uint64_t seed);

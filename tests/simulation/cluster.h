@@ -100,7 +100,7 @@ class Cluster {
 
   Simulator& get_simulator() { return simulator_; }
   Report& get_report() { return report_; }
-  const ProtocolMonitor& get_monitor() const { return monitor_; }
+  ProtocolMonitor& get_monitor() { return monitor_; }
   CellLedger& get_ledger() { return ledger_; }
   std::deque<ForcedQuorum>& get_forced_quorums() { return forced_quorums_; }
   Process& get_client() { return client_; }
@@ -119,7 +119,7 @@ class Cluster {
   Simulator simulator_;
   Report report_{simulator_};
   Process& client_ = simulator_.add_process(std::string(kClientHost));
-  ProtocolMonitor monitor_{report_};
+  ProtocolMonitor monitor_{report_, simulator_};
   CellLedger ledger_{simulator_};
   std::vector<RequestObserver> observers_;
   std::deque<MonitoredNetwork> networks_;

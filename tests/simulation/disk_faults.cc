@@ -189,6 +189,9 @@ bool FaultInjector::replace_disk(Node& node, const MonitoredDisk::Image& image, 
   return may_damage(node, cells) && damage_disk(node, downtime, [&] {
            ledger_.destroy_cells(cells, false);
            node.monitored_disk->restore_image(image);
+           if (image.time == Instant::min() && !node.has_substitute_disk) {
+             cluster_.get_monitor().record_erasure(node.get_name());
+           }
          });
 }
 

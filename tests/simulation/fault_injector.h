@@ -90,6 +90,10 @@ class FaultInjector {
   bool block_role_links();
   bool flap_rack();
 
+  // Faults at one step of a protocol.
+  bool erase_disk_during_job();
+  bool reorder_map_loads();
+
   // Process faults.
   bool pause_node();
   bool shift_wall_clock();
@@ -131,6 +135,7 @@ class FaultInjector {
   bool impair_nodes(const NodeList& nodes, Duration duration, const Action& begin, Action end);
   // Like impair_nodes(), for a fault that controls a process. A process has one at a time.
   bool control_process(Node& node, Duration duration, const Action& begin, Action end);
+  void deliver_after(InterceptedMessage message, Duration delay);
   bool cut_power(const NodeList& nodes);
   bool block_links(const NodeList& impaired, const SimulatedLinks::HostList& sources,
                    const SimulatedLinks::HostList& destinations, bool is_symmetric,

@@ -63,15 +63,18 @@ bool FaultInjector::delay_messages() {
           message.deliver();
           return;
         }
-        cluster_.get_report().increment_counter(message.is_request ? "network.late_request"
-                                                                   : "network.late_response");
-        EventQueue& events = cluster_.get_simulator().get_events();
-        events.schedule_at(events.get_time() + random_.draw_duration(0s, max_delay),
-                           std::move(message.deliver));
+        deliver_after(std::move(message), random_.draw_duration(0s, max_delay));
       };
   return impair_nodes(
       {}, 2 * draw_duration(), [&] { interceptor_.emplace(cluster_, delay_message); },
       [this] { interceptor_.reset(); });
+}
+
+void FaultInjector::deliver_after(InterceptedMessage message, Duration delay) {
+  cluster_.get_report().increment_counter(message.is_request ? "network.late_request"
+                                                             : "network.late_response");
+  EventQueue& events = cluster_.get_simulator().get_events();
+  events.schedule_at(events.get_time() + delay, std::move(message.deliver));
 }
 
 // Withholds some requests of a gateway, which then pauses. They arrive after the other gateways

@@ -11,6 +11,9 @@
 namespace caldera::simulation {
 namespace {
 
+// A job verifies its fragments at most 2 s before it sends its edit.
+constexpr Duration kMaxVerificationAge = 3s;
+
 // Returns "" for a method that is not monitored.
 std::string_view get_method_name(uint16_t id) {
   using namespace methods;
@@ -53,11 +56,15 @@ ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
   if (name.empty()) {
     return {};
   }
-  return [this, name, ends = check_request(request),
+  return [this, name, ends = check_request(request), erased = find_erased_fragment(request),
           check_response = create_response_check(request)](const Result<std::string_view>& body) {
     report_.increment_counter(fmt::format("rpc.{}.{}", name, format_result(body)));
     if (!body) {
       return;
+    }
+    if (erased) {
+      report_.record_violation("a {} edit references fragment {}, which was erased before", name,
+                               *erased);
     }
     for (const auto& [fragment, length] : ends) {
       uint64_t& durable_length = fragments_.at(fragment).durable_length;
@@ -67,6 +74,32 @@ ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
       check_response(*body);
     }
   };
+}
+
+void ProtocolMonitor::record_erasure(std::string_view host) {
+  for (Fragment& fragment : std::views::values(fragments_)) {
+    if (fragment.host == host && fragment.durable_length != 0) {
+      fragment.erasure_time = std::min(fragment.erasure_time, simulator_.get_time());
+    }
+  }
+}
+
+std::optional<FragmentId> ProtocolMonitor::find_erased_fragment(const Request& request) {
+  std::optional<FragmentId> erased;
+  for (const StripeReference& reference : list_stripe_references(request)) {
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      const FragmentId id = reference.stripe.get_fragment_id(reference.shard, index);
+      if (const auto position = fragments_.find(id); position != fragments_.end()) {
+        Fragment& fragment = position->second;
+        fragment.reference_time = std::min(fragment.reference_time, simulator_.get_time());
+        if (fragment.erasure_time < fragment.reference_time - kMaxVerificationAge) {
+          erased = id;
+        }
+      }
+    }
+  }
+  // A successful response to a commit does not mean that the commit has applied.
+  return request.method_id == methods::kCommit.id ? std::nullopt : erased;
 }
 
 std::function<void(std::string_view)> ProtocolMonitor::create_response_check(

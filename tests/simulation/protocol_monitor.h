@@ -20,13 +20,18 @@ namespace caldera::simulation {
 // - I3: a fragment name is sent to one node only.
 // - I4 and P3: a commit that is sent after a later epoch of its map was opened does not apply.
 // - A holder commits nothing to a segment that its destage releases.
+// - No edit references a new chunk that lost a fragment long before the edit was sent.
 // It also counts the calls of the storage and shard methods, by result.
 class ProtocolMonitor {
  public:
-  explicit ProtocolMonitor(Report& report) : report_(report) {}
+  ProtocolMonitor(Report& report, const Simulator& simulator)
+      : report_(report), simulator_(simulator) {}
 
   // Returns the function to call with the response, or an empty one.
   ResponseObserver observe_request(const Request& request);
+
+  // Records that `host` has lost every fragment that it has reported as durable.
+  void record_erasure(std::string_view host);
 
   // Returns the last host that answered a commit, which probably leads a shard, or "".
   const std::string& get_last_commit_host() const { return last_commit_host_; }
@@ -37,6 +42,8 @@ class ProtocolMonitor {
     NodeId node;
     std::string host;
     uint64_t durable_length = 0;
+    Instant erasure_time = Instant::max();
+    Instant reference_time = Instant::max();  // When the first request to reference it was sent.
   };
 
   struct FragmentEnd {
@@ -57,7 +64,11 @@ class ProtocolMonitor {
   void record_epoch(uint32_t shard, const proto::OpenAttachmentResponse& response);
   void check_stripe(ShardId shard, const Chunk& stripe, uint64_t length);
 
+  // Returns a fragment of the edit `request` that was erased long before its first reference.
+  std::optional<FragmentId> find_erased_fragment(const Request& request);
+
   Report& report_;
+  const Simulator& simulator_;
   std::string last_commit_host_;
   uint64_t commit_response_count_ = 0;
   HashMap<FragmentId, Fragment> fragments_;

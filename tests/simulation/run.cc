@@ -290,13 +290,16 @@ class Run {
     co_return Status();
   }
 
-  // A status that hides a stopped node would also report no degraded chunk.
   Task<Status> check_repair(NodeList stopped_nodes) {
     const management::ClusterStatus status = co_await get_status(cluster_.make_context());
-    if (!status.is_metadata_available || status.degraded_chunk_count != 0 ||
-        (!stopped_nodes.empty() && status.health == management::Health::kOk)) {
-      co_return make_error(ErrorCode::kBusy, "health={} degraded_chunk_count={}",
-                           format_health(status.health), status.degraded_chunk_count);
+    for (const management::NodeInfo& node : status.nodes) {
+      if (node.is_up && std::ranges::count(stopped_nodes, node.name, &Node::get_name) != 0) {
+        co_return make_error(ErrorCode::kBusy, "{} counts as up", node.name);
+      }
+    }
+    if (!status.is_metadata_available || status.degraded_chunk_count != 0) {
+      co_return make_error(ErrorCode::kBusy, "degraded_chunk_count={}",
+                           status.degraded_chunk_count);
     }
     co_return Status();
   }

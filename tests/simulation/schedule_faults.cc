@@ -1,0 +1,59 @@
+// Faults that wait for one step of a protocol, which faults at random times rarely meet.
+#include "protocol/shard_methods.h"
+#include "protocol/storage_methods.h"
+#include "simulation/fault_injector.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+
+// Erases a disk that holds output of a job, and slows the job so that it outlasts the repair.
+bool FaultInjector::erase_disk_during_job() {
+  if (interceptor_) {
+    return false;
+  }
+  Node& worker = draw_node(NodeRole::kWorker);
+  const auto target = std::make_shared<Node*>();
+  const auto delay_message = [this, &worker, target](InterceptedMessage message) {
+    Node& server = cluster_.get_node(message.server_host);
+    if (message.is_request || message.client_host != worker.get_name() ||
+        server.role != NodeRole::kStorage) {
+      message.deliver();
+    } else if (*target != nullptr) {
+      deliver_after(std::move(message), 1500ms);
+    } else {
+      *target = message.method_id == methods::kPut.id && !message.error ? &server : nullptr;
+      message.deliver();
+    }
+  };
+  const auto begin = [&] {
+    interceptor_.emplace(cluster_, delay_message);
+    cluster_.run_until([&] { return *target != nullptr; }, 3s);
+    if (Node* const node = *target) {
+      replace_disk(*node, node->monitored_disk->make_blank_image(), 100ms);
+    }
+  };
+  return impair_nodes({}, 10s, begin, [this] { interceptor_.reset(); });
+}
+
+// Reorders the responses with which a restarted gateway loads its maps.
+bool FaultInjector::reorder_map_loads() {
+  if (interceptor_) {
+    return false;
+  }
+  const Duration max_delay = draw_one_of<Duration>(random_, {300ms, 1s, 2s});
+  const auto delay_message = [this, max_delay](InterceptedMessage message) {
+    const bool is_load =
+        message.method_id == methods::kLoadMap.id || message.method_id == methods::kLoadRange.id;
+    if (is_load && random_.draw_bool(message.is_request ? 0.3 : 0.6)) {
+      deliver_after(std::move(message), random_.draw_duration(0s, max_delay));
+    } else {
+      message.deliver();
+    }
+  };
+  terminate_gateway_process(draw_node(NodeRole::kGateway), 100ms);
+  return impair_nodes(
+      {}, 2 * options_.max_duration, [&] { interceptor_.emplace(cluster_, delay_message); },
+      [this] { interceptor_.reset(); });
+}
+
+}  // namespace caldera::simulation

@@ -21,8 +21,8 @@ struct FaultOptions {
 };
 
 struct ImpairedStorage {
-  NodeList stopped_nodes;  // These serve no peer for long, and so must be repaired.
-  NodeList cut_nodes;      // These still serve some peers.
+  NodeList stopped_nodes;  // These serve no peer, and so must be repaired.
+  NodeList unreliable_nodes;  // These serve some peers, or for most of the time.
 };
 
 // Injects random faults within a FaultBudget. It knows nothing of the workload. The cluster must

@@ -19,7 +19,7 @@ bool FaultInjector::erase_disk_during_job() {
         server.role != NodeRole::kStorage) {
       message.deliver();
     } else if (*target != nullptr) {
-      deliver_after(std::move(message), 1500ms);
+      deliver_after(std::move(message), 700ms);  // Below the timeouts.
     } else {
       *target = message.method_id == methods::kPut.id && !message.error ? &server : nullptr;
       message.deliver();
@@ -29,7 +29,9 @@ bool FaultInjector::erase_disk_during_job() {
     interceptor_.emplace(cluster_, delay_message);
     cluster_.run_until([&] { return *target != nullptr; }, 3s);
     if (Node* const node = *target) {
+      cluster_.run_until([] { return false; }, 10ms);  // The worker receives the response.
       replace_disk(*node, node->monitored_disk->make_blank_image(), 100ms);
+      pause_process(worker, random_.draw_duration(0s, 4s));
     }
   };
   return impair_nodes({}, 10s, begin, [this] { interceptor_.reset(); });

@@ -151,6 +151,15 @@ class Worker final : public JobExecutor {
                                                         std::move(request), start_time));
     }
     kRepairedBytes.add(fragment_size * count_fragments(repaired.rebuilt_fragments));
+    // Such a chunk needs another repair, and another worker may reach a node that is up.
+    for (const uint32_t index : list_fragments(repaired.rebuilt_fragments)) {
+      const StorageNode* const node = cluster_.find_storage_node(repaired.chunk.placement[index]);
+      if (node != nullptr && !node->info.is_up()) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "fragment {} of chunk {} was stored on node {}, which is down", index,
+                             repaired.chunk.id, node->info.id());
+      }
+    }
     co_return repaired.status;
   }
 

@@ -1,6 +1,7 @@
 #include "metadata/jobs/job_scheduler.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "metadata/shard/map_usage.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 // A job's identifier is its term followed by this many bits of a counter.
 constexpr uint32_t kJobCounterBits = 40;
+
+// A job may have failed because of its worker's links, so other workers go first for this long.
+constexpr Duration kFailurePenaltyPeriod = 1min;
 
 // Whether `map` has a tail and no gateway to destage it.
 bool needs_destage(const MapState& map) { return map.holder == SessionId() && !map.tail.empty(); }
@@ -78,6 +82,9 @@ std::vector<uint64_t> JobScheduler::record_poll(const proto::PollJobRequest& req
   }
   worker.poll_sequence = request.sequence();
   worker.poll_time = get_time();
+  worker.failure_time = request.failed_jobs().empty() ? worker.failure_time : get_time();
+  worker.accepts_repair = request.accepts_repair();
+  worker.accepts_map_job = request.accepts_map_job();
   std::erase_if(worker.claims, [&](const proto::Job& job) {
     const bool is_running = std::ranges::count(request.running_jobs(), job.id()) > 0;
     if (!is_running) {
@@ -111,9 +118,13 @@ bool JobScheduler::is_superseded(const proto::PollJobRequest& request) const {
 
 bool JobScheduler::is_standby(SessionId session) const {
   const auto has_claims = [](const auto& entry) { return !entry.second.claims.empty(); };
+  const auto has_no_recent_failure = [](const auto& entry) {
+    return entry.second.failure_time < get_time() - kFailurePenaltyPeriod;
+  };
   return is_idle() && std::ranges::none_of(workers_, has_claims) &&
-         std::cmp_greater_equal(std::distance(workers_.begin(), workers_.lower_bound(session)),
-                                options_.idle_poller_count);
+         std::cmp_greater_equal(
+             std::count_if(workers_.begin(), workers_.lower_bound(session), has_no_recent_failure),
+             options_.idle_poller_count);
 }
 
 std::optional<proto::Job> JobScheduler::claim_job(const proto::PollJobRequest& request) {
@@ -141,13 +152,26 @@ proto::ListFlattenJobsResponse JobScheduler::list_flatten_jobs() const {
   return response;
 }
 
+bool JobScheduler::has_preferred_worker(const Worker& worker, bool Worker::* accepts) const {
+  return worker.failure_time >= get_time() - kFailurePenaltyPeriod &&
+         std::ranges::any_of(std::views::values(workers_), [&](const Worker& other) {
+           return other.*accepts && other.failure_time < worker.failure_time &&
+                  get_time() <= other.poll_time + options_.poll_delay + options_.refresh_interval;
+         });
+}
+
 std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& request) {
-  if (auto repair = request.accepts_repair() ? find_repair_job() : std::nullopt) {
+  const Worker& worker = workers_.at(SessionId(request.session()));
+  const bool may_repair =
+      request.accepts_repair() && !has_preferred_worker(worker, &Worker::accepts_repair);
+  if (auto repair = may_repair ? find_repair_job() : std::nullopt) {
     proto::Job job;
     *job.mutable_repair() = *std::move(repair);
     return job;
   }
-  return request.accepts_map_job() ? find_map_job() : std::nullopt;
+  return request.accepts_map_job() && !has_preferred_worker(worker, &Worker::accepts_map_job)
+             ? find_map_job()
+             : std::nullopt;
 }
 
 std::optional<proto::RepairJob> JobScheduler::find_repair_job() {

@@ -55,9 +55,15 @@ class JobScheduler {
   struct Worker {
     uint64_t poll_sequence = 0;
     Instant poll_time;
+    Instant failure_time = Instant::min();  // When it last reported a failed job.
+    bool accepts_repair = false;            // In its last poll.
+    bool accepts_map_job = false;
     std::vector<proto::Job> claims;
   };
 
+  // Whether `worker` leaves the jobs for which `accepts` holds to one that has failed less
+  // recently.
+  bool has_preferred_worker(const Worker& worker, bool Worker::* accepts) const;
   std::optional<proto::Job> find_job(const proto::PollJobRequest& request);
   std::optional<proto::RepairJob> find_repair_job();
   std::optional<proto::Job> find_map_job();

@@ -1,5 +1,4 @@
 // One of two workers reaches the metadata nodes, but not every storage node.
-#include "management/check.h"
 #include "unit/gateway/fault_fixture.h"
 
 namespace caldera {
@@ -8,8 +7,8 @@ namespace {
 // The parameter is the index of that worker.
 class CutWorkerTest : public FaultFixture, public testing::WithParamInterface<size_t> {
  protected:
-  void write_chunks(uint32_t storage_node_count) {
-    simulation::ClusterConfiguration configuration{.storage_node_count = storage_node_count,
+  void write_chunks() {
+    simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount + 1,
                                                    .worker_count = 2};
     configuration.metadata.jobs.repair_delay = 1s;
     nbd::Client& client = start_with_data(configuration);
@@ -25,21 +24,9 @@ class CutWorkerTest : public FaultFixture, public testing::WithParamInterface<si
   }
 };
 
-TEST_P(CutWorkerTest, OtherWorkerTakesTheJobsThatFail) {
-  write_chunks(kFragmentCount + 1);
-  for (size_t index = 0; index <= kFragmentCount; ++index) {
-    cut_worker_from(index);
-  }
-  find_node_with_data().process.crash();
-  run_for(2min);
-
-  EXPECT_EQ(get_status().degraded_chunk_count, 0);
-  EXPECT_LE(get_counter("log.job_failed"), 4);
-}
-
 // The worker's only alternative to an unreachable node is one that answers, but counts as down.
 TEST_P(CutWorkerTest, OtherWorkerTakesTheRepairsThatEndOnADownNode) {
-  write_chunks(kFragmentCount + 1);
+  write_chunks();
   const simulation::Node& down_node = find_node_with_data();
   for (size_t index = 0, cut_count = 0; cut_count < 2; ++index) {
     if (&cluster->get_node(NodeRole::kStorage, index) != &down_node) {

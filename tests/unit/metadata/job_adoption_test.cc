@@ -58,5 +58,22 @@ TEST_F(JobAdoptionTest, AdoptsUnknownJobsAndCancelsTheirDuplicates) {
   EXPECT_TRUE(scheduler.claim_job(idle_poll).value().has_compaction());
 }
 
+TEST_F(JobAdoptionTest, WorkerWithAFailedJobYieldsToAnotherThatPolls) {
+  options.claim_timeout = options.retry_delay = 0s;
+  JobScheduler scheduler(state, 2, options);
+  proto::PollJobRequest failed_poll = make_poll(1, {});
+  scheduler.record_poll(failed_poll);
+  failed_poll.add_failed_jobs(scheduler.claim_job(failed_poll).value().id());
+  scheduler.record_poll(failed_poll);
+  const proto::PollJobRequest other_poll = make_poll(2, {});
+  scheduler.record_poll(other_poll);
+  EXPECT_FALSE(scheduler.claim_job(failed_poll));
+  EXPECT_TRUE(scheduler.claim_job(other_poll).value().has_flatten());
+
+  scheduler.record_poll(make_poll(2, {}));
+  simulator.run_for(2 * options.poll_delay);
+  EXPECT_TRUE(scheduler.claim_job(failed_poll).value().has_flatten());
+}
+
 }  // namespace
 }  // namespace caldera::shard_test

@@ -9,15 +9,15 @@ groups halted with a conflict.
 
 **Fix.** A replica loads the report of an unknown member before it answers its request. If both have committed different
 entries, the other has the newer layout, and it holds this replica's last confirmed entry, this replica empties its log.
-It keeps its id, so that a recovery election needs no `declare-lost`, and until it restarts it ignores members with the
-old layout. A change of members also starts a timeline, because the witnesses would confirm the fork of an idle shard.
+It keeps its id, so that a recovery election needs no `declare-lost`, and it ignores members with the
+old layout. At first it forgot that at a restart, and then spread the fork's halt to the intact majority, as a model testing
+the core showed. The hard state now has `min_target_version`. A change of members also starts a timeline, because the witnesses would confirm the fork of an idle shard.
 
 An unconfirmed history also forgets no term. A fork used to overwrite a current disk unseen after 256 elections.
 
 **Cost.** One round trip for the first request of an unknown leader.
 
-**Tests.** `GrownGroupTest`, `GrowthAdvancesThePositionOfAnIdleShard`,
+**Tests.** `test_abandoned_forks.py`, `GrownGroupTest`, `GrowthAdvancesThePositionOfAnIdleShard`,
 `UnconfirmedForkDetectsItsConflictAfterAnyNumberOfTerms`.
 
-**Limits.** The group still halts if a replica restarts after it has abandoned the fork while the other two continue it.
-A fork that old witnesses have confirmed still forgets its conflict after 256 terms.
+**Limit.** A fork that old witnesses have confirmed still forgets its conflict after 256 terms.

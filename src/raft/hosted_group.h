@@ -170,7 +170,6 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   std::vector<std::string> initial_pieces_;
   std::string leader_hint_;
   bool is_abandoning_fork_ = false;  // Implies `is_abandoning_`.
-  uint64_t min_target_version_ = 0;  // Members with a lower one may continue a fork.
   uint64_t checked_term_ = 0;        // Its leader has passed check_history().
   std::set<std::string> history_check_peers_;
 

@@ -13,7 +13,7 @@ bool HostedGroup::needs_history_check(const Message& message) const {
   if (!is_unchecked || message.header.is_provisional != 0) {
     return false;
   }
-  if (min_target_version_ != 0) {
+  if (replica_.get_state().hard_state.min_target_version() != 0) {
     return true;
   }
   return !has_replica(get_configuration(), message.header.replica_id) &&
@@ -25,7 +25,8 @@ Task<> HostedGroup::check_history(Message message) {
   const Result<proto::ReplicaReport> other =
       co_await context_.transport.load_report(message.peer, id_);
   history_check_peers_.erase(message.peer);
-  if (!other || other->configuration().target_version() < min_target_version_ || is_installing()) {
+  const uint64_t min_version = replica_.get_state().hard_state.min_target_version();
+  if (!other || other->configuration().target_version() < min_version || is_installing()) {
     co_return;
   }
   apply_entries();
@@ -38,12 +39,12 @@ Task<> HostedGroup::check_history(Message message) {
       if (other->configuration().target_version() > own_version &&
           other->configuration_index() <= other->commit_index() &&
           !holds_entry_of(*other, own, own.last_index())) {
-        min_target_version_ = std::max(min_target_version_, own_version + 1);
+        replica_.raise_min_target_version(own_version + 1);
       }
     }
     deliver_message(message);
   } else if (applied_index_ == own.commit_index() && !context_.store.get_damage()) {
-    min_target_version_ = own_version + 1;
+    replica_.raise_min_target_version(own_version + 1);
     is_abandoning_ = is_abandoning_fork_ = true;
     update_activity();
     context_.store.request_checkpoint();

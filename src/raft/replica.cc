@@ -71,6 +71,13 @@ void Replica::reserve_generation(uint32_t generation) {
   needs_write_ = true;
 }
 
+void Replica::raise_min_target_version(uint64_t version) {
+  if (version > state_.hard_state.min_target_version()) {
+    state_.hard_state.set_min_target_version(version);
+    needs_write_ = true;
+  }
+}
+
 void Replica::forget_predecessor() {
   state_.hard_state.clear_predecessor();
   needs_write_ = true;
@@ -248,6 +255,7 @@ void Replica::discard_state(uint64_t removal_version) {
   state_.hard_state.set_was_damaged(true);
   state_.hard_state.set_was_discarded(true);
   state_.hard_state.clear_predecessor();
+  state_.hard_state.clear_min_target_version();
   state_.hard_state.set_removal_version(removal_version);
   state_.log = Log();
   state_.commit_index = written_index_ = replicated_index_ = 0;

@@ -78,6 +78,7 @@ class Replica {
 
   // These change the hard state, which the next Write stores.
   void reserve_generation(uint32_t generation);
+  void raise_min_target_version(uint64_t version);
   void forget_predecessor();
   void clear_position_limit();
 

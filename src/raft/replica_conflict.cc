@@ -37,8 +37,10 @@ std::string Replica::find_conflict(const Message& message) const {
 
 void Replica::abandon_fork() {
   const uint64_t replica_id = state_.hard_state.replica_id();
+  const uint64_t min_target_version = state_.hard_state.min_target_version();
   abandon_history(false);
   state_.hard_state.set_replica_id(replica_id);
+  state_.hard_state.set_min_target_version(min_target_version);
 }
 
 void Replica::halt_replica(std::string conflict, const std::string& peer, Instant now) {

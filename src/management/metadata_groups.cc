@@ -3,6 +3,7 @@
 #include <set>
 
 #include "management/membership.h"
+#include "management/replica_survey.h"
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
@@ -101,12 +102,29 @@ Task<std::vector<GroupInfo>> describe_groups(Context context, const proto::Membe
   co_return groups;
 }
 
+// A node counts as up for seconds after its stop, and so does a removed one for a new leader. A
+// shard never forms without all of its first nodes. The operator has chosen `selected_name`.
+Task<std::vector<MetadataNode>> confirm_nodes_up(Context context, std::vector<MetadataNode> nodes,
+                                                 std::optional<std::string> selected_name) {
+  std::vector<std::string> addresses;
+  std::ranges::transform(nodes, std::back_inserter(addresses), &MetadataNode::address);
+  context.query_timeout = std::min(context.query_timeout, kLeaderTimeout);
+  const ReplicaSurvey survey = co_await survey_replicas_at(context, std::move(addresses));
+  for (MetadataNode& node : nodes) {
+    node.is_up =
+        node.is_up && (node.name == selected_name || survey.find_host(node.address) != nullptr);
+  }
+  co_return nodes;
+}
+
 // Records the layouts that `plan(planner, nodes)` changes. A shard that has not formed keeps its
 // preferred leader, which is the replica that forms it.
 template <typename Function>
-Task<Status> change_layouts(Context context, Function plan) {
+Task<Status> change_layouts(Context context, Function plan,
+                            std::optional<std::string> selected_name = {}) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
-  const std::vector<MetadataNode> nodes = make_metadata_nodes(membership);
+  const std::vector<MetadataNode> nodes =
+      co_await confirm_nodes_up(context, make_metadata_nodes(membership), std::move(selected_name));
   std::vector<LayoutPlanner::Voters> groups;
   std::ranges::transform(membership.groups(), std::back_inserter(groups), get_voter_addresses);
   LayoutPlanner planner(nodes, groups);
@@ -162,14 +180,16 @@ Task<Status> move_metadata_replicas(Context context, std::string name,
                          name);
   }
   co_return co_await change_layouts(
-      context, [&](LayoutPlanner& planner, const auto& nodes) -> Status {
+      context,
+      [&](LayoutPlanner& planner, const auto& nodes) -> Status {
         ASSIGN_OR_RETURN(const std::string source, find_address(nodes, name));
         std::optional<std::string> destination;
         if (replacement) {
           ASSIGN_OR_RETURN(destination, find_address(nodes, *replacement));
         }
         return planner.move_replicas(source, destination);
-      });
+      },
+      replacement);
 }
 
 Task<Status> rebalance_metadata(Context context, uint32_t voter_count) {

@@ -177,8 +177,14 @@ class RecoveryPlanner {
   Task<Status> query_leader(uint32_t id) {
     proto::GroupLayout layout;
     layout.set_id(id);
+    // The leader of a fork must not answer for a group whose newest replica follows another.
+    const std::string& leader = newest_replicas_.at(id)->leader_address();
     for (const std::string& address : list_members(id)) {
-      layout.add_replica_addresses(address);
+      const ReplicaReport* const replica = survey_.find_replica(address, id);
+      if (leader.empty() || replica == nullptr || replica->leader_address().empty() ||
+          replica->leader_address() == leader) {
+        layout.add_replica_addresses(address);
+      }
     }
     if (const auto history = co_await load_history_status(context_, layout)) {
       histories_[id] = *history;

@@ -22,6 +22,10 @@ class Surveyor {
     for (const Address& address : context_.cluster.get_cluster_group().get_replicas()) {
       start_query(format_address(address));
     }
+    // The view may be that of a fork, which does not know these nodes.
+    for (const Address& address : context_.cluster.get_configured_addresses()) {
+      start_query(format_address(address));
+    }
     for (const proto::GroupLayout& layout : context_.cluster.get_group_layouts()) {
       for (const std::string& address : layout.replica_addresses()) {
         start_query(address);

@@ -44,6 +44,9 @@ class ClusterClient {
   GroupClient& get_cluster_group() { return cluster_group_; }
 
   // Includes the storage nodes in all later views. call_node() implies it.
+  const std::vector<Address>& get_configured_addresses() const {
+    return options_.metadata_addresses;
+  }
   void track_storage_nodes() { options_.tracks_storage_nodes = true; }
 
   // Loads a view that is at least as new as this call. Fails with kUnsupported if the cluster has a

@@ -19,7 +19,8 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       fault.temporary_old_metadata_majority operation.force_quorum
       client.read_without_cells client.surviving_block fault.finalize_upgrade node.disk_returned
       fault.temporary_blank_metadata_disks fault.temporary_old_metadata_disks
-      network.late_request network.late_response
+      network.late_request network.late_response fault.empty_disk_in_job fault.reordered_map_loads
+      lasting_fault.cut_links lasting_fault.hung_disk lasting_fault.restart_loop
       log.ranges_narrowed rpc.retain_sources.ok process.retained_source_reads)
   add_test(NAME cluster_simulation
            COMMAND cluster_simulation --seeds 1-1250 --require ${required_counters})

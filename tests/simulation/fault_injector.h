@@ -21,7 +21,7 @@ struct FaultOptions {
 };
 
 struct ImpairedStorage {
-  NodeList stopped_nodes;  // These serve no peer, and so must be repaired.
+  NodeList stopped_nodes;     // These serve no peer, and so must be repaired.
   NodeList unreliable_nodes;  // These serve some peers, or for most of the time.
 };
 

@@ -34,7 +34,9 @@ ImpairedStorage FaultInjector::inject_lasting_faults(uint32_t max_storage_count,
       cluster_.get_report().record_event("lasting fault: node={} type={}", node->get_name(), type);
       cluster_.get_report().increment_counter(fmt::format("lasting_fault.{}", type));
       if (role == NodeRole::kStorage) {
-        (type == "cut_links" || type == "restart_loop" ? storage.unreliable_nodes : storage.stopped_nodes).push_back(node);
+        (type == "cut_links" || type == "restart_loop" ? storage.unreliable_nodes
+                                                       : storage.stopped_nodes)
+            .push_back(node);
       }
     }
   }

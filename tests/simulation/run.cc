@@ -102,7 +102,8 @@ class Run {
         run_step("reads under lasting faults", workload_.verify_content()) &&
         run_step("repair under lasting faults",
                  wait_until([&] { return check_repair(storage.stopped_nodes); })) &&
-        verify_content_without(add_storage_failures(storage.unreliable_nodes, storage.stopped_nodes));
+        verify_content_without(
+            add_storage_failures(storage.unreliable_nodes, storage.stopped_nodes));
     injector.end_faults();
     return is_passing && verify_recovery();
   }

@@ -89,7 +89,7 @@ Task<> Gateway::stop() {
 Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,
                                  std::shared_ptr<ThreadGroup::Assignment> assignment) {
   if (!options_.group.name.empty() &&
-      co_await forward_to_holder(client_network_, options_.start_forwarding_tls, *stream, handshake,
+      co_await forward_to_holder(client_network_, cluster_, options_, *stream, handshake,
                                  std::bind_front(&Gateway::open_device, this))) {
     co_return;
   }

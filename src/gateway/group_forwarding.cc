@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "nbd/forwarding.h"
+#include "protocol/export_name.h"
+#include "protocol/holder_methods.h"
 #include "runtime/backoff.h"
 #include "runtime/task_scope.h"
 
@@ -11,6 +13,8 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 constexpr Backoff kConnectBackoff{5ms, 200ms};
 constexpr Duration kHolderPollInterval = 1s;
+// Less than the shortest timeout of a relay for the reply to GO.
+constexpr Duration kUnreachableHolderTimeout = 10s;
 
 // Returns the address of the other member that holds `export_name`, which is empty if it is
 // unknown. If none does, this member has taken the attachment over, or its secret is not current.
@@ -21,12 +25,44 @@ Task<std::optional<std::string>> find_holder(nbd::DeviceOpener& open_device,
                                                     : std::nullopt;
 }
 
-// A holder whose host has failed does not close its connections.
+// For a client that waits in its handshake, so this member takes over as soon as it may.
 Task<> wait_for_holder_change(nbd::DeviceOpener& open_device, const std::string& export_name,
-                              std::string holder, Duration poll_interval) {
+                              std::string holder) {
   do {
-    co_await sleep_for(poll_interval);
+    co_await sleep_for(kConnectBackoff.max_delay);
   } while (co_await find_holder(open_device, export_name) == holder);
+}
+
+template <typename Response>
+Task<Result<Response>> send_holder_request(ClusterClient& cluster, const GatewayOptions& options,
+                                           rpc::Method<proto::HolderRequest, Response> method,
+                                           std::string export_name, std::string holder) {
+  CO_ASSIGN_OR_RETURN(const ExportName name, parse_export_name(export_name));
+  proto::HolderRequest request;
+  request.set_holder_address(std::move(holder));
+  request.set_client(name.client.value);
+  proto::OpenAttachmentRequest& sender = *request.mutable_sender();
+  sender.set_attachment(name.attachment.value);
+  sender.set_secret(name.secret);
+  sender.set_group(options.group.name);
+  sender.set_nbd_address(options.group.member_address);
+  co_return co_await cluster.call_shard(name.shard, method, std::move(request));
+}
+
+// A holder whose host has failed does not close its connections. An open would also show that, but
+// it can take the volume from a running holder. It is the only query that release 0.2.0 answers.
+Task<> wait_for_holder_failure(ClusterClient& cluster, const GatewayOptions& options,
+                               nbd::DeviceOpener& open_device, const std::string& export_name,
+                               std::string holder) {
+  for (bool is_serving = true; is_serving;) {
+    co_await sleep_for(kHolderPollInterval);
+    if (const auto response = co_await send_holder_request(cluster, options, methods::kCheckHolder,
+                                                           export_name, holder)) {
+      is_serving = response->is_serving();
+    } else {
+      is_serving = co_await find_holder(open_device, export_name) == holder;
+    }
+  }
 }
 
 void log_verification_failure(const std::string& holder, const auto& result) {
@@ -63,9 +99,11 @@ Task<> run_until_holder_change(Task<> task, Task<> holder_change) {
 
 }  // namespace
 
-Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stream& client,
+Task<bool> forward_to_holder(Network& network, ClusterClient& cluster,
+                             const GatewayOptions& options, Stream& client,
                              const nbd::Handshake& handshake, nbd::DeviceOpener open_device) {
-  const Instant deadline = get_time() + nbd::kDefaultHandshakeTimeout;
+  std::optional<std::string> previous_holder;
+  Instant deadline;
   size_t failure_count = 0;
   while (const auto lookup =
              co_await nbd::run_until_hangup(find_holder(open_device, handshake.export_name), client,
@@ -74,26 +112,35 @@ Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stre
     if (!holder) {
       co_return false;
     }
-    const auto watch_holder = std::bind_front(wait_for_holder_change, std::ref(open_device),
-                                              std::cref(handshake.export_name), *holder);
+    if (std::exchange(previous_holder, holder) != holder) {
+      deadline = get_time() + kUnreachableHolderTimeout;
+    }
     std::optional<std::unique_ptr<Stream>> server;
     co_await run_until_holder_change(
-        store_result(connect_to_holder(network, start_tls, *holder, handshake), server),
-        watch_holder(kConnectBackoff.max_delay));
+        store_result(connect_to_holder(network, options.start_forwarding_tls, *holder, handshake),
+                     server),
+        wait_for_holder_change(open_device, handshake.export_name, *holder));
     if (server && *server) {
       log_info("NBD connection forwarded", {{"peer", client.get_peer_name()}, {"holder", *holder}});
-      co_await run_until_holder_change(nbd::relay_streams(client, **server),
-                                       watch_holder(kHolderPollInterval));
+      co_await run_until_holder_change(
+          nbd::relay_streams(client, **server),
+          wait_for_holder_failure(cluster, options, open_device, handshake.export_name, *holder));
       log_verification_failure(*holder, (*server)->peek_input());
       co_return true;
     }
-    if (get_time() >= deadline) {
-      log_warning("NBD connection not forwarded", {{"peer", client.get_peer_name()},
-                                                   {"holder", *holder},
-                                                   {"error", "the holder is unreachable"}});
-      co_return true;
-    }
-    if (server) {
+    if (server && get_time() >= deadline) {
+      const auto replacement = co_await nbd::run_until_hangup(
+          send_holder_request(cluster, options, methods::kReplaceHolder, handshake.export_name,
+                              *holder),
+          client, get_time() + nbd::kExportOpenTimeout);
+      if (!replacement || !*replacement) {
+        log_warning("NBD connection not forwarded", {{"peer", client.get_peer_name()},
+                                                     {"holder", *holder},
+                                                     {"error", "the holder is unreachable"}});
+        co_return true;
+      }
+      log_warning("unreachable holder replaced", {{"holder", *holder}});
+    } else if (server) {
       co_await sleep_for(kConnectBackoff.get_delay(++failure_count));
     }
   }

@@ -1,15 +1,18 @@
 // Routes a connection to the member of a gateway group that holds its attachment.
 #pragma once
 
+#include "gateway/options.h"
 #include "nbd/server.h"
+#include "protocol/cluster_client.h"
 
 namespace caldera {
 
 // While `open_device` reports that another member holds the export of `handshake`, relays `client`
 // to that member. Returns true when `client` is to be closed: the relayed connection has ended, or
 // the holder is unreachable. Returns false, with `client` untouched, if this member is to answer
-// it. The relayed connection uses TLS if `start_tls` is set.
-Task<bool> forward_to_holder(Network& network, const TlsStarter& start_tls, Stream& client,
+// it.
+Task<bool> forward_to_holder(Network& network, ClusterClient& cluster,
+                             const GatewayOptions& options, Stream& client,
                              const nbd::Handshake& handshake, nbd::DeviceOpener open_device);
 
 }  // namespace caldera

@@ -68,6 +68,9 @@ class Volume {
   // valid shows that no other gateway has written yet.
   bool is_readable() const;
 
+  // Whether this gateway cannot read, and another member of its group may take over.
+  bool is_isolated() const { return !is_readable() && !context_->options.group.name.empty(); }
+
   // Returns the version of the last acknowledged write. Fails with kBusy without a read lease.
   Result<Version> get_current_version() const;
 

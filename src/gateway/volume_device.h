@@ -51,6 +51,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   Task<Status> claim_disk(Duration request_age) override;
   void record_acknowledgement(Instant arrival_time) override;
   nbd::LivenessCheck get_liveness_check() const override;
+  bool is_isolated() const override { return open_volume_->volume.is_isolated(); }
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
   void start_read(nbd::Operation operation) override { reader_.start_read(std::move(operation)); }

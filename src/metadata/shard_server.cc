@@ -8,6 +8,7 @@
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/holder_methods.h"
 #include "protocol/idempotency_methods.h"
 #include "protocol/job_methods.h"
 #include "protocol/shard_methods.h"
@@ -176,6 +177,8 @@ void ShardServer::register_data_methods() {
   route_method(methods::kRenewSession, &Shard::renew_session);
   route_command(methods::kCloseSession, commands::kCloseSession);
   route_method(methods::kOpenAttachment, &Shard::open_attachment);
+  route_method(methods::kCheckHolder, &Shard::check_holder);
+  route_method(methods::kReplaceHolder, &Shard::replace_holder);
   route_command(methods::kClaimAttachment, commands::kClaimAttachment);
   route_command(methods::kReleaseLease, commands::kReleaseLease);
   server_.handle(methods::kCommit, std::bind_front(&ShardServer::route_commit, this));

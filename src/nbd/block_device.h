@@ -73,6 +73,9 @@ class BlockDevice {
   // Called when the client has sent DISC.
   virtual void record_disconnect() {}
 
+  // Whether this server cannot serve the disk at present, although another one may.
+  virtual bool is_isolated() const { return false; }
+
   // Counts a request with `payload_size` bytes against the disk's rate limits, and returns how long
   // it must wait. The server does not read from the connection in the meantime.
   virtual Duration admit_request(uint32_t /*payload_size*/) { return {}; }

@@ -13,14 +13,13 @@ struct ExportInfo {
   std::string description;
 };
 
-Task<Result<ExportInfo>> negotiate(Stream& stream, const std::string& export_name,
-                                   Option option_type) {
-  std::string option;
-  append_record(option, BigUint32(export_name.size()));
-  option += export_name;
-  append_record(option, BigUint16(1));
-  append_record(option, BigUint16(std::to_underlying(InfoType::kDescription)));
-  send_option(stream, option_type, option);
+Task<Result<ExportInfo>> negotiate(Stream& stream, std::string export_name, Option option,
+                                   bool requests_liveness = false) {
+  send_option(stream, option,
+              encode_export_request({.export_name = std::move(export_name),
+                                     .pending_option = option,
+                                     .is_description_requested = true,
+                                     .is_liveness_requested = requests_liveness}));
 
   for (ExportInfo info;;) {
     OptionReplyHeader header;
@@ -87,8 +86,10 @@ Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri,
 }
 
 Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream> stream,
-                                                          std::string export_name) {
-  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await negotiate(*stream, export_name, Option::kGo));
+                                                          std::string export_name,
+                                                          bool requests_liveness) {
+  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await negotiate(*stream, std::move(export_name),
+                                                          Option::kGo, requests_liveness));
   co_return std::make_unique<Client>(std::move(stream), info.descriptor,
                                      std::move(info.description));
 }
@@ -135,7 +136,8 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
 
 Client::Progress Client::get_progress() const {
   return {.has_unanswered_requests = !sent_requests_.empty(),
-          .reply_count = next_cookie_ - 1 - sent_requests_.size(),
+          .is_retry_requested = is_retry_requested_,
+          .reply_count = reply_count_,
           .queued_bytes = stream_->get_queued_bytes()};
 }
 
@@ -166,6 +168,11 @@ Task<Status> Client::receive_replies() {
     const auto header = load_record<SimpleReplyHeader>(input);
     stream_->consume_input(sizeof(header));
     const uint64_t cookie = header.cookie;
+    is_retry_requested_ = header.error == std::to_underlying(ReplyError::kRetry);
+    reply_count_ += is_retry_requested_ ? 0 : 1;
+    if (header.magic == kSimpleReplyMagic && cookie == kHeartbeatCookie) {
+      continue;
+    }
     if (header.magic != kSimpleReplyMagic || !sent_requests_.contains(cookie)) {
       co_return make_error(ErrorCode::kCorrupt, "NBD reply with cookie={} matches no request",
                            cookie);

@@ -19,7 +19,8 @@ class Client {
  public:
   struct Progress {
     bool has_unanswered_requests = false;
-    uint64_t reply_count = 0;
+    bool is_retry_requested = false;  // The last reply was EAGAIN.
+    uint64_t reply_count = 0;         // With heartbeats, and without EAGAIN.
     size_t queued_bytes = 0;
   };
 
@@ -28,9 +29,10 @@ class Client {
   static Task<Result<std::unique_ptr<Client>>> connect(Network& network, Uri uri,
                                                        TlsStarter start_tls = {});
 
-  // The same, on a result of connect_to_server().
+  // The same, on a result of connect_to_server(). See InfoType::kLiveness.
   static Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream,
-                                                           std::string export_name);
+                                                           std::string export_name,
+                                                           bool requests_liveness = false);
 
   // Fails like connect(), but does not enter the transmission phase.
   static Task<Status> query_export(Network& network, Uri uri, TlsStarter start_tls);
@@ -48,6 +50,7 @@ class Client {
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
 
   Progress get_progress() const;
+  bool has_failed() const { return failure_.has_value(); }
 
   // Makes all current and later calls fail with kUnavailable and `message`.
   void abort(std::string message);
@@ -70,7 +73,9 @@ class Client {
   std::unique_ptr<Stream> stream_;
   ExportDescriptor descriptor_;
   std::string description_;
-  uint64_t next_cookie_ = 1;
+  uint64_t next_cookie_ = kHeartbeatCookie + 1;
+  uint64_t reply_count_ = 0;
+  bool is_retry_requested_ = false;
   HashMap<uint64_t, SentRequest> sent_requests_;
   std::optional<Error> failure_;
   TaskScope receiver_;

@@ -1,11 +1,13 @@
 #include "nbd/client_negotiation.h"
 
+#include "runtime/resolving_network.h"
+
 namespace caldera::nbd {
 
 Task<Result<std::unique_ptr<Stream>>> connect_to_server(Network& network, Address address,
-                                                        uint32_t client_flags,
-                                                        TlsStarter start_tls) {
-  CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(address));
+                                                        uint32_t client_flags, TlsStarter start_tls,
+                                                        size_t first_index) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await connect_starting_at(network, address, first_index));
   Greeting greeting;
   CO_RETURN_IF_ERROR(co_await stream->read_exactly(get_writable_bytes(greeting)));
   if (greeting.magic != kGreetingMagic || greeting.option_magic != kOptionMagic ||
@@ -20,6 +22,24 @@ Task<Result<std::unique_ptr<Stream>>> connect_to_server(Network& network, Addres
     co_return make_error(status.error().code, "{} did not start TLS: {}", address, status.error());
   }
   co_return start_tls(std::move(stream), {.host = address.host});
+}
+
+std::string encode_export_request(const Handshake& handshake) {
+  if (handshake.pending_option == Option::kExportName) {
+    return handshake.export_name;
+  }
+  std::string info_types;
+  if (handshake.is_description_requested) {
+    append_record(info_types, BigUint16(std::to_underlying(InfoType::kDescription)));
+  }
+  if (handshake.is_liveness_requested) {
+    append_record(info_types, BigUint16(std::to_underlying(InfoType::kLiveness)));
+  }
+  std::string payload;
+  append_record(payload, BigUint32(handshake.export_name.size()));
+  payload += handshake.export_name;
+  append_record(payload, BigUint16(info_types.size() / sizeof(BigUint16)));
+  return payload + info_types;
 }
 
 void send_option(Stream& stream, Option option, std::string_view payload) {

@@ -34,19 +34,6 @@ std::string encode_contexts(const ContextSelection& contexts) {
   return payload;
 }
 
-std::string encode_export_request(const Handshake& handshake) {
-  if (handshake.pending_option == Option::kExportName) {
-    return handshake.export_name;
-  }
-  std::string payload;
-  append_string(payload, handshake.export_name);
-  append_record(payload, BigUint16(handshake.is_description_requested ? 1 : 0));
-  if (handshake.is_description_requested) {
-    append_record(payload, BigUint16(std::to_underlying(InfoType::kDescription)));
-  }
-  return payload;
-}
-
 Task<> copy_stream(Stream& source, Stream& destination) {
   const Buffer buffer = Buffer::allocate(kRelayBufferSize);
   while (const Result<size_t> byte_count = source.read_available(buffer.get_bytes())) {

@@ -21,6 +21,7 @@ struct Handshake {
   std::string export_name;
   Option pending_option = Option::kGo;  // kInfo, kGo or kExportName.
   bool is_description_requested = false;
+  bool is_liveness_requested = false;
   bool omits_export_padding = false;
   bool uses_tls = false;
   bool uses_structured_replies = false;

@@ -67,12 +67,12 @@ void send_info(Stream& stream, Option option, InfoType type, ByteSpan value) {
 bool parse_export_request(std::string_view payload, Handshake& handshake) {
   PayloadParser parser(payload);
   handshake.export_name = parser.take_string();
-  handshake.is_description_requested = false;
+  handshake.is_description_requested = handshake.is_liveness_requested = false;
   const uint16_t request_count = parser.take_integer<BigUint16>();
   for (uint16_t index = 0; index < request_count && parser.is_valid(); ++index) {
-    if (parser.take_integer<BigUint16>() == std::to_underlying(InfoType::kDescription)) {
-      handshake.is_description_requested = true;
-    }
+    const auto type = static_cast<InfoType>(parser.take_integer<BigUint16>().value());
+    handshake.is_description_requested |= type == InfoType::kDescription;
+    handshake.is_liveness_requested |= type == InfoType::kLiveness;
   }
   return parser.is_complete();
 }

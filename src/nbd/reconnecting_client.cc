@@ -12,10 +12,14 @@ constexpr Backoff kConnectBackoff{.min_delay = 50ms, .max_delay = 1s};
 // Applies while no server answers, so that a restarted one is found soon.
 constexpr Duration kMaxUnansweredConnectDelay = 150ms;
 constexpr Duration kGreetingTimeout = 5s;
+// A member that is cut from its cluster never answers GO. Each expiry doubles the timeout, up to
+// kMaxSilenceTimeout, for a volume that is slow to open.
+constexpr Duration kMinOpenTimeout = 15s;
 constexpr Duration kProbeInterval = 1s;
 
-// A gateway does not read probes while a rate limit delays a request, for up to 32 s. So each
-// expiry doubles the silence timeout, until none has occurred for kSilenceTimeoutResetPeriod.
+// A gateway does not read probes while a rate limit delays a request, and release 0.2.0 sends no
+// heartbeats. So each expiry doubles the silence timeout, until none has occurred for
+// kSilenceTimeoutResetPeriod.
 constexpr Duration kMinSilenceTimeout = 10s;
 constexpr Duration kMaxSilenceTimeout = 40s;
 constexpr Duration kSilenceTimeoutResetPeriod = 10min;
@@ -29,7 +33,8 @@ Task<Result<T>> run_handshake_step(Task<Result<T>> step, Duration timeout) {
   co_return *std::move(result);
 }
 
-// A gateway answers a flush at once, even while other requests wait for the cluster.
+// A gateway answers a flush at once, even while other requests wait for the cluster. EAGAIN counts
+// as silence, because another member of its group may be able to serve them.
 Task<> send_probe(std::shared_ptr<Client> connection) {
   std::ignore = co_await connection->call(Command::kFlush, 0, 0);
 }
@@ -51,7 +56,8 @@ ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter sta
       uri_(std::move(uri)),
       start_tls_(uri_.uses_tls ? std::move(start_tls) : nullptr),
       reconnection_timeout_(timeouts.reconnection),
-      connect_deadline_(get_time() + timeouts.first_connection) {
+      connect_deadline_(get_time() + timeouts.first_connection),
+      open_timeout_(kMinOpenTimeout) {
   CALDERA_ASSERT(!uri_.uses_tls || start_tls_);
   detector_.spawn(detect_silence());
 }
@@ -76,6 +82,10 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
     }
   }
   for (bool may_be_applied = false;; may_be_applied = is_modification(command)) {
+    // A request that is never sent must not count as possibly applied.
+    if (connection_ && connection_->has_failed()) {
+      drop_connection({ErrorCode::kUnavailable, "the connection failed while it was idle"});
+    }
     if (auto result = co_await attempt_call(command, offset, length, data)) {
       co_return may_be_applied ? to_retry_result(*std::move(result)) : *std::move(result);
     }
@@ -122,7 +132,9 @@ Task<Status> ReconnectingClient::ensure_connection() {
     }
     co_await sleep_until(next_attempt_time_);
     auto connection = co_await attempt_connection(kConnectBackoff.get_delay(attempt_count));
+    address_index_ += connection ? 0 : 1;
     if (connection) {
+      open_timeout_ = kMinOpenTimeout;
       connection_ = *std::move(connection);
       is_displaced_ = connection_->get_description().ends_with(kDisplacedSuffix);
     } else if (connection.error().detail == kRefusedByPolicy) {
@@ -140,15 +152,21 @@ Task<Status> ReconnectingClient::ensure_connection() {
 Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection(Duration retry_delay) {
   const Instant start_time = get_time();
   next_attempt_time_ = start_time + std::min(retry_delay, kMaxUnansweredConnectDelay);
-  CO_ASSIGN_OR_RETURN(auto stream, co_await run_handshake_step(
-                                       connect_to_server(network_, uri_.address,
-                                                         kHandshakeFixedNewstyle, start_tls_),
-                                       kGreetingTimeout));
+  CO_ASSIGN_OR_RETURN(
+      auto stream,
+      co_await run_handshake_step(connect_to_server(network_, uri_.address, kHandshakeFixedNewstyle,
+                                                    start_tls_, address_index_),
+                                  kGreetingTimeout));
   next_attempt_time_ = start_time + retry_delay;
   // A write that the kernel retransmitted later could replace newer data of a shared attachment.
   stream->enable_abortive_close();
-  co_return co_await run_handshake_step(Client::open_export(std::move(stream), uri_.export_name),
-                                        kMaxSilenceTimeout);
+  auto client = co_await run_handshake_step(
+      Client::open_export(std::move(stream), uri_.export_name, /*requests_liveness=*/true),
+      open_timeout_);
+  if (has_error(client, ErrorCode::kTimeout)) {
+    open_timeout_ = std::min(2 * open_timeout_, kMaxSilenceTimeout);
+  }
+  co_return client;
 }
 
 void ReconnectingClient::drop_connection(const Error& error) {
@@ -171,7 +189,7 @@ Task<> ReconnectingClient::detect_silence() {
   for (Client::Progress previous;;) {
     co_await sleep_for(kProbeInterval);
     const Client::Progress current = connection_ ? connection_->get_progress() : Client::Progress();
-    const bool is_silent = current.has_unanswered_requests &&
+    const bool is_silent = (current.has_unanswered_requests || current.is_retry_requested) &&
                            current.reply_count == previous.reply_count &&
                            current.queued_bytes >= previous.queued_bytes;
     previous = current;
@@ -181,6 +199,10 @@ Task<> ReconnectingClient::detect_silence() {
     }
     if (silence >= timeout) {
       drop_connection(make_error(ErrorCode::kTimeout, "no reply for {} s", timeout / 1s).error());
+      if (current.is_retry_requested) {  // The server runs, so requests wait as in any outage.
+        connect_deadline_ = Instant::max();
+      }
+      ++address_index_;
       silence = {};
       timeout = std::min(2 * timeout, kMaxSilenceTimeout);
       reset_time = get_time() + kSilenceTimeoutResetPeriod;

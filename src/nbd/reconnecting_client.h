@@ -73,6 +73,8 @@ class ReconnectingClient {
   Semaphore connect_lock_{1};
   Instant connect_deadline_;
   Instant next_attempt_time_;
+  size_t address_index_ = 0;  // Advances when a server is silent, or fails a handshake.
+  Duration open_timeout_;
   std::string last_error_;
   TaskScope detector_;
 };

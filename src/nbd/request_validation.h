@@ -10,6 +10,9 @@ struct Extensions {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
   bool has_dirty_bitmap_context = false;
+  // A flush gets ReplyError::kRetry while BlockDevice::is_isolated(). While a rate limit keeps the
+  // server from reading, it sends the reply to a flush with kHeartbeatCookie once a second.
+  bool has_liveness_reports = false;
 };
 
 // Returns the error that the protocol assigns to `request`, or kNone if it may be executed.

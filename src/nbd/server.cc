@@ -80,7 +80,8 @@ Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handsh
         co_return NegotiatedExport{*std::move(device),
                                    {.has_structured_replies = handshake.uses_structured_replies,
                                     .has_allocation_context = contexts.has_allocation,
-                                    .has_dirty_bitmap_context = contexts.dirty_bitmap.has_value()}};
+                                    .has_dirty_bitmap_context = contexts.dirty_bitmap.has_value(),
+                                    .has_liveness_reports = handshake.is_liveness_requested}};
       }
       device->reset();
     } else if (handshake.pending_option == Option::kExportName ||

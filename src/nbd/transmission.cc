@@ -10,6 +10,7 @@ namespace {
 // A connection starts no further read while it holds this many bytes for earlier ones.
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
 constexpr size_t kMaxReadOperationCount = 128;
+constexpr Duration kHeartbeatInterval = 1s;
 constexpr Backoff kAcknowledgementBackoff{1ms, 20ms};
 
 ReplyError to_reply_error(ErrorCode code) {
@@ -134,12 +135,11 @@ Task<Status> Transmission::receive_requests() {
     const uint32_t payload_size = has_payload ? header.length.value() : 0;
     if (command != Command::kFlush) {
       if (const Duration delay = device_.admit_request(payload_size); delay > Duration::zero()) {
-        start_hangup_checks();
-        co_await device_.wait_for_admission(payload_size, delay);
+        co_await wait_for_admission(payload_size, delay);
       }
     }
     if (command == Command::kFlush || (!is_valid && payload_size == 0)) {
-      send_status(header, error);
+      send_status(header, is_valid ? get_flush_result() : error);
       continue;
     }
     Request& request = requests_->add_request(header, error);
@@ -239,6 +239,29 @@ Status Transmission::send_extension_error(const RequestHeader& header, const Err
     send_status(header, to_reply_error(error.code));
   }
   return {};
+}
+
+Task<> Transmission::wait_for_admission(uint32_t payload_size, Duration delay) {
+  start_hangup_checks();
+  TaskScope heartbeats;
+  if (extensions_.has_liveness_reports) {
+    heartbeats.spawn(send_heartbeats());
+  }
+  co_await device_.wait_for_admission(payload_size, delay);
+}
+
+Task<> Transmission::send_heartbeats() {
+  while (true) {
+    co_await sleep_for(kHeartbeatInterval);
+    if (streamed_read_ == nullptr && replies_.get_backlog_size() == 0) {
+      replies_.send_status(Command::kFlush, kHeartbeatCookie, get_flush_result());
+    }
+  }
+}
+
+ReplyError Transmission::get_flush_result() const {
+  return extensions_.has_liveness_reports && device_.is_isolated() ? ReplyError::kRetry
+                                                                   : ReplyError::kNone;
 }
 
 Task<> Transmission::wait_for_streamed_read() {

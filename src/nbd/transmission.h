@@ -43,6 +43,9 @@ class Transmission {
   // Fails instead if `error` requires a reconnection.
   Status send_extension_error(const RequestHeader& header, const Error& error);
   Task<Status> verify_client_liveness(LivenessCheck check);
+  Task<> wait_for_admission(uint32_t payload_size, Duration delay);
+  Task<> send_heartbeats();
+  ReplyError get_flush_result() const;
   Task<> wait_for_streamed_read();
   void send_status(const RequestHeader& header, ReplyError error);
   void start_modification(Request& request, Buffer data);

@@ -63,7 +63,12 @@ enum class OptionReply : uint32_t {
   kErrorUnknown = kOptionErrorBit | 6,
 };
 
-enum class InfoType : uint16_t { kExport = 0, kDescription = 2, kBlockSize = 3 };
+enum class InfoType : uint16_t {
+  kExport = 0,
+  kDescription = 2,
+  kBlockSize = 3,
+  kLiveness = 0x4343,  // An extension without a reply: see Extensions::has_liveness_reports.
+};
 
 // Flags of an ExportDescriptor.
 inline constexpr uint16_t kExportHasFlags = 1 << 0;
@@ -131,6 +136,9 @@ enum class Command : uint16_t {
   kQueryVersion = 0x4344,
 };
 
+// The cookie of a reply that answers no request. See Extensions::has_liveness_reports.
+inline constexpr uint64_t kHeartbeatCookie = 0;
+
 // The result of Command::kQueryVersion while a modification is in progress.
 inline constexpr uint64_t kUnstableVersion = UINT64_MAX;
 
@@ -150,7 +158,7 @@ enum class ReplyError : uint32_t {
   kNone = 0,
   kPermission = 1,  // EPERM
   kIo = 5,          // EIO
-  kRetry = 11,      // EAGAIN, only for Command::kClaim and Command::kQueryVersion.
+  kRetry = 11,      // EAGAIN, only for the extensions.
   kInvalid = 22,    // EINVAL
   kNoSpace = 28,    // ENOSPC
 };

@@ -7,6 +7,7 @@
 #include "protocol/commit_message.h"
 #include "protocol/geometry.h"
 #include "protocol/group_layout.h"
+#include "protocol/metadata_address_store.h"
 #include "protocol/shard_methods.h"
 #include "protocol/storage_methods.h"
 #include "rpc/builtin_methods.h"
@@ -22,6 +23,12 @@ constexpr int kIncompleteViewRefreshDivisor = 10;
 // first may only detect that the old connection has failed.
 constexpr Duration kKeepAliveInterval = 2s;
 
+std::vector<Address> append_stored_addresses(std::vector<Address> addresses) {
+  std::ranges::copy(MetadataAddressStore::get_instance().stored_addresses,
+                    std::back_inserter(addresses));
+  return addresses;
+}
+
 }  // namespace
 
 proto::NodeVersion get_node_version() {
@@ -35,7 +42,8 @@ ClusterClient::ClusterClient(Runtime runtime, ClusterClientOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       rpc_(runtime),
-      cluster_group_(rpc_, options_.metadata_addresses, rpc::Lane::kControl) {
+      cluster_group_(rpc_, append_stored_addresses(options_.metadata_addresses),
+                     rpc::Lane::kControl) {
   tasks_.spawn(run_refresh_loop());
   tasks_.spawn(keep_replicas_connected());
 }
@@ -169,6 +177,10 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
             : shards_.try_emplace(id, rpc_, replicas, rpc::Lane::kForeground, id).first->second;
     for (const Address& replica : replicas) {
       runtime_.network.prefetch_address(replica);
+    }
+    if (const auto& store_addresses = MetadataAddressStore::get_instance().store_addresses;
+        layout.id() == 0 && store_addresses) {
+      store_addresses(replicas);
     }
     group.set_replicas(std::move(replicas));
   }

@@ -41,6 +41,8 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {213, "ListReferences", kStorage},
     {214, "ReportMissing", kStorage},
     {215, "ClaimAttachment", kGateway},
+    {220, "CheckHolder", kGateway},
+    {221, "ReplaceHolder", kGateway},
     {230, "Flatten", kWorker},
     {240, "RetainSources", kGateway | kWorker},
     {241, "FindSources", kGateway | kWorker},

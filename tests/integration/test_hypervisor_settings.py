@@ -71,14 +71,9 @@ def test_guests_survive_gateway_faults_and_grow_online(cluster: Cluster, scratch
             os.kill(relay["pid"], signal.SIGKILL)
         wait_until(domain.is_paused, "the domain pauses")
         committed_count = domain.get_count("committed")
-        cluster.run("relay", "start")
-
-        def resume_domain() -> bool:
-            if domain.is_paused():  # It pauses again until QEMU has reconnected.
-                domain.run_virsh("resume", "guest")
-            return domain.get_count("committed") > committed_count + 1
-
-        wait_until(resume_domain, "the domain continues")
+        run_caldera("relay", "start", env=os.environ | {"LIBVIRT_DEFAULT_URI": domain.uri})
+        wait_until(lambda: domain.get_count("committed") > committed_count + 1,
+                   "the relay resumes the domain")
         check_guests("relay_restart")
 
         for size in (2 * GIB, 3 * GIB):

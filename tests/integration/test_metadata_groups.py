@@ -1,13 +1,18 @@
 """Moving metadata replicas, adding shards, and snapshot schedules."""
 
 import contextlib
+import json
 import signal
+import time
+import tomllib
 from collections.abc import Iterator
 
 from harness.api import ApiClient
+from harness.client import Client
 from harness.cluster import MIB, Cluster
 from harness.load import create_populated_volume, repeat_in_background
 from harness.metadata_node import run_extra_metadata_node
+from harness.scenarios import SMALL_CLUSTER, can_read, try_write
 from harness.waiting import wait_until
 
 
@@ -52,6 +57,34 @@ def test_replicas_move_to_new_nodes_under_load(cluster):
         cluster.start_nodes("metadata-2", "metadata-3", "metadata-4")
         cluster.wait_until_healthy()
     volume.verify()
+
+
+def test_nodes_restart_after_all_listed_metadata_nodes_are_replaced(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    volume = create_populated_volume(cluster)
+    old_names = cluster.get_node_names("metadata")
+    with contextlib.ExitStack() as new_nodes:
+        for index in range(len(old_names)):
+            new_nodes.enter_context(run_metadata_node(cluster, f"new-{index}", index))
+        addresses = [get_metadata_nodes(cluster)[f"new-{index}"]["address"]
+                     for index in range(len(old_names))]
+        for index, name in enumerate(old_names):
+            cluster.run("metadata", "replace", name, f"new-{index}", "--wait")
+        time.sleep(3)  # Each node polls the cluster's view once a second.
+        cluster.kill_nodes(*cluster.get_node_names())
+
+    other_names = sorted(set(cluster.get_node_names()) - set(old_names))
+    client_path = cluster.directory / "client.toml"
+    credentials = tomllib.loads(client_path.read_text())["credentials"]
+    client_path.write_text(f"credentials = {json.dumps(credentials)}\n"
+                           f"metadata_addresses = {json.dumps(addresses)}\n")
+    with contextlib.ExitStack() as new_nodes:
+        for index in range(len(old_names)):
+            new_nodes.enter_context(run_extra_metadata_node(cluster, f"new-{index}", index))
+        cluster.start_nodes(*other_names)
+
+        assert can_read(volume.uri, 60)
+        assert try_write(Client(volume.uri), 60) == "ok"
 
 
 def test_terminated_leader_hands_over_before_it_exits(cluster):

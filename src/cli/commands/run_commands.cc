@@ -9,6 +9,7 @@
 #include "cli/credential_directory.h"
 #include "cli/files.h"
 #include "cli/machine_keys.h"
+#include "cli/metadata_address_file.h"
 #include "cli/pid_file.h"
 #include "rpc/server.h"
 #include "rpc/service_thread.h"
@@ -140,6 +141,7 @@ Status run_node(const GlobalOptions& options) {
     log_warning("the credentials give full access",
                 {{"role", format_role(role)}, {"expected_role", format_role(kRole)}});
   }
+  enable_metadata_address_file(path, node);
   RETURN_IF_ERROR(serve(config));
   log_info("node stopped", {{"name", node.name}});
   return {};

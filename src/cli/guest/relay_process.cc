@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "cli/guest/domain_resumer.h"
 #include "cli/guest/relay_writers.h"
 #include "cli/pid_file.h"
 #include "nbd/relay.h"
@@ -22,6 +23,17 @@ constexpr Duration kSignalPollInterval = 500ms;
 constexpr Duration kMinRevocationCheckInterval = 5s;
 constexpr Duration kMaxRevocationCheckInterval = 1h;
 
+// `relay add` can replace the authority while a guest is connected. `initial_starter` applies if
+// the relay's file is unreadable.
+std::unique_ptr<Stream> start_tls_with_current_authority(const Relay& relay,
+                                                         const TlsStarter& initial_starter,
+                                                         std::unique_ptr<Stream> transport,
+                                                         const TlsServerRequirements& server) {
+  const Result<TlsStarter> starter = rpc::create_client_tls_starter(
+      relay.load_config().value_or(RelayConfig()).authority_certificate);
+  return starter.value_or(initial_starter)(std::move(transport), server);
+}
+
 // The file is read for each connection, because a later attach adds a URI to it.
 Result<nbd::RelayTarget> load_target(const Relay& relay, const std::string& export_name) {
   ASSIGN_OR_RETURN(const RelayConfig config, relay.load_config());
@@ -29,8 +41,9 @@ Result<nbd::RelayTarget> load_target(const Relay& relay, const std::string& expo
   ASSIGN_OR_RETURN(target.uri, config.find_uri(export_name));
   target.local_export_name = export_name.empty() ? std::to_string(config.uris.size()) : export_name;
   if (target.uri.uses_tls) {
-    ASSIGN_OR_RETURN(target.start_tls,
+    ASSIGN_OR_RETURN(TlsStarter starter,
                      rpc::create_client_tls_starter(config.authority_certificate));
+    target.start_tls = std::bind_front(start_tls_with_current_authority, relay, std::move(starter));
   }
   return target;
 }
@@ -56,6 +69,7 @@ class RelayServer {
  private:
   Task<> serve_client(std::unique_ptr<Stream> stream) {
     const pid_t pid = dynamic_cast<uring::SocketStream&>(*stream).get_peer_process_id();
+    domain_resumer_.record_connection(identify_process(pid));
     const Status status = co_await nbd_relay_.serve_client(*stream, identify_process(pid));
     if (!status && !has_error(status, ErrorCode::kUnavailable)) {
       log_warning("client disconnected", {{"error", status.error()}});
@@ -98,6 +112,7 @@ class RelayServer {
 
   const Relay& relay_;
   Network& network_;
+  DomainResumer domain_resumer_{load_writers(relay_)};
   nbd::Relay nbd_relay_;
   TaskScope clients_;
 };

@@ -5,6 +5,11 @@
 #include "base/log.h"
 
 namespace caldera {
+namespace {
+
+constexpr Duration kResumeTimeout = 2s;
+
+}  // namespace
 
 LeaseTracker::LeaseTracker(ShardReplica& replica, const ShardOptions& options)
     : replica_(replica), options_(options), term_(replica.get_leader_term()) {
@@ -55,7 +60,30 @@ Instant LeaseTracker::get_lease_expiry(SessionId session) {
   return std::max(term_start_time_, sessions_[session].lease_start_time) + options_.lease_duration;
 }
 
+Instant LeaseTracker::get_takeover_time(SessionId session) {
+  detect_pause();
+  const std::shared_ptr<Instant>& end_time = sessions_[session].renewal_end_time;
+  const bool is_renewing = end_time.use_count() > 1;
+  const Instant silence_start_time =
+      is_renewing ? get_time() : std::max(*end_time, pause_end_time_);
+  return std::max(get_lease_expiry(session), silence_start_time + options_.lease_duration / 2);
+}
+
+// A pause that outlasts a lease delays a tick by more than `renewal_delay`.
+void LeaseTracker::detect_pause() {
+  if (get_time() - options_.renewal_delay > next_tick_time_) {
+    pause_end_time_ = get_time();
+  }
+}
+
+bool LeaseTracker::expects_resume(SessionId session, LeaseId lease) {
+  const auto position = resume_deadlines_.find(lease);
+  return position != resume_deadlines_.end() &&
+         get_time() < std::min(position->second, get_takeover_time(session));
+}
+
 void LeaseTracker::record_revocation(SessionId session, LeaseId lease) {
+  resume_deadlines_[lease] = get_time() + kResumeTimeout;
   expiry_times_.emplace(get_lease_expiry(session), SessionLease(session, lease));
   lease_revoked_.notify_all();
 }
@@ -94,7 +122,10 @@ Task<> LeaseTracker::run_timeout_loop() {
   const Duration timeout =
       std::max(options_.session_timeout, options_.lease_duration) + options_.maintenance_interval;
   while (true) {
-    co_await sleep_for(options_.maintenance_interval);
+    next_tick_time_ = get_time() + options_.maintenance_interval;
+    co_await sleep_until(next_tick_time_);
+    detect_pause();
+    std::erase_if(resume_deadlines_, [](const auto& entry) { return entry.second <= get_time(); });
     const ShardState& state = replica_.get_state();
     std::erase_if(sessions_,
                   [&](const auto& entry) { return !state.sessions.contains(entry.first); });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_replica.h"
@@ -40,7 +41,19 @@ class LeaseTracker {
   // Returns when every read lease granted to `session` so far ends.
   Instant get_lease_expiry(SessionId session);
 
+  // The caller keeps the result during a renewal of `session`, and then stores the time in it.
+  std::shared_ptr<Instant> track_renewal(SessionId session) {
+    return sessions_[session].renewal_end_time;
+  }
+
+  // Returns when the owner of `session` counts as failed, if it sends no renewal. This follows the
+  // lease's expiry if the shard has delayed a renewal, or if this process has been paused.
+  Instant get_takeover_time(SessionId session);
+
   void record_revocation(SessionId session, LeaseId lease);
+
+  // Whether `lease` has just been revoked, as by a change of limits, and its holder is running.
+  bool expects_resume(SessionId session, LeaseId lease);
 
   // Returns whether a client is still sent to the destination of the move that followed `lease`.
   // The destination has one lease duration from the first call to open the attachment.
@@ -49,6 +62,7 @@ class LeaseTracker {
  private:
   struct SessionTimers {
     Instant lease_start_time = Instant::min();
+    std::shared_ptr<Instant> renewal_end_time = std::make_shared<Instant>(Instant::min());
     // Advances by one maintenance interval at a time, so a pause of this process does not count.
     Duration silent_duration{};
     bool is_closing = false;
@@ -58,6 +72,7 @@ class LeaseTracker {
 
   using SessionLease = std::pair<SessionId, LeaseId>;
 
+  void detect_pause();
   Task<> run_expiry_loop();
   Task<> run_timeout_loop();
   std::map<SessionId, proto::shard_log::ExpireLeases> take_expired_leases();
@@ -73,9 +88,12 @@ class LeaseTracker {
   const ShardOptions& options_;
   uint64_t term_;
   Instant term_start_time_ = get_time();
+  Instant next_tick_time_ = Instant::max();  // Of run_timeout_loop().
+  Instant pause_end_time_ = Instant::min();
   std::map<SessionId, SessionTimers> sessions_;
   std::multimap<Instant, SessionLease> expiry_times_;
   std::map<LeaseId, Instant> redirect_deadlines_;
+  std::map<LeaseId, Instant> resume_deadlines_;
   WaitQueue lease_revoked_;
   TaskScope tasks_;
 };

@@ -33,46 +33,22 @@ proto::RenewSessionResponse make_renewal_response(const SessionState& session) {
   return response;
 }
 
-std::unexpected<Error> make_redirect(const proto::OpenAttachmentRequest& request,
-                                     const std::string& member_address) {
-  return std::unexpected(Error{ErrorCode::kConflict,
-                               fmt::format("the gateway at {} serves attachment {} of shard {}",
-                                           member_address, request.attachment(), request.shard()),
-                               member_address});
-}
-
-// Returns the epoch of the last lease on the requested attachment, if another member of its group
-// has released that lease and may be about to resume, as after a move to another of its threads.
-std::optional<Epoch> find_resumable_epoch(const ShardState& state,
-                                          const proto::OpenAttachmentRequest& request) {
+// A client treats kFenced as a revocation. But it can reach another gateway through an outdated
+// address, and must then keep trying.
+Status check_attachment_gateway(const ShardState& state, proto::OpenAttachmentRequest request) {
   const AttachmentState* const attachment =
-      commands::authenticate_attachment(state, request).value_or(nullptr);
-  if (attachment == nullptr || attachment->is_held || attachment->gateway != request.group() ||
-      attachment->holder_address == request.nbd_address() ||
-      !attachment->destination_address.empty() ||
-      state.draining_targets.contains(attachment->target) ||
-      state.sessions.find(attachment->session) == nullptr) {
-    return std::nullopt;
-  }
-  return attachment->epoch;
-}
-
-// Rejects an open that was sent before the attachment's newest lease began. The applied state is
-// enough: the holder of a lease that is still uncommitted can write only after this open.
-Status check_last_epoch(const ShardState& state, const proto::OpenAttachmentRequest& request) {
-  const AttachmentState* const attachment =
-      commands::authenticate_attachment(state, request).value_or(nullptr);
-  if (attachment == nullptr || !request.has_last_epoch() ||
-      request.last_epoch() == attachment->epoch.value ||
-      (attachment->is_held && attachment->session.value == request.session() &&
-       attachment->holder_token == request.holder_token())) {
+      state.attachments.find(AttachmentId(request.attachment()));
+  if (attachment == nullptr || attachment->gateway == request.gateway() ||
+      attachment->gateway == request.group()) {
     return {};
   }
-  return std::unexpected(
-      Error{ErrorCode::kBusy,
-            fmt::format("last_epoch={} is not the epoch {} of attachment {}", request.last_epoch(),
-                        attachment->epoch, request.attachment()),
-            std::to_string(attachment->epoch.value)});
+  const std::string gateway = std::exchange(*request.mutable_gateway(), attachment->gateway);
+  if (!commands::authenticate_attachment(state, request)) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "attachment {} of shard {} is at {}, and not at gateway {}",
+                    request.attachment(), state.shard, attachment->gateway, gateway);
 }
 
 // A discard needs no storage host.
@@ -126,6 +102,16 @@ Task<Result<proto::RenewSessionResponse>> Shard::renew_session(proto::RenewSessi
   if (request.is_confirmation()) {
     co_return co_await list_revocations(SessionId(request.session()));
   }
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  const std::shared_ptr<Instant> end_time =
+      leader->get_leases().track_renewal(SessionId(request.session()));
+  auto response = co_await run_renewal(request);
+  *end_time = get_time();
+  co_return response;
+}
+
+Task<Result<proto::RenewSessionResponse>> Shard::run_renewal(
+    const proto::RenewSessionRequest& request) {
   const Instant arrival_time = get_time();
   const Instant response_time =
       arrival_time + (request.skips_delay() ? 0s : options_.renewal_delay);
@@ -245,8 +231,24 @@ Result<proto::RenewSessionResponse> Shard::grant_lease(const proto::RenewSession
   return response;
 }
 
-// The lease check only routes connections within a gateway group, so it may use stale state.
-// Fencing relies only on check_last_epoch() and the command.
+// Rejects an open that was sent before the attachment's newest lease began. The applied state is
+// enough: the holder of a lease that is still uncommitted can write only after this open.
+Status Shard::check_last_epoch(const proto::OpenAttachmentRequest& request) const {
+  const AttachmentState* const attachment =
+      commands::authenticate_attachment(get_state(), request).value_or(nullptr);
+  if (attachment == nullptr || !request.has_last_epoch() ||
+      request.last_epoch() == attachment->epoch.value ||
+      (attachment->is_held && attachment->session.value == request.session() &&
+       attachment->holder_token == request.holder_token())) {
+    return {};
+  }
+  return std::unexpected(
+      Error{ErrorCode::kBusy,
+            fmt::format("last_epoch={} is not the epoch {} of attachment {}", request.last_epoch(),
+                        attachment->epoch, request.attachment()),
+            std::to_string(attachment->epoch.value)});
+}
+
 Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
     proto::OpenAttachmentRequest request) {
   // The URI is from another cluster. A refusal would fail a guest while the disks are not mounted.
@@ -258,45 +260,14 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
   if (commands::authenticate_attachment(get_state(), request)) {
     CO_RETURN_IF_ERROR(co_await verify_known_version(request.known_version(), request.gateway()));
   }
-  // A takeover would close the connections of a working holder, so it waits for a resume first.
-  std::optional<Epoch> awaited_epoch;
-  while (const std::optional<Epoch> epoch = find_resumable_epoch(get_state(), request)) {
-    if (std::exchange(awaited_epoch, epoch) == epoch) {
-      break;
-    }
-    CO_RETURN_IF_ERROR(check_last_epoch(get_state(), request));
-    co_await sleep_for(options_.renewal_delay);
-  }
-  const auto attachment = commands::authenticate_attachment(get_state(), request);
-  if (attachment && (*attachment)->gateway == request.group()) {
-    CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
-    const AttachmentState& current = **attachment;
-    if (commands::is_held_by_other_member(current, request)) {
-      const Instant lease_expiry = leader->get_leases().get_lease_expiry(current.session);
-      if (get_time() + options_.renewal_delay < lease_expiry) {
-        co_return make_redirect(request, current.holder_address);
-      }
-      // The holder has missed several renewals, so the takeover starts as soon as it is safe.
-      if (get_time() < lease_expiry) {
-        co_await sleep_until(lease_expiry);
-        co_return co_await open_attachment(std::move(request));
-      }
-      request.set_expired_session(current.session.value);
-    }
-    if (commands::is_reserved_for_other_member(current, request)) {
-      // A resume comes from the previous holder, and not from a client that waits.
-      if (request.is_resume() ||
-          leader->get_leases().try_redirect({AttachmentId(request.attachment()), current.epoch})) {
-        co_return make_redirect(request, current.destination_address);
-      }
-      request.set_expired_destination(current.destination_address);
-    }
-    // A new session may open before its first renewal, and must not count as expired.
-    leader->get_leases().record_lease(SessionId(request.session()), get_time());
-  }
-  CO_RETURN_IF_ERROR(check_last_epoch(get_state(), request));
+  CO_RETURN_IF_ERROR(co_await route_open(request));
+  CO_RETURN_IF_ERROR(check_last_epoch(request));
   request.set_tracks_clients(true);
-  CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kOpenAttachment, request));
+  auto result = co_await replica_.propose(commands::kOpenAttachment, request);
+  if (has_error(result, ErrorCode::kFenced)) {
+    CO_RETURN_IF_ERROR(check_attachment_gateway(get_state(), request));
+  }
+  CO_ASSIGN_OR_RETURN(auto response, std::move(result));
   // The holder serves the map's unanswered commits, and acknowledges those that it has sent.
   if (!response.has_snapshot_version()) {
     CO_RETURN_IF_ERROR(co_await wait_until_map_witnessed(MapId(response.map())));

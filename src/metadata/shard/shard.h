@@ -6,6 +6,7 @@
 #include "metadata/shard/gateway_links.h"
 #include "metadata/shard/shard_leader.h"
 #include "metadata/shard/shard_view.h"
+#include "protocol/holder.pb.h"
 #include "rpc/responder.h"
 #include "runtime/semaphore.h"
 
@@ -36,6 +37,8 @@ class Shard final : public ShardView {
   Result<proto::HistoryStatus> get_history_status();
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);
   Task<Result<proto::OpenAttachmentResponse>> open_attachment(proto::OpenAttachmentRequest request);
+  Task<Result<proto::CheckHolderResponse>> check_holder(proto::HolderRequest request);
+  Task<Result<proto::Empty>> replace_holder(proto::HolderRequest request);
   Task<Result<proto::LoadRangeResponse>> load_range(proto::LoadRangeRequest request);
   void commit_entries(const CommitView& commit, rpc::Responder responder);
   Task<Result<proto::BatchResponse>> prepare_snapshots(proto::PrepareSnapshotsRequest request);
@@ -62,6 +65,13 @@ class Shard final : public ShardView {
   // Both halt the shard, and fail, if it lacks a change that `gateway` has seen.
   Task<Status> halt_if_lost(std::function<bool()> is_lost, std::string gateway);
   Task<Status> verify_known_version(proto::KnownVersion known, std::string gateway);
+
+  // Fails with kConflict if another member of the sender's group is to serve the attachment.
+  // Otherwise it sets the fields of `request` that permit a takeover.
+  Task<Status> route_open(proto::OpenAttachmentRequest& request);
+  Status check_last_epoch(const proto::OpenAttachmentRequest& request) const;
+
+  Task<Result<proto::RenewSessionResponse>> run_renewal(const proto::RenewSessionRequest& request);
 
   // Fails unless the history is current, and includes the last commit of the session.
   Task<Status> admit_renewal(const proto::RenewSessionRequest& request);

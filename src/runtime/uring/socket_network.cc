@@ -163,10 +163,15 @@ Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address) 
   return std::make_unique<SocketListener>(ring_, std::move(socket), Address{address.host, port});
 }
 
-Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect(Address address) {
-  const Result<SocketAddressList> targets = co_await resolver_.resolve_address(address);
+Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_starting_at(Address address,
+                                                                         size_t first_index) {
+  Result<SocketAddressList> targets = co_await resolver_.resolve_address(address);
   if (!targets) {
     co_return make_error(ErrorCode::kUnavailable, "{}", targets.error());
+  }
+  if (!targets->empty()) {
+    std::ranges::rotate(*targets,
+                        targets->begin() + static_cast<ptrdiff_t>(first_index % targets->size()));
   }
   Result<FileDescriptor> socket = co_await connect_any_socket(*targets);
   if (!socket) {

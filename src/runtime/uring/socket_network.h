@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/file_descriptor.h"
-#include "runtime/network.h"
+#include "runtime/resolving_network.h"
 #include "runtime/uring/resolver.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/socket_address.h"
@@ -11,7 +11,7 @@
 namespace caldera::uring {
 
 // Plain TCP and Unix sockets.
-class SocketNetwork final : public Network {
+class SocketNetwork final : public ResolvingNetwork {
  public:
   // Outgoing connections of the same address family are bound to `source`.
   SocketNetwork(Ring& ring, std::optional<SocketAddress> source)
@@ -19,7 +19,8 @@ class SocketNetwork final : public Network {
 
   // Blocks the thread to resolve a host name. Replaces a Unix socket that has no listener.
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
-  Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
+  Task<Result<std::unique_ptr<Stream>>> connect_starting_at(Address address,
+                                                            size_t first_index) override;
   void prefetch_address(const Address& address) override { resolver_.prefetch_address(address); }
 
   // Returns the first connection that succeeds. The attempts start in order, each after a failure

@@ -5,14 +5,11 @@ import time
 import pytest
 
 from harness.client import Client
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, try_write
 from test_hypervisor_settings import attach_through_relay
 
 
-@pytest.mark.parametrize("restarts_gateway", [
-    False, pytest.param(True, marks=expect_failure("a write on a closed connection counts as sent"))
-])
+@pytest.mark.parametrize("restarts_gateway", [False, True])
 def test_displaced_guest_gets_eperm(start_cluster, restarts_gateway):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", "1M")
@@ -23,6 +20,4 @@ def test_displaced_guest_gets_eperm(start_cluster, restarts_gateway):
         cluster.restart_gateways()
     time.sleep(3)
 
-    outcome = try_write(guest, 60)
-
-    check_promise(outcome == "EPERM", f"write outcome={outcome}")
+    assert try_write(guest, 60) == "EPERM"

@@ -1,0 +1,243 @@
+// A guest whose relay reaches a gateway group through a host name with an address for each member.
+
+#include "management/attachments.h"
+#include "management/volumes.h"
+#include "nbd/relay.h"
+#include "runtime/acceptor.h"
+#include "runtime/resolving_network.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace caldera {
+namespace {
+
+// Resolves every name to `addresses`, in a stable order.
+class GroupNetwork final : public ResolvingNetwork {
+ public:
+  GroupNetwork(Network& network, const std::vector<Address>& addresses)
+      : network_(network), addresses_(addresses) {}
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    return network_.listen(address);
+  }
+
+  Task<Result<std::unique_ptr<Stream>>> connect_starting_at(Address /*address*/,
+                                                            size_t first_index) override {
+    return network_.connect(addresses_[first_index % addresses_.size()]);
+  }
+
+ private:
+  Network& network_;
+  const std::vector<Address>& addresses_;
+};
+
+class GroupFailoverTest : public GatewayFixture {
+ protected:
+  void SetUp() override {
+    start_cluster({.gateway_count = 3, .gateway = {.group = {"group", "client:10809"}}});
+    const auto attachments = run(management::attach_volumes(
+        cluster->make_context(), {kVolume}, {.gateway = "group", .is_forced = true}));
+    volume_uri = nbd::parse_uri(attachments.value().front().uri).value();
+    hypervisor = &cluster->get_simulator().add_process("hypervisor");
+    hypervisor->spawn(run_relay());
+    run_for(1ms);
+  }
+
+  Task<> run_relay() {
+    GroupNetwork network(hypervisor->get_runtime().network, group_addresses);
+    const auto listener = network.listen(hypervisor->get_address()).value();
+    nbd::Relay relay(network, [this](const std::string&) { return nbd::RelayTarget{volume_uri}; });
+    TaskScope guests;
+    co_await accept_connections(*listener, guests, std::bind_front(serve_guest, std::ref(relay)));
+  }
+
+  static Task<> serve_guest(nbd::Relay& relay, std::unique_ptr<Stream> stream) {
+    std::ignore = co_await relay.serve_client(*stream);
+  }
+
+  nbd::Client& connect_guest(const std::vector<size_t>& member_indices) {
+    for (const size_t index : member_indices) {
+      group_addresses.push_back(get_member(index).get_address(nbd::kDefaultPort));
+    }
+    return connect({hypervisor->get_address()});
+  }
+
+  nbd::Client& connect_to_member(size_t index) {
+    return connect({get_member(index).get_address(nbd::kDefaultPort), volume_uri.export_name});
+  }
+
+  void cut_from_cluster(size_t index) {
+    for (const simulation::Node& node : cluster->get_nodes()) {
+      if (&node.process != &get_member(index)) {
+        get_links().partition({get_member(index).get_name()}, {node.get_name()});
+      }
+    }
+  }
+
+  void apply_to_metadata_nodes(void (Process::*action)()) {
+    for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      (node->process.*action)();
+    }
+  }
+
+  void set_limits(management::LimitChange change) {
+    ASSERT_TRUE(run(management::set_volume_limits(cluster->make_context(), kVolume, change)));
+  }
+
+  bool is_write_acknowledged(nbd::Client& client, char value, Duration timeout) {
+    const Reply& reply = start_request(client, nbd::Command::kWrite, 0, kBlockSize, value);
+    run_for(timeout);
+    return reply && *reply;
+  }
+
+  std::optional<std::string> get_holder() {
+    return run(management::get_volume_info(cluster->make_context(), kVolume)).value().holder;
+  }
+
+  Process& get_member(size_t index) { return get_process(NodeRole::kGateway, index); }
+  SimulatedLinks& get_links() { return cluster->get_simulator().get_links(); }
+
+  Process* hypervisor = nullptr;
+  std::vector<Address> group_addresses;
+};
+
+TEST_F(GroupFailoverTest, GuestLeavesAFrozenFirstAddress) {
+  nbd::Client& guest = connect_guest({0, 1});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  get_member(0).pause();
+  EXPECT_TRUE(is_write_acknowledged(guest, 'b', 13s));
+  get_member(0).resume();
+}
+
+TEST_F(GroupFailoverTest, GuestLeavesAHolderThatIsCutFromTheCluster) {
+  nbd::Client& guest = connect_guest({0, 1});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  cut_from_cluster(0);
+  ASSERT_TRUE(is_write_acknowledged(guest, 'b', 15s));
+  ASSERT_TRUE(write_block(guest, 0, 'c'));
+  get_links().heal();
+  run_for(30s);  // The former holder still has the write of 'b'.
+  EXPECT_EQ(read_block(guest, 0), make_block('c'));
+}
+
+TEST_F(GroupFailoverTest, FirstWriteLeavesAHolderThatIsCutFromTheCluster) {
+  nbd::Client& guest = connect_guest({0, 1});
+  cut_from_cluster(0);
+  run_for(2s);
+  EXPECT_TRUE(is_write_acknowledged(guest, 'a', 15s));
+}
+
+TEST_F(GroupFailoverTest, GuestPassesASecondMemberThatIsCutFromTheCluster) {
+  nbd::Client& guest = connect_guest({0, 1, 2});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  cut_from_cluster(0);
+  cut_from_cluster(1);
+  EXPECT_TRUE(is_write_acknowledged(guest, 'b', 30s));
+}
+
+TEST_F(GroupFailoverTest, GuestWaitsThroughAMetadataOutage) {
+  nbd::Client& guest = connect_guest({0, 1, 2});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  nbd::Client& reader = connect_to_member(0);
+  apply_to_metadata_nodes(&Process::pause);
+  const Reply& write = start_request(guest, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(3min);
+  EXPECT_TRUE(run(reader.call(nbd::Command::kFlush, 0, 0)));
+  apply_to_metadata_nodes(&Process::resume);
+  EXPECT_TRUE(wait_for_reply(write));
+  EXPECT_EQ(read_block(reader, 0), make_block('b'));
+}
+
+TEST_F(GroupFailoverTest, RateLimitDoesNotCountAsSilence) {
+  connect_to_member(0);
+  nbd::Client& guest = connect_guest({1});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  set_limits({.iops = 1});
+  for (int count = 0; count < 100; ++count) {
+    start_request(connect_to_member(0), nbd::Command::kRead, 0, kBlockSize);
+  }
+  EXPECT_TRUE(is_write_acknowledged(guest, 'b', 105s));
+}
+
+TEST_F(GroupFailoverTest, GuestLeavesAHolderThatFreezesDuringARateLimit) {
+  nbd::Client& guest = connect_guest({0, 1});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  set_limits({.iops = 1});
+  for (int count = 0; count < 100; ++count) {
+    start_request(connect_to_member(0), nbd::Command::kRead, 0, kBlockSize);
+  }
+  const Reply& write = start_request(guest, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(50s);
+  ASSERT_FALSE(write);
+  get_member(0).pause();
+  run_for(13s);
+  EXPECT_TRUE(write && *write);
+  get_member(0).resume();
+}
+
+TEST_F(GroupFailoverTest, MemberReplacesAHolderThatItCannotReach) {
+  nbd::Client& guest = connect_guest({0, 1});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  get_links().partition({get_member(0).get_name()},
+                        {get_member(1).get_name(), hypervisor->get_name()});
+  ASSERT_TRUE(is_write_acknowledged(guest, 'b', 25s));
+  ASSERT_TRUE(write_block(guest, 0, 'c'));
+  get_links().heal();
+  run_for(30s);
+  EXPECT_EQ(read_block(guest, 0), make_block('c'));
+  EXPECT_EQ(get_holder(), get_member(1).get_name());
+}
+
+TEST_F(GroupFailoverTest, MemberDoesNotReplaceAHolderWithAnActiveWriter) {
+  nbd::Client& writer = connect_to_member(0);
+  nbd::Client& reader = connect_guest({1});
+  get_links().partition({get_member(0).get_name()}, {get_member(1).get_name()});
+  const Reply& read = start_request(reader, nbd::Command::kRead, 0, kBlockSize);
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_TRUE(is_write_acknowledged(writer, 'a', 2s));
+  }
+  get_links().heal();
+  EXPECT_TRUE(wait_for_reply(read));
+}
+
+TEST_F(GroupFailoverTest, LimitChangeOfASlowHolderKeepsItsConnections) {
+  nbd::Client& writer = connect_to_member(0);
+  nbd::Client& reader = connect_to_member(1);
+  get_links().set_host_delay(get_member(0).get_name(), 180ms);
+  for (uint32_t iops = 5000; iops < 5010; ++iops) {
+    set_limits({.iops = iops});
+    EXPECT_EQ(read_block(connect_to_member(2), 1), make_block(0));
+    ASSERT_TRUE(write_block(writer, 0, 'a'));
+    ASSERT_EQ(read_block(reader, 0), make_block('a'));
+  }
+}
+
+TEST_F(GroupFailoverTest, MetadataPauseKeepsTheConnectionsOfARunningHolder) {
+  nbd::Client& writer = connect_to_member(0);
+  nbd::Client& reader = connect_to_member(1);
+  get_links().set_host_delay(get_member(0).get_name(), 3ms);
+  for (Duration duration = 700ms; duration < 3s; duration += 230ms) {
+    ASSERT_TRUE(write_block(writer, 0, 'a'));
+    apply_to_metadata_nodes(&Process::pause);
+    run_for(duration);
+    apply_to_metadata_nodes(&Process::resume);
+    EXPECT_EQ(read_block(connect_to_member(2), 0), make_block('a'));
+    run_for(2s);
+    ASSERT_EQ(read_block(reader, 0), make_block('a'));
+  }
+}
+
+TEST_F(GroupFailoverTest, MoveAppliesToAnIdleForwardedGuest) {
+  connect_to_member(0);
+  nbd::Client& guest = connect_to_member(1);
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  ASSERT_TRUE(
+      run(management::move_volumes(cluster->make_context(), {kVolume}, get_member(2).get_name())));
+  // The forwarding member does not see the holder close the connection.
+  get_links().block_link(get_member(0).get_name(), get_member(1).get_name());
+  run_for(10s);
+  EXPECT_EQ(read_block(connect_to_member(0), 0), make_block('a'));
+  EXPECT_EQ(get_holder(), get_member(2).get_name());
+}
+
+}  // namespace
+}  // namespace caldera

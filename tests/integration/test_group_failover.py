@@ -147,3 +147,15 @@ def test_guest_leaves_an_unreachable_holder(start_cluster, is_only_nbd_cut):
         port_condition = f"tcp dport {NBD_PORT}" if is_only_nbd_cut else ""
         with drop_matching_packets(f"ip daddr {host} {port_condition}"):
             assert try_write(guest, 45) == "ok", "the guest does not fail over"
+
+
+def test_guest_leaves_a_holder_with_revoked_credentials(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with run_routed_group(cluster) as route_to:
+        guest = Client(attach_through_relay(cluster, "vm"))
+        guest.write(0, b"data")
+        route_to("gateway-0", "gateway-1")
+        cluster.run("credentials", "revoke", cluster.directory / "credentials/gateway-0.pem",
+                    "--force", "--yes")
+
+        assert try_write(guest, 45) == "ok", "the guest does not fail over"

@@ -5,12 +5,12 @@ Found by a model testing the clients.
 | Symptom | Cause | Fix |
 |---|---|---|
 | No failover from a frozen member that is the first address of a name. | Its kernel accepts each connection. | The relay starts with the next address after silence or a failed handshake. |
-| No failover from a holder that is cut from the cluster. | It answered the relay's probes. | A member without a read lease answers them with `EAGAIN`, which counts as silence. The first timeout for `GO` is 15 s. |
+| No failover from a holder that is cut from the cluster, or whose credentials are revoked. | It answered the relay's probes. | A member without a read lease answers them with `EAGAIN`, which counts as silence. The first timeout for `GO` is 15 s. |
 | A request behind a rate limit never finished. | The gateway reads no probe meanwhile, so the relay reconnected and queued again. | The gateway sends heartbeats. |
 | A guest hung after the authority was replaced. | The relay loaded it once for each guest. | It loads it for each connection. |
 | `EPERM` at a gateway that had left the group. | A current secret at another gateway counted as revoked. | The leader reports `kNotFound`, and the relay retries. |
 | No failover if only the holder's NBD port is unreachable. | The holder renewed its lease. | After 10 s, the forwarding member moves the attachment to itself. |
-| A change of limits or a metadata pause closed connections. `volume move` had no effect. | A forwarder's poll was an open. A stalled shard counted its own stall against the holder. | The poll is read-only. An open is redirected while the holder resumes, and a takeover waits 0.4 s after a stall. |
+| A change of limits, a resize above 64 GiB or a metadata pause closed connections. `volume move` had no effect. | A forwarder's poll was an open. A stalled shard counted its own stall against the holder. | The poll is read-only. An open is redirected while the holder resumes, and a takeover waits 0.4 s after a stall. |
 | `EIO` instead of `EPERM` after a gateway restart. | A write on a closed connection counted as sent. | The relay reconnects first. |
 
 None of these changes fencing: they only decide when a connection is replaced, and who opens next.

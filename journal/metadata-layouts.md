@@ -37,8 +37,3 @@ the group instead would have needed every handler and job that refers to it to b
 - **Leader hints from empty members can loop.** The first draft let every empty replica name the last
   leader that its node had seen. A client would then alternate between that dead leader and the empty
   replica for ever. Only nodes outside the group give such hints.
-
-## Not done
-
-Processes do not store the addresses that they learn. Gateways and workers have no durable state, and
-a cache file for them would be a new thing to keep correct.

@@ -32,7 +32,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
 - After a restore, a snapshot's view may keep an abandoned parent and loop. Deleting a dirty bitmap's base may give `EIO`.
-- Seen once: a holder with revoked credentials kept running, and its guest hung.
 - A relay in another PID namespace than QEMU identifies no process, so it may store no displacement.
 - A displaced guest may hang instead of failing after its relay restarts.
 - Pinned segments, held snapshots and runs can outgrow a message. A lost map leaf blocks compaction without being listed.
@@ -58,4 +57,3 @@ and no oracle requires progress during a tolerated fault.
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.
 
-No test sends a forbidden `ForwardRequest` over RPC: `RequestForwardingTest` calls the handler directly.

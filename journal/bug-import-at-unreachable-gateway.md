@@ -8,3 +8,6 @@ Found by a model testing backups (backup 3). Every second restore failed after i
 several hosts can use one socket path.
 
 **Test.** `test_import_uses_a_reachable_gateway`.
+
+The first fix tried only the groups once any had a running member, as a model testing the operator's tools showed. The gateways
+themselves now follow (`test_import_beside_group.py`).

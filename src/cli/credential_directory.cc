@@ -38,6 +38,13 @@ Status create_credential_files(const std::filesystem::path& directory,
                                const std::vector<std::string>& hosts, std::optional<Role> role) {
   const std::filesystem::path authority_path = directory / kAuthorityFileName;
   const bool has_authority = is_present(authority_path);
+  if (const auto nested_directory = directory / kCredentialsDirectoryName;
+      !has_authority && is_present(nested_directory / kAuthorityFileName)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} has no {}, and a new authority would not belong to its cluster: pass --dir {}",
+        directory.string(), kAuthorityFileName, nested_directory.string());
+  }
   ASSIGN_OR_RETURN(const rpc::Credentials authority, has_authority
                                                          ? rpc::load_credentials(authority_path)
                                                          : rpc::generate_authority());

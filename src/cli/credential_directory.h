@@ -11,6 +11,8 @@
 namespace caldera::cli {
 
 inline constexpr std::string_view kAuthorityFileName = "authority.pem";
+// Below the directory of `cluster init` or `dev up`.
+inline constexpr std::string_view kCredentialsDirectoryName = "credentials";
 inline constexpr std::array kTokenFileNames{"admin.token", "read-only.token"};
 
 // Writes `directory`/NAME.pem for each of `names`, signed by `directory`/authority.pem. Creates the

@@ -19,6 +19,7 @@ struct Gateways {
   std::map<std::string, NbdEndpoint> endpoints;  // By the name of a gateway or a gateway group.
   // The group of each running gateway that has one, or else the names of the running gateways.
   std::vector<std::string> running_names;
+  std::vector<std::string> other_running_names;  // The running gateways, if there is a group.
   size_t shard_count = 0;
 };
 
@@ -53,7 +54,7 @@ Task<Result<Gateways>> load_gateways(Context context) {
     }
   }
   if (!running_groups.empty()) {
-    gateways.running_names = std::move(running_groups);
+    gateways.other_running_names = std::exchange(gateways.running_names, std::move(running_groups));
   }
   co_return gateways;
 }
@@ -223,7 +224,10 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
 
 Task<Result<std::vector<std::string>>> list_running_gateways(Context context) {
   CO_ASSIGN_OR_RETURN(Gateways gateways, co_await load_gateways(context));
-  std::ranges::partition(gateways.running_names, [&](const std::string& name) {
+  gateways.running_names.erase(std::ranges::unique(gateways.running_names).begin(),
+                               gateways.running_names.end());
+  std::ranges::copy(gateways.other_running_names, std::back_inserter(gateways.running_names));
+  std::ranges::stable_partition(gateways.running_names, [&](const std::string& name) {
     return !gateways.endpoints[name].address.starts_with('/');
   });
   co_return std::move(gateways.running_names);

@@ -84,7 +84,7 @@ Status LayoutPlanner::check_candidate(size_t group, const Voters& voters,
 Result<std::string> LayoutPlanner::select_node(size_t group, const Voters& voters,
                                                size_t voter_count, size_t rack_limit,
                                                const std::string& excluded_address) const {
-  std::optional<std::tuple<size_t, size_t, std::string>> best;
+  std::optional<std::tuple<bool, size_t, size_t, std::string>> best;
   std::string reason = "start another metadata node";
   for (const auto& [address, replica_count] : count_replicas()) {
     if (address == excluded_address || std::ranges::count(voters, address) != 0) {
@@ -95,7 +95,9 @@ Result<std::string> LayoutPlanner::select_node(size_t group, const Voters& voter
       reason = status.error().message;
       continue;
     }
-    const std::tuple rank(replica_count, count_in_rack(voters, nodes_.at(address).rack), address);
+    const MetadataNode& node = nodes_.at(address);
+    const std::tuple rank(node.is_drained, replica_count, count_in_rack(voters, node.rack),
+                          address);
     best = std::min(best.value_or(rank), rank);
   }
   if (!best) {

@@ -19,6 +19,7 @@ struct MetadataNode {
   std::string rack;
   bool is_up = false;
   bool is_on_storage_host = false;
+  bool is_drained = false;  // It has lost all of its replicas, so it is chosen last.
 };
 
 // Decides which metadata nodes replicate and lead each group. It does no I/O.

@@ -102,17 +102,30 @@ Task<std::vector<GroupInfo>> describe_groups(Context context, const proto::Membe
   co_return groups;
 }
 
+bool has_had_replica(const raft::proto::HostReport& host) {
+  return std::ranges::any_of(host.replicas(), [](const raft::proto::ReplicaReport& replica) {
+    return replica.last_index() != 0 || replica.hard_state().removal_version() != 0;
+  });
+}
+
 // A node counts as up for seconds after its stop, and so does a removed one for a new leader. A
 // shard never forms without all of its first nodes. The operator has chosen `selected_name`.
-Task<std::vector<MetadataNode>> confirm_nodes_up(Context context, std::vector<MetadataNode> nodes,
-                                                 std::optional<std::string> selected_name) {
+Task<std::vector<MetadataNode>> survey_metadata_nodes(Context context,
+                                                      const proto::Membership& membership,
+                                                      std::optional<std::string> selected_name) {
+  std::vector<MetadataNode> nodes = make_metadata_nodes(membership);
   std::vector<std::string> addresses;
   std::ranges::transform(nodes, std::back_inserter(addresses), &MetadataNode::address);
   context.query_timeout = std::min(context.query_timeout, kLeaderTimeout);
   const ReplicaSurvey survey = co_await survey_replicas_at(context, std::move(addresses));
   for (MetadataNode& node : nodes) {
-    node.is_up =
-        node.is_up && (node.name == selected_name || survey.find_host(node.address) != nullptr);
+    const raft::proto::HostReport* const host = survey.find_host(node.address);
+    node.is_up = node.is_up && (node.name == selected_name || host != nullptr);
+    node.is_drained =
+        host != nullptr && has_had_replica(*host) &&
+        std::ranges::none_of(membership.groups(), [&](const proto::GroupLayout& layout) {
+          return std::ranges::count(get_voter_addresses(layout), node.address) != 0;
+        });
   }
   co_return nodes;
 }
@@ -124,7 +137,7 @@ Task<Status> change_layouts(Context context, Function plan,
                             std::optional<std::string> selected_name = {}) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
   const std::vector<MetadataNode> nodes =
-      co_await confirm_nodes_up(context, make_metadata_nodes(membership), std::move(selected_name));
+      co_await survey_metadata_nodes(context, membership, std::move(selected_name));
   std::vector<LayoutPlanner::Voters> groups;
   std::ranges::transform(membership.groups(), std::back_inserter(groups), get_voter_addresses);
   LayoutPlanner planner(nodes, groups);

@@ -17,7 +17,6 @@ using std::filesystem::path;
 
 constexpr std::string_view kClientFileName = "client.toml";
 constexpr std::string_view kPendingFileName = "pending-changes";
-constexpr std::string_view kCredentialsDirectoryName = "credentials";
 
 // The keys whose hosts a node's certificate names.
 constexpr std::array kAddressKeys{"address", "api_address", "nbd_address", "group_address"};

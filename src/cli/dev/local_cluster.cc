@@ -160,7 +160,7 @@ Status LocalCluster::write_node_config(const LocalNode& node) const {
 }
 
 Status LocalCluster::create_files() const {
-  const std::filesystem::path credentials_directory = directory_ / "credentials";
+  const std::filesystem::path credentials_directory = directory_ / kCredentialsDirectoryName;
   std::vector<std::filesystem::path> new_paths = {credentials_directory, get_client_config_path()};
   std::vector<std::string> names = {"client"};
   // Clients of the API and of NBD over TLS verify the address of the server.

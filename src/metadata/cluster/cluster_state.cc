@@ -145,7 +145,7 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       return nodes.cancel_drain(command.cancel_drain());
     case Command::kSetMaintenance:
       RETURN_IF_ERROR(check_assumed_nodes(*this, command.set_maintenance().request()));
-      return nodes.set_maintenance(command.set_maintenance());
+      return nodes.set_maintenance(command.set_maintenance(), format_version);
     case Command::kSetRebalance:
       nodes.set_rebalancing(command.set_rebalance().is_running());
       return {};

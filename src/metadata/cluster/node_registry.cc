@@ -301,7 +301,8 @@ Status NodeRegistry::remove_nodes(const proto::RemoveNodesRequest& request) {
   return {};
 }
 
-Status NodeRegistry::set_maintenance(const proto::ClusterCommand::SetMaintenance& command) {
+Status NodeRegistry::set_maintenance(const proto::ClusterCommand::SetMaintenance& command,
+                                     FormatVersion version) {
   const proto::SetMaintenanceRequest& request = command.request();
   ASSIGN_OR_RETURN(const std::set<NodeId> ids, find_node_ids(request.names()));
   const bool is_start = request.duration_seconds() != 0;
@@ -313,8 +314,11 @@ Status NodeRegistry::set_maintenance(const proto::ClusterCommand::SetMaintenance
     }
   }
   for (const NodeId id : ids) {
-    nodes_.at(id).set_maintenance_end_time(is_start ? command.time() + request.duration_seconds()
-                                                    : 0);
+    proto::StorageNodeRecord& node = nodes_.at(id);
+    const auto min_end_time = version < kFormatVersion3 ? 0 : node.maintenance_end_time();
+    node.set_maintenance_end_time(
+        is_start ? std::max<uint64_t>(min_end_time, command.time() + request.duration_seconds())
+                 : 0);
   }
   return {};
 }

@@ -59,7 +59,8 @@ class NodeRegistry {
   Status start_drain(const proto::DrainNodesRequest& request);
   Status cancel_drain(const proto::CancelDrainRequest& request);
   Status remove_nodes(const proto::RemoveNodesRequest& request);
-  Status set_maintenance(const proto::ClusterCommand::SetMaintenance& command);
+  Status set_maintenance(const proto::ClusterCommand::SetMaintenance& command,
+                         FormatVersion version = kNewestFormatVersion);
   void set_rebalancing(bool is_running);
   void set_substitution_time(const proto::ClusterCommand::SetSubstitutionTime& command,
                              FormatVersion version);

@@ -53,6 +53,11 @@ class ForwardedRoleTest : public testing::Test {
     request.set_shard(group.value);
     request.set_method_id(method_id);
     request.set_timeout_ms(1000);
+    if (method_id == methods::kGetMembership.id) {
+      proto::GetMembershipRequest body;
+      body.set_allows_unconfirmed_history(true);  // The cluster has no storage nodes.
+      request.set_request(body.SerializeAsString());
+    }
     for (const Address& address : addresses) {
       request.add_silent_replicas(format_address(address));
     }

@@ -8,6 +8,7 @@
 
 #include "base/counters.h"
 #include "runtime/acceptor.h"
+#include "runtime/task_scope.h"
 
 namespace caldera::api {
 namespace {
@@ -65,11 +66,42 @@ class Connection {
                                                      : std::optional<std::string>(key->value()),
                               .body = std::move(message.body()),
                               .peer = stream_.get_peer_name()};
-    co_return co_await send_response(co_await handler(request), message.keep_alive(),
+    std::optional<HttpResponse> response;
+    if (message.method() == http::verb::get) {
+      response = co_await run_until_closed(handler(request));
+    } else {
+      response = co_await handler(request);
+    }
+    if (!response) {
+      co_return false;
+    }
+    co_return co_await send_response(*std::move(response), message.keep_alive(),
                                      message.method() != http::verb::head);
   }
 
  private:
+  // Returns the result of `task`, or cancels it and returns nullopt if the client leaves.
+  Task<std::optional<HttpResponse>> run_until_closed(Task<HttpResponse> task) {
+    std::optional<HttpResponse> response;
+    TaskScope scope;
+    scope.spawn(store_result(std::move(task), response));
+    if (!response) {
+      scope.spawn(wait_until_closed());
+    }
+    if (scope.size() == 2) {
+      co_await scope.wait_for_next();
+    }
+    co_return response;
+  }
+
+  // A client that has sent a further request counts as present, and that input stays in `input_`.
+  Task<> wait_until_closed() {
+    if (input_.empty() && !co_await receive_input()) {
+      co_return;
+    }
+    co_await sleep_until(Instant::max());
+  }
+
   Task<Status> receive_input() {
     std::array<std::byte, 4 * kKiB> bytes;
     while (true) {

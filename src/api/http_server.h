@@ -20,7 +20,8 @@ struct HttpLimits {
 
 using HttpHandler = std::function<Task<HttpResponse>(const HttpRequest&)>;
 
-// Serves HTTP/1.1 until it is cancelled. A handler runs to completion even if its client leaves.
+// Serves HTTP/1.1 until it is cancelled. If a client leaves, the handler of its GET is cancelled,
+// and any other runs to completion.
 Task<> serve_http(std::unique_ptr<Listener> listener, HttpHandler handler, HttpLimits limits = {});
 
 }  // namespace caldera::api

@@ -63,10 +63,12 @@ HttpResponse make_response(const Route& route, const Result<Json>& result) {
   return result ? make_success_response(route, *result) : make_error_response(result.error());
 }
 
+using Operation = std::function<Task<Result<Json>>(management::Context)>;
+
 // Fails if the outcome is unknown or the failure may be temporary, so that a retry runs again.
-Task<Result<proto::IdempotentResponse>> run_attempt(const Route& route, const Json& arguments,
+Task<Result<proto::IdempotentResponse>> run_attempt(const Route& route, const Operation& operation,
                                                     management::Context context) {
-  const Result<Json> result = co_await route.handler(context, arguments);
+  const Result<Json> result = co_await operation(context);
   const HttpResponse response = make_response(route, result);
   if (response.status >= HttpStatus::kInternalError) {
     co_return std::unexpected(result.error());
@@ -79,13 +81,13 @@ Task<Result<proto::IdempotentResponse>> run_attempt(const Route& route, const Js
 }
 
 Task<HttpResponse> run_with_key(management::Context context, const Route& route,
-                                const Json& arguments, std::string key) {
+                                const Json& arguments, std::string key, Operation operation) {
   // nlohmann::json sorts the members, so their order in the request does not matter.
   const std::string description =
       std::string(route.operation_id) + format_json(Json(nlohmann::json(arguments)));
   const auto message = co_await management::run_idempotently(
       context, std::move(key), description,
-      std::bind_front(run_attempt, std::cref(route), std::cref(arguments)));
+      std::bind_front(run_attempt, std::cref(route), std::cref(operation)));
   if (!message) {
     co_return make_error_response(message.error());
   }
@@ -183,24 +185,32 @@ Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, AccessL
 Task<HttpResponse> Service::run_operation(const Route& route, const Json& arguments,
                                           std::optional<std::string> idempotency_key) {
   const management::Context context{cluster_, get_time() + options_.operation_timeout};
+  const Operation operation =
+      std::bind_front(&Service::run_handler, this, std::cref(route), std::cref(arguments));
+  // The key is recorded before the wait for a slot, because it fixes what the names identify.
+  if (idempotency_key && !route.is_read_only()) {
+    co_return co_await run_with_key(context, route, arguments, *std::move(idempotency_key),
+                                    operation);
+  }
+  co_return make_response(route, co_await operation(context));
+}
+
+Task<Result<Json>> Service::run_handler(const Route& route, const Json& arguments,
+                                        management::Context context) {
   std::optional<Semaphore::Permit> lock;
   if (route.loads_all_snapshots && !arguments.contains("volume")) {
     lock = co_await run_until_deadline(snapshot_listing_lock_.acquire(), context.deadline);
     if (!lock) {
-      co_return make_error_response(
-          {ErrorCode::kOverloaded, "other listings of all snapshots are in progress"});
+      co_return make_error(ErrorCode::kOverloaded,
+                           "other listings of all snapshots are in progress");
     }
   }
   const auto permit = co_await run_until_deadline(operation_slots_.acquire(), context.deadline);
   if (!permit) {
-    co_return make_error_response(
-        {ErrorCode::kOverloaded,
-         fmt::format("{} other operations are in progress", options_.max_operation_count)});
+    co_return make_error(ErrorCode::kOverloaded, "{} other operations are in progress",
+                         options_.max_operation_count);
   }
-  if (idempotency_key && !route.is_read_only()) {
-    co_return co_await run_with_key(context, route, arguments, *std::move(idempotency_key));
-  }
-  co_return make_response(route, co_await route.handler(context, arguments));
+  co_return co_await route.handler(context, arguments);
 }
 
 }  // namespace caldera::api

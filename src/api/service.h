@@ -30,6 +30,8 @@ class Service {
   Task<HttpResponse> dispatch_request(const HttpRequest& request, AccessLevel level);
   Task<HttpResponse> run_operation(const Route& route, const Json& arguments,
                                    std::optional<std::string> idempotency_key);
+  Task<Result<Json>> run_handler(const Route& route, const Json& arguments,
+                                 management::Context context);
 
   ServiceOptions options_;
   ClusterClient cluster_;

@@ -175,6 +175,11 @@ Task<Result<uint64_t>> export_snapshot(RenewableContext steps, SnapshotName name
       options.interruption);
 }
 
+std::unexpected<Error> add_remaining_snapshot(const Error& error, const SnapshotName& name) {
+  return make_error(error.code, "{}; delete the temporary snapshot '{}' if it exists", error,
+                    format_snapshot_name(name));
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> export_image(Context context, std::string source, ImageSink& image,
@@ -192,10 +197,16 @@ Task<Result<uint64_t>> export_image(Context context, std::string source, ImageSi
   if (is_snapshot) {
     co_return co_await export_snapshot(steps, name, target, image, options);
   }
-  CO_RETURN_IF_ERROR(co_await create_target_snapshot(steps.renew_deadline(), target));
+  if (const Status status = co_await create_target_snapshot(steps.renew_deadline(), target);
+      !status) {
+    co_return add_remaining_snapshot(status.error(), name);
+  }
   const Result<uint64_t> byte_count = co_await export_snapshot(steps, name, target, image, options);
   const Status deleted = co_await delete_target_snapshot(steps.renew_deadline(), target);
-  co_return byte_count && !deleted ? std::unexpected(deleted.error()) : byte_count;
+  if (deleted || (!byte_count && has_error(deleted, ErrorCode::kNotFound))) {
+    co_return byte_count;
+  }
+  co_return add_remaining_snapshot(byte_count ? deleted.error() : byte_count.error(), name);
 }
 
 }  // namespace caldera::management

@@ -224,13 +224,18 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
 
 Task<Result<std::vector<std::string>>> list_running_gateways(Context context) {
   CO_ASSIGN_OR_RETURN(Gateways gateways, co_await load_gateways(context));
-  gateways.running_names.erase(std::ranges::unique(gateways.running_names).begin(),
-                               gateways.running_names.end());
-  std::ranges::copy(gateways.other_running_names, std::back_inserter(gateways.running_names));
-  std::ranges::stable_partition(gateways.running_names, [&](const std::string& name) {
-    return !gateways.endpoints[name].address.starts_with('/');
-  });
-  co_return std::move(gateways.running_names);
+  std::vector<std::string> names;
+  for (const bool is_unix_socket : {false, true}) {
+    for (const auto* candidates : {&gateways.running_names, &gateways.other_running_names}) {
+      for (const std::string& name : *candidates) {
+        if (gateways.endpoints[name].address.starts_with('/') == is_unix_socket &&
+            std::ranges::count(names, name) == 0) {
+          names.push_back(name);
+        }
+      }
+    }
+  }
+  co_return names;
 }
 
 Task<Status> move_volumes(Context context, std::vector<std::string> names, std::string gateway) {

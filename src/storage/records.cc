@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "protocol/geometry.h"
+#include "wal/salvage.h"
 
 namespace caldera::storage {
 namespace {
@@ -169,6 +170,23 @@ Status apply_revocation(ReplayState& state, ByteSpan& input, uint32_t count) {
   return {};
 }
 
+// No shard would ever call a fragment garbage whose shard or session does not exist. The seed is
+// the checksum of the name that the chunk was written under. A repaired fragment's name may differ
+// from that in one bit of its sequence, or in a low bit of its session, so those are left alone.
+void correct_last_chunk_name(ReplayState& state) {
+  FragmentId& id = state.chunk_order.back();
+  const ChunkFragment chunk = *state.index.find_chunk(id);
+  FragmentId corrected = id;
+  if (wal::correct_bit_flip(std::as_writable_bytes(std::span(&corrected, 1)),
+                            chunk.seed ^ compute_fragment_seed(id.shard, id.object, id.index)) &&
+      (corrected.shard != id.shard ||
+       (corrected.object.session.value ^ id.object.session.value) > UINT8_MAX) &&
+      state.index.get_length(corrected) == 0) {
+    state.index.erase_fragment(std::exchange(id, corrected));
+    state.index.insert_chunk(corrected, chunk);
+  }
+}
+
 Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_position) {
   ASSIGN_OR_RETURN(const auto header, consume_record<RecordHeader>(input));
   switch (header.type) {
@@ -314,6 +332,7 @@ void salvage_fragment_records(ReplayState& state, ByteSpan records, bool is_dama
         (type == RecordType::kChunk || (type == RecordType::kSegment && is_damage_located)) &&
         apply_record(state, rest, 0);
     if (is_applied && type == RecordType::kChunk) {
+      correct_last_chunk_name(state);
       // The name is unverified, so infer_history_positions() must skip its shard.
       state.index.raise_history_position(state.chunk_order.back().shard, 0);
     }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/geometry.h"
+
 namespace caldera::storage {
 namespace {
 
@@ -51,6 +53,21 @@ TEST(RecordsTest, SalvagedChunkNameImpliesNoHistoryPosition) {
   ASSERT_NE(index.find_chunk(kId), nullptr);
   index.infer_history_positions();
   EXPECT_EQ(index.get_history_position(kId.shard), 0);
+}
+
+// Under such a name, the fragment would never become garbage.
+TEST(RecordsTest, SalvageCorrectsABitFlipInTheShardOrSessionOfAChunk) {
+  constexpr size_t kNameOffset = 8;
+  for (const size_t offset : {offsetof(FragmentId, shard) + 2, offsetof(FragmentId, object) + 5}) {
+    FragmentIndex index(wal::kPageSize);
+    ReplayState state{index};
+    std::string record = encode_fragment(ChunkFragment{
+        {{0x3000, 0x2000}}, 4100, compute_fragment_seed(kId.shard, kId.object, kId.index)});
+    record[kNameOffset + offset] ^= 0x40;
+    salvage_fragment_records(state, to_bytes(record), /*is_damage_located=*/false);
+    EXPECT_NE(index.find_chunk(kId), nullptr) << offset;
+    EXPECT_EQ(index.get_fragment_count(), 1);
+  }
 }
 
 TEST(RecordsTest, PackedExtentsKeepEveryPartOfTheirNames) {

@@ -69,7 +69,13 @@ class Sweep {
   void append_group(uint64_t end_block) {
     const size_t group_index = output_.size();
     for (const size_t index : active_layers_) {
-      output_.push_back(layers_[index].top()->get_overlap(position_, end_block));
+      const MapEntry& entry = *layers_[index].top();
+      // Of consecutive zero entries, the oldest shows the same to all of their versions.
+      if (entry.kind == EntryKind::kZero && output_.size() > group_index &&
+          output_.back().kind == EntryKind::kZero) {
+        output_.pop_back();
+      }
+      output_.push_back(entry.get_overlap(position_, end_block));
       output_.back().version = retained_versions_[index];
     }
     join_last_group(group_index);

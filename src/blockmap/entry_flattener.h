@@ -13,6 +13,7 @@ namespace caldera {
 //
 // Each version is raised to the first retained version at or above it, which no retained version
 // can distinguish. Neighbouring kZero or kChunk entries that then continue each other are joined.
+// A kZero entry is omitted if the next older entry of its blocks is also kZero.
 std::vector<MapEntry> flatten_entries(std::vector<MapEntry> entries,
                                       std::span<const Version> retained_versions);
 

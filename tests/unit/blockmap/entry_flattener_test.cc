@@ -49,6 +49,17 @@ TEST(EntryFlattenerTest, KeepsALongZeroEntryWholeAboveHiddenEntries) {
               testing::ElementsAre(zeros));
 }
 
+TEST(EntryFlattenerTest, KeepsOnlyTheOldestOfConsecutiveZeroEntries) {
+  const auto make_zeros = [](uint64_t version) {
+    return make_entry(0, 1, version, EntryKind::kZero);
+  };
+  const MapEntry data = make_entry(0, 1, 3, EntryKind::kChunk);
+  EXPECT_THAT(
+      flatten_entries({make_zeros(1), make_zeros(2), data, make_zeros(4), make_zeros(5)},
+                      std::array{Version(1), Version(2), Version(3), Version(4), Version(5)}),
+      testing::ElementsAre(make_zeros(4), data, make_zeros(1)));
+}
+
 TEST(EntryFlattenerTest, JoinsChunkEntriesButNotJournalEntries) {
   const std::array retained = {Version(9)};
   EXPECT_THAT(flatten_entries(

@@ -41,7 +41,13 @@ misalign the relocator's two passes, so the merger compares the checksums of its
 - Three bad cells and one dead node make a row unavailable, not lost, and blocked as much as a loss had.
   Such a row is now contained too. Four dead nodes without damage are an outage, and work waits.
 
+## A lost leaf
+
+The group of entries after a lost leaf may have had newer versions in that leaf. The scanner at first assumed so whenever the
+group was older than its run. The merge then needed those blocks overwritten, although they read and `check` did not list them.
+It now asks the run's index, as a lookup does (`ScanOfALostLeafYieldsNoUnknownBlockThatALookupFinds`).
+
 ## Open
 
-If the group of entries after a lost leaf is older than its run, its newer versions may have been in that
-leaf. The merge then needs it overwritten too, although it reads and `check` does not list it.
+A lost block that a volume or snapshot still shows stops its flattening, and the drain of a node with one of its cells. Going
+on would release the cells that a returning disk could complete.

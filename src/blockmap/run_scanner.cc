@@ -12,14 +12,19 @@ constexpr uint32_t kReadPageCount = 256;
 Task<Status> RunScanner::read_page(std::vector<MapEntry>& entries) {
   CO_ASSIGN_OR_RETURN(const RunRoot root, parse_run_root(run_));
   if (root.leaf_page_count == 0) {
-    CO_RETURN_IF_ERROR(decode_leaf(root.page, entries));
+    CO_RETURN_IF_ERROR(decode_leaf(root.page, /*may_continue_lost_group=*/false, entries));
   } else {
     if (blocks_.empty()) {
       CO_RETURN_IF_ERROR(co_await read_next_blocks());
     }
     if (!blocks_.back().empty()) {
       CO_ASSIGN_OR_RETURN(const RunPage leaf, RunPage::parse(blocks_.back().get_bytes()));
-      CO_RETURN_IF_ERROR(decode_leaf(leaf, entries));
+      bool starts_group = true;
+      if (is_previous_page_lost_) {
+        CO_ASSIGN_OR_RETURN(starts_group,
+                            co_await is_first_leaf_of_group(root.page, leaf.get_first_block(0)));
+      }
+      CO_RETURN_IF_ERROR(decode_leaf(leaf, !starts_group, entries));
     }
     is_previous_page_lost_ = blocks_.back().empty();
     has_lost_pages_ |= is_previous_page_lost_;
@@ -49,6 +54,31 @@ Task<Status> RunScanner::read_next_blocks() {
   co_return Status();
 }
 
+// Whether the index leads to the current leaf for `first_block`, as it does for a lookup. The
+// result is false if a page of the index is lost.
+Task<Result<bool>> RunScanner::is_first_leaf_of_group(RunPage index_page, uint64_t first_block) {
+  for (std::vector<Buffer> blocks;;) {
+    const uint64_t child = index_page.get_child_page_index(index_page.find_floor_row(first_block));
+    const uint8_t level = index_page.get_level();
+    if (level == 1) {
+      co_return child == next_page_index_;
+    }
+    CO_ASSIGN_OR_RETURN(const PageLocation location, locate_page(range_, run_, child));
+    const BlockSpan span{location.block_index, 1};
+    CO_ASSIGN_OR_RETURN(
+        blocks, co_await reader_.read_chunk(range_.shard, *location.chunk, {&span, 1},
+                                            ReadPriority::kBackground, SkippedBlocks::kLost));
+    if (blocks.front().empty()) {
+      co_return false;
+    }
+    CO_ASSIGN_OR_RETURN(index_page, RunPage::parse(blocks.front().get_bytes()));
+    if (index_page.get_level() != level - 1) {
+      co_return make_error(ErrorCode::kCorrupt, "run page_index={} has level={}, expected {}",
+                           child, index_page.get_level(), level - 1);
+    }
+  }
+}
+
 // Covers the older versions of the last group, and the blocks from its end to `end_block`.
 void RunScanner::append_unknown_entries(uint64_t end_block, std::vector<MapEntry>& entries) const {
   CALDERA_ASSERT(!mapped_blocks_.empty());
@@ -75,7 +105,8 @@ MapEntry RunScanner::make_unknown_entry(BlockInterval blocks, Version version) c
           .kind = EntryKind::kUnknown};
 }
 
-Status RunScanner::decode_leaf(const RunPage& leaf, std::vector<MapEntry>& entries) {
+Status RunScanner::decode_leaf(const RunPage& leaf, bool may_continue_lost_group,
+                               std::vector<MapEntry>& entries) {
   if (leaf.get_level() != 0) {
     return make_error(ErrorCode::kCorrupt, "run page_index={} has level={}, expected 0",
                       next_page_index_, leaf.get_level());
@@ -90,7 +121,7 @@ Status RunScanner::decode_leaf(const RunPage& leaf, std::vector<MapEntry>& entri
     if (row == 0 && is_previous_page_lost_) {
       append_unknown_entries(entry.first_block, entries);
       // The group may have begun in the lost page, with newer versions.
-      if (entry.version < run_.last_version) {
+      if (may_continue_lost_group && entry.version < run_.last_version) {
         entries.push_back(
             make_unknown_entry({entry.first_block, entry.get_end_block()}, entry.version + 1));
       }

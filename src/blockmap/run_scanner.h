@@ -26,7 +26,9 @@ class RunScanner {
 
  private:
   Task<Status> read_next_blocks();
-  Status decode_leaf(const RunPage& leaf, std::vector<MapEntry>& entries);
+  Task<Result<bool>> is_first_leaf_of_group(RunPage index_page, uint64_t first_block);
+  Status decode_leaf(const RunPage& leaf, bool may_continue_lost_group,
+                     std::vector<MapEntry>& entries);
   void append_unknown_entries(uint64_t end_block, std::vector<MapEntry>& entries) const;
   MapEntry make_unknown_entry(BlockInterval blocks, Version version) const;
 

@@ -124,6 +124,25 @@ TEST_F(RunTest, VersionsOfOneBlockSpanSeveralPages) {
   }
 }
 
+// Such a block would stop compaction, although no check lists it.
+TEST_F(RunTest, ScanOfALostLeafYieldsNoUnknownBlockThatALookupFinds) {
+  add_sparse_run(5000);
+  range.runs[0].last_version = Version(2);
+  const Chunk& chunk = range.chunks.begin()->second;
+  for (const uint32_t index : {1, 8, 9, 10}) {
+    cluster.get_node(chunk.placement[index])
+        .fragments.erase(chunk.get_fragment_id(range.shard, index));
+  }
+  Entries unknown = scan_run(range.runs[0]).value();
+  std::erase_if(unknown, [](const MapEntry& entry) { return entry.kind != EntryKind::kUnknown; });
+  ASSERT_FALSE(unknown.empty());
+  for (const MapEntry& entry : unknown) {
+    const uint64_t block = entry.get_end_block() - 1;
+    EXPECT_TRUE(has_error(find_entries(Version(2), block, block + 1), ErrorCode::kDataLost))
+        << block;
+  }
+}
+
 TEST_F(RunTest, ConcurrentMissesShareAReadThatSurvivesCancellation) {
   const Entries entries = add_sparse_run(2000);
   std::optional<Result<Entries>> cancelled;

@@ -8,6 +8,10 @@
 namespace caldera {
 namespace {
 
+// A chunk's fragments have at least one row, in whole pages. As many journal blocks take that
+// space.
+constexpr uint64_t kMinChunkJournalBlockCount = round_up(kRowSize, kBlockSize) / kCellSize;
+
 Version find_last_snapshot_below(const proto::MapHeader& header, Version version) {
   const auto& snapshots = header.snapshot_versions();
   const auto position = std::ranges::lower_bound(snapshots, version.value);
@@ -310,7 +314,14 @@ void Tail::remove_intervals(const MapEntry& entry) {
 }
 
 void Tail::add_usage(const Item& item, int64_t sign) {
+  journal_block_count_ += item.entry.kind == EntryKind::kJournal ? sign : 0;
+  const uint64_t padding_change =
+      (journal_block_count_ == 0
+           ? 0
+           : subtract_saturating(kMinChunkJournalBlockCount, journal_block_count_)) -
+      usage_.padding_block_count;
   for (TailUsage* usage : {&usage_, &total_usage_}) {
+    usage->padding_block_count += padding_change;
     usage->entry_count += sign;
     usage->buffered_block_count += item.data.empty() ? 0 : sign;
     usage->extent_block_count +=

@@ -19,6 +19,8 @@ struct TailUsage {
   uint64_t entry_count = 0;
   uint64_t buffered_block_count = 0;
   uint64_t extent_block_count = 0;  // The blocks that kZero and kChunk entries cover.
+  // The journal blocks by which a destage grows a tail that is smaller than the smallest chunk.
+  uint64_t padding_block_count = 0;
 };
 
 // A copy of a map's recent entries, indexed by block. The data that it keeps for journaled blocks
@@ -142,6 +144,7 @@ class Tail {
   ExtentIndex extent_index_;
   HashMap<ObjectId, Object> objects_;
   TailUsage usage_;
+  uint64_t journal_block_count_ = 0;
   TailUsage& total_usage_;
   BlockCache& cache_;
   uint64_t view_id_;

@@ -72,7 +72,8 @@ void Destager::add_lease(std::shared_ptr<AttachmentLease> lease) {
 
 bool Destager::has_capacity(const AttachmentLease& lease) const {
   const TailUsage& usage = get_tail(lease).get_usage();
-  return get_admitted_entry_count(lease) < options_.max_tail_entry_count &&
+  return !lacks_space_for_padding_ &&
+         get_admitted_entry_count(lease) < options_.max_tail_entry_count &&
          (get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1 ||
           get_pressure(usage, journal_budget_.max_block_count) *
                   static_cast<double>(entries_.size()) <
@@ -83,7 +84,7 @@ bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
   const uint64_t reserve = options_.max_tail_entry_count;
   const bool is_stalled = !running_entries_.empty() &&
                           get_time() - running_entries_.front()->start_time > kStallThreshold;
-  return (has_last_destage_failed_ || is_stalled) &&
+  return (has_last_destage_failed_ || is_stalled || lacks_space_for_padding_) &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count + reserve &&
          shared_usage_.entry_count <
              gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
@@ -334,6 +335,10 @@ void Destager::update_budgets() {
       usage.entry_count - previous.entry_count;
   const uint64_t block_count = shared_usage_.buffered_block_count +=
       usage.buffered_block_count - previous.buffered_block_count;
+  const uint64_t padding_count = shared_usage_.padding_block_count +=
+      usage.padding_block_count - previous.padding_block_count;
+  lacks_space_for_padding_ = !has_space_for_padding(
+      context_.io.nodes.get_space(), context_.io.cluster.get_storage_nodes().size(), padding_count);
   buffer_block_budget_ =
       get_remaining_budget(gateway_buffer_block_budget_, block_count - usage.buffered_block_count);
   journal_budget_ = {get_remaining_budget(gateway_journal_budget_.target_block_count,
@@ -355,6 +360,9 @@ Task<> Destager::run_timer() {
         compute_journal_budget(context_.io.nodes.get_space(),
                                gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio);
     update_budgets();
+    if (lacks_space_for_padding_) {
+      request_all();
+    }
     count_running_destages();
     start_destages();
     wake_throttled_writes();

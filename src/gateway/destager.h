@@ -17,6 +17,7 @@ namespace caldera {
 struct SharedUsage {
   std::atomic<uint64_t> entry_count;
   std::atomic<uint64_t> buffered_block_count;
+  std::atomic<uint64_t> padding_block_count;
 };
 
 // Keeps the tails of a thread's volumes within the write buffer and the journal budget. It destages
@@ -41,8 +42,8 @@ class Destager {
   // Resumes when has_capacity() or is_out_of_space() may have changed.
   WaitQueue::Awaiter wait_for_capacity(const std::shared_ptr<AttachmentLease>& lease);
 
-  // Whether the last destage failed for lack of space.
-  bool is_out_of_space() const { return is_out_of_space_; }
+  // Whether the last destage failed for lack of space, or small tails need the remaining space.
+  bool is_out_of_space() const { return is_out_of_space_ || lacks_space_for_padding_; }
 
   struct Success {
     Instant append_time;  // Of the oldest destaged entry.
@@ -115,6 +116,9 @@ class Destager {
   double running_pressure_ = 0;
   bool has_last_destage_failed_ = false;
   bool is_out_of_space_ = false;
+  // A destage is a segment's only repair. So small tails are destaged before client data takes the
+  // space of their chunks.
+  bool lacks_space_for_padding_ = false;
   uint64_t fitting_block_count_ = kMaxChunkBlockCount;  // Lower after a lack of space.
   Success last_success_;
   Instant next_pressure_scan_time_;

@@ -133,6 +133,19 @@ JournalBudget compute_journal_budget(const ClusterSpace& space, uint64_t configu
           std::min(1 + total_count * fraction * 7 / 4, configured_count)};
 }
 
+// Each gateway may count on half of the space between the limits of client data and repair.
+bool has_space_for_padding(const ClusterSpace& space, size_t node_count,
+                           uint64_t padding_block_count) {
+  if (space.get_total_bytes() == 0) {
+    return true;
+  }
+  const uint64_t capacity_bytes = space.get_total_bytes() / node_count;
+  const uint64_t node_bytes = get_reserved_bytes(proto::SPACE_CLASS_USER, capacity_bytes) -
+                              get_reserved_bytes(proto::SPACE_CLASS_REPAIR, capacity_bytes);
+  return to_raw_bytes(padding_block_count * kBlockSize) <=
+         space.available_bytes + node_count * node_bytes / 2;
+}
+
 Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count,
                              bool conserves_space) {
   using Seconds = std::chrono::duration<double>;

@@ -110,6 +110,10 @@ struct JournalBudget {
 // For one gateway.
 JournalBudget compute_journal_budget(const ClusterSpace& space, uint64_t configured_block_count);
 
+// Whether destages that grow their tails by `padding_block_count` leave the reserve for repair.
+bool has_space_for_padding(const ClusterSpace& space, size_t node_count,
+                           uint64_t padding_block_count);
+
 // Returns how long a gateway thread admits no other write after one of `block_count` blocks.
 // `conserves_space` also applies ClusterSpace::conserved_bytes.
 Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count, bool conserves_space);

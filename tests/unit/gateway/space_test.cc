@@ -1,7 +1,7 @@
 // Clusters that are nearly full, with the production code and the default options of every role.
 #include <gmock/gmock.h>
 
-#include "gateway_fixture.h"
+#include "fault_fixture.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
 #include "management/snapshots.h"
@@ -20,7 +20,7 @@ using testing::HasSubstr;
 constexpr uint32_t kOverwriteSize = 16 * kKiB;
 constexpr size_t kQueueDepth = 32;
 
-class SpaceTest : public GatewayFixture {
+class SpaceTest : public FaultFixture {
  protected:
   static constexpr const char* kLargeVolume = "large";
 
@@ -39,8 +39,6 @@ class SpaceTest : public GatewayFixture {
     volume_uri = attach_volume(kLargeVolume);
     client = &connect(volume_uri);
   }
-
-  ClusterStatus get_status() { return run(management::get_status(cluster->make_context())); }
 
   Result<Buffer> append_data() {
     Result<Buffer> result = run(client->call(nbd::Command::kWrite, filled_size, fill_write_size,
@@ -176,6 +174,37 @@ TEST_F(SpaceTest, OverwritesOutlastTheLossOfThreeDisksUntilTheyAreReplaced) {
   EXPECT_EQ(load.value().error_count, 0);
   run_for(30s);
   EXPECT_THAT(get_status().problems, testing::IsEmpty());
+}
+
+TEST_F(SpaceTest, RepeatedDiscardsOfFreeSpaceTakeNoSpace) {
+  constexpr uint64_t kBlockCount = 2000;
+  start_cluster();
+  client = connect_new_volumes("discarded-", 1, 32 * kMiB).front();
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    ASSERT_TRUE(write_block(*client, 2 * block, 'a'));
+  }
+  for (int index = 0; index < 400; ++index) {
+    ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(),
+                                                 {{"discarded-0", std::to_string(index)}})));
+    ASSERT_TRUE(is_answered(*client, nbd::Command::kTrim, 0, 32 * kMiB));
+  }
+  run_for(1min);
+
+  EXPECT_LT(get_status().raw_used_bytes, kBlockCount * kBlockSize * 3 / 2);
+}
+
+TEST_F(SpaceTest, ReplacedDiskIsRebuiltInAFullClusterWithManySmallTails) {
+  start_nodes(14, 32 * kMiB);
+  for (nbd::Client* const small : connect_new_volumes("small-", 400, kMiB)) {
+    ASSERT_TRUE(write_block(*small, 0, 's'));
+  }
+  fill_until_refused();
+  get_process(NodeRole::kStorage).crash();
+  cluster->get_node(NodeRole::kStorage, 0).swap_disk({{.size = 32 * kMiB}});
+  get_process(NodeRole::kStorage).restart();
+  run_for(1min);
+
+  EXPECT_EQ(get_status().degraded_chunk_count, 0);
 }
 
 TEST_F(SpaceTest, AWorkingSetIsOverwrittenWithoutLimitOnElevenOfFourteenNodes) {

@@ -17,8 +17,8 @@ version adds its own share of its parent. Without that, an empty map between two
 full ancestor.
 
 The first version judged each deleted snapshot alone. Two snapshots of a deleted volume that share most
-blocks then each seemed to free nothing, and both stayed. Children now also share the whole map once all of
-its versions are hidden.
+blocks then each seemed to free nothing, and both stayed. Children now share what
+[consecutive hidden versions](bug-consecutive-deleted-snapshots.md) hold together.
 
 With one child, flattening never increases the stored data. With N children, an early copy frees nothing
 until the last one follows, and costs at most 1/N of the parent.

@@ -20,4 +20,8 @@ struct ComparedExtent {
 Task<Result<std::vector<ComparedExtent>>> compare_views(MapView* base, MapView& target,
                                                         uint64_t first_block, uint64_t end_block);
 
+// Returns the parts of `locations` that are inherited and differ from `base`, including kZero ones.
+// `locations` is the result of one lookup. A null `base` stands for an empty volume.
+Task<Result<LocationList>> find_inherited_changes(MapView* base, const LocationList& locations);
+
 }  // namespace caldera

@@ -9,7 +9,7 @@ Result<bool> MapLookup::search_memory() {
     if (stage_ == Stage::kTail) {
       // The tail comes first: a destage only moves entries from it to the runs, so none is missed.
       view_->tail_.find_locations(gap_.first_block, gap_.end_block, older_locations_);
-      had_parent_ = view_->parent_reference_.has_value();
+      parent_reference_ = view_->parent_reference_;
       range_index_ = gap_.first_block / view_->range_block_count_;
       stage_ = Stage::kRuns;
     } else if (Result<bool> is_done = stage_ == Stage::kRuns ? search_runs() : enter_parent();
@@ -54,45 +54,55 @@ Result<bool> MapLookup::search_runs() {
     search_.reset();
     range_ = nullptr;
   }
-  if (had_parent_ && !view_->parent_reference_) {
-    return make_error(ErrorCode::kUnavailable, "map {}.{} was flattened during a lookup",
-                      view_->reference_.shard, view_->reference_.map);
-  }
+  RETURN_IF_ERROR(check_parent_unchanged());
   stage_ = Stage::kParent;
   return true;
 }
 
 Result<bool> MapLookup::enter_parent() {
-  if (had_parent_ && view_->parent_) {
+  RETURN_IF_ERROR(check_parent_unchanged());
+  if (view_->parent_) {
     view_ = view_->parent_.get();
     ++ancestor_depth_;
     stage_ = Stage::kTail;
     return true;
   }
-  if (had_parent_ && !view_->parent_reference_.value().is_severed()) {
+  if (parent_reference_ && !parent_reference_->is_severed()) {
     return false;
   }
-  if (had_parent_ && view_->context_.unreadable_pages == UnreadablePages::kFail) {
+  if (parent_reference_ && unreadable_pages_ == UnreadablePages::kFail) {
     return make_error(ErrorCode::kDataLost, "the parent of map {}.{} is lost",
                       view_->reference_.shard, view_->reference_.map);
   }
   older_locations_.push_back(
       {.entry = {.first_block = gap_.first_block,
                  .block_count = static_cast<uint32_t>(gap_.end_block - gap_.first_block),
-                 .kind = had_parent_ ? EntryKind::kUnknown : EntryKind::kZero}});
+                 .kind = parent_reference_ ? EntryKind::kUnknown : EntryKind::kZero}});
   return true;
 }
 
 Task<Status> MapLookup::load_missing_part() {
   if (stage_ == Stage::kParent) {
-    CO_ASSIGN_OR_RETURN(view_->parent_, co_await MapView::load_snapshot(
-                                            view_->context_, view_->parent_reference_.value()));
+    CO_ASSIGN_OR_RETURN(
+        auto parent, co_await MapView::load_snapshot(view_->context_, parent_reference_.value()));
+    CO_RETURN_IF_ERROR(check_parent_unchanged());
+    if (!view_->parent_) {
+      view_->parent_ = std::move(parent);
+    }
   } else if (!range_) {
     CO_ASSIGN_OR_RETURN(range_, co_await view_->load_range(range_index_));
   } else {
-    co_return co_await search_->search_missing_page(view_->context_.unreadable_pages);
+    co_return co_await search_->search_missing_page(unreadable_pages_);
   }
   co_return Status();
+}
+
+Status MapLookup::check_parent_unchanged() const {
+  if (parent_reference_ != view_->parent_reference_) {
+    return make_error(ErrorCode::kUnavailable, "map {}.{} was flattened during a lookup",
+                      view_->reference_.shard, view_->reference_.map);
+  }
+  return {};
 }
 
 Status MapLookup::add_run_locations() {
@@ -115,6 +125,7 @@ void MapLookup::merge_older_locations() {
   }
   for (Location& location : older_locations_) {
     location.ancestor_depth = ancestor_depth_;
+    location.view = view_;
   }
   fill_gaps(locations_, std::exchange(older_locations_, {}));
   gap_ = find_uncovered_interval(blocks_, locations_);

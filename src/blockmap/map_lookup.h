@@ -12,7 +12,10 @@ namespace caldera {
 // each ancestor. It is resumable, so that it needs a coroutine only if metadata must be loaded.
 class MapLookup {
  public:
-  MapLookup(MapView& view, BlockInterval blocks) : view_(&view), blocks_(blocks), gap_(blocks) {}
+  MapLookup(MapView& view, BlockInterval blocks)
+      : MapLookup(view, blocks, view.get_context().unreadable_pages) {}
+  MapLookup(MapView& view, BlockInterval blocks, UnreadablePages unreadable_pages)
+      : view_(&view), unreadable_pages_(unreadable_pages), blocks_(blocks), gap_(blocks) {}
 
   // Continues as far as the metadata in memory allows, and returns whether the lookup has finished.
   Result<bool> search_memory();
@@ -31,10 +34,12 @@ class MapLookup {
   Result<bool> enter_parent();
   Task<Status> load_missing_part();
 
+  Status check_parent_unchanged() const;
   Status add_run_locations();
   void merge_older_locations();
 
   MapView* view_;  // The map or the ancestor that is being searched.
+  UnreadablePages unreadable_pages_;
   uint32_t ancestor_depth_ = 0;
   Stage stage_ = Stage::kTail;
   BlockInterval blocks_;
@@ -42,7 +47,7 @@ class MapLookup {
   LocationList locations_;
   LocationList older_locations_;  // Of the current stage.
 
-  bool had_parent_ = false;  // When the tail was searched.
+  std::optional<MapReference> parent_reference_;  // When the tail was searched.
   uint64_t range_index_ = 0;
   std::shared_ptr<const Range> range_;
   std::optional<RangeSearch> search_;

@@ -37,7 +37,7 @@ void MapRead::start_read(std::shared_ptr<MapView> view, BlockInterval blocks) {
   pending_step_count_ = 1;
   kReadBlocks.add(blocks_.size());
 
-  const BlockInterval gap = is_cacheable(0) ? take_blocks_from_memory() : blocks;
+  const BlockInterval gap = is_cacheable(*view_) ? take_blocks_from_memory() : blocks;
   if (gap.empty()) {
     finish_step();
     return;
@@ -52,9 +52,9 @@ void MapRead::start_read(std::shared_ptr<MapView> view, BlockInterval blocks) {
   }
 }
 
-bool MapRead::is_cacheable(uint32_t ancestor_depth) const {
+bool MapRead::is_cacheable(const MapView& source) const {
   return blocks_.size() <=
-         (ancestor_depth > 0 ? kMaxSharedReadBlockCount : kMaxCachedReadBlockCount);
+         (&source != view_.get() ? kMaxSharedReadBlockCount : kMaxCachedReadBlockCount);
 }
 
 // Returns the smallest interval that contains the other blocks.
@@ -82,14 +82,13 @@ BlockMissList MapRead::list_misses(const LocationList& locations) {
   BlockMissList misses;
   for (const Location& location : locations) {
     const MapEntry& entry = location.entry;
-    const uint32_t depth = location.ancestor_depth;
     for (uint32_t index = 0; index < entry.block_count; ++index) {
       Buffer& output = blocks_[entry.first_block + index - first_block_];
       if (output.empty()) {
         output = view_->get_context().blocks.get_resident_block(location);
       }
-      if (output.empty() && depth > 0 && is_cacheable(depth)) {
-        output = view_->get_ancestor(depth).get_tail().find_block(entry.first_block + index);
+      if (output.empty() && location.ancestor_depth > 0 && is_cacheable(*location.view)) {
+        output = location.view->get_tail().find_block(entry.first_block + index);
       }
       if (output.empty()) {
         misses.push_back({&location, entry.object_offset + index, &output});
@@ -102,10 +101,10 @@ BlockMissList MapRead::list_misses(const LocationList& locations) {
 // Takes over the step of the lookup.
 void MapRead::fetch_blocks(LocationList& locations) {
   BlockMissList misses = list_misses(locations);
-  if (const uint32_t depth = misses.empty() ? 0 : misses.front().location->ancestor_depth;
-      depth > 0 && is_cacheable(depth)) {
-    const BlockCache::Key key = view_->get_ancestor(depth).get_tail().get_cache_key(
-        first_block_ + (misses.front().output - blocks_.data()));
+  if (MapView* const source = misses.empty() ? view_.get() : misses.front().location->view;
+      source != view_.get() && is_cacheable(*source)) {
+    const BlockCache::Key key =
+        source->get_tail().get_cache_key(first_block_ + (misses.front().output - blocks_.data()));
     if (!view_->get_context().shared_reads.insert(key).second) {
       tasks_.spawn(wait_for_shared_read(key, std::move(locations)));
       return;
@@ -150,14 +149,14 @@ size_t MapRead::start_fragment_read(std::span<const BlockMiss> misses) {
   }
   FragmentRead& read = *reads_[started_read_count_++];
   const Location& location = *misses.front().location;
-  read.reset_request(location.shard, location.chunk, is_cacheable(location.ancestor_depth));
+  read.reset_request(location.shard, location.chunk, is_cacheable(*location.view));
   read.outputs.clear();
   for (const BlockMiss& miss : misses) {
     if (miss.get_object() != misses.front().get_object() ||
         !read.try_add_block(miss.object_offset)) {
       break;
     }
-    read.outputs.emplace_back(miss.output - blocks_.data(), miss.location->ancestor_depth);
+    read.outputs.emplace_back(miss.output - blocks_.data(), miss.location->view);
   }
   ++pending_step_count_;
   view_->get_context().rows.start_read(read, get_send_deadline(read.get_node()));
@@ -169,8 +168,8 @@ void MapRead::FragmentRead::handle_blocks(Result<std::span<Buffer>> blocks) {
     parent_.finish_step(std::unexpected(std::move(blocks).error()));
     return;
   }
-  for (auto block = blocks->begin(); const auto& [index, ancestor_depth] : outputs) {
-    parent_.store_block(index, ancestor_depth, std::move(*block++));
+  for (auto block = blocks->begin(); const auto& [index, source] : outputs) {
+    parent_.store_block(index, *source, std::move(*block++));
   }
   parent_.finish_step();
 }
@@ -183,18 +182,18 @@ Task<> MapRead::read_segments(std::vector<Location> locations) {
     co_return;
   }
   for (auto block = blocks->begin(); const Location& location : locations) {
-    store_block(location.entry.first_block - first_block_, location.ancestor_depth,
+    store_block(location.entry.first_block - first_block_, *location.view,
                 copy_to_block((*block++).get_bytes()));
   }
   finish_step();
 }
 
-void MapRead::store_block(uint32_t index, uint32_t ancestor_depth, Buffer block) {
-  if (is_cacheable(ancestor_depth)) {
+void MapRead::store_block(uint32_t index, MapView& source, Buffer block) {
+  if (is_cacheable(source)) {
     // An ancestor is a snapshot, whose blocks never change.
-    Tail& tail = view_->get_ancestor(ancestor_depth).get_tail();
+    Tail& tail = source.get_tail();
     tail.cache_block(first_block_ + index, block,
-                     ancestor_depth == 0 ? start_version_ : tail.get_last_version());
+                     &source == view_.get() ? start_version_ : tail.get_last_version());
   }
   blocks_[index] = std::move(block);
 }

@@ -30,8 +30,8 @@ class MapRead {
    public:
     explicit FragmentRead(MapRead& parent) : parent_(parent) {}
 
-    // For each row: the index in `blocks_`, and Location::ancestor_depth.
-    boost::container::small_vector<std::pair<uint32_t, uint32_t>, 4> outputs;
+    // For each row: the index in `blocks_`, and Location::view.
+    boost::container::small_vector<std::pair<uint32_t, MapView*>, 4> outputs;
 
    private:
     void handle_blocks(Result<std::span<Buffer>> blocks) override;
@@ -46,7 +46,7 @@ class MapRead {
   // Returns the latest time at which a request to `node` is sent.
   virtual Instant get_send_deadline(NodeId /*node*/) const { return kEndOfIteration; }
 
-  bool is_cacheable(uint32_t ancestor_depth) const;
+  bool is_cacheable(const MapView& source) const;
   BlockInterval take_blocks_from_memory();
   Task<> finish_lookup(MapLookup lookup);
   BlockMissList list_misses(const LocationList& locations);
@@ -55,7 +55,7 @@ class MapRead {
   void read_misses(BlockMissList& misses);
   size_t start_fragment_read(std::span<const BlockMiss> misses);
   Task<> read_segments(std::vector<Location> locations);
-  void store_block(uint32_t index, uint32_t ancestor_depth, Buffer block);
+  void store_block(uint32_t index, MapView& source, Buffer block);
   void finish_step(Status status = {});
 
   // This read's element of MapContext::shared_reads.

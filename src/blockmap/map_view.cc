@@ -17,6 +17,10 @@ constexpr Version kHeadVersion(std::numeric_limits<uint64_t>::max());
 constexpr Backoff kRetryBackoff{.min_delay = 10ms, .max_delay = 250ms};
 constexpr ptrdiff_t kLossConfirmationCount = 4;
 
+std::optional<MapReference> get_parent(const proto::MapHeader& header) {
+  return header.has_parent() ? std::optional(from_proto(header.parent())) : std::nullopt;
+}
+
 struct AwaitedRead final : MapRead {
   void handle_completion(Result<BufferChain> blocks) override {
     result.set_value(std::move(blocks));
@@ -90,6 +94,17 @@ Task<Result<LocationList>> MapView::find_locations(uint64_t first_block, uint64_
   }
 }
 
+Task<Result<LocationList>> MapView::find_partial_locations(uint64_t first_block,
+                                                           uint64_t end_block) {
+  if (auto locations = co_await find_locations(first_block, end_block);
+      !has_error(locations, ErrorCode::kDataLost)) {
+    co_return locations;
+  }
+  MapLookup lookup(*this, {first_block, end_block}, UnreadablePages::kSkip);
+  CO_RETURN_IF_ERROR(co_await lookup.finish_search());
+  co_return std::move(lookup.get_locations());
+}
+
 void MapView::observe_edit_count(uint64_t edit_count) {
   if (edit_count > edit_count_) {
     edit_count_ = edit_count;
@@ -98,11 +113,16 @@ void MapView::observe_edit_count(uint64_t edit_count) {
 }
 
 Task<Status> MapView::observe_flattening() {
-  if (parent_reference_) {
-    CO_ASSIGN_OR_RETURN(const proto::MapHeader header, co_await load_header());
-    if (!header.has_parent()) {
-      CO_RETURN_IF_ERROR(co_await load_root());
+  for (MapView* view = this; view != nullptr && view->parent_reference_;
+       view = view->get_loaded_parent()) {
+    Result<proto::MapHeader> header = co_await view->load_header();
+    if (header && !view->has_same_parent(*header)) {
+      header = co_await view->load_root();
     }
+    if (view != this && has_error(header, ErrorCode::kNotFound)) {
+      break;  // A flattening has just released this ancestor.
+    }
+    CO_RETURN_IF_ERROR(header);
   }
   co_return Status();
 }
@@ -113,7 +133,7 @@ Status MapView::apply_destage(Version last_version, const proto::DestageResponse
   edit_count_ = std::max(edit_count_, response.header().edit_count());
   for (const proto::Range& range : response.ranges()) {
     range_indexes_.insert(range.index());
-    if (!range.runs().empty() && response.header().has_parent() == parent_reference_.has_value()) {
+    if (!range.runs().empty() && has_same_parent(response.header())) {
       ASSIGN_OR_RETURN(auto parsed, parse_shared_range(range));
       cache_range(range.index(), std::move(parsed), response.header());
     } else {
@@ -132,6 +152,10 @@ Task<Result<proto::MapHeader>> MapView::load_header() const {
 }
 
 bool MapView::is_head() const { return reference_.version == kHeadVersion; }
+
+bool MapView::has_same_parent(const proto::MapHeader& header) const {
+  return get_parent(header) == parent_reference_;
+}
 
 // Compaction drops the entries of a version that is not retained, so a lookup of that version in
 // the state that `header` describes would find older data.
@@ -152,11 +176,15 @@ Status MapView::check_version_retained(const proto::MapHeader& header) const {
   return {};
 }
 
-// The shard is older than this view. Its readers must open a new one.
+// The shard is older than this view. Its readers must open a new one, also for its descendants.
 std::unexpected<Error> MapView::abandon_after_restore() {
-  if (context_.snapshot_views[reference_].lock().get() == this) {
-    context_.snapshot_views.erase(reference_);
-  }
+  std::erase_if(context_.snapshot_views, [this](const auto& entry) {
+    const MapView* view = entry.second.lock().get();
+    while (view != nullptr && view != this) {
+      view = view->get_loaded_parent();
+    }
+    return view == this;
+  });
   return make_error(ErrorCode::kFenced, "map {}.{} was restored to an older state",
                     reference_.shard, reference_.map);
 }
@@ -202,9 +230,7 @@ Task<Result<proto::MapHeader>> MapView::initialize_from_root() {
   }
   CO_RETURN_IF_ERROR(tail_.load(root, reference_.version));
   range_indexes_.insert(root.range_indexes().begin(), root.range_indexes().end());
-  if (header.has_parent()) {
-    parent_reference_ = from_proto(header.parent());
-  }
+  parent_reference_ = get_parent(header);
   range_block_count_ = header.range_block_count();
   tail_chunks_state_ = {header.edit_count(), tail_.find_last_chunk_version()};
   co_return header;
@@ -225,9 +251,10 @@ Task<Result<proto::MapHeader>> MapView::update_from_root() {
   }
   invalidate_cached_ranges();
   range_indexes_.insert(root.range_indexes().begin(), root.range_indexes().end());
-  if (!header.has_parent()) {
-    parent_reference_.reset();
+  if (!has_same_parent(header) && parent_) {
+    former_parents_.push_back(std::exchange(parent_, nullptr));
   }
+  parent_reference_ = get_parent(header);
   range_block_count_ = header.range_block_count();
   root_edit_count_ = header.edit_count();
   CO_RETURN_IF_ERROR(co_await update_tail_chunks());
@@ -280,7 +307,7 @@ Task<Result<std::shared_ptr<const Range>>> MapView::load_range(uint64_t range_in
     if (Version(response.header().destaged_version()) < base_version) {
       co_return abandon_after_restore();
     }
-    if (response.header().has_parent() != parent_reference_.has_value()) {
+    if (!has_same_parent(response.header())) {
       CO_RETURN_IF_ERROR(co_await load_root());
     } else if (Version(response.header().destaged_version()) >= tail_.get_base_version()) {
       observe_edit_count(response.header().edit_count());

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "blockmap/map_context.h"
 #include "protocol/shard.pb.h"
@@ -35,10 +36,14 @@ class MapView : public std::enable_shared_from_this<MapView> {
   // blocks. Waits and fails as read_blocks() does.
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
 
+  // As find_locations(), but yields kUnknown for blocks behind a lost page or a severed parent. It
+  // also succeeds if newer entries hide a lost page within the interval.
+  Task<Result<LocationList>> find_partial_locations(uint64_t first_block, uint64_t end_block);
+
   // If `edit_count` shows an unknown edit, each cached range is revalidated on its next use.
   void observe_edit_count(uint64_t edit_count);
 
-  // Stops reading from the parent if the map has been flattened.
+  // Stops reading from the former parent of the map or of an ancestor that has been flattened.
   Task<Status> observe_flattening();
 
   // Applies the response to a destage of the entries up to `last_version`. A range without runs in
@@ -47,16 +52,7 @@ class MapView : public std::enable_shared_from_this<MapView> {
 
   Task<Result<proto::MapHeader>> load_header() const;
 
-  // Returns the map and the version in which this view found `location`.
-  MapReference get_source(const Location& location) {
-    return get_ancestor(location.ancestor_depth).reference_;
-  }
-
-  // `depth` is the Location::ancestor_depth of a lookup in this view.
-  MapView& get_ancestor(uint32_t depth) {
-    return depth == 0 ? *this : parent_->get_ancestor(depth - 1);
-  }
-
+  const MapReference& get_reference() const { return reference_; }
   MapContext& get_context() const { return context_; }
   MapId get_map() const { return reference_.map; }
   Epoch get_epoch() const { return epoch_; }  // As of the load.
@@ -74,7 +70,8 @@ class MapView : public std::enable_shared_from_this<MapView> {
   };
 
   bool is_head() const;
-  MapView* get_loaded_parent() const { return parent_reference_ ? parent_.get() : nullptr; }
+  MapView* get_loaded_parent() const { return parent_.get(); }
+  bool has_same_parent(const proto::MapHeader& header) const;
   Status check_version_retained(const proto::MapHeader& header) const;
   std::unexpected<Error> abandon_after_restore();
   Task<Result<proto::MapHeader>> load_root();
@@ -111,10 +108,11 @@ class MapView : public std::enable_shared_from_this<MapView> {
   HashSet<uint64_t> range_indexes_;  // The ranges that may have runs.
   HashSet<uint64_t> loading_range_indexes_;
   WaitQueue range_loaded_;
-  // Absent once the map has been flattened. Each cached range is from the same side of that edit:
+  // A flattening removes or replaces it. Each cached range is from the same side of that edit:
   // before it, a range lacks the inherited blocks, and after it, it may lack zero entries.
   std::optional<MapReference> parent_reference_;
-  std::shared_ptr<MapView> parent_;  // Outlives `parent_reference_`, for lookups in progress.
+  std::shared_ptr<MapView> parent_;                       // Null until it is loaded.
+  std::vector<std::shared_ptr<MapView>> former_parents_;  // For the reads in progress.
 };
 
 }  // namespace caldera

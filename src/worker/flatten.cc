@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "blockmap/map_difference.h"
 #include "blockmap/map_view.h"
 #include "chunk/fragment_verification.h"
 #include "chunk/source_list.h"
@@ -44,12 +45,19 @@ struct CopyLimit {
   Instant deadline = Instant::max();
 };
 
-// Copies inherited blocks of one range, in address order.
+struct CopyCounts {
+  uint64_t data_block_count = 0;
+  uint64_t zero_block_count = 0;
+};
+
+// Copies the inherited blocks of one range that differ from `base`, in address order. A null `base`
+// stands for an empty volume.
 class RangeCopy {
  public:
-  RangeCopy(MapView& view, Session& session, BlockInterval blocks, const CompactionOptions& options,
-            CopyLimit limit = {})
+  RangeCopy(MapView& view, MapView* base, Session& session, BlockInterval blocks,
+            const CompactionOptions& options, CopyLimit limit = {})
       : view_(view),
+        base_(base),
         session_(session),
         first_block_(blocks.first_block),
         end_block_(blocks.end_block),
@@ -61,15 +69,17 @@ class RangeCopy {
   // After copy_blocks(): the end of the interval whose inherited blocks it has copied.
   uint64_t get_end_block() const { return end_block_; }
 
-  Task<Result<uint64_t>> count_blocks() {
-    uint64_t block_count = 0;
+  Task<Result<CopyCounts>> count_blocks() {
+    CopyCounts counts;
     for (uint64_t block = first_block_; block < end_block_; block += kLookupBlockCount) {
       CO_ASSIGN_OR_RETURN(const LocationList locations, co_await find_inherited_data(block));
       for (const Location& location : locations) {
-        block_count += location.entry.block_count;
+        (location.entry.kind == EntryKind::kZero ? counts.zero_block_count
+                                                 : counts.data_block_count) +=
+            location.entry.block_count;
       }
     }
-    co_return block_count;
+    co_return counts;
   }
 
   // The result has no run if no block is inherited, as after another job has copied them. The
@@ -81,10 +91,11 @@ class RangeCopy {
         CO_RETURN_IF_ERROR(co_await add_location(location));
       }
     }
-    if (pending_block_count_ > 0) {
+    if (!pending_sources_.empty()) {
       start_copy();
     }
     CO_RETURN_IF_ERROR(co_await finish_copies(0));
+    CO_RETURN_IF_ERROR(co_await writer_.add_entries(pending_zero_entries_));
     proto::Range range;
     if (writer_.get_entry_count() == 0) {
       co_return range;
@@ -101,23 +112,30 @@ class RangeCopy {
  private:
   struct ChunkCopy {
     std::vector<Location> sources;
+    std::vector<MapEntry> zero_entries;
     std::optional<Result<WrittenChunk>> result;
   };
 
   Task<Result<LocationList>> find_inherited_data(uint64_t first_block) {
     co_await yield_to_loop();
     const uint64_t end_block = std::min(first_block + kLookupBlockCount, end_block_);
-    CO_ASSIGN_OR_RETURN(
-        auto locations,
-        co_await read_with_timeout(view_.find_locations(first_block, end_block), first_block));
-    const auto removed = std::ranges::remove_if(locations, [](const Location& location) {
-      return location.ancestor_depth == 0 || location.entry.kind == EntryKind::kZero;
-    });
-    locations.erase(removed.begin(), removed.end());
-    co_return locations;
+    CO_ASSIGN_OR_RETURN(const LocationList locations,
+                        co_await read_with_timeout(
+                            view_.find_partial_locations(first_block, end_block), first_block));
+    for (const Location& location : locations) {
+      if (location.entry.kind == EntryKind::kUnknown) {
+        co_return make_error(ErrorCode::kDataLost, "the location of block {} of map {} is lost",
+                             location.entry.first_block, view_.get_map());
+      }
+    }
+    co_return co_await read_with_timeout(find_inherited_changes(base_, locations), first_block);
   }
 
   Task<Status> add_location(const Location& location) {
+    if (location.entry.kind == EntryKind::kZero) {
+      add_zero_entry(location.entry);
+      co_return Status();
+    }
     for (uint64_t block = location.entry.first_block;
          block < std::min(location.entry.get_end_block(), end_block_);) {
       MapEntry& part = pending_sources_.emplace_back(location).entry;
@@ -135,8 +153,21 @@ class RangeCopy {
     co_return Status();
   }
 
+  void add_zero_entry(const MapEntry& entry) {
+    if (entry.first_block >= end_block_) {
+      return;
+    }
+    if (pending_zero_entries_.empty() ||
+        pending_zero_entries_.back().get_end_block() != entry.first_block) {
+      pending_zero_entries_.push_back(
+          {.first_block = entry.first_block, .version = kInheritedVersion, .block_count = 0});
+    }
+    pending_zero_entries_.back().block_count += entry.block_count;
+  }
+
   void start_copy() {
-    ChunkCopy& copy = copies_.emplace_back(std::exchange(pending_sources_, {}));
+    ChunkCopy& copy = copies_.emplace_back(std::exchange(pending_sources_, {}),
+                                           std::exchange(pending_zero_entries_, {}));
     copied_block_count_ += std::exchange(pending_block_count_, 0);
     tasks_.spawn(store_result(write_chunk(copy.sources), copy.result));
   }
@@ -149,8 +180,11 @@ class RangeCopy {
         co_await tasks_.wait_for_next();
       }
       CO_ASSIGN_OR_RETURN(WrittenChunk written, *std::move(copy.result));
-      CO_RETURN_IF_ERROR(
-          co_await writer_.add_entries(make_entries(copy.sources, written.chunk.id)));
+      std::vector<MapEntry> entries;
+      std::ranges::merge(make_entries(copy.sources, written.chunk.id), copy.zero_entries,
+                         std::back_inserter(entries), {}, &MapEntry::first_block,
+                         &MapEntry::first_block);
+      CO_RETURN_IF_ERROR(co_await writer_.add_entries(entries));
       chunks_.push_back(std::move(written));
     }
     co_return Status();
@@ -207,6 +241,7 @@ class RangeCopy {
   }
 
   MapView& view_;
+  MapView* base_;
   Session& session_;
   uint64_t first_block_;
   uint64_t end_block_;
@@ -215,6 +250,7 @@ class RangeCopy {
   uint64_t copied_block_count_ = 0;
   RunWriter writer_;
   std::vector<Location> pending_sources_;
+  std::vector<MapEntry> pending_zero_entries_;
   uint32_t pending_block_count_ = 0;
   std::deque<ChunkCopy> copies_;  // In address order.
   std::vector<WrittenChunk> chunks_;
@@ -224,14 +260,20 @@ class RangeCopy {
 // Publishes the edits of one job. Each continues at the position that its predecessor reached.
 class MapFlattener {
  public:
-  MapFlattener(MapView& view, Session& session, const proto::FlattenJob& job,
+  MapFlattener(MapView& view, MapView* base, Session& session, const proto::FlattenJob& job,
                const CompactionOptions& options)
-      : view_(view), session_(session), job_(job), options_(options) {}
+      : view_(view), base_(base), session_(session), job_(job), options_(options) {}
 
   Task<Status> flatten_map() {
     for (uint64_t index = job_.first_range_index(); index * range_size_ < job_.map_block_count();
          ++index) {
-      CO_RETURN_IF_ERROR(co_await copy_range(index));
+      const Status status = co_await copy_range(index);
+      if (has_error(status, ErrorCode::kDataLost) && job_.allows_steps()) {
+        proto::FlattenRequest edit;
+        edit.set_advances_version(true);
+        CO_RETURN_IF_ERROR(co_await publish_edit(std::move(edit), get_time()));
+      }
+      CO_RETURN_IF_ERROR(status);
     }
     co_return co_await publish_edit({}, get_time());
   }
@@ -244,8 +286,10 @@ class MapFlattener {
   Task<Status> copy_range(uint64_t index) {
     BlockInterval blocks = get_range_blocks(index);
     blocks.first_block += index == next_range_index_ ? next_block_offset_ : 0;
-    CO_ASSIGN_OR_RETURN(const uint64_t block_count,
-                        co_await RangeCopy(view_, session_, blocks, options_).count_blocks());
+    CO_ASSIGN_OR_RETURN(
+        const CopyCounts counts,
+        co_await RangeCopy(view_, base_, session_, blocks, options_).count_blocks());
+    const uint64_t block_count = counts.data_block_count;
     if (block_count > available_block_count_) {
       co_return make_error(ErrorCode::kNoSpace,
                            "flattening range {} of map {} needs {} blocks, and {} are available",
@@ -256,7 +300,7 @@ class MapFlattener {
           co_await admit_flatten_job(view_.get_context().io.cluster, session_.get_shard(), job_));
     }
     available_block_count_ -= block_count;
-    while (block_count > 0 && !blocks.empty()) {
+    while (block_count + counts.zero_block_count > 0 && !blocks.empty()) {
       CO_ASSIGN_OR_RETURN(blocks.first_block, co_await run_step(index, blocks));
     }
     co_return Status();
@@ -275,21 +319,21 @@ class MapFlattener {
   // Copies and publishes a prefix of `blocks`, and returns its end.
   Task<Result<uint64_t>> run_step(uint64_t index, BlockInterval blocks) {
     const Instant start_time = get_time();
-    RangeCopy copy(view_, session_, blocks, options_, get_step_limit());
+    RangeCopy copy(view_, base_, session_, blocks, options_, get_step_limit());
     CO_ASSIGN_OR_RETURN(proto::Range addition, co_await copy.copy_blocks());
     if (addition.runs().empty()) {
       co_return blocks.end_block;
     }
     addition.set_index(index);
     proto::FlattenRequest edit;
-    InheritedRunMerge merge;
-    if (blocks.first_block == index * range_size_) {
-      *edit.mutable_addition() = std::move(addition);
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<InheritedRunMerge> merge,
+        co_await merge_inherited_run(view_.get_context().io, session_, view_.get_map(),
+                                     get_range_blocks(index), addition, options_));
+    if (merge) {
+      *edit.mutable_merge() = merge->edit;
     } else {
-      CO_ASSIGN_OR_RETURN(
-          merge, co_await merge_inherited_run(view_.get_context().io, session_, view_.get_map(),
-                                              get_range_blocks(index), addition, options_));
-      *edit.mutable_merge() = merge.edit;
+      *edit.mutable_addition() = std::move(addition);
     }
     const uint64_t end_offset =
         copy.get_end_block() == blocks.end_block ? 0 : copy.get_end_block() % range_size_;
@@ -297,12 +341,15 @@ class MapFlattener {
     CO_RETURN_IF_ERROR(co_await publish_edit(std::move(edit), start_time));
     next_range_index_ = end_offset == 0 ? index + 1 : index;
     next_block_offset_ = end_offset;
-    merged_entry_count_ = end_offset == 0 ? 0 : merge.edit.output_run().entry_count();
+    merged_entry_count_ = end_offset == 0 || !merge ? 0 : merge->edit.output_run().entry_count();
     co_return copy.get_end_block();
   }
 
   Task<Status> publish_edit(proto::FlattenRequest edit, Instant write_start_time) {
     edit.set_map(job_.map());
+    if (job_.has_base()) {
+      *edit.mutable_base() = job_.base();
+    }
     edit.set_first_range_index(next_range_index_);
     edit.set_first_block_offset(next_block_offset_);
     CO_RETURN_IF_ERROR(co_await publish_verified_edit(
@@ -311,6 +358,7 @@ class MapFlattener {
   }
 
   MapView& view_;
+  MapView* base_;
   Session& session_;
   const proto::FlattenJob& job_;
   const CompactionOptions& options_;
@@ -329,7 +377,11 @@ Task<Status> run_flatten_job(ObjectIo& io, Session& session, const proto::Flatte
   MapContext context(io, kMapCacheSize, 0);
   const MapReference source{session.get_shard(), MapId(job.map()), Version(job.version())};
   CO_ASSIGN_OR_RETURN(const auto view, co_await MapView::load_snapshot(context, source));
-  co_return co_await MapFlattener(*view, session, job, options).flatten_map();
+  std::shared_ptr<MapView> base;
+  if (job.has_base()) {
+    CO_ASSIGN_OR_RETURN(base, co_await MapView::load_snapshot(context, from_proto(job.base())));
+  }
+  co_return co_await MapFlattener(*view, base.get(), session, job, options).flatten_map();
 }
 
 }  // namespace caldera

@@ -27,18 +27,20 @@ Task<Result<WrittenRun>> write_merged_run(RunMerger& merger, RunWriter& writer,
 
 }  // namespace
 
-Task<Result<InheritedRunMerge>> merge_inherited_run(ObjectIo& io, Session& session, MapId map,
-                                                    BlockInterval mapped_blocks,
-                                                    const proto::Range& addition,
-                                                    const CompactionOptions& options) {
+Task<Result<std::optional<InheritedRunMerge>>> merge_inherited_run(
+    ObjectIo& io, Session& session, MapId map, BlockInterval mapped_blocks,
+    const proto::Range& addition, const CompactionOptions& options) {
   proto::LoadRangeRequest request;
   request.set_map(map.value);
   request.set_range_index(addition.index());
   CO_ASSIGN_OR_RETURN(const proto::LoadRangeResponse loaded,
                       co_await load_map_range(io.cluster, session.get_shard(), request));
   const proto::MapHeader& header = loaded.header();
-  if (!header.has_parent() || header.snapshot_versions().empty() || loaded.range().runs().empty()) {
+  if (!header.has_parent() || header.snapshot_versions().empty()) {
     co_return make_error(ErrorCode::kConflict, "map {} is no longer being flattened", map);
+  }
+  if (loaded.range().runs().empty() || loaded.range().runs(0).base_version() != 0) {
+    co_return std::nullopt;
   }
   proto::Range combined = addition;
   combined.MergeFrom(loaded.range());

@@ -49,24 +49,33 @@ def test_top_shows_the_new_name_of_a_volume(cluster):
     assert volume["name"] == "new", "top shows the former name"
 
 
-def test_dirty_bitmap_after_a_flattening_has_only_the_changes(cluster):
+def count_dirty_bytes(uri, base_snapshot):
+    handle, entries = nbd.NBD(), []
+    handle.add_meta_context(f"qemu:dirty-bitmap:{base_snapshot}")
+    handle.connect_uri(uri)
+    handle.block_status(16 * MIB, 0, lambda _name, _offset, part, _error: entries.extend(part))
+    return sum(length for length, flags in zip(entries[::2], entries[1::2]) if flags)
+
+
+@pytest.mark.parametrize("flattened_map", ["own", "ancestor"])
+def test_dirty_bitmap_after_a_flattening_has_only_the_changes(cluster, flattened_map):
+    def create_snapshot(name):
+        Client(cluster.attach("vm")).write(0, b"changed")
+        cluster.run("snapshot", "create", f"vm@{name}")
+        if flattened_map == "ancestor":
+            cluster.run("volume", "detach", "vm", "--force")
+            cluster.run("snapshot", "rollback", f"vm@{name}", "--yes")
+
     create_template(cluster)
     cluster.run("snapshot", "create", "vm@first")
-    Client(cluster.attach("vm")).write(0, b"changed")
-    cluster.run("snapshot", "create", "vm@second")
+    create_snapshot("between")
+    create_snapshot("second")
     uri = cluster.attach("vm@second")
 
-    def count_dirty_bytes():
-        handle, entries = nbd.NBD(), []
-        handle.add_meta_context("qemu:dirty-bitmap:first")
-        handle.connect_uri(uri)
-        handle.block_status(16 * MIB, 0, lambda _name, _offset, part, _error: entries.extend(part))
-        return sum(length for length, flags in zip(entries[::2], entries[1::2]) if flags)
-
-    assert count_dirty_bytes() == BLOCK_SIZE
+    assert count_dirty_bytes(uri, "first") == BLOCK_SIZE
     cluster.run("volume", "flatten", "vm", "--wait")
 
-    assert count_dirty_bytes() == BLOCK_SIZE, "inherited blocks count as dirty"
+    assert count_dirty_bytes(uri, "first") == BLOCK_SIZE, "inherited blocks count as dirty"
 
 
 def test_increment_follows_the_rename_of_its_base_volume(cluster, scratch_directory):

@@ -26,6 +26,9 @@ proto::FlattenJob make_flatten_job(const MapState& map, const ClusterConditions&
   job.set_version(map.flattening.value().version.value);
   job.set_first_range_index(map.flattening.value().next_range_index);
   job.set_first_block_offset(map.flattening.value().next_block_offset);
+  if (const std::optional<MapReference>& base = map.flattening.value().base) {
+    *job.mutable_base() = to_proto(*base);
+  }
   job.set_map_block_count(map.block_count);
   job.set_available_block_count(cluster.get_space().get_writable_bytes() / kBlockSize +
                                 dead_block_count);
@@ -145,7 +148,8 @@ proto::ListFlattenJobsResponse JobScheduler::list_flatten_jobs() const {
       if (map != nullptr && map->flattening) {
         auto& item = *response.add_items();
         item.set_map(map->id.value);
-        item.set_max_block_count(find_inherited_block_count(*map).value_or(map->block_count));
+        item.set_max_block_count(
+            find_copied_block_count(*map, map->flattening->base).value_or(map->block_count));
       }
     }
   }

@@ -26,6 +26,10 @@ class JobScheduler {
   // Call this with every change of the state before the other methods.
   void record_map_changes(std::span<const MapId> maps);
 
+  void set_measurement_scopes(MeasurementScopes scopes) {
+    measurements_.set_scopes(std::move(scopes));
+  }
+
   // Samples the nodes, ends timed-out claims and advances the repair sweep, unless it did so
   // recently.
   void refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,

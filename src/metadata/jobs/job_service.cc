@@ -52,6 +52,9 @@ Status JobService::refresh_scheduler(SessionId session) {
     scheduler_.emplace(state, term, options_);
   }
   scheduler_->record_map_changes(shard_.take_changed_maps());
+  if (std::optional<MeasurementScopes> scopes = shard_.take_measurement_scopes()) {
+    scheduler_->set_measurement_scopes(*std::move(scopes));
+  }
   scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size(),
                                  cluster_.get_live_bytes());
   return {};

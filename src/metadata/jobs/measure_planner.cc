@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "metadata/shard/map_usage.h"
 #include "runtime/scheduler.h"
 
 namespace caldera {
@@ -16,6 +15,7 @@ constexpr Duration kRetryDelay = 30s;
 // A job is followed by a pause of this many times its duration, for its map and for its shard.
 constexpr int kMapPauseFactor = 50;
 constexpr int kShardPauseFactor = 20;
+constexpr int kLossPauseFactor = 2;  // Replaces both, because a reported loss waits for the job.
 constexpr Duration kMaxShardPause = 60s;
 // An idle shard answers polls once a second, so shorter pauses accumulate first.
 constexpr Duration kShardPauseCredit = 2s;
@@ -28,6 +28,26 @@ void MeasurePlanner::record_map_change(MapId id) {
   if (id != claimed_map_ && !pending_maps_.contains(id)) {
     enqueue_map(id, kIdleDelay, get_time() + kMaxDelay);
   }
+}
+
+void MeasurePlanner::set_scopes(MeasurementScopes scopes) {
+  for (const auto& [id, scope] : scopes) {
+    // A new loss ends the pauses that earlier jobs have caused.
+    if (scope.counts_lost_blocks && !counts_lost_blocks(id)) {
+      resume_time_ = std::min(resume_time_, get_time());
+      if (const auto pending = pending_maps_.find(id); pending != pending_maps_.end()) {
+        queue_.erase({pending->second.due_time, id});
+        pending_maps_.erase(pending);
+      }
+    }
+    record_map_change(id);
+  }
+  scopes_ = std::move(scopes);
+}
+
+bool MeasurePlanner::counts_lost_blocks(MapId id) const {
+  const auto position = scopes_.find(id);
+  return position != scopes_.end() && position->second.counts_lost_blocks;
 }
 
 std::optional<proto::MeasureJob> MeasurePlanner::claim_job() {
@@ -43,9 +63,12 @@ std::optional<proto::MeasureJob> MeasurePlanner::claim_job() {
     if (map == nullptr) {
       continue;
     }
-    if (map->version != pending.version && now < pending.deadline) {
+    const auto position = scopes_.find(id);
+    const MeasurementScope scope =
+        position == scopes_.end() ? MeasurementScope() : position->second;
+    if (map->version != pending.version && now < pending.deadline && !scope.counts_lost_blocks) {
       enqueue_map(id, kIdleDelay, pending.deadline);
-    } else if (auto job = make_measure_job(*map, kMaxMeasurementCount);
+    } else if (auto job = make_measure_job(*map, kMaxMeasurementCount, scope);
                !job.measurements().empty()) {
       claimed_map_ = id;
       claim_time_ = now;
@@ -59,17 +82,20 @@ void MeasurePlanner::release_job(MapId id, bool has_failed) {
   const Instant now = get_time();
   const Duration duration = now - claim_time_;
   claimed_map_ = MapId();
-  resume_time_ = std::max(resume_time_, now - kShardPauseCredit) +
-                 std::min(kShardPauseFactor * duration, kMaxShardPause);
-  enqueue_map(
-      id, std::clamp(kMapPauseFactor * duration, has_failed ? kRetryDelay : kIdleDelay, kMaxDelay),
-      now + kMaxDelay);
+  const bool is_urgent = counts_lost_blocks(id);
+  resume_time_ =
+      std::max(resume_time_, now - kShardPauseCredit) +
+      std::min((is_urgent ? kLossPauseFactor : kShardPauseFactor) * duration, kMaxShardPause);
+  enqueue_map(id,
+              std::clamp((is_urgent ? kLossPauseFactor : kMapPauseFactor) * duration,
+                         has_failed && !is_urgent ? kRetryDelay : kIdleDelay, kMaxDelay),
+              now + kMaxDelay);
 }
 
 void MeasurePlanner::enqueue_map(MapId id, Duration delay, Instant deadline) {
   if (const MapState* const map = state_.maps.find(id)) {
-    pending_maps_[id] = {map->version, deadline};
-    queue_.emplace(get_time() + delay, id);
+    pending_maps_[id] = {map->version, deadline, get_time() + delay};
+    queue_.emplace(pending_maps_[id].due_time, id);
   }
 }
 

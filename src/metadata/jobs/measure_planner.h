@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "metadata/shard/map_usage.h"
 #include "metadata/shard/shard_state.h"
 #include "runtime/clock.h"
 
@@ -17,6 +18,8 @@ class MeasurePlanner {
   // The map was created, modified or dropped.
   void record_map_change(MapId id);
 
+  void set_scopes(MeasurementScopes scopes);
+
   std::optional<proto::MeasureJob> claim_job();
   void release_job(MapId id, bool has_failed);
 
@@ -24,13 +27,16 @@ class MeasurePlanner {
   struct PendingMap {
     Version version;   // When it was enqueued.
     Instant deadline;  // From then on, writes no longer defer its job.
+    Instant due_time;
   };
 
+  bool counts_lost_blocks(MapId id) const;
   void enqueue_map(MapId id, Duration delay, Instant deadline);
 
   const ShardState& state_;
   std::set<std::pair<Instant, MapId>> queue_;  // By due time.
   HashMap<MapId, PendingMap> pending_maps_;    // Those in `queue_`.
+  MeasurementScopes scopes_;
   MapId claimed_map_;
   Instant claim_time_;
   Instant resume_time_ = Instant::min();

@@ -85,6 +85,9 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
     map.flattening = {Version(record.flattening().version()),
                       record.flattening().next_range_index(),
                       record.flattening().next_block_offset()};
+    if (record.flattening().has_base()) {
+      map.flattening->base = from_proto(record.flattening().base());
+    }
   }
   for (int index = 0; index < header.snapshot_versions_size(); ++index) {
     map.retained_versions[Version(header.snapshot_versions(index))] =

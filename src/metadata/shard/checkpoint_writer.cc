@@ -73,6 +73,9 @@ CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
     output.mutable_flattening()->set_version(map.flattening->version.value);
     output.mutable_flattening()->set_next_range_index(map.flattening->next_range_index);
     output.mutable_flattening()->set_next_block_offset(map.flattening->next_block_offset);
+    if (map.flattening->base) {
+      *output.mutable_flattening()->mutable_base() = to_proto(*map.flattening->base);
+    }
   }
   for (const auto& [version, reference_count] : map.retained_versions) {
     output.add_retention_counts(reference_count);

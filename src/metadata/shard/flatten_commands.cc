@@ -26,6 +26,11 @@ Result<NewRun> claim_inherited_run(const ShardState& state, const MapState& map,
                       "range {} must be in [{}, {}) and have one run with last_version={}",
                       range.index(), min_index, range_count, kInheritedVersion);
   }
+  if (const RangeState* const stored = map.ranges.find(range.index());
+      stored != nullptr && stored->runs.front().run.contains(kInheritedVersion)) {
+    return make_error(ErrorCode::kConflict, "range {} of map {} already has a run with version {}",
+                      range.index(), map.id, kInheritedVersion);
+  }
   ReferenceValidator validator(state);
   return claim_run(validator, range.runs(0), range.chunks());
 }
@@ -42,15 +47,14 @@ void add_oldest_run(ShardState& state, MapState& map, uint64_t range_index, NewR
   }
 }
 
-// Replaces the oldest run of the range that is partly flattened with one that has more inherited
-// blocks.
+// Replaces the oldest run of a range, which has inherited blocks, with one that has more.
 Status extend_oldest_run(ShardState& state, const proto::FlattenRequest& request) {
   const MapId map(request.map());
-  const uint64_t index = request.first_range_index();
+  const uint64_t index = request.merge().range_index();
   const RangeState* const range = state.maps.get(map).ranges.find(index);
   proto::CompactRequest merge = request.merge();
-  if (range == nullptr || request.has_addition() || request.first_block_offset() == 0 ||
-      merge.map() != request.map() || merge.range_index() != index || merge.keeps_runs() ||
+  if (range == nullptr || request.has_addition() || index < request.first_range_index() ||
+      merge.map() != request.map() || merge.keeps_runs() ||
       !from_proto(merge.output_run()).contains(kInheritedVersion)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the merge must replace the run with version {} in range {} of map {}",
@@ -78,12 +82,17 @@ Result<proto::Empty> flatten_maps(ShardState& state, const proto::FlattenMapsReq
       start_flattening(state, MapId(map));
     }
   }
+  for (const auto& item : request.partial_flattenings()) {
+    if (state.format_version >= kFormatVersion3 && state.get_map(MapId(item.map()))) {
+      start_partial_flattening(state, MapId(item.map()), from_proto(item.base()));
+    }
+  }
   return proto::Empty();
 }
 
 Result<proto::Empty> advance_flattening(ShardState& state, const proto::FlattenRequest& request) {
   RETURN_IF_ERROR(state.get_session(SessionId(request.session())));
-  if (request.has_merge() || request.end_block_offset() != 0) {
+  if (request.has_merge() || request.end_block_offset() != 0 || request.advances_version()) {
     RETURN_IF_ERROR(
         require_format_version(state.format_version, kFormatVersion3, "flattening in steps"));
   }
@@ -96,8 +105,17 @@ Result<proto::Empty> advance_flattening(ShardState& state, const proto::FlattenR
                       "map {} is not being flattened from block offset {} of range {}", id,
                       request.first_block_offset(), request.first_range_index());
   }
-  uint64_t range_index = request.first_range_index();
+  if (current->flattening->base !=
+      (request.has_base() ? std::optional(from_proto(request.base())) : std::nullopt)) {
+    return make_error(ErrorCode::kConflict, "the flattening of map {} has another base", id);
+  }
+  if (request.advances_version()) {
+    advance_flattening_version(state, id);
+    return proto::Empty();
+  }
+  uint64_t range_index = 0;
   if (request.has_merge()) {
+    range_index = request.merge().range_index();
     RETURN_IF_ERROR(extend_oldest_run(state, request));
   } else if (request.has_addition()) {
     ASSIGN_OR_RETURN(NewRun added, claim_inherited_run(state, *current, request));

@@ -1,9 +1,10 @@
 #include "metadata/shard/hidden_version_reclaimer.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 
 #include "base/log.h"
-#include "metadata/shard/map_usage.h"
 #include "protocol/cluster_space.h"
 #include "protocol/usage_methods.h"
 
@@ -24,6 +25,29 @@ bool has_lost_data(const MapState& map) {
                              [](const auto& entry) { return entry.second->has_lost_data(); });
 }
 
+std::optional<uint64_t> find_lost_block_count(const VersionUsage& usage) {
+  return usage.measurement != nullptr && usage.measurement->has_lost_block_count()
+             ? std::optional(usage.measurement->lost_block_count())
+             : std::nullopt;
+}
+
+// Returns a lower bound for the blocks that only `versions` in [`first`, `end`) show.
+uint64_t count_exclusive_blocks(std::span<const VersionUsage> versions, size_t first, size_t end) {
+  uint64_t written_count = 0;
+  uint64_t unique_count = 0;
+  for (const VersionUsage& usage : versions.first(end).subspan(first)) {
+    written_count += usage.written_block_count;
+    unique_count += usage.unique_block_count;
+  }
+  if (end == versions.size()) {
+    return written_count;
+  }
+  const std::optional<uint64_t> kept_count = find_hidden_kept_block_count(
+      versions[end], first == 0 ? Version() : versions[first - 1].version,
+      versions[end - 1].version);
+  return kept_count ? subtract_saturating(written_count, *kept_count) : unique_count;
+}
+
 }  // namespace
 
 HiddenVersionReclaimer::HiddenVersionReclaimer(ShardReplica& replica, ClusterClient& cluster,
@@ -39,9 +63,9 @@ Task<> HiddenVersionReclaimer::run_loop() {
     if (state_.format_version < kFormatVersion2 || state_.history.is_reclamation_suspended()) {
       continue;
     }
-    hidden_versions_ = find_hidden_versions();
-    shares_.clear();
-    add_shares(hidden_versions_);
+    find_hidden_versions();
+    parents_.clear();
+    add_parents(hidden_versions_);
     std::set<ShardId> parent_shards;
     for (const auto& [id, map] : state_.maps) {
       if (map->parent && map->parent->shard != state_.shard) {
@@ -50,38 +74,76 @@ Task<> HiddenVersionReclaimer::run_loop() {
     }
     TaskScope calls;
     for (const ShardId shard : parent_shards) {
-      calls.spawn(load_shares(shard));
+      calls.spawn(load_parents(shard));
     }
     co_await calls.join();
-    if (const proto::FlattenMapsRequest request = select_maps(); !request.maps().empty()) {
+    if (const proto::FlattenMapsRequest request = select_maps();
+        request.maps_size() + request.partial_flattenings_size() != 0) {
       log_info("flattening children of deleted snapshots",
-               {{"shard", state_.shard}, {"map_count", request.maps_size()}});
+               {{"shard", state_.shard},
+                {"map_count", request.maps_size() + request.partial_flattenings_size()}});
       (void)co_await replica_.propose(commands::kFlattenMaps, request);
     }
   }
 }
 
-Task<> HiddenVersionReclaimer::load_shares(ShardId shard) {
+Task<> HiddenVersionReclaimer::load_parents(ShardId shard) {
   const auto response = co_await cluster_.call_shard(shard, methods::kListHiddenVersions,
                                                      proto::ListHiddenVersionsRequest(),
                                                      {.deadline = get_time() + kQueryTimeout});
   if (response) {
-    add_shares(*response);
+    add_parents(*response);
   }
 }
 
-void HiddenVersionReclaimer::add_shares(const proto::ListHiddenVersionsResponse& versions) {
-  for (const auto& item : versions.items()) {
-    shares_[from_proto(item.reference())] = item.block_count_per_child();
+void HiddenVersionReclaimer::add_parents(const proto::ListHiddenVersionsResponse& versions) {
+  for (const HiddenVersion& item : versions.items()) {
+    parents_[from_proto(item.reference())] = item;
   }
+}
+
+// The result is empty unless the parent of `map` is hidden.
+const HiddenVersionReclaimer::HiddenVersion& HiddenVersionReclaimer::get_hidden_parent(
+    const MapState& map) const {
+  const auto position = map.parent ? parents_.find(*map.parent) : parents_.end();
+  return position == parents_.end() ? HiddenVersion::default_instance() : position->second;
 }
 
 uint64_t HiddenVersionReclaimer::get_parent_share(const MapState& map) const {
-  const auto position = map.parent && !map.flattening ? shares_.find(*map.parent) : shares_.end();
-  return position == shares_.end() ? 0 : position->second;
+  return map.flattening ? 0 : get_hidden_parent(map).block_count_per_child();
 }
 
-proto::ListHiddenVersionsResponse HiddenVersionReclaimer::find_hidden_versions() const {
+bool HiddenVersionReclaimer::has_lost_parent(const MapState& map) const {
+  return map.parent && (map.parent->is_severed() || get_hidden_parent(map).has_lost_blocks());
+}
+
+bool HiddenVersionReclaimer::may_flatten(const MapState& map) const {
+  return !map.flattening && (get_parent_share(map) != 0 || has_lost_parent(map));
+}
+
+// Returns the newest version that `map` inherits from within its volume, and that is not hidden.
+// Sharing that version keeps the volume's snapshots from storing a block twice.
+std::optional<MapReference> HiddenVersionReclaimer::find_base(const MapState& map) const {
+  if (state_.format_version < kFormatVersion3) {
+    return std::nullopt;
+  }
+  for (const MapState* child = &map; child->parent && child->pin_owner == VolumeId();) {
+    const MapReference parent = *child->parent;
+    child = &state_.maps.get(parent.map);
+    const std::vector<VersionUsage> versions = list_version_usage(*child);
+    for (const VersionUsage& usage : std::views::reverse(versions)) {
+      if (const MapReference base{parent.shard, parent.map, usage.version};
+          usage.version <= parent.version && !parents_.contains(base)) {
+        return base;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// Uses `parents_` of the previous round, so that each round covers one more link of a chain.
+void HiddenVersionReclaimer::find_hidden_versions() {
+  MeasurementScopes& scopes = scopes_.emplace();
   std::map<MapId, std::map<Version, uint32_t>> child_counts;
   for (const auto& [clone, pin] : state_.pins) {
     ++child_counts[pin->map][pin->version];
@@ -90,70 +152,105 @@ proto::ListHiddenVersionsResponse HiddenVersionReclaimer::find_hidden_versions()
     if (map->parent && map->pin_owner == VolumeId()) {
       ++child_counts[map->parent->map][map->parent->version];
     }
+    if (has_lost_parent(*map)) {
+      scopes[id].counts_lost_blocks = true;
+    }
+    if (map->flattening && map->flattening->base) {
+      const MapReference& base = *map->flattening->base;
+      ++child_counts[base.map][base.version];
+      scopes[id].base = base;
+    } else if (const auto base = may_flatten(*map) ? find_base(*map) : std::nullopt) {
+      scopes[id].base = base;
+    }
   }
-  proto::ListHiddenVersionsResponse result;
+  hidden_versions_.Clear();
   for (const auto& [id, counts] : child_counts) {
-    add_hidden_versions(state_.maps.get(id), counts, result);
+    add_hidden_versions(state_.maps.get(id), counts);
   }
-  return result;
 }
 
 void HiddenVersionReclaimer::add_hidden_versions(const MapState& map,
-                                                 const std::map<Version, uint32_t>& child_counts,
-                                                 proto::ListHiddenVersionsResponse& result) const {
-  std::vector<VersionUsage> versions = list_version_usage(map);
-  const size_t visible_count = std::erase_if(versions, [&](const VersionUsage& usage) {
+                                                 const std::map<Version, uint32_t>& child_counts) {
+  const std::vector<VersionUsage> versions = list_version_usage(map);
+  const auto is_hidden = [&](const VersionUsage& usage) {
     const auto position = child_counts.find(usage.version);
-    return position == child_counts.end() || position->second != usage.holder_count;
-  });
-  if (versions.empty() || !std::ranges::all_of(versions, &VersionUsage::is_current) ||
-      has_lost_data(map)) {
-    return;
+    return position != child_counts.end() && position->second == usage.holder_count;
+  };
+  MeasurementScope scope{.counts_lost_blocks = has_lost_data(map) || has_lost_parent(map)};
+  // The children of consecutive hidden versions together keep what only these show.
+  for (size_t first = 0, end = 0; first < versions.size(); first = ++end) {
+    uint64_t child_count = 0;
+    bool has_shares = !scope.counts_lost_blocks;
+    for (; end < versions.size() && is_hidden(versions[end]); ++end) {
+      scope.hidden_versions.insert(versions[end].version);
+      child_count += versions[end].holder_count;
+      has_shares &= versions[end].is_current;
+    }
+    // If all versions are hidden, their children also keep the map's share of its parent.
+    const uint64_t block_count =
+        first == end ? 0
+                     : count_exclusive_blocks(versions, first, end) +
+                           (end - first == versions.size() ? get_parent_share(map) : 0);
+    for (const VersionUsage& usage : std::span(versions).first(end).subspan(first)) {
+      HiddenVersion& item = *hidden_versions_.add_items();
+      *item.mutable_reference() = to_proto(MapReference{state_.shard, map.id, usage.version});
+      item.set_child_count(usage.holder_count);
+      item.set_has_lost_blocks(scope.counts_lost_blocks && find_lost_block_count(usage) > 0U);
+      if (has_shares) {
+        item.set_block_count_per_child(
+            std::max<uint64_t>(divide_round_up(block_count, child_count),
+                               divide_round_up(usage.unique_block_count, usage.holder_count)));
+      }
+    }
   }
-  // If all versions are hidden, their children together keep the whole map, and its share of its
-  // parent. Each round thus covers one more ancestor.
-  uint64_t block_count = get_parent_share(map);
-  uint64_t child_count = 0;
-  for (const VersionUsage& usage : versions) {
-    block_count += usage.written_block_count;
-    child_count += usage.holder_count;
+  if (scope.hidden_versions.size() > (scope.counts_lost_blocks ? 0 : 1)) {
+    MeasurementScope& stored = scopes_.value()[map.id];
+    scope.base = stored.base;
+    stored = std::move(scope);
   }
-  const uint64_t map_share = visible_count == 0 ? divide_round_up(block_count, child_count) : 0;
-  for (const VersionUsage& usage : versions) {
-    auto& item = *result.add_items();
-    *item.mutable_reference() = to_proto(MapReference{state_.shard, map.id, usage.version});
-    item.set_block_count_per_child(std::max<uint64_t>(
-        map_share, divide_round_up(usage.unique_block_count, usage.holder_count)));
+}
+
+// A loss in the parent ends only with the last copy, so the copies of all children must fit.
+bool HiddenVersionReclaimer::should_flatten(const MapState& map, uint64_t copied_count,
+                                            uint64_t budget) const {
+  if (has_lost_parent(map)) {
+    return find_lost_block_count(list_version_usage(map).front()) == 0U &&
+           copied_count * get_hidden_parent(map).child_count() <= budget;
   }
+  return copied_count + divide_round_up(copied_count, kMaxCopiedBlocksPerSavedBlock) <=
+         get_parent_share(map);
 }
 
 // A copy takes space before it frees any. The copies of all shards get half of the free space, and
 // a single one may use all of that.
 proto::FlattenMapsRequest HiddenVersionReclaimer::select_maps() const {
   proto::FlattenMapsRequest request;
-  if (shares_.empty()) {
-    return request;
-  }
+  const uint64_t budget = count_writable_blocks(cluster_) / 2;
   uint64_t claimed_count = 0;
   std::vector<std::pair<uint64_t, MapId>> candidates;
   for (const auto& [id, map] : state_.maps) {
     if (map->flattening) {
-      claimed_count += find_inherited_block_count(*map).value_or(0);
-    } else if (const uint64_t share = get_parent_share(*map); share != 0) {
-      const std::optional<uint64_t> count = find_inherited_block_count(*map);
-      if (count && *count + divide_round_up(*count, kMaxCopiedBlocksPerSavedBlock) <= share) {
+      claimed_count += find_copied_block_count(*map, map->flattening->base).value_or(0);
+    } else if (may_flatten(*map)) {
+      const std::optional<uint64_t> count = find_copied_block_count(*map, find_base(*map));
+      if (count && should_flatten(*map, *count, budget)) {
         candidates.emplace_back(*count, id);
       }
     }
   }
   std::ranges::sort(candidates);
   candidates.resize(std::min(candidates.size(), options_.page_size));
-  const uint64_t budget = count_writable_blocks(cluster_) / 2;
   const uint64_t shard_budget = budget / std::max<size_t>(cluster_.get_shards().size(), 1);
   for (const auto& [count, id] : candidates) {
     if (count == 0 || claimed_count + count <= (claimed_count == 0 ? budget : shard_budget)) {
       claimed_count += count;
-      request.add_maps(id.value);
+      if (const std::optional<MapReference> base = find_base(state_.maps.get(id))) {
+        auto& item = *request.add_partial_flattenings();
+        item.set_map(id.value);
+        *item.mutable_base() = to_proto(*base);
+      } else {
+        request.add_maps(id.value);
+      }
     }
   }
   return request;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "metadata/shard/map_usage.h"
 #include "metadata/shard/shard_options.h"
 #include "metadata/shard/shard_replica.h"
 #include "protocol/cluster_client.h"
@@ -10,7 +11,8 @@ namespace caldera {
 
 // A version is hidden if only child maps retain it: those of clones or of a rollback, after the
 // snapshot was deleted. A leader flattens each of its maps whose copy would be smaller than its
-// share of what the hidden parent occupies. See journal/hidden-versions.md.
+// share of what the hidden parent occupies, or that no longer shows the lost blocks of such a
+// parent. See journal/hidden-versions.md.
 class HiddenVersionReclaimer {
  public:
   HiddenVersionReclaimer(ShardReplica& replica, ClusterClient& cluster,
@@ -18,14 +20,25 @@ class HiddenVersionReclaimer {
 
   const proto::ListHiddenVersionsResponse& get_hidden_versions() const { return hidden_versions_; }
 
+  // See ShardView.
+  std::optional<MeasurementScopes> take_measurement_scopes() {
+    return std::exchange(scopes_, std::nullopt);
+  }
+
  private:
+  using HiddenVersion = proto::ListHiddenVersionsResponse::Item;
+
   Task<> run_loop();
-  Task<> load_shares(ShardId shard);
-  void add_shares(const proto::ListHiddenVersionsResponse& versions);
+  Task<> load_parents(ShardId shard);
+  void add_parents(const proto::ListHiddenVersionsResponse& versions);
+  const HiddenVersion& get_hidden_parent(const MapState& map) const;
   uint64_t get_parent_share(const MapState& map) const;
-  proto::ListHiddenVersionsResponse find_hidden_versions() const;
-  void add_hidden_versions(const MapState& map, const std::map<Version, uint32_t>& child_counts,
-                           proto::ListHiddenVersionsResponse& result) const;
+  bool has_lost_parent(const MapState& map) const;
+  bool may_flatten(const MapState& map) const;
+  std::optional<MapReference> find_base(const MapState& map) const;
+  void find_hidden_versions();
+  void add_hidden_versions(const MapState& map, const std::map<Version, uint32_t>& child_counts);
+  bool should_flatten(const MapState& map, uint64_t copied_count, uint64_t budget) const;
   proto::FlattenMapsRequest select_maps() const;
 
   ShardReplica& replica_;
@@ -33,7 +46,8 @@ class HiddenVersionReclaimer {
   ClusterClient& cluster_;
   const ShardOptions& options_;
   proto::ListHiddenVersionsResponse hidden_versions_;  // Of this shard.
-  std::map<MapReference, uint64_t> shares_;  // In blocks for each child, also from other shards.
+  std::map<MapReference, HiddenVersion> parents_;      // Also of other shards.
+  std::optional<MeasurementScopes> scopes_;
   TaskScope tasks_;
 };
 

@@ -56,6 +56,8 @@ struct Flattening {
   Version version;
   uint64_t next_range_index = 0;
   uint64_t next_block_offset = 0;  // Within that range.
+  // For a partial flattening: a version of an ancestor that becomes the parent. It is retained.
+  std::optional<MapReference> base;
 };
 
 struct MapState {

@@ -73,23 +73,59 @@ std::vector<VersionUsage> list_version_usage(const MapState& map) {
   return versions;
 }
 
-std::optional<uint64_t> find_inherited_block_count(const MapState& map) {
+std::optional<uint64_t> find_copied_block_count(const MapState& map,
+                                                const std::optional<MapReference>& base) {
   const std::vector<VersionUsage> versions = list_version_usage(map);
   if (versions.empty() || versions.front().measurement == nullptr) {
     return std::nullopt;
   }
-  return versions.front().measurement->inherited_block_count();
+  const proto::Measurement& measured = *versions.front().measurement;
+  if (!base) {
+    return measured.inherited_block_count();
+  }
+  return measured.has_base_difference_block_count() && from_proto(measured.base()) == *base
+             ? std::optional(measured.base_difference_block_count())
+             : std::nullopt;
 }
 
-proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_count) {
+std::optional<uint64_t> find_hidden_kept_block_count(const VersionUsage& usage,
+                                                     Version base_version,
+                                                     Version previous_version) {
+  const proto::Measurement* const measured = usage.measurement;
+  if (measured == nullptr || !measured->has_hidden_kept_block_count() ||
+      measured->hidden_base_version() != base_version.value ||
+      measured->previous_version() != previous_version.value) {
+    return std::nullopt;
+  }
+  return measured->hidden_kept_block_count();
+}
+
+proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_count,
+                                   const MeasurementScope& scope) {
   proto::MeasureJob job;
   job.set_map(map.id.value);
   job.set_map_block_count(map.block_count);
+  job.set_counts_lost_blocks(scope.counts_lost_blocks);
   const std::vector<VersionUsage> versions = list_version_usage(map);
-  for (size_t index = 0; index < versions.size(); ++index) {
-    if (!versions[index].is_current &&
-        std::cmp_less(job.measurements_size(), max_measurement_count)) {
+  for (size_t index = 0, hidden_count = 0; index < versions.size(); ++index) {
+    const bool is_hidden = scope.hidden_versions.contains(versions[index].version);
+    const bool follows_hidden_versions = !is_hidden && hidden_count > 1;
+    const Version base_version(get_older_version(versions, index, hidden_count + 1));
+    hidden_count = is_hidden ? hidden_count + 1 : 0;
+    const bool is_missing =
+        !versions[index].is_current ||
+        (index == 0 && scope.base && !find_copied_block_count(map, scope.base)) ||
+        (follows_hidden_versions &&
+         !find_hidden_kept_block_count(versions[index], base_version, versions[index - 1].version));
+    if ((scope.counts_lost_blocks && (is_hidden || index == 0)) ||
+        (is_missing && std::cmp_less(job.measurements_size(), max_measurement_count))) {
       proto::Measurement& missing = *job.add_measurements();
+      if (index == 0 && scope.base) {
+        *missing.mutable_base() = to_proto(*scope.base);
+      }
+      if (follows_hidden_versions) {
+        missing.set_hidden_base_version(base_version.value);
+      }
       missing.set_version(versions[index].version.value);
       missing.set_previous_version(get_older_version(versions, index, 1));
       missing.set_second_previous_version(get_older_version(versions, index, 2));

@@ -95,20 +95,31 @@ std::optional<MapId> release_parent(ShardState& state, MapState& map) {
 }
 
 // A flattening alone does not keep its map.
-void cancel_unneeded_flattening(MapState& map) {
+void cancel_unneeded_flattening(ShardState& state, MapState& map) {
   if (map.flattening && !map.is_writable && map.retained_versions.size() == 1 &&
       map.retained_versions.begin()->second == 1) {
+    const std::optional<MapReference> base = map.flattening->base;
     map.flattening.reset();
     map.retained_versions.clear();
+    if (base) {
+      release_version(state, base->map, base->version);
+    }
   }
+}
+
+void begin_flattening(ShardState& state, MapState& map, std::optional<MapReference> base) {
+  const auto& retained = map.retained_versions;
+  const Version version = retained.empty() ? map.version : retained.begin()->first;
+  map.flattening = Flattening{.version = version, .base = base};
+  retain_version(state, map.id, version);
 }
 
 // Drops the map `next` if it is unused, and then each ancestor in this shard that only it retained.
 void drop_unused_maps(ShardState& state, std::optional<MapId> next) {
   while (next) {
     const MapId id = *next;
+    cancel_unneeded_flattening(state, modify_map(state, id));
     MapState& map = modify_map(state, id);
-    cancel_unneeded_flattening(map);
     if (!map.is_unused()) {
       return;
     }
@@ -195,22 +206,60 @@ void retain_parent_version(ShardState& state, MapId map, Version version) {
 
 void start_flattening(ShardState& state, MapId map) {
   MapState& modified = modify_map(state, map);
-  if (!modified.parent || modified.flattening) {
+  if (!modified.parent || (modified.flattening && !modified.flattening->base)) {
     return;
   }
-  const auto& retained = modified.retained_versions;
-  const Version version = retained.empty() ? modified.version : retained.begin()->first;
-  modified.flattening = Flattening{version};
   modified.chain_depth = 0;
-  retain_version(state, map, version);
+  if (!modified.flattening) {
+    begin_flattening(state, modified, std::nullopt);
+    return;
+  }
+  // What the partial flattening has copied stays valid.
+  const Flattening partial =
+      std::exchange(*modified.flattening, Flattening{modified.flattening->version});
+  release_version(state, partial.base.value().map, partial.base.value().version);
+}
+
+void start_partial_flattening(ShardState& state, MapId map, const MapReference& base) {
+  const MapState* child = &state.maps.get(map);
+  if (child->flattening || child->parent == base) {
+    return;
+  }
+  for (; child->parent && child->pin_owner == VolumeId();
+       child = &state.maps.get(child->parent->map)) {
+    if (const MapReference& parent = *child->parent;
+        parent.shard == base.shard && parent.map == base.map && parent.version >= base.version &&
+        state.maps.get(base.map).retained_versions.contains(base.version)) {
+      retain_version(state, base.map, base.version);
+      begin_flattening(state, modify_map(state, map), base);
+      return;
+    }
+  }
+}
+
+// A later version inherits a subset of the blocks, so the edits of earlier jobs stay valid.
+void advance_flattening_version(ShardState& state, MapId map) {
+  MapState& modified = modify_map(state, map);
+  Version& version = modified.flattening.value().version;
+  if (modified.retained_versions.at(version) > 1 || version == modified.version) {
+    return;
+  }
+  const auto next = modified.retained_versions.upper_bound(version);
+  const Version next_version =
+      next == modified.retained_versions.end() ? modified.version : next->first;
+  decrement_retention(modified, std::exchange(version, next_version));
+  retain_version(state, map, next_version);
 }
 
 void finish_flattening(ShardState& state, MapId map) {
   MapState& modified = modify_map(state, map);
-  decrement_retention(modified, std::exchange(modified.flattening, std::nullopt).value().version);
+  const Flattening flattening = std::exchange(modified.flattening, std::nullopt).value();
+  decrement_retention(modified, flattening.version);
   ++modified.release_count;  // Compaction can now drop zero entries.
   ++modified.edit_count;
-  drop_unused_maps(state, release_parent(state, modified));
+  const std::optional<MapId> former_parent = release_parent(state, modified);
+  modify_map(state, map).parent = flattening.base;  // It takes over the retention.
+  drop_unused_maps(state, former_parent);
 }
 
 void release_version(ShardState& state, MapId map, Version version) {

@@ -31,8 +31,16 @@ void retain_version(ShardState& state, MapId map, Version version);
 // so that all of its children share one copy.
 void retain_parent_version(ShardState& state, MapId map, Version version);
 
-// Has no effect if `map` has no parent, or is already being flattened.
+// Has no effect if `map` has no parent, or is already being flattened. It replaces a partial
+// flattening.
 void start_flattening(ShardState& state, MapId map);
+
+// Has no effect unless `map` is not being flattened, and inherits from `base` through a parent of
+// its own volume. `base` must still be retained.
+void start_partial_flattening(ShardState& state, MapId map, const MapReference& base);
+
+// Moves the flattening of `map` to the oldest version that a volume, snapshot or child map shows.
+void advance_flattening_version(ShardState& state, MapId map);
 
 // These drop each map that is left with no volume and no retained version, with its objects. A
 // large one is left in ShardState::unused_maps.

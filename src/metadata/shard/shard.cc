@@ -88,6 +88,10 @@ std::vector<MapId> Shard::take_changed_maps() {
   return leader_ ? leader_->take_changed_maps() : std::vector<MapId>();
 }
 
+std::optional<MeasurementScopes> Shard::take_measurement_scopes() {
+  return leader_ ? leader_->get_reclaimer().take_measurement_scopes() : std::nullopt;
+}
+
 Status Shard::check_serving(bool needs_current_history) {
   ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
   return needs_current_history ? leader->get_history_guard().check_current() : Status();

@@ -27,6 +27,7 @@ class Shard final : public ShardView {
   const ShardState& get_state() const override { return replica_.get_state(); }
   uint64_t get_leader_term() const override;
   std::vector<MapId> take_changed_maps() override;
+  std::optional<MeasurementScopes> take_measurement_scopes() override;
 
   // Fails unless this replica leads, and, if `needs_current_history`, is not rolled back.
   Status check_serving(bool needs_current_history);

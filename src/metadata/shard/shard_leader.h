@@ -23,7 +23,7 @@ class ShardLeader final : private ShardObserver {
   LeaseTracker& get_leases() { return leases_; }
   SourceRetainer& get_sources() { return sources_; }
   const DestageAdvisor& get_destage_advisor() const { return destage_advisor_; }
-  const HiddenVersionReclaimer& get_reclaimer() const { return reclaimer_; }
+  HiddenVersionReclaimer& get_reclaimer() { return reclaimer_; }
 
   // See ShardView.
   std::vector<MapId> take_changed_maps();

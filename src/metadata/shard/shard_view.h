@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "metadata/shard/map_usage.h"
 #include "metadata/shard/shard_state.h"
 
 namespace caldera {
@@ -21,6 +22,9 @@ class ShardView {
   // Returns the maps that were created, modified or dropped since the previous call in this term,
   // in ascending order. It has one caller, the job scheduler.
   virtual std::vector<MapId> take_changed_maps() = 0;
+
+  // Returns all scopes if they were computed again since the previous call, by the same caller.
+  virtual std::optional<MeasurementScopes> take_measurement_scopes() = 0;
 };
 
 }  // namespace caldera

@@ -9,6 +9,7 @@
 #include "management/flatten.h"
 #include "management/snapshots.h"
 #include "management/status.h"
+#include "management/usage.h"
 #include "management/volumes.h"
 #include "protocol/shard_methods.h"
 #include "protocol/storage_methods.h"
@@ -237,6 +238,30 @@ class DamageTest : public GatewayFixture, public testing::WithParamInterface<Dam
     ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {kVolume, "old"}, "clone")));
   }
 
+  // Returns the blocks that the damage costs.
+  BlockSet lose_row(const Chunk& chunk) {
+    for (const uint32_t index : {0, 1, 8, 9}) {
+      damage_cell(chunk, index, 3);
+    }
+    EXPECT_THAT(list_reported_blocks(/*is_deep=*/true), Not(IsEmpty()));
+    expect_loss_in_status();
+    return {3, 3 + get_row_count(chunk.block_count)};
+  }
+
+  // Zeroes `blocks` in kVolume and in the volume `name`, whose connection it returns.
+  nbd::Client& discard_in_both_volumes(const std::string& name, const BlockSet& blocks) {
+    nbd::Client& client = connect(attach_volume(name));
+    for (const uint64_t block : blocks) {
+      discard_block(block);
+      EXPECT_TRUE(run(client.call(nbd::Command::kTrim, block * kBlockSize, kBlockSize, {})));
+    }
+    return client;
+  }
+
+  void delete_snapshot(const std::string& volume, const std::string& name) {
+    ASSERT_TRUE(run(management::delete_snapshots(cluster->make_context(), {{volume, name}})));
+  }
+
   simulation::Node& find_node(NodeId id) {
     const std::string name = cluster->make_context().cluster.find_storage_node(id)->info.name();
     return *std::ranges::find(cluster->get_nodes(), name, &simulation::Node::get_name);
@@ -312,6 +337,59 @@ TEST_P(DamageTest, LostRowIsReportedForEachDiskUntilItIsOverwritten) {
   ASSERT_TRUE(run(management::delete_volumes(cluster->make_context(), {"clone"})));
   ASSERT_TRUE(run(management::delete_snapshots(cluster->make_context(), {{kVolume, "old"}})));
   expect_full_recovery();
+}
+
+TEST_P(DamageTest, LossInADeletedSnapshotEndsWhenNoDescendantShowsIt) {
+  const Chunk chunk = write_chunk();
+  create_clone();
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{"clone", "middle"}})));
+  ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {"clone", "middle"}, "leaf")));
+  const BlockSet lost = lose_row(chunk);
+  discard_in_both_volumes("clone", lost);
+  delete_snapshot(kVolume, "old");
+  delete_snapshot("clone", "middle");
+  expect_loss_in_status();
+  EXPECT_THAT(list_reported_blocks(), ElementsAre(Pair("leaf", lost)));
+
+  discard_in_both_volumes("leaf", lost);
+  expect_full_recovery();
+  EXPECT_THAT(find_failing_blocks(connect(attach_volume("clone"))), IsEmpty());
+  EXPECT_THAT(find_failing_blocks(connect(attach_volume("leaf"))), IsEmpty());
+}
+
+TEST_P(DamageTest, LossThatADeletedSnapshotDoesNotShowFlattensNoClone) {
+  write_blocks(0);
+  create_clone();
+  delete_snapshot(kVolume, "old");
+  lose_row(write_chunk());
+  run_for(1min);
+  EXPECT_THAT(run(management::list_cluster_usage(cluster->make_context())).value(),
+              Contains(testing::Field(&management::Usage::dependents, ElementsAre("clone"))));
+}
+
+TEST_P(DamageTest, FlatteningFinishesOnceTheLostBlocksAreOverwritten) {
+  const Chunk chunk = write_chunk();
+  create_clone();
+  const BlockSet lost = lose_row(chunk);
+  ASSERT_TRUE(run(management::start_flattening(cluster->make_context(), {"clone"})));
+  run_for(10s);
+
+  discard_in_both_volumes("clone", lost);
+  delete_snapshot(kVolume, "old");
+  expect_full_recovery();
+  EXPECT_THAT(find_failing_blocks(connect(attach_volume("clone"))), IsEmpty());
+}
+
+TEST_P(DamageTest, LostRunPageOfADeletedSnapshotEndsWhenItsCloneDiscardsTheBlocks) {
+  const Chunk pages = write_run_pages();
+  create_clone();
+  for (const uint32_t index : {1, 8, 9, 10}) {
+    damage_cell(pages, index, 0);
+  }
+  discard_in_both_volumes("clone", list_reported_blocks(/*is_deep=*/true).at("clone"));
+  delete_snapshot(kVolume, "old");
+  expect_full_recovery();
+  EXPECT_THAT(find_failing_blocks(connect(attach_volume("clone"))), IsEmpty());
 }
 
 TEST_P(DamageTest, ConnectionResetDuringACheckIsNotReportedAsLoss) {

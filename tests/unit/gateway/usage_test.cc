@@ -139,6 +139,24 @@ TEST_F(UsageTest, DeletedParentIsFreedIfItsClonesInheritFromDifferentSnapshots) 
   EXPECT_EQ(read_contents("second"), "bddddddd");
 }
 
+TEST_F(UsageTest, DataThatOnlyTwoDeletedSnapshotsHoldIsFreed) {
+  start_cluster();
+  write_range(kVolume, kEighth, 7 * kEighth, 0);
+  ASSERT_TRUE(run(management::create_snapshots(make_context(), {{kVolume, "kept"}})));
+  write_range(kVolume, kEighth, 7 * kEighth, 'b');
+  for (const std::string clone : {"first", "second"}) {
+    create_clones({clone});
+    ASSERT_TRUE(run(management::delete_snapshots(make_context(), {{kVolume, "base"}})));
+    write_range(kVolume, 7 * kEighth, kBlockSize, 0);
+  }
+  expect_cluster_bytes(kMiB);
+  for (const std::string volume : {kVolume, "first", "second"}) {
+    write_range(volume, kEighth, 7 * kEighth, 0);
+  }
+  expect_cluster_bytes(3 * kEighth);
+  EXPECT_EQ(read_contents("second"), "a" + std::string(7, 0));
+}
+
 TEST_F(UsageTest, CloneHasTheSameFiguresInEveryListing) {
   start_cluster();
   create_clones({"clone"});

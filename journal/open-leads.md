@@ -31,10 +31,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
-- After a restore, a snapshot's view may keep an abandoned parent and loop. Deleting a dirty bitmap's base may give `EIO`.
+- Deleting a dirty bitmap's base may give `EIO`.
 - A relay in another PID namespace than QEMU identifies no process, so it may store no displacement.
 - A displaced guest may hang instead of failing after its relay restarts.
-- Pinned segments, held snapshots and runs can outgrow a message. A lost map leaf blocks compaction without being listed.
+- Pinned segments, held snapshots and runs can outgrow a message.
 
 ## Simulation
 
@@ -44,7 +44,6 @@ These seeds fail at commit 769a0e2, and have not been analyzed. Any change redra
 |---|---|
 | Four fragments stay missing unreported; probably the delayed edit that is fixed | 5209283 |
 | A recovery stays unfinished | 5207550, 7016808 |
-| `ENOSPC`, or space that stays used | 5313963, 5312838, 5313094 |
 
 Seed 9102088 fails at commit 8c0a61f: a finalization calls a running metadata node down, 3.3 s after the new leader's power
 loss. Probably its heartbeat waits on the dead connection for `kControlAttemptTimeout`, which exceeds the node timeout.

@@ -8,4 +8,4 @@ versions shared counted for neither.
 **Fix.** Consecutive hidden versions count together: their written blocks, less those that the next version still shows. That version's
 measurement gets one more count. A bound from the existing counts fails, because they do not tell those blocks from the ones of an older snapshot.
 
-**Test.** `UsageTest.DataThatOnlyTwoDeletedSnapshotsHoldIsFreed`.
+**Tests.** `UsageTest.DataThatOnlyTwoDeletedSnapshotsHoldIsFreed` and `test_data_of_two_deleted_snapshots_is_reclaimed`.

@@ -23,6 +23,22 @@ def create_template(cluster):
     return client
 
 
+def test_data_of_two_deleted_snapshots_is_reclaimed(cluster):
+    create_template(cluster).write(8 * MIB, b"second")
+    cluster.run("snapshot", "create", "template@second")
+    cluster.run("volume", "clone", "template@second", "other")
+    cluster.run("snapshot", "delete", "template@base", "template@second", "--yes")
+    for name in ("template", "vm", "other"):
+        Client(cluster.attach(name)).discard(0, 8 * MIB)
+        cluster.run("volume", "detach", name, "--force")
+
+    def is_reclaimed():
+        total = cluster.run_json("volume", "usage", "--total")
+        return total["usage_current"] and total["deleted_snapshot_bytes"] < MIB
+
+    wait_until(is_reclaimed, "the 8 MiB that nothing shows are freed")
+
+
 def test_usage_of_one_volume_names_the_dependents(cluster):
     create_template(cluster).write(0, b"n" * MIB)
     cluster.run("snapshot", "delete", "template@base", "--yes")

@@ -21,13 +21,26 @@ reply does not leave the volume without a writer.
 **Rejected.** A wall-clock time in each commit would survive restarts, but make safety depend on clock steps. A margin of 10% would
 refuse most migrations whose switchover falls into a partition.
 
-**Cost.** One request a second for each guest that has not written. A valid first write gets `EPERM` if the source wrote after the relay's last
-poll, and one of these delays it: a pause or restart of the relay, a restart of both the gateway and the shard's leader, or an outage
-1,000 times longer than the interval between the two writes.
+**Regressions.** That version refused valid migrations, and still missed some stale writes.
 
-**What remains.** Any takeover from a busy writer overtakes some of its writes, so the 0.5 s cannot be 0. A pause of the relay under 2 s is
-not detected. Clock rates that differ by over 0.1% shift the comparison by the excess. A restarted relay that has the writer
-takes another guest's resent first write for a new one. Refusing it failed `test_displaced_guests_stay_displaced_across_relay_restarts`, in
-which a valid takeover has the same requests.
+| Case | Cause | Fix |
+|---|---|---|
+| The gateway and all metadata nodes restart, or a long outage follows the source's last write closely. | The relay's version was up to 1 s old. | The query stays open until the version changes. Its reply has the age of the last write, so one that arrives just after the guest's write still counts. |
+| The relay pauses before the switchover, or for under 2 s. | Only a pause of 2 s counted, and then for all writes of the next 2 s. | `RequestClock` ticks every 25 ms, and backdates only the writes of the two ticks after a late one. |
+| The relay restarts. | QEMU reconnects only for a request, so a new write looked like a resent one. It was always refused, or always accepted if the relay also had the writer. | QEMU closes its dead socket when it has a request. The relay stores that socket's inode number, and the next relay watches it with `sock_diag`. The write's age counts from the last time at which it was open. |
 
-**Tests.** `RelayClaimTest`, `test_delayed_writes.py`, `test_replaced_relay.py`.
+Two alternatives were rejected for the restart. A bound from QEMU's reconnection backoff fails for a stopped process, and for any other
+client. A second process that holds the guests' sockets dies with the relay's control group.
+
+**Cost.** Until its guest's first write, a relay wakes 40 times a second. While another client writes, it also sends up to 100 queries a second,
+and rewrites its file 5 times.
+
+**What remains.** Any takeover from a busy writer overtakes some of its writes, so the 0.5 s cannot be 0. A pause of the relay under 50 ms is
+not detected. Clock rates that differ by over 0.1% shift the comparison by the excess.
+
+A valid first write is refused if it is issued while the relay is down or paused, and the source has also written in that time: nothing records
+their order. After a restart, the same holds for a guest that is stopped by a signal, or is in another network namespace. A libvirt domain keeps
+its socket when a request fails, so the write after `virsh resume` counts as new, unless the killed relay had received it.
+
+**Tests.** `RelayClaimTest`, `DelayedWriteCompletesAMigrationIfTheSourceStaysStopped`, `test_delayed_writes.py`, `test_replaced_relay.py`,
+`test_migration_faults.py`.

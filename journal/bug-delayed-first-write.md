@@ -29,11 +29,26 @@ migration after an outage of a minute. The second discounted the age by 10%, and
 **Cost.** A guest's first write takes one more handshake. A direct client's takes a delayed TCP acknowledgement, about 40 ms.
 A direct destination in a gateway group must be able to reconnect.
 
-**What remains.** NBD requests have no timestamp, and a server cannot make a client answer. So these pairs of histories are the same
-bytes at the gateway:
+A direct client's resent write is refused if an earlier copy reached the holder over 2 s before, and another client has written
+since. That client stays refused until the gateway closes the volume.
 
-| Must be refused | Must succeed | Choice |
-|---|---|---|
-| A direct destination resends its first write after the source was resumed. | It sends that write for the first time, after a gateway restart. | Accept. Refusing would fail every direct migration that overlaps a restart. |
-| A load balancer delivers the write of a dead destination. | It delivers that of a live one, which cannot reconnect. | Close the connection in a group. Outside a group, a proxy hides the dead client. |
+**What remains: a resend whose first copy reached no gateway.** No server can decide it. Take this history: the destination
+connects, the gateway restarts, the source reconnects and writes, and the destination reconnects and writes. Either the destination has
+issued that write just now, after the switchover, or before the source's write, on its dead connection. The second case adds only a send
+that no process of the cluster receives, and NBD requests have no timestamp. So the cluster's inputs are equal, while [the rules](../docs/nbd.md#writers) require the first
+write to succeed and the second to fail. `known_issues/test_displacement.py` runs both cases.
+
+| Attempt | Why it fails |
+|---|---|
+| Refuse the first write of a client that has reconnected. | Every direct migration that overlaps a gateway restart fails. |
+| Hold that write until the source disconnects. | QEMU's source stays connected after a migration, until it is told to quit. |
+| Hold it for some seconds, and refuse it if the source writes. | A resumed source need not write again, and a stopped one is equally silent. |
+| Take the source's last flush as the switchover. | A guest flushes too. |
+
+The gateway accepts the write.
+
+**What remains: a destination behind a load balancer.** The balancer delivers the same bytes for a dead destination, whose source has been
+resumed, as for a live one. Only a reconnection distinguishes them. So a group fails the first write of a destination that cannot reconnect
+(`known_issues/test_refused_writers.py`), and outside a group a proxy hides a dead one.
+
 **Tests.** `DelayedWriteTest`, `DelayedWriteFixture`, `test_later_writer_displaces_a_guest_that_connected_after_it`.

@@ -14,5 +14,14 @@ Cost: a reader that connects with the last writer's URI now needs `--force` whil
 the gateway cannot distinguish it from that writer. The detach of an unopened volume asks its gateways.
 No format changes.
 
-Still open: a relay reconnects only at its guest's next request, so no gateway knows of a guest that has been
-idle since the restart. `tests/integration/known_issues/test_guards.py` shows it.
+## Guests that do not write
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The guest has been idle since a gateway restart or a move. | Its relay reconnected only at the next request. | It reconnects at once. The guard waits until the gateway has run for 2 s. |
+| The guest has not written since its migration. | Only the writing client counted. | A relay's guest that is not displaced counts, once any client has written. Its version query identifies it. |
+| `relay remove` after a SIGKILL of the relay | Only open connections counted. | The relay's file records which processes were connected. One that still runs needs `--force`. |
+| A reader of a shared volume or of a snapshot needed `--force`. | Such an attachment has only client 0, which counted as the writer. | That rule applies only to exclusive attachments. |
+
+The test is `tests/integration/test_guards_of_idle_guests.py`. Cost: a reader through a relay now needs `--force` on a volume that has been
+written. A direct client that has not reconnected, and a guest whose relay is down, remain unknown to every gateway.

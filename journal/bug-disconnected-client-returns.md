@@ -19,7 +19,9 @@ an unused URI from before finalization, unless the gateway has held the attachme
 attachment open until the first claim.
 
 **What remains.** The revocation check of a relay of release 0.2.0 is a `GO`, as is the handshake of a guest whose first request is then
-lost. Recording a client only at its first request would restore this bug for that guest.
+lost. Recording a client only at its first request would restore this bug for that guest, and so would a short delay of the record.
+A further shard command could mark the client as unused again, if its connection closes at once without a request. That is not built. Before
+finalization the shard may store nothing, so a restarted gateway cannot know that a URI is unused.
 
 **Tests.** `test_writer_displaces_an_earlier_client_that_has_lost_its_connection`,
 `test_unused_uri_survives_a_later_writer_before_finalization`.

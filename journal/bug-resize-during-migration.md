@@ -4,7 +4,10 @@
 - **Symptom:** The migrated guest got EIO for a block that it had written on the source.
 - **Cause:** The destination keeps the size of its own NBD handshake.
 - **Fix:** The command asks QEMU for a migration before and after its work, on the source and on the destination. The
-  source cannot see a destination that was started before `volume resize` and to which no migration has begun, so that
-  order remains a known issue.
+  source cannot see a destination that was started before `volume resize` and to which no migration has begun, so its
+  relay refuses the larger connection while the gateway reports a guest with a later URI. A destination without a relay, or with the source's
+  URI, is not reported.
+- **Rejected:** Growing the waiting destination. QEMU checks requests against the size of its handshake.
+- **Cost:** Any running guest with a later URI that is not displaced prevents the resize.
 - **Test:** `test_guest_resize.py::test_resize_is_refused_until_a_migration_has_ended`, which fails with release
-  0.2.0.
+  0.2.0, and `test_resize_is_refused_while_a_destination_waits`.

@@ -22,6 +22,9 @@ class ClientConnection : public ListHook {
   // Returns when the connection has ended or has been detached.
   Task<> serve_requests();
 
+  // Closes the connection without a reply to its remaining requests.
+  void abort(const Error& error) { transmission_->end_connection(std::unexpected(error)); }
+
   // Stops reading from `connections`, and detaches them once all of their requests are answered. If
   // that has not happened by `deadline`, they continue, and the result is empty.
   static Task<std::vector<DetachedConnection>> try_detach_all(

@@ -178,6 +178,14 @@ Task<> Gateway::run_volume(std::shared_ptr<OpenVolume> open_volume) {
   open_volume->activity.volume = 0;  // Its remaining connections are fenced.
   // The write path refers to the writes in progress, which now end soon.
   co_await open_volume->writer.wait_until_idle();
+  // An idle relay then reconnects to the new holder, where its guest prevents a detach.
+  if (const auto lease = co_await open_volume->volume.wait_for_lease();
+      has_error(lease, ErrorCode::kConflict)) {
+    co_await yield_to_loop();  // Sends the last replies.
+    for (ClientConnection& connection : open_volume->connections) {
+      connection.abort(lease.error());
+    }
+  }
 }
 
 // Runs while this thread has volumes.

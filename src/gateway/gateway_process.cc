@@ -113,7 +113,8 @@ Status run_gateway_process(GatewayProcessOptions options) {
   }
   // The RPC address is bound last, so a listener on it implies the NBD listeners.
   rpc::Server counter_server(node.get_runtime(), {.requires_revocations = true});
-  counter_server.handle(methods::kGetVolumeActivity, get_volume_activity);
+  counter_server.handle(methods::kGetVolumeActivity,
+                        std::bind_front(get_volume_activity, node.loop->get_clock().get_time()));
   RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
 
   // The lock must outlive every thread that serves a volume.

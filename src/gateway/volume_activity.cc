@@ -50,8 +50,9 @@ void VolumeActivity::set_name(const std::string& name) {
 }
 
 Task<Result<proto::VolumeActivity>> get_volume_activity(
-    proto::GetVolumeActivityRequest /*request*/) {
+    Instant process_start_time, proto::GetVolumeActivityRequest /*request*/) {
   proto::VolumeActivity response;
+  response.set_uptime_nanoseconds((get_time() - process_start_time).count());
   Registry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);
   for (const auto& [activity, entry] :

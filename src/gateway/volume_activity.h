@@ -26,6 +26,7 @@ class VolumeActivity {
 };
 
 // Returns the counts of all threads of this process.
-Task<Result<proto::VolumeActivity>> get_volume_activity(proto::GetVolumeActivityRequest request);
+Task<Result<proto::VolumeActivity>> get_volume_activity(Instant process_start_time,
+                                                        proto::GetVolumeActivityRequest request);
 
 }  // namespace caldera

@@ -29,6 +29,10 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
             .disk = open_volume_->activity.disk},
       connection_{.client = client,
                   .is_displaced = is_client_displaced(description.displaced_clients(), client)} {
+  if (open_volume_->arbiter.has_successor(client)) {
+    info_.description += open_volume_->volume.get_writing_client() ? nbd::kWriterSuccessorSuffix
+                                                                   : nbd::kSuccessorSuffix;
+  }
   open_volume_->activity.set_name(description.name());
   open_volume_->activity.volume = description.volume();
 }
@@ -53,13 +57,18 @@ void VolumeDevice::publish_writer_presence() {
   open_volume_->activity.has_writer = open_volume_->arbiter.has_connected_writer();
 }
 
-Result<uint64_t> VolumeDevice::query_version() {
+Result<nbd::VersionReply> VolumeDevice::query_version() {
   if (info_.allows_multiple_connections) {
     return BlockDevice::query_version();
   }
   connection_.query_time = get_time();
+  if (!std::exchange(connection_.is_relayed_guest, true)) {
+    publish_writer_presence();
+  }
   ASSIGN_OR_RETURN(const Version version, open_volume_->volume.get_current_version());
-  return open_volume_->writer.is_idle() ? version.value : nbd::kUnstableVersion;
+  return nbd::VersionReply{
+      .version = open_volume_->writer.is_idle() ? version.value : nbd::kUnstableVersion,
+      .write_age_us = open_volume_->arbiter.get_last_write_age() / 1us};
 }
 
 Task<Status> VolumeDevice::claim_disk(Duration request_age) {
@@ -69,6 +78,12 @@ Task<Status> VolumeDevice::claim_disk(Duration request_age) {
   const Status status = co_await open_volume_->arbiter.elect_claimant(connection_, request_age);
   publish_writer_presence();
   co_return status;
+}
+
+void VolumeDevice::record_modification_request() {
+  if (!connection_.has_written) {
+    open_volume_->arbiter.record_first_request(connection_.client);
+  }
 }
 
 void VolumeDevice::record_acknowledgement(Instant arrival_time) {

@@ -47,8 +47,9 @@ class VolumeDevice final : public nbd::BlockDevice {
   const nbd::DeviceInfo& get_info() const override { return info_; }
   Task<Status> begin_transmission() override;
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
-  Result<uint64_t> query_version() override;
+  Result<nbd::VersionReply> query_version() override;
   Task<Status> claim_disk(Duration request_age) override;
+  void record_modification_request() override;
   void record_acknowledgement(Instant arrival_time) override;
   nbd::LivenessCheck get_liveness_check() const override;
   bool is_isolated() const override { return open_volume_->volume.is_isolated(); }

@@ -49,12 +49,19 @@ Task<Status> WriterArbiter::add_connection(Connection& connection) {
   }
   connected_clients_.insert(connection.client);
   if (connected_clients_.size() > kMaxConnectedClientCount) {
+    first_request_times_.erase(*connected_clients_.begin());
     connected_clients_.erase(connected_clients_.begin());
   }
   connection.serial = ++last_serial_;
   connection.open_time = connection.query_time = get_cached_time();
   connections_.push_back(connection);
   co_return Status();
+}
+
+void WriterArbiter::record_first_request(ClientId client) {
+  if (client != volume_.get_writing_client() && connected_clients_.contains(client)) {
+    first_request_times_.try_emplace(client, get_time());
+  }
 }
 
 void WriterArbiter::record_acknowledgement(Instant arrival_time) {
@@ -94,14 +101,51 @@ bool WriterArbiter::has_unrecorded_clients() const {
 
 bool WriterArbiter::has_connected_writer() const {
   const proto::OpenAttachmentResponse& description = volume_.get_description();
-  // The shard does not record which clients of a shared attachment wrote under earlier holders.
-  const bool are_writers_unknown =
-      description.is_shared() && !description.has_snapshot_version() && !volume_.is_first_holder();
+  const std::optional<ClientId> writing_client = volume_.get_writing_client();
   return std::ranges::any_of(connections_, [&](const Connection& connection) {
-    return connection.serial >= writer_serial_ &&
-           (connection.has_written || connection.client == volume_.get_writing_client() ||
-            are_writers_unknown);
+    if (description.has_snapshot_version()) {
+      return false;
+    }
+    // The shard does not record which clients of a shared attachment wrote under earlier holders.
+    if (description.is_shared()) {
+      return connection.has_written || !volume_.is_first_holder();
+    }
+    if (connection.client == writing_client) {
+      return connection.serial >= writer_serial_;
+    }
+    return writing_client && connection.is_relayed_guest && !connection.is_displaced;
   });
+}
+
+bool WriterArbiter::has_successor(ClientId client) const {
+  return client == volume_.get_writing_client().value_or(client) &&
+         std::ranges::any_of(connections_, [&](const Connection& connection) {
+           return connection.is_relayed_guest && !connection.is_displaced &&
+                  connection.client > client;
+         });
+}
+
+Instant WriterArbiter::get_last_write_time() const {
+  return std::max(
+      {last_write_time_, last_acknowledged_write_time_, volume_.get_inherited_write_time()});
+}
+
+Duration WriterArbiter::get_last_write_age() const {
+  const Instant now = get_time();
+  const Duration age = now - std::min(now, get_last_write_time());
+  return age - get_max_clock_error(age);
+}
+
+// An earlier copy of the write may have arrived on a connection that failed its liveness check.
+Status WriterArbiter::check_first_request_age(ClientId client) const {
+  const auto entry = first_request_times_.find(client);
+  if (entry == first_request_times_.end() || get_last_write_time() <= entry->second ||
+      get_time() - entry->second <= kMaxResendDelay) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "another client has written since client {} sent its first write, {} ms ago",
+                    client, (get_time() - entry->second) / 1ms);
 }
 
 bool WriterArbiter::is_outranked(const Connection& connection) const {
@@ -137,8 +181,7 @@ Task<Status> WriterArbiter::elect_claimant(Connection& connection, Duration requ
   const Instant earliest_request_time =
       connection.query_time - request_age - get_max_clock_error(request_age);
   co_await claims_.join();
-  const Instant write_time = std::max(
-      {last_write_time_, last_acknowledged_write_time_, volume_.get_inherited_write_time()});
+  const Instant write_time = get_last_write_time();
   // A client repeats an accepted claim if the reply is lost. Its takeover ended the other's writes.
   const bool may_be_repeated =
       connection.client == volume_.get_writing_client() && last_write_time_ == Instant::min();
@@ -162,6 +205,9 @@ Task<Status> WriterArbiter::elect_claimant(Connection& connection, Duration requ
 
 Task<Status> WriterArbiter::elect_writer(Connection& connection) {
   if (!connection.claim && connection.client != volume_.get_writing_client()) {
+    if (!connection.is_displaced) {
+      CO_RETURN_IF_ERROR(log_refusal(volume_, check_first_request_age(connection.client)));
+    }
     claims_.spawn(claim_attachment(connection.client, connection.claim.emplace()));
   }
   if (connection.claim) {

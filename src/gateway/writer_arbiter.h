@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "gateway/volume.h"
@@ -26,6 +27,7 @@ class WriterArbiter {
     Instant query_time;  // Of its last version query, or `open_time`. A claim is sent after it.
     bool is_displaced = false;
     bool has_written = false;
+    bool is_relayed_guest = false;  // It has sent a version query.
     std::optional<Future<Status>> claim;
   };
 
@@ -38,6 +40,9 @@ class WriterArbiter {
 
   // Call when a client announces that it disconnects. It will not replace that connection.
   void record_disconnect() { ++disconnect_count_; }
+
+  // Call when a write arrives on a connection of `client` that has not written.
+  void record_first_request(ClientId client);
 
   void record_write() { last_write_time_ = get_cached_time(); }
 
@@ -58,10 +63,15 @@ class WriterArbiter {
   bool has_unrecorded_clients() const;
 
   // Whether an open connection that is not displaced has written, or may replace one that has.
+  // That includes a relay's guest, which may have been migrated and not have written since.
   bool has_connected_writer() const;
 
+  // Whether no other client is the writer, and a relay's guest that attached later is connected.
+  bool has_successor(ClientId client) const;
+
   // Makes `connection` the writer. kFenced: its client has been displaced. kPermissionDenied: a
-  // newer connection of its client has written, or the shard has refused the claim. kUnavailable:
+  // newer connection of its client has written, the claim is refused, or another client has written
+  // since a much earlier copy of this write arrived. kUnavailable:
   // the client must show that it is alive, by repeating the write on a new connection.
   Task<Status> elect_writer(Connection& connection);
 
@@ -70,14 +80,19 @@ class WriterArbiter {
   // the result depends on the claim's time in transit, so the client must repeat it.
   Task<Status> elect_claimant(Connection& connection, Duration request_age);
 
+  // Returns a lower bound for the time since the arrival of any connection's last write.
+  Duration get_last_write_age() const;
+
   // Increases whenever the writer changes.
   uint64_t get_term() const { return term_; }
 
   bool is_idle() const { return claims_.empty(); }
 
  private:
+  Instant get_last_write_time() const;
   bool is_listed_as_unused(ClientId client) const;
   std::set<ClientId> list_earlier_used_clients(ClientId client) const;
+  Status check_first_request_age(ClientId client) const;
   bool is_outranked(const Connection& connection) const;
   bool has_possible_successor(const Connection& writer) const;
   void record_election();
@@ -87,6 +102,7 @@ class WriterArbiter {
   bool may_be_proxied_;
   IntrusiveList<Connection> connections_;
   std::set<ClientId> connected_clients_;  // The highest that have connected to this object.
+  std::map<ClientId, Instant> first_request_times_;  // Of those that were not the writer.
   uint64_t last_serial_ = 0;
   uint64_t disconnect_count_ = 0;
   uint64_t writer_serial_ = 0;  // 0 until a connection of the writing client has written.

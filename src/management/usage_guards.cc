@@ -17,6 +17,8 @@ using VolumeNames = std::map<uint64_t, std::string>;  // By identifier.
 constexpr int kWriterPollCount = 20;
 constexpr Duration kWriterPollInterval = 100ms;
 constexpr Duration kGatewayQueryTimeout = 1s;
+// The time for the relays to reconnect to a gateway that has restarted.
+constexpr Duration kReconnectionDelay = 2s;
 
 struct WriterSurvey {
   std::vector<std::string> written_volumes;
@@ -25,7 +27,12 @@ struct WriterSurvey {
 
 Task<> survey_gateway(StatisticsClient& statistics, NodeInfo gateway, VolumeNames volumes,
                       WriterSurvey& survey) {
-  const auto activity = co_await statistics.fetch_volume_activity(gateway);
+  auto activity = co_await statistics.fetch_volume_activity(gateway);
+  if (activity && activity->has_uptime_nanoseconds() &&
+      Duration(activity->uptime_nanoseconds()) < kReconnectionDelay) {
+    co_await sleep_for(kReconnectionDelay - Duration(activity->uptime_nanoseconds()));
+    activity = co_await statistics.fetch_volume_activity(gateway);
+  }
   if (!activity) {
     survey.silent_gateways.push_back(gateway.name);
     co_return;

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "nbd/disk_state.h"
 #include "nbd/operation.h"
+#include "nbd/wire.h"
 #include "runtime/task.h"
 
 namespace caldera::nbd {
@@ -53,7 +54,7 @@ class BlockDevice {
 
   // Returns a number that changes with each modification, or kUnstableVersion. kBusy: the client
   // must repeat the query.
-  virtual Result<uint64_t> query_version() {
+  virtual Result<VersionReply> query_version() {
     return make_error(ErrorCode::kUnsupported, "the device has no version");
   }
 
@@ -63,6 +64,9 @@ class BlockDevice {
   virtual Task<Status> claim_disk(Duration /*request_age*/) {
     co_return make_error(ErrorCode::kUnsupported, "the device accepts no claim");
   }
+
+  // Called with the header of a valid modification, before its payload is received.
+  virtual void record_modification_request() {}
 
   // Returns the check that precedes the connection's next modification.
   virtual LivenessCheck get_liveness_check() const { return LivenessCheck::kNone; }

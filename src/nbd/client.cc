@@ -141,6 +141,12 @@ Client::Progress Client::get_progress() const {
           .queued_bytes = stream_->get_queued_bytes()};
 }
 
+Task<> Client::wait_for_failure() {
+  while (!failure_) {
+    co_await failed_.wait();
+  }
+}
+
 void Client::abort(std::string message) {
   receiver_.cancel_all();
   fail_calls(std::move(message));
@@ -150,6 +156,7 @@ Task<> Client::run_receiver() { fail_calls((co_await receive_replies()).error().
 
 void Client::fail_calls(std::string message) {
   failure_ = Error{ErrorCode::kUnavailable, std::move(message)};
+  failed_.notify_all();
   for (const auto& [cookie, request] : std::exchange(sent_requests_, {})) {
     if (request.call != nullptr) {
       request.call->result = std::unexpected(*failure_);

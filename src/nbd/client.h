@@ -52,6 +52,9 @@ class Client {
   Progress get_progress() const;
   bool has_failed() const { return failure_.has_value(); }
 
+  // Resumes once the connection has failed or has been aborted.
+  Task<> wait_for_failure();
+
   // Makes all current and later calls fail with kUnavailable and `message`.
   void abort(std::string message);
 
@@ -78,6 +81,7 @@ class Client {
   bool is_retry_requested_ = false;
   HashMap<uint64_t, SentRequest> sent_requests_;
   std::optional<Error> failure_;
+  WaitQueue failed_;
   TaskScope receiver_;
 };
 

@@ -3,12 +3,11 @@
 namespace caldera::nbd {
 namespace {
 
-constexpr Duration kPollInterval = 1s;
+constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kClaimRetryDelay = 20ms;
-constexpr Duration kPauseCheckInterval = 500ms;
-// A shorter time between two checks can result from load, and must not fail a migration.
-constexpr Duration kMinPauseDuration = 2s;
-constexpr Duration kMaxArrivalDelay = 2s;
+constexpr Duration kPollRetryDelay = 100ms;
+constexpr Duration kUnsupportedPollInterval = 1s;
+constexpr Duration kStoreInterval = 200ms;
 
 Task<Result<Buffer>> call_once(ReconnectingClient& client, Command command, uint64_t offset,
                                uint32_t length) {
@@ -20,21 +19,23 @@ Task<Result<Buffer>> call_once(ReconnectingClient& client, Command command, uint
 
 }  // namespace
 
-DiskClaimant::DiskClaimant(ReconnectingClient& client, std::optional<uint64_t> stored_version,
-                           VersionStore store_version)
+DiskClaimant::DiskClaimant(ReconnectingClient& client, uint64_t stored_version,
+                           std::optional<Instant> idle_time, VersionStore store_version)
     : client_(client),
       store_version_(std::move(store_version)),
-      version_(stored_version.value_or(kUnstableVersion)),
-      last_run_time_(stored_version ? Instant() : get_time()) {
-  tasks_.spawn(detect_pauses());
+      version_(stored_version),
+      clock_(std::in_place, idle_time) {
   tasks_.spawn(poll_version());
+  tasks_.spawn(store_versions());
 }
 
-void DiskClaimant::record_write_request() {
-  if (!request_time_) {
-    request_time_ = detect_recent_pause() ? pause_start_time_ : get_time();
-    tasks_.cancel_all();
+bool DiskClaimant::record_write_request() {
+  if (request_time_) {
+    return false;
   }
+  request_time_ = get_earliest_request_time();
+  clock_.reset();
+  return true;
 }
 
 Task<Result<bool>> DiskClaimant::claim_disk() {
@@ -58,51 +59,54 @@ Task<Result<bool>> DiskClaimant::claim_disk() {
   }
 }
 
-bool DiskClaimant::detect_recent_pause() {
-  const Instant previous_run_time = std::exchange(last_run_time_, get_time());
-  if (last_run_time_ - previous_run_time >= kMinPauseDuration) {
-    if (previous_run_time >= arrival_deadline_) {
-      pause_start_time_ = previous_run_time;
-    }
-    arrival_deadline_ = last_run_time_ + kMaxArrivalDelay;
-  }
-  return last_run_time_ < arrival_deadline_;
+Instant DiskClaimant::get_earliest_request_time() const {
+  return request_time_ ? *request_time_ : clock_.value().get_earliest_request_time();
 }
 
-Task<> DiskClaimant::detect_pauses() {
-  while (true) {
-    detect_recent_pause();
-    co_await sleep_for(kPauseCheckInterval);
-  }
-}
-
+// No poll is sent after the first write's arrival, since the gateway would take it for the claim's.
+// The open one may still report a write that has preceded it.
 Task<> DiskClaimant::poll_version() {
-  while (!client_.is_displaced()) {
-    const Result<uint64_t> version = co_await query_version();
-    if (has_error(version, ErrorCode::kPermissionDenied)) {
+  while (co_await client_.ensure_connection() && !client_.is_displaced() && !request_time_) {
+    const Result<VersionReply> reply = co_await query_version(version_);
+    if (has_error(reply, ErrorCode::kPermissionDenied)) {
       co_return;
     }
-    if (version && *version != kUnstableVersion && *version != version_ && !detect_recent_pause()) {
-      version_ = *version;
+    if (!reply) {
+      co_await sleep_for(has_error(reply, ErrorCode::kBusy) ? kPollRetryDelay
+                                                            : kUnsupportedPollInterval);
+      continue;
+    }
+    const std::chrono::microseconds write_age(reply->write_age_us.value());
+    if (reply->version != kUnstableVersion &&
+        get_time() - write_age <= get_earliest_request_time()) {
+      version_ = reply->version;
+    }
+    co_await sleep_for(kMinPollInterval);
+  }
+}
+
+Task<> DiskClaimant::store_versions() {
+  for (uint64_t stored_version = version_; !request_time_;) {
+    co_await sleep_for(kStoreInterval);
+    if (std::exchange(stored_version, version_) != version_) {
       store_version_(version_);
     }
-    co_await sleep_for(kPollInterval);
   }
 }
 
 // The claim directly follows the reply to a query, so the gateway can bound its time in transit.
 Task<Status> DiskClaimant::attempt_claim() {
-  CO_ASSIGN_OR_RETURN(const uint64_t version, co_await query_version());
-  const bool is_unchanged = version == version_ && version != kUnstableVersion;
+  CO_ASSIGN_OR_RETURN(const VersionReply reply, co_await query_version(kUnstableVersion));
+  const bool is_unchanged = reply.version == version_ && version_ != kUnstableVersion;
   const Duration request_age = is_unchanged ? Duration() : get_time() - request_time_.value();
   CO_RETURN_IF_ERROR(co_await call_once(client_, Command::kClaim, request_age / 1us, 0));
   co_return Status();
 }
 
-Task<Result<uint64_t>> DiskClaimant::query_version() {
-  CO_ASSIGN_OR_RETURN(const Buffer reply,
-                      co_await call_once(client_, Command::kQueryVersion, 0, sizeof(BigUint64)));
-  co_return load_record<BigUint64>(reply.get_bytes()).value();
+Task<Result<VersionReply>> DiskClaimant::query_version(uint64_t known_version) {
+  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await call_once(client_, Command::kQueryVersion,
+                                                             known_version, sizeof(VersionReply)));
+  co_return load_record<VersionReply>(reply.get_bytes());
 }
 
 }  // namespace caldera::nbd

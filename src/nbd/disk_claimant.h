@@ -1,45 +1,44 @@
 #pragma once
 
 #include "nbd/reconnecting_client.h"
+#include "nbd/request_clock.h"
 
 namespace caldera::nbd {
 
 // Makes a client the writer of a gateway's disk, unless another has written since this client's
-// first write was issued. Until that write, it polls the disk's version. A version that is
-// unchanged at the claim shows without a clock that nobody has written. Otherwise the write's age
-// decides.
+// first write was issued. Until that write, it keeps a query for the disk's next version open. A
+// version that is unchanged at the claim shows without a clock that nobody has written. Otherwise
+// the write's age decides.
 class DiskClaimant {
  public:
   using VersionStore = std::function<void(uint64_t version)>;
 
-  // `client` must outlive this object. `stored_version` is the last argument of `store_version` in
-  // an earlier process, if the guest may resend a first write that it has issued since then.
-  DiskClaimant(ReconnectingClient& client, std::optional<uint64_t> stored_version,
-               VersionStore store_version);
+  // `client` must outlive this object. If the guest has reconnected after a restart of the relay,
+  // `stored_version` is the earlier process's last argument of `store_version`, and `idle_time` is
+  // that of RequestClock.
+  DiskClaimant(ReconnectingClient& client, uint64_t stored_version,
+               std::optional<Instant> idle_time, VersionStore store_version);
 
-  // Call when a write is issued, before claim_disk(). Only the first call has an effect.
-  void record_write_request();
+  // Call when a write's header arrives, before claim_disk(). Returns whether it is the first.
+  bool record_write_request();
 
   // Returns false if the client is displaced, or if another may have written while its first write
   // was delayed. Fails like ReconnectingClient::call().
   Task<Result<bool>> claim_disk();
 
  private:
-  // Returns whether this process has recently not run, so that a write may precede its arrival.
-  bool detect_recent_pause();
-  Task<> detect_pauses();
+  Instant get_earliest_request_time() const;
   Task<> poll_version();
+  Task<> store_versions();
   Task<Status> attempt_claim();
   // kBusy: the query must be repeated.
-  Task<Result<uint64_t>> query_version();
+  Task<Result<VersionReply>> query_version(uint64_t known_version);
 
   ReconnectingClient& client_;
   VersionStore store_version_;
-  uint64_t version_;                     // The last one received before `request_time_`.
+  uint64_t version_;                     // The last one whose writes precede the first write.
+  std::optional<RequestClock> clock_;    // Absent once `request_time_` is set.
   std::optional<Instant> request_time_;  // A lower bound for that of the first write.
-  Instant last_run_time_;
-  Instant pause_start_time_;
-  Instant arrival_deadline_;  // For the writes that were issued during the last pause.
   TaskScope tasks_;
 };
 

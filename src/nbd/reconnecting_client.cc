@@ -100,6 +100,18 @@ bool ReconnectingClient::overlaps_earlier_modification(const Modification& modif
   return &*first != &modification;
 }
 
+Task<> ReconnectingClient::maintain_connection() {
+  while (co_await ensure_connection()) {
+    const std::shared_ptr<Client> connection = connection_;
+    if (connection) {
+      co_await connection->wait_for_failure();
+    }
+    if (connection && connection == connection_) {
+      drop_connection({ErrorCode::kUnavailable, "the server has ended the connection"});
+    }
+  }
+}
+
 void ReconnectingClient::replace_connection() {
   if (connection_) {
     close_connection("the connection was replaced");
@@ -136,7 +148,7 @@ Task<Status> ReconnectingClient::ensure_connection() {
     if (connection) {
       open_timeout_ = kMinOpenTimeout;
       connection_ = *std::move(connection);
-      is_displaced_ = connection_->get_description().ends_with(kDisplacedSuffix);
+      description_ = connection_->get_description();
     } else if (connection.error().detail == kRefusedByPolicy) {
       co_return make_error(ErrorCode::kPermissionDenied, "{}", connection.error());
     } else if (std::exchange(last_error_, connection.error().message) !=

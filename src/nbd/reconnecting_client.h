@@ -31,7 +31,9 @@ class ReconnectingClient {
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
 
   // As of the last connection.
-  bool is_displaced() const { return is_displaced_; }
+  bool is_displaced() const { return description_.ends_with(kDisplacedSuffix); }
+  bool has_successor() const { return description_.ends_with(kSuccessorSuffix); }
+  bool is_writer_with_successor() const { return description_.ends_with(kWriterSuccessorSuffix); }
 
   // Like Client::call(). If it has to reconnect, it can also fail like connect(). See
   // to_retry_result() for a modification that it has resent.
@@ -43,6 +45,9 @@ class ReconnectingClient {
 
   // Reconnects if there is no connection. Fails like connect().
   Task<Status> ensure_connection();
+
+  // Replaces each failed connection without waiting for a request, until that fails.
+  Task<> maintain_connection();
 
   // Makes the unanswered and later requests use a new connection.
   void replace_connection();
@@ -66,7 +71,7 @@ class ReconnectingClient {
   TlsStarter start_tls_;
   std::optional<Duration> reconnection_timeout_;
   ExportDescriptor descriptor_{};
-  bool is_displaced_ = false;
+  std::string description_;
   std::shared_ptr<Client> connection_;         // Null while disconnected.
   IntrusiveList<Modification> modifications_;  // The unanswered ones, oldest first.
   WaitQueue modification_ended_;

@@ -15,29 +15,53 @@ constexpr Duration kNoSpaceRetryDelay = 1s;
 
 class Relay::RemoteDevice final : public BlockDevice {
  public:
-  RemoteDevice(Relay& relay, RelayWriters::Guest guest, std::unique_ptr<ReconnectingClient> client)
+  RemoteDevice(Relay& relay, RelayWriters::Guest guest, uint32_t socket,
+               std::unique_ptr<ReconnectingClient> client)
       : relay_(relay),
         guest_(std::move(guest)),
         client_(std::move(client)),
         info_{.size_bytes = client_->get_size(),
               .is_read_only = client_->has_flag(kExportReadOnly),
               .allows_multiple_connections = client_->has_flag(kExportCanMultiConn)},
-        open_term_(relay.writer_term_) {
-    relay_.connected_guests_.insert(guest_);
+        open_term_(relay.writer_term_),
+        state_{.is_connected = true,
+               .idle_socket = socket,
+               .needs_claim = !info_.allows_multiple_connections} {
+    registration_ = relay_.connected_guests_.emplace(guest_, info_.size_bytes);
+    tasks_.spawn(client_->maintain_connection());  // A detach then needs --force.
+    const std::optional<Instant> idle_time = relay_.take_idle_time(guest_);
+    if (idle_time) {
+      state_.version = relay_.writers_.open_guests[guest_].version;
+    }
+    relay_.store_guest(guest_, state_);
     if (!info_.allows_multiple_connections) {
-      claimant_.emplace(*client_, relay.add_guest(guest_),
-                        std::bind_front(&Relay::store_version, &relay, guest_));
+      claimant_.emplace(*client_, state_.version, idle_time, [this](uint64_t version) {
+        state_.version = version;
+        relay_.store_guest(guest_, state_);
+      });
     }
   }
 
   ~RemoteDevice() override {
-    relay_.connected_guests_.extract(guest_);
-    if (has_disconnected_ && !relay_.connected_guests_.contains(guest_)) {
+    relay_.connected_guests_.erase(registration_);
+    if (relay_.connected_guests_.contains(guest_)) {
+      return;
+    }
+    if (has_disconnected_) {
       relay_.remove_guest(guest_);
+    } else {
+      relay_.store_guest(guest_, {.version = state_.version, .needs_claim = state_.needs_claim});
     }
   }
 
   void record_disconnect() override { has_disconnected_ = true; }
+
+  void record_modification_request() override {
+    if (claimant_ && claimant_->record_write_request()) {
+      state_.idle_socket = 0;
+      relay_.store_guest(guest_, state_);
+    }
+  }
 
   const DeviceInfo& get_info() const override { return info_; }
 
@@ -78,11 +102,16 @@ class Relay::RemoteDevice final : public BlockDevice {
     if (writer_term_ != relay_.writer_term_) {
       co_return make_error(ErrorCode::kPermissionDenied, "another client has written the volume");
     }
-    co_return co_await write;
+    const Status status = co_await write;
+    // The gateway would accept this guest again on a newer connection, if its URI is the writer's.
+    if (has_error(status, ErrorCode::kPermissionDenied) &&
+        std::exchange(writer_term_, std::nullopt)) {
+      co_await relay_.record_claim(guest_, /*is_accepted=*/false);
+    }
+    co_return status;
   }
 
   Task<Status> send_claim() {
-    claimant_->record_write_request();
     const Semaphore::Permit lock = co_await relay_.write_lock_.acquire(UINT64_MAX);
     if (!is_claim_decided_ && !relay_.writers_.displaced.contains(guest_)) {
       // The gateway would rank this connection below that of a local guest that connected later.
@@ -121,6 +150,8 @@ class Relay::RemoteDevice final : public BlockDevice {
   std::optional<DiskClaimant> claimant_;  // Absent if all connections or none may write.
   DeviceInfo info_;
   uint64_t open_term_;
+  RelayWriters::OpenGuest state_;
+  decltype(Relay::connected_guests_)::iterator registration_;
   bool has_disconnected_ = false;
   bool is_claim_decided_ = false;
   std::optional<uint64_t> writer_term_;  // Absent unless the claim was accepted.
@@ -128,24 +159,28 @@ class Relay::RemoteDevice final : public BlockDevice {
   TaskScope tasks_;
 };
 
-Task<Status> Relay::serve_client(Stream& client, std::string process) {
+Task<Status> Relay::serve_client(Stream& client, std::string process, uint32_t socket) {
   CO_ASSIGN_OR_RETURN(Handshake handshake, co_await begin_handshake(client));
   // Only the limits of the connection apply, so a client that is paused is never disconnected.
   co_return co_await serve_connection(
-      client, std::move(handshake), std::bind_front(&Relay::open_device, this, std::move(process)),
+      client, std::move(handshake),
+      std::bind_front(&Relay::open_device, this, std::move(process), socket),
       {.memory = std::make_shared<MemoryBudget>(kTiB)});
 }
 
-Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string process,
+Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string process, uint32_t socket,
                                                               std::string export_name) {
   const RelayWriters::Guest* const guest =
       export_name.empty() ? find_default_export_guest(process) : nullptr;
-  const bool is_reconnection = guest != nullptr && !connected_guests_.contains(*guest);
+  const bool has_default_export = guest != nullptr;
   // This includes a second connection of the guest, which an online resize opens.
-  if (guest != nullptr) {
+  if (has_default_export) {
     export_name = guest->export_name;
   }
   CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(export_name));
+  const RelayWriters::Guest new_guest{process, target.local_export_name};
+  const bool is_reconnection = (has_default_export || writers_.open_guests.contains(new_guest)) &&
+                               !connected_guests_.contains(new_guest);
   CO_ASSIGN_OR_RETURN(auto client,
                       co_await ReconnectingClient::connect(network_, target.uri, target.start_tls,
                                                            {.first_connection = kOpenTimeout}));
@@ -155,12 +190,33 @@ Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string proces
                          "another client has written the volume since these settings were printed: "
                          "run 'caldera volume attach' again for this host");
   }
+  CO_RETURN_IF_ERROR(check_connection(new_guest, *client));
   if (export_name.empty() && !process.empty()) {
-    writers_.default_export_guests.insert({process, target.local_export_name});
+    writers_.default_export_guests.insert(new_guest);
     std::ignore = try_store_writers();
   }
-  co_return std::make_unique<RemoteDevice>(
-      *this, RelayWriters::Guest{std::move(process), target.local_export_name}, std::move(client));
+  co_return std::make_unique<RemoteDevice>(*this, new_guest, socket, std::move(client));
+}
+
+Status Relay::check_connection(const RelayWriters::Guest& guest,
+                               const ReconnectingClient& client) const {
+  const auto connection = connected_guests_.find(guest);
+  if (client.has_successor() && connection != connected_guests_.end() &&
+      connection->second < client.get_size()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the destination of a migration is connected, and would keep size {}",
+                      connection->second);
+  }
+  const auto has_export = [&](const auto& entry) {
+    return entry.first.export_name == guest.export_name;
+  };
+  if (client.is_writer_with_successor() && std::ranges::none_of(connected_guests_, has_export) &&
+      !guest.process.empty() && !writers_.open_guests.contains(guest)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "a guest with later settings is running, and its first write would displace "
+                      "this one: run 'caldera volume attach' again for this host");
+  }
+  return {};
 }
 
 Task<> Relay::record_claim(RelayWriters::Guest guest, bool is_accepted) {
@@ -189,21 +245,37 @@ const RelayWriters::Guest* Relay::find_default_export_guest(const std::string& p
   return nullptr;
 }
 
-std::optional<uint64_t> Relay::add_guest(const RelayWriters::Guest& guest) {
-  if (!writers_.open_guests.contains(guest)) {
-    store_version(guest, kUnstableVersion);
+void Relay::watch_inherited_guests(const GuestIdleCheck& is_idle) {
+  for (const auto& [guest, state] : writers_.open_guests) {
+    // The resent writes of the relay's own writer overtake no other client's.
+    if (guest != writers_.current) {
+      inherited_guests_.emplace(guest, Instant());
+      guest_watchers_.spawn(watch_guest(guest, state.idle_socket, is_idle));
+    }
   }
-  const auto inherited_guest = inherited_guests_.extract(guest);
-  // Among the guests of a relay that has the writer, the order of arrival decides.
-  if (!inherited_guest || writers_.open_guests.contains(writers_.current)) {
-    return std::nullopt;
-  }
-  return inherited_guest.mapped();
 }
 
-void Relay::store_version(const RelayWriters::Guest& guest, uint64_t version) {
+// A guest that fails one check is not checked again: after a pause, it holds its socket for a
+// moment although it has a request.
+Task<> Relay::watch_guest(RelayWriters::Guest guest, uint32_t socket, GuestIdleCheck is_idle) {
+  while (socket != 0 && inherited_guests_.contains(guest)) {
+    const Instant check_time = get_time();
+    if (!is_idle(guest.process, socket)) {
+      co_return;
+    }
+    inherited_guests_[guest] = check_time;
+    co_await sleep_for(RequestClock::kTickInterval);
+  }
+}
+
+std::optional<Instant> Relay::take_idle_time(const RelayWriters::Guest& guest) {
+  const auto entry = inherited_guests_.extract(guest);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
+}
+
+void Relay::store_guest(const RelayWriters::Guest& guest, const RelayWriters::OpenGuest& state) {
   if (!guest.process.empty()) {
-    writers_.open_guests[guest] = version;
+    writers_.open_guests[guest] = state;
     std::ignore = try_store_writers();
   }
 }

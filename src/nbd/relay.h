@@ -7,10 +7,14 @@
 
 #include "nbd/block_device.h"
 #include "nbd/uri.h"
+#include "nbd/wire.h"
 #include "runtime/semaphore.h"
+#include "runtime/task_scope.h"
 #include "runtime/tls_starter.h"
 
 namespace caldera::nbd {
+
+class ReconnectingClient;
 
 struct RelayTarget {
   Uri uri;
@@ -30,16 +34,27 @@ struct RelayWriters {
     friend auto operator<=>(const Guest&, const Guest&) = default;
   };
 
+  struct OpenGuest {
+    uint64_t version = kUnstableVersion;  // The last one that a DiskClaimant has stored.
+    bool is_connected = false;            // Stays set if the relay's process is killed.
+    // The guest's end of its connection. 0 if it is unknown or closed, or after a write request.
+    uint32_t idle_socket = 0;
+    bool needs_claim = false;  // False for a shared attachment and for a snapshot.
+  };
+
   Guest current;
   std::set<Guest> displaced;
   // Those that asked for the empty export name. A reconnection must not move one to a later URI.
   std::set<Guest> default_export_guests;
-  // Those that may write and have not sent DISC, with the last version that a DiskClaimant stored.
-  std::map<Guest, uint64_t> open_guests;
+  std::map<Guest, OpenGuest> open_guests;  // Those that have not sent DISC.
 };
 
 // May remove the guests that have exited.
 using RelayWritersStore = std::function<Status(RelayWriters& writers)>;
+
+// Whether `process` is running and still holds `socket`, its connection to an earlier relay. A
+// request would have made it close that socket and reconnect.
+using GuestIdleCheck = std::function<bool(const std::string& process, uint32_t socket)>;
 
 // Serves the local clients of one attachment.
 //
@@ -57,22 +72,29 @@ class Relay {
         writers_(std::move(writers)),
         store_writers_(std::move(store_writers)) {}
 
-  // Returns when `client`, which belongs to `process`, ends its connection. It has its own
+  // Returns when `client`, whose peer is `socket` of `process`, ends its connection. It has its own
   // connection to the target, so that the gateway tells clients apart. A write that gets ENOSPC is
   // repeated until there is space.
-  Task<Status> serve_client(Stream& client, std::string process = {});
+  Task<Status> serve_client(Stream& client, std::string process = {}, uint32_t socket = 0);
+
+  // Records for how long the guests of an earlier process stay idle, which bounds the age of the
+  // first write that each may resend. Checks them once before it returns.
+  void watch_inherited_guests(const GuestIdleCheck& is_idle);
 
  private:
   class RemoteDevice;
 
-  Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process,
+  Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process, uint32_t socket,
                                                          std::string export_name);
+  // Refuses a new connection of `guest` that a migration would leave with failing requests.
+  Status check_connection(const RelayWriters::Guest& guest, const ReconnectingClient& client) const;
   Task<> record_claim(RelayWriters::Guest guest, bool is_accepted);
   // Returns the default export guest of `process`, or null if it has none that is still open.
   const RelayWriters::Guest* find_default_export_guest(const std::string& process) const;
-  // Returns the stored version of `guest` if it may resend a first write, and otherwise nullopt.
-  std::optional<uint64_t> add_guest(const RelayWriters::Guest& guest);
-  void store_version(const RelayWriters::Guest& guest, uint64_t version);
+  Task<> watch_guest(RelayWriters::Guest guest, uint32_t socket, GuestIdleCheck is_idle);
+  // Returns the last known idle time of `guest` if it may resend a first write.
+  std::optional<Instant> take_idle_time(const RelayWriters::Guest& guest);
+  void store_guest(const RelayWriters::Guest& guest, const RelayWriters::OpenGuest& state);
   void remove_guest(const RelayWriters::Guest& guest);
   Status try_store_writers();
 
@@ -80,12 +102,13 @@ class Relay {
   RelayTargetFinder find_target_;
   RelayWriters writers_;
   RelayWritersStore store_writers_;
-  // The open guests of an earlier process that have not reconnected.
-  std::map<RelayWriters::Guest, uint64_t> inherited_guests_ = writers_.open_guests;
-  std::multiset<RelayWriters::Guest> connected_guests_;
+  // The open guests of an earlier process that have not reconnected, with their last idle times.
+  std::map<RelayWriters::Guest, Instant> inherited_guests_;
+  std::multimap<RelayWriters::Guest, uint64_t> connected_guests_;  // With their disks' sizes.
   // A claim takes all units, and a write takes one.
   Semaphore write_lock_{UINT64_MAX};
   uint64_t writer_term_ = 0;  // Increases with each accepted claim.
+  TaskScope guest_watchers_;
 };
 
 // Whether the server of `target` answers, and refuses the export as revoked.

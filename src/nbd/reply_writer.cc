@@ -44,8 +44,8 @@ void ReplyWriter::send_status(Command command, uint64_t cookie, ReplyError error
   record_queued_reply();
 }
 
-void ReplyWriter::send_version(uint64_t cookie, uint64_t version) {
-  send_records(SimpleReplyHeader{.error = 0, .cookie = cookie}, BigUint64(version));
+void ReplyWriter::send_version(uint64_t cookie, const VersionReply& reply) {
+  send_records(SimpleReplyHeader{.error = 0, .cookie = cookie}, reply);
   record_queued_reply();
 }
 
@@ -58,12 +58,13 @@ void ReplyWriter::send_reply_prefix() {
   }
 }
 
-void ReplyWriter::send_read_header(const Request& request) {
+void ReplyWriter::send_read_header(const Request& request, uint32_t start, uint32_t end) {
   if (uses_structured_replies_) {
-    const BigUint64 offset = request.offset;
-    send_records(
-        make_chunk_header(request.cookie, ChunkType::kOffsetData, sizeof(offset) + request.length),
-        offset);
+    const BigUint64 offset = request.offset + start;
+    ChunkHeader header =
+        make_chunk_header(request.cookie, ChunkType::kOffsetData, sizeof(offset) + end - start);
+    header.flags = end == request.length ? kChunkDone : 0;
+    send_records(header, offset);
   } else {
     send_records(SimpleReplyHeader{.error = 0, .cookie = request.cookie});
   }

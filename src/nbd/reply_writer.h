@@ -23,14 +23,15 @@ class ReplyWriter {
   void send_status(Command command, uint64_t cookie, ReplyError error);
 
   // Sends the reply to Command::kQueryVersion. Structured replies must not be in use.
-  void send_version(uint64_t cookie, uint64_t version);
+  void send_version(uint64_t cookie, const VersionReply& reply);
 
   // Sends the first byte of the next reply in advance, unless it is already sent. With structured
   // replies, that reply is then structured for any command.
   void send_reply_prefix();
 
-  // Sends the part of a successful read's reply that precedes the data.
-  void send_read_header(const Request& request);
+  // Sends the part of a successful read's reply that precedes its bytes from `start` to `end`. A
+  // simple reply has only one such part.
+  void send_read_header(const Request& request, uint32_t start, uint32_t end);
 
   // Sends and removes the results in Request::slices.
   void send_slices(Request& request);

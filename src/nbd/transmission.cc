@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
 constexpr size_t kMaxReadOperationCount = 128;
 constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kVersionQueryTimeout = 3s;
 constexpr Backoff kAcknowledgementBackoff{1ms, 20ms};
 
 ReplyError to_reply_error(ErrorCode code) {
@@ -73,6 +74,11 @@ Task<Status> Transmission::serve_requests() {
   co_return *outcome_;
 }
 
+void Transmission::pause_input() {
+  is_paused_ = true;
+  expire_version_query();
+}
+
 void Transmission::resume_input() {
   is_paused_ = false;
   state_changed_.notify_all();
@@ -80,7 +86,7 @@ void Transmission::resume_input() {
 
 bool Transmission::is_quiescent() const {
   return is_paused_ && !outcome_ && !is_parsing_request_ && requests_->get_request_count() == 0 &&
-         stream_.get_queued_bytes() == 0;
+         version_query_.empty() && stream_.get_queued_bytes() == 0;
 }
 
 Task<> Transmission::wait_until_quiescent() {
@@ -119,9 +125,12 @@ Task<Status> Transmission::receive_requests() {
       device_.record_disconnect();
       co_return co_await finish_requests();
     }
-    if (command == Command::kQueryVersion && header.length == sizeof(BigUint64) &&
+    if (command == Command::kQueryVersion && header.length == sizeof(VersionReply) &&
         !extensions_.has_structured_replies) {
-      CO_RETURN_IF_ERROR(co_await answer_version_query(header));
+      expire_version_query();
+      co_await version_query_.join();
+      version_query_deadline_ = get_time() + kVersionQueryTimeout;
+      version_query_.spawn(answer_version_query(header));
       continue;
     }
     if (command == Command::kClaim && header.length == 0) {
@@ -147,6 +156,9 @@ Task<Status> Transmission::receive_requests() {
       waiting_reads_.push_back(request);
       start_reads();
       continue;
+    }
+    if (is_valid) {
+      device_.record_modification_request();
     }
     for (uint32_t remaining_length = header.length; remaining_length > 0;) {
       // Each notification admits one slice of every waiting connection, so that none starves.
@@ -205,14 +217,31 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
   co_return Status();
 }
 
-Task<Status> Transmission::answer_version_query(RequestHeader header) {
-  co_await wait_for_streamed_read();
-  const Result<uint64_t> version = device_.query_version();
-  if (!version) {
-    co_return send_extension_error(header, version.error());
+Task<> Transmission::answer_version_query(RequestHeader header) {
+  while (true) {
+    co_await wait_for_streamed_read();
+    const Result<VersionReply> reply = device_.query_version();
+    if (!reply) {
+      if (Status status = send_extension_error(header, reply.error()); !status) {
+        end_connection(std::move(status));
+      }
+      break;
+    }
+    if (header.offset == kUnstableVersion || is_paused_ || get_time() >= version_query_deadline_ ||
+        (reply->version != kUnstableVersion && reply->version != header.offset)) {
+      replies_.send_version(header.cookie, *reply);
+      break;
+    }
+    co_await info_.disk->version_queries.wait_until(version_query_deadline_);
   }
-  replies_.send_version(header.cookie, *version);
-  co_return Status();
+  state_changed_.notify_all();
+}
+
+void Transmission::expire_version_query() {
+  version_query_deadline_ = Instant();
+  if (!version_query_.empty()) {
+    info_.disk->version_queries.notify_all();
+  }
 }
 
 Task<Status> Transmission::answer_claim(RequestHeader header) {
@@ -314,6 +343,8 @@ void Transmission::start_modification(Request& request, Buffer data) {
 
 Task<Status> Transmission::finish_requests() {
   start_hangup_checks();
+  expire_version_query();
+  co_await version_query_.join();
   while (requests_->get_request_count() > 0) {
     co_await state_changed_.wait();
   }
@@ -384,7 +415,8 @@ void Transmission::handle_result(Request& request, uint64_t offset, const Error*
   const ReplyError result = error == nullptr ? ReplyError::kNone : to_reply_error(error->code);
   request.may_be_applied |= result != ReplyError::kPermission;
   if (error != nullptr) {
-    if (requires_reconnection(error->code) || &request == streamed_read_) {
+    if (requires_reconnection(error->code) ||
+        (&request == streamed_read_ && !permits_chunks(request))) {
       end_connection(std::unexpected(*error));
     }
     request.is_fenced |= error->code == ErrorCode::kFenced;
@@ -425,24 +457,37 @@ void Transmission::send_reply(Request& request) {
     replies_.send_status(request.command, request.cookie, request.error);
   } else {
     if (request.command == Command::kRead && &request != streamed_read_) {
-      replies_.send_read_header(request);
+      replies_.send_read_header(request, 0, request.length);
+    } else if (&request == streamed_read_ && permits_chunks(request)) {
+      replies_.send_read_header(request, streamed_length_, request.length);
     }
     replies_.send_slices(request);
   }
   if (request.error == ReplyError::kNone && is_modification(request.command)) {
     device_.record_acknowledgement(request.start_time);
+    info_.disk->version_queries.notify_all();
   }
   requests_->record_reply(request);
   requests_->remove_request(request);
 }
 
-// The header reports a success, so a later failure of the read can only close the connection.
+bool Transmission::permits_chunks(const Request& request) const {
+  return extensions_.has_structured_replies && (request.flags & kCommandDontFragment) == 0;
+}
+
+// Without chunks, the header reports a success, so a later failure can only close the connection.
 void Transmission::send_partial_reply(Request& request) {
   if (streamed_read_ == nullptr) {
     streamed_read_ = &request;
-    replies_.send_read_header(request);
+    streamed_length_ = 0;
   }
   CALDERA_ASSERT(streamed_read_ == &request);
+  if (permits_chunks(request)) {
+    replies_.send_read_header(request, streamed_length_, request.started_length);
+  } else if (streamed_length_ == 0) {
+    replies_.send_read_header(request, 0, request.length);
+  }
+  streamed_length_ = request.started_length;
   replies_.send_slices(request);
   requests_->release_read_memory(request);
 }

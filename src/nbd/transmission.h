@@ -24,8 +24,11 @@ class Transmission {
   Task<Status> serve_requests();
 
   // Stops the parser before the next request, until resume_input().
-  void pause_input() { is_paused_ = true; }
+  void pause_input();
   void resume_input();
+
+  // Makes serve_requests() return `outcome`, unless it has one.
+  void end_connection(Status outcome);
 
   // Whether the input is paused, and the replies to all parsed requests are sent. Another
   // Transmission may then continue on the same stream.
@@ -38,7 +41,9 @@ class Transmission {
   Task<Status> receive_requests();
   bool may_receive_request() const;
   Task<Status> receive_payload(MutableByteSpan missing_bytes, size_t allocated_size);
-  Task<Status> answer_version_query(RequestHeader header);
+  Task<> answer_version_query(RequestHeader header);
+  // Makes an open version query answer without a further change of the version.
+  void expire_version_query();
   Task<Status> answer_claim(RequestHeader header);
   // Fails instead if `error` requires a reconnection.
   Status send_extension_error(const RequestHeader& header, const Error& error);
@@ -60,6 +65,8 @@ class Transmission {
   void send_reply_if_finished(Request& request);
   void send_reply(Request& request);
   void send_partial_reply(Request& request);
+  // Whether each part of a streamed read is a chunk, so that an error can follow it.
+  bool permits_chunks(const Request& request) const;
 
   // Call before the parser waits for anything but input, since only input shows it a hangup.
   void start_hangup_checks();
@@ -68,7 +75,6 @@ class Transmission {
   void restart_stall_timer();
   void handle_stall_timeout();
   void resume_waiting_requests();
-  void end_connection(Status outcome);
 
   Stream& stream_;
   BlockDevice& device_;
@@ -79,9 +85,11 @@ class Transmission {
   bool is_parsing_request_ = false;
   bool is_receiving_payload_ = false;
   bool is_disconnecting_ = false;
+  Instant version_query_deadline_;
   IntrusiveList<Request> waiting_reads_;  // Only the first may have started.
   // A read whose reply is partly sent. The finished requests wait for it.
   Request* streamed_read_ = nullptr;
+  uint32_t streamed_length_ = 0;  // The sent bytes of its data.
   IntrusiveList<Request> finished_requests_;
   WaitQueue state_changed_;
   ConnectionLimits limits_;
@@ -92,6 +100,7 @@ class Transmission {
   LazyTimer stall_timer_{[this] { handle_stall_timeout(); }};
   BulkScheduler::Queue bulk_queue_{device_};
   TaskScope block_status_tasks_;
+  TaskScope version_query_;
   TaskScope hangup_checker_;
 };
 

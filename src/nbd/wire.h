@@ -24,6 +24,11 @@ inline constexpr uint32_t kMaxStringLength = 4096;
 
 // Ends the description of an export that a gateway will not let write.
 inline constexpr const char* kDisplacedSuffix = " (displaced)";
+// Ends the description of an export while no other client is the writer, and a relay's guest with a
+// later URI is connected, as the destination of a migration is.
+inline constexpr const char* kSuccessorSuffix = " (has a successor)";
+// Replaces kSuccessorSuffix for the client that is the writer.
+inline constexpr const char* kWriterSuccessorSuffix = " (writer) (has a successor)";
 
 // Handshake phase.
 
@@ -132,7 +137,9 @@ enum class Command : uint16_t {
   kBlockStatus = 7,
   // An extension for BlockDevice::claim_disk(). The offset is `request_age` in microseconds.
   kClaim = 0x4343,
-  // An extension for BlockDevice::query_version(). The simple reply's payload is a BigUint64.
+  // An extension for BlockDevice::query_version(). The simple reply's payload is a VersionReply.
+  // Unless the offset is kUnstableVersion, the reply waits for a stable version that differs from
+  // it.
   kQueryVersion = 0x4344,
 };
 
@@ -194,6 +201,11 @@ struct SimpleReplyHeader {
   BigUint32 magic = kSimpleReplyMagic;
   BigUint32 error;
   BigUint64 cookie;
+};
+
+struct VersionReply {
+  BigUint64 version;
+  BigUint64 write_age_us;  // A lower bound for the time since the last modification arrived.
 };
 
 // Starts each chunk of a structured reply.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import shlex
 import signal
 import time
@@ -11,10 +12,10 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
-from harness.scenarios import SMALL_CLUSTER, try_write
+from harness.scenarios import SMALL_CLUSTER, get_outcome, try_write
 from harness.waiting import wait_until
 from test_hypervisor_settings import attach_through_relay
-from test_relay_writers import read_output, run_guest, write_pattern
+from test_relay_writers import read_output, restart_relay, run_guest, write_pattern
 
 MAX_QEMU_RECONNECT_SECONDS = 10
 UNSTABLE_VERSION = 2**64 - 1
@@ -129,3 +130,46 @@ def test_first_write_succeeds_after_a_relay_fault_without_another_writer(start_c
             attach_for_qemu(cluster)
 
         assert "wrote" in read_output(guest)
+
+
+def test_resent_first_write_does_not_displace_a_source_on_the_same_relay(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    with (run_guest(attach_for_qemu(cluster)) as source,
+          run_guest(attach_for_qemu(cluster)) as destination):
+        assert "wrote" in write_pattern(source, 1)
+        os.kill(cluster.run_json("relay", "list")[0]["pid"], signal.SIGSTOP)
+        begin_write(destination, 2)
+        time.sleep(1)
+        with pause_process(destination.pid):
+            restart_relay(cluster)
+            assert "wrote" in write_pattern(source, 3)
+
+        assert "not permitted" in read_output(destination)
+        assert "wrote" in write_pattern(source, 4)
+
+
+def test_first_write_in_a_briefly_paused_relay_does_not_replace_a_later_one(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source = Client(cluster.create_attached_volume("vm", MIB))
+    source.write(0, b"before")
+    destination = Client(attach_through_relay(cluster, "vm"))
+    with pause_process(cluster.run_json("relay", "list")[0]["pid"]):
+        cookie = destination.begin_write(0, b"stale!")
+        time.sleep(0.8)
+        source.write(0, b"source")
+
+    assert (get_outcome(destination, cookie, 20), source.read(0, 6)) == ("EPERM", b"source")
+
+
+def test_guest_that_another_uri_displaced_gets_eperm_after_a_relay_restart(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    with run_guest(attach_for_qemu(cluster)) as guest:
+        assert "wrote" in write_pattern(guest, 1)
+        Client(cluster.attach("vm")).write(0, b"other")
+        restart_relay(cluster)
+        begin_write(guest, 2)
+
+        assert select.select([guest.stdout], [], [], 30)[0], "the write has no reply"
+        assert "not permitted" in read_output(guest)

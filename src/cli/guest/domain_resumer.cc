@@ -59,7 +59,8 @@ void resume_until_reconnection(const std::stop_token& stop_token, const std::str
 
 DomainResumer::DomainResumer(const nbd::RelayWriters& writers) {
   for (const nbd::RelayWriters::Guest& guest : writers.default_export_guests) {
-    if (guest == writers.current || !writers.open_guests.contains(guest)) {
+    if (guest == writers.current || !writers.open_guests.contains(guest) ||
+        !writers.open_guests.at(guest).needs_claim) {
       Domain& domain = domains_[guest.process];
       domain.thread =
           std::jthread(resume_until_reconnection, guest.process, std::cref(domain.has_reconnected));

@@ -80,7 +80,12 @@ struct NodePair {
                         {"server", {{"type", "unix"}, {"path", uri.address.host}}},
                         {"export", uri.export_name},
                         {"reconnect-delay", kQemuReconnectDelaySeconds}});
-    RETURN_IF_ERROR(run_command("blockdev-add", nbd_options));
+    if (const Result<Json> result = run_command("blockdev-add", nbd_options); !result) {
+      return make_error(result.error().code,
+                        "{}. The relay denies this to a displaced guest, and once a migration's "
+                        "destination has started: run the command where the guest runs afterwards",
+                        result.error());
+    }
     Json raw_options = copy_node_options(raw_node);
     raw_options["file"] = new_name;
     RETURN_IF_ERROR(run_command("blockdev-reopen", {{"options", Json::array({raw_options})}}));

@@ -6,6 +6,7 @@
 #include "cli/dev/process.h"
 #include "cli/files.h"
 #include "cli/guest/host.h"
+#include "cli/guest/relay_writers.h"
 
 namespace caldera::cli {
 namespace {
@@ -94,6 +95,11 @@ Status stop_relay(const Relay& relay, bool is_forced) {
                         "relay {} has not exited: stop its guest first, or pass --force",
                         relay.name);
     }
+  }
+  if (!is_forced && has_connected_guest(relay)) {
+    return make_error(ErrorCode::kConflict,
+                      "a guest waits for relay {}: stop that guest first, or pass --force",
+                      relay.name);
   }
   return {};
 }

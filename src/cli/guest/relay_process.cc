@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "cli/guest/domain_resumer.h"
 #include "cli/guest/relay_writers.h"
+#include "cli/guest/unix_socket_query.h"
 #include "cli/pid_file.h"
 #include "nbd/relay.h"
 #include "rpc/tls_network.h"
@@ -57,20 +58,28 @@ class RelayServer {
                    std::bind_front(store_writers, relay)) {}
 
   // `signals` must be blocked.
-  Task<> serve_until_idle_exit(Listener& listener, sigset_t signals) {
+  Task<Status> serve_until_idle_exit(uid_t socket_owner, sigset_t signals) {
+    // It precedes the listener, so that no request after `relay start` counts as a resent one.
+    nbd_relay_.watch_inherited_guests(is_guest_idle);
+    CO_ASSIGN_OR_RETURN(const auto listener, network_.listen({.host = relay_.get_socket_path()}));
+    CO_RETURN_IF_ERROR(relay_.set_socket_owner(socket_owner));
+    log_info("relay starting", {{"name", relay_.name}, {"pid", getpid()}});
     TaskScope tasks;
     tasks.spawn(
-        accept_connections(listener, clients_, std::bind_front(&RelayServer::serve_client, this)));
+        accept_connections(*listener, clients_, std::bind_front(&RelayServer::serve_client, this)));
     tasks.spawn(wait_for_signal_while_idle(signals));
     tasks.spawn(remove_files_once_revoked());
     co_await tasks.wait_for_next();
+    co_return Status();
   }
 
  private:
   Task<> serve_client(std::unique_ptr<Stream> stream) {
-    const pid_t pid = dynamic_cast<uring::SocketStream&>(*stream).get_peer_process_id();
-    domain_resumer_.record_connection(identify_process(pid));
-    const Status status = co_await nbd_relay_.serve_client(*stream, identify_process(pid));
+    const auto& socket = dynamic_cast<uring::SocketStream&>(*stream);
+    const std::string process = identify_process(socket.get_peer_process_id());
+    domain_resumer_.record_connection(process);
+    const Status status = co_await nbd_relay_.serve_client(
+        *stream, process, find_peer_socket(socket.get_inode_number()).value_or(0));
     if (!status && !has_error(status, ErrorCode::kUnavailable)) {
       log_warning("client disconnected", {{"error", status.error()}});
     }
@@ -81,7 +90,7 @@ class RelayServer {
     for (const timespec no_wait{};;) {
       co_await sleep_for(kSignalPollInterval);
       if (sigtimedwait(&signals, nullptr, &no_wait) > 0) {
-        if (clients_.empty()) {
+        if (clients_.empty() && !has_connected_guest(relay_)) {
           co_return;
         }
         log_warning("termination signal ignored", {{"client_count", clients_.size()}});
@@ -130,13 +139,8 @@ Status run_relay(const Relay& relay) {
   ASSIGN_OR_RETURN(const RelayConfig config, relay.load_config());
   ASSIGN_OR_RETURN(const FileDescriptor pid_file, acquire_pid_file(relay.get_pid_path()));
   ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  ASSIGN_OR_RETURN(const auto listener,
-                   loop->get_network().listen({.host = relay.get_socket_path()}));
-  RETURN_IF_ERROR(relay.set_socket_owner(config.socket_owner));
-  log_info("relay starting", {{"name", relay.name}, {"pid", getpid()}});
   RelayServer server(relay, loop->get_network());
-  loop->run(server.serve_until_idle_exit(*listener, signals));
-  return {};
+  return loop->run(server.serve_until_idle_exit(config.socket_owner, signals));
 }
 
 }  // namespace caldera::cli

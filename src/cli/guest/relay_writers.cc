@@ -5,18 +5,39 @@
 #include <sstream>
 
 #include "cli/files.h"
+#include "cli/guest/unix_socket_query.h"
 #include "cli/terminal.h"
 
 namespace caldera::cli {
 namespace {
 
+using OpenGuests = std::map<nbd::RelayWriters::Guest, nbd::RelayWriters::OpenGuest>;
+
 // Counted from the end of the command name in /proc/PID/stat.
+constexpr int kStateFieldNumber = 1;
 constexpr int kStartTimeFieldNumber = 20;
 
-bool has_exited(const nbd::RelayWriters::Guest& guest) {
+// Returns an empty text if `pid` does not exist.
+std::string read_process_field(pid_t pid, int field_number) {
+  const std::string statistics = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  std::istringstream fields(statistics.substr(statistics.rfind(')') + 1));
+  std::string field;
+  for (int number = 1; number <= field_number; ++number) {
+    fields >> field;
+  }
+  return field;
+}
+
+pid_t parse_process_id(const std::string& process) {
   pid_t pid = 0;
-  std::from_chars(guest.process.data(), guest.process.data() + guest.process.size(), pid);
-  return identify_process(pid) != guest.process;
+  std::from_chars(process.data(), process.data() + process.size(), pid);
+  return pid;
+}
+
+bool has_exited(const nbd::RelayWriters::Guest& guest) {
+  const pid_t pid = parse_process_id(guest.process);
+  return identify_process(pid) != guest.process ||
+         read_process_field(pid, kStateFieldNumber) == "Z";
 }
 
 Json encode_guest(const nbd::RelayWriters::Guest& guest) {
@@ -43,36 +64,49 @@ std::set<nbd::RelayWriters::Guest> decode_guests(const Json& array) {
   return guests;
 }
 
-Json encode_versions(const std::map<nbd::RelayWriters::Guest, uint64_t>& versions) {
+Json encode_open_guests(const OpenGuests& guests) {
   Json array = Json::array();
-  for (const auto& [guest, version] : versions) {
-    array.emplace_back(encode_guest(guest))["version"] = version;
+  for (const auto& [guest, state] : guests) {
+    array.emplace_back(encode_guest(guest))
+        .update({{"version", state.version},
+                 {"is_connected", state.is_connected},
+                 {"idle_socket", state.idle_socket},
+                 {"needs_claim", state.needs_claim}});
   }
   return array;
 }
 
-std::map<nbd::RelayWriters::Guest, uint64_t> decode_versions(const Json& array) {
-  std::map<nbd::RelayWriters::Guest, uint64_t> versions;
+OpenGuests decode_open_guests(const Json& array) {
+  OpenGuests guests;
   for (const Json& guest : array) {
-    versions.emplace(decode_guest(guest), guest.at("version"));
+    guests[decode_guest(guest)] = {.version = guest.at("version"),
+                                   .is_connected = guest.at("is_connected"),
+                                   .idle_socket = guest.at("idle_socket"),
+                                   .needs_claim = guest.at("needs_claim")};
   }
-  return versions;
+  return guests;
 }
 
 }  // namespace
 
 std::string identify_process(pid_t pid) {
-  const Result<std::string> statistics = read_file(fmt::format("/proc/{}/stat", pid));
+  const std::string start_time = read_process_field(pid, kStartTimeFieldNumber);
   const Result<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
-  if (!statistics || !boot_id) {
+  if (start_time.empty() || !boot_id) {
     return {};
   }
-  std::istringstream fields(statistics->substr(statistics->rfind(')') + 1));
-  std::string start_time;
-  for (int number = 1; number <= kStartTimeFieldNumber; ++number) {
-    fields >> start_time;
-  }
   return fmt::format("{} {} {}", pid, start_time, boot_id->substr(0, boot_id->find('\n')));
+}
+
+bool is_guest_idle(const std::string& process, uint32_t socket) {
+  const std::string state = read_process_field(parse_process_id(process), kStateFieldNumber);
+  return state != "T" && state != "t" && find_peer_socket(socket).has_value();
+}
+
+bool has_connected_guest(const Relay& relay) {
+  return std::ranges::any_of(load_writers(relay).open_guests, [](const auto& entry) {
+    return entry.second.is_connected && !has_exited(entry.first);
+  });
 }
 
 nbd::RelayWriters load_writers(const Relay& relay) {
@@ -81,7 +115,7 @@ nbd::RelayWriters load_writers(const Relay& relay) {
     return {.current = decode_guest(document.at("current")),
             .displaced = decode_guests(document.at("displaced")),
             .default_export_guests = decode_guests(document.at("default_export_guests")),
-            .open_guests = decode_versions(document.at("open_guests"))};
+            .open_guests = decode_open_guests(document.at("open_guests"))};
   } catch (const Json::exception&) {
     return {};
   }
@@ -94,7 +128,7 @@ Status store_writers(const Relay& relay, nbd::RelayWriters& writers) {
   const Json document = {{"current", encode_guest(writers.current)},
                          {"displaced", encode_guests(writers.displaced)},
                          {"default_export_guests", encode_guests(writers.default_export_guests)},
-                         {"open_guests", encode_versions(writers.open_guests)}};
+                         {"open_guests", encode_open_guests(writers.open_guests)}};
   return write_file(relay.get_writers_path(), document.dump(2), kPrivateFileMode,
                     FileSync::kDeferred);
 }

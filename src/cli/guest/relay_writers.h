@@ -10,6 +10,12 @@ namespace caldera::cli {
 // exist.
 std::string identify_process(pid_t pid);
 
+// An nbd::GuestIdleCheck. A stopped process is not idle, because it may have a request.
+bool is_guest_idle(const std::string& process, uint32_t socket);
+
+// Whether a running process has a connection to `relay`, or had one when that was killed.
+bool has_connected_guest(const Relay& relay);
+
 // The file is not synchronized, because its processes end with the host. If it is missing or
 // damaged, the result is therefore empty.
 nbd::RelayWriters load_writers(const Relay& relay);

@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <boost/container/static_vector.hpp>
 #include <system_error>
@@ -186,6 +187,12 @@ pid_t SocketStream::get_peer_process_id() const {
   socklen_t size = sizeof(credentials);
   ::getsockopt(get_descriptor(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
   return credentials.pid;
+}
+
+ino_t SocketStream::get_inode_number() const {
+  struct stat status{};
+  ::fstat(get_descriptor(), &status);
+  return status.st_ino;
 }
 
 uint32_t SocketStream::count_lost_packets() const {

@@ -29,6 +29,8 @@ class SocketStream final : public Stream {
   // Returns 0 unless this is a Unix socket whose peer is visible in this PID namespace.
   pid_t get_peer_process_id() const;
 
+  ino_t get_inode_number() const;
+
  private:
   struct Polls;
 

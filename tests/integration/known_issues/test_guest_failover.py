@@ -11,7 +11,6 @@ from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION
 from harness.gateway_group import GROUP_NAME, run_load_balancer
 from harness.known_issue import check_promise, expect_failure
-from harness.qemu_process import run_qemu
 from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes, try_write
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_hypervisor_settings import attach_through_relay
@@ -48,7 +47,7 @@ def make_relay_uri(qemu_arguments):
     return f"nbd+unix:///{export}?socket={path}"
 
 
-@expect_failure("the destination is checked for a displacement only when it starts")
+@expect_failure("a client without a relay that has not written is indistinguishable from a reader")
 def test_guest_writes_after_a_migration_back_without_a_new_attach(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
@@ -62,19 +61,3 @@ def test_guest_writes_after_a_migration_back_without_a_new_attach(start_cluster)
 
     outcome = try_write(destination, TIMEOUT_SECONDS)
     check_promise(outcome == "ok", f"the destination started, and then got {outcome}")
-
-
-@expect_failure("the source of a migration cannot see a destination that is waiting for it")
-def test_resize_before_a_migration_reaches_a_waiting_destination(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    cluster.run("volume", "create", "vm", "--size", 16 * MIB)
-    with (run_qemu(cluster.attach("vm", "--format=qemu")) as source,
-          run_qemu(cluster.attach("vm", "--format=qemu") + " -incoming defer") as destination):
-        cluster.run("volume", "resize", "vm", "--size", 32 * MIB)
-        cluster.run("guest", "resize", "--qmp", source.qmp_path)
-        assert source.run_io("write -P 7 24M 4k").startswith("wrote")
-        source.start_slow_migration(destination)
-        source.finish_migration(destination)
-
-        output = destination.run_io("read -P 7 24M 4k")
-        check_promise(output.startswith("read 4096"), output)

@@ -39,6 +39,7 @@ class DelayedWriteFixture : public GatewayFixture {
     uri = shares_uri ? uri : attach_client();
     uri.address =
         get_process(NodeRole::kGateway, is_forwarded ? 1 : 0).get_address(nbd::kDefaultPort);
+    destination_uri = uri;
     host = &cluster->get_simulator().add_process("hypervisor");
     last_hop = is_forwarded ? uri.address.host : host->get_name();
     if (uses_relay) {
@@ -87,6 +88,7 @@ class DelayedWriteFixture : public GatewayFixture {
   std::string last_hop;  // The host from which the holder receives the destination's requests.
   Process* host = nullptr;
   nbd::Uri source_uri;
+  nbd::Uri destination_uri;
   nbd::Client* source = nullptr;
   nbd::Client* destination = nullptr;
   Reply reply;
@@ -121,7 +123,6 @@ TEST_F(DelayedWriteFixture, RelayDoesNotResendOverTheWritesOfAResumedSource) {
 
 TEST_F(DelayedWriteFixture, DelayedWriteCompletesAMigrationIfTheSourceStaysStopped) {
   start_migration(/*uses_relay=*/true, /*is_forwarded=*/true, /*shares_uri=*/false);
-  run_for(1100ms);  // The relay polls the version. Its clock drifts too much to order the writes.
   start_delayed_write();
   run_for(1min);
   get_links().heal();
@@ -234,6 +235,38 @@ TEST_F(RelayClaimTest, UnchangedVersionSurvivesAMetadataRestartAndALongPartition
   EXPECT_EQ(finish_delayed_write(), 'D');
 }
 
+TEST_F(RelayClaimTest, MigrationOfABusyGuestSurvivesARestartOfAllNodes) {
+  for (int write_count = 0; write_count < 20; ++write_count) {
+    ASSERT_TRUE(write_block(*source, 0, 'c'));
+  }
+  run_for(20ms);
+  start_delayed_write();
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata);
+  EXPECT_EQ(finish_delayed_write(), 'D');
+}
+
+TEST_F(RelayClaimTest, WriteDuringAShortPauseOfTheRelayRefusesTheClaim) {
+  host->pause();
+  start_destination_write();
+  run_for(700ms);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  run_for(100ms);
+  host->resume();
+  EXPECT_EQ(finish_delayed_write(), 'c');
+}
+
+TEST_F(RelayClaimTest, MigrationSurvivesAPauseOfTheRelayBeforeTheSwitchover) {
+  host->pause();
+  run_for(2500ms);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  host->resume();
+  run_for(100ms);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  start_destination_write();
+  EXPECT_EQ(finish_delayed_write(), 'D');
+}
+
 TEST_F(RelayClaimTest, AcceptedClaimSucceedsAgainAfterItsReplyIsLost) {
   get_links().block_link(last_hop, gateway_name);
   start_destination_write();
@@ -252,6 +285,25 @@ TEST_F(RelayClaimTest, AcceptedClaimSucceedsAgainAfterItsReplyIsLost) {
   run_for(30s);
   ASSERT_FALSE(reply);
   EXPECT_EQ(finish_delayed_write(), 'D');
+}
+
+TEST_F(DelayedWriteFixture, DirectDestinationDoesNotResendOverTheWritesOfAResumedSource) {
+  start_migration(/*uses_relay=*/false, /*is_forwarded=*/true, /*shares_uri=*/false);
+  start_destination_write();
+  ASSERT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kUnavailable));
+  run_for(5s);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  EXPECT_TRUE(
+      has_error(write_block(connect(destination_uri), 0, 'D'), ErrorCode::kPermissionDenied));
+  expect_to_remain_writer(*source);
+}
+
+TEST_F(DelayedWriteFixture, DirectDestinationResendsLateIfTheSourceStaysStopped) {
+  start_migration(/*uses_relay=*/false, /*is_forwarded=*/true, /*shares_uri=*/false);
+  start_destination_write();
+  ASSERT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kUnavailable));
+  run_for(5s);
+  EXPECT_TRUE(write_block(connect(destination_uri), 0, 'D'));
 }
 
 TEST_F(DelayedWriteFixture, DeadDestinationIsCheckedAfterTheSourceClaimsAgain) {

@@ -72,6 +72,17 @@ TEST_F(RelayTest, RefusedWriteDisplacesNobody) {
   EXPECT_TRUE(write_block(third, 0, 'f'));
 }
 
+TEST_F(RelayTest, GuestThatSharesItsUriStaysDisplacedAfterAGatewayRestart) {
+  nbd::Client& first = connect(relay_uri);
+  ASSERT_TRUE(write_block(first, 0, 'a'));
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  ASSERT_TRUE(has_error(write_block(first, 0, 'c'), ErrorCode::kPermissionDenied));
+  get_process(NodeRole::kGateway).crash();
+  get_process(NodeRole::kGateway).restart();
+  EXPECT_FALSE(write_block(first, 0, 'd'));
+  EXPECT_EQ(read_block(first, 0), make_block('b'));
+}
+
 TEST_F(RelayTest, RefusedWriteOfAnEarlierUriDisplacesNobody) {
   nbd::Client& first = connect(relay_uri);
   volume_uri = attach_volume(kVolume);

@@ -260,5 +260,41 @@ TEST_F(TransmissionTest, FailureOfAPartlySentReadClosesTheConnection) {
   EXPECT_TRUE(has_error(outcomes.at(0), ErrorCode::kDataLost));
 }
 
+// Returns the data of a structured reply to a read at offset 0, and the type of its last chunk.
+std::pair<std::string, ChunkType> receive_read_chunks(TestClient& client) {
+  for (std::string data;;) {
+    const auto header = client.receive_record<ChunkHeader>();
+    const ChunkType type{header.type.value()};
+    const std::string payload = client.receive_bytes(header.length).value();
+    if (type == ChunkType::kOffsetData) {
+      EXPECT_EQ(load_record<BigUint64>(to_bytes(payload)), data.size());
+      data += payload.substr(sizeof(BigUint64));
+    }
+    if (header.flags == kChunkDone) {
+      return {data, type};
+    }
+  }
+}
+
+TEST_F(TransmissionTest, FailureOfAPartlySentStructuredReadIsReported) {
+  limits.memory = std::make_shared<MemoryBudget>(0);
+  TestClient client = open_export(/*uses_extensions=*/true);
+  disk.contents[kMaxOperationSize] = disk.contents[3 * kMaxOperationSize - 1] = 'x';
+  disk.error_offset = 3 * kMaxOperationSize;
+  disk.injected_error = ErrorCode::kDataLost;
+  client.send_request(Command::kRead, 0, 5 * kMaxOperationSize);
+  EXPECT_EQ(receive_read_chunks(client).second, ChunkType::kError);
+
+  client.send_request(Command::kRead, 0, 3 * kMaxOperationSize);
+  const auto [data, last_type] = receive_read_chunks(client);
+  EXPECT_EQ(last_type, ChunkType::kOffsetData);
+  EXPECT_TRUE(data == disk.contents.substr(0, 3 * kMaxOperationSize));
+
+  const uint64_t cookie =
+      client.send_request(Command::kRead, 0, 3 * kMaxOperationSize, kCommandDontFragment);
+  EXPECT_TRUE(client.receive_chunk(cookie, ChunkType::kOffsetData).substr(sizeof(BigUint64)) ==
+              data);
+}
+
 }  // namespace
 }  // namespace caldera::nbd

@@ -1,4 +1,4 @@
-"""Faults that displace the destination of a migration whose source stays stopped."""
+"""Faults that must not displace the destination of a migration whose source stays stopped."""
 
 import time
 
@@ -6,16 +6,15 @@ import pytest
 
 from harness.client import Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.qemu_process import run_qemu
-from harness.scenarios import SMALL_CLUSTER, get_outcome
+from harness.scenarios import SMALL_CLUSTER, get_outcome, try_write
 from known_issues.test_refused_writers import format_direct_drive
 from test_hypervisor_settings import attach_through_relay
 from test_relay_writers import restart_relay
+from test_replaced_relay import pause_process
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=expect_failure(
-    "a restarted relay backdates a write that follows the guest's reconnection"))])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_relay_restart(start_cluster, restarts):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_volume("vm", MIB)
@@ -29,11 +28,10 @@ def test_relay_restart(start_cluster, restarts):
         time.sleep(3)
         source.finish_migration(target)
         outputs = [target.run_io("write 0 4k") for _ in range(2)]
-        check_promise(all("wrote" in output for output in outputs), f"outputs={outputs}")
+        assert all("wrote" in output for output in outputs), outputs
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=expect_failure(
-    "a restarted shard leader reports its start as the time of the last write"))])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_metadata_restart(start_cluster, restarts):
     cluster = start_cluster(**SMALL_CLUSTER)
     names = ["gateway-0"] + (cluster.get_node_names("metadata") if restarts else [])
@@ -46,4 +44,17 @@ def test_metadata_restart(start_cluster, restarts):
     time.sleep(2)
     cluster.start_nodes(*reversed(names))
     outcome = get_outcome(destination, cookie, 20)
-    check_promise(outcome == "ok", f"outcome={outcome}")
+    assert outcome == "ok"
+
+
+def test_relay_pause_before_the_switchover(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source = Client(cluster.create_attached_volume("vm", MIB))
+    destination = Client(attach_through_relay(cluster, "vm"))
+    with pause_process(cluster.run_json("relay", "list")[0]["pid"]):
+        time.sleep(2.5)
+        source.write(0, b"during the pause")
+    time.sleep(1)
+    source.write(0, b"before the switchover")
+
+    assert try_write(destination, 20) == "ok"

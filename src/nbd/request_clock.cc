@@ -1,0 +1,37 @@
+#include "nbd/request_clock.h"
+
+#include <algorithm>
+
+namespace caldera::nbd {
+namespace {
+
+constexpr Duration kMaxResendDelay = 2s;
+
+}  // namespace
+
+RequestClock::RequestClock(std::optional<Instant> idle_time)
+    : idle_time_(idle_time), resend_deadline_(get_time() + kMaxResendDelay) {
+  tick_times_.fill(get_time());
+  ticker_.spawn(record_ticks());
+}
+
+Instant RequestClock::get_earliest_request_time() const {
+  const auto is_pause = [](Instant start, Instant end) { return end - start > 2 * kTickInterval; };
+  const Instant now = get_time();
+  const auto pause_start = std::ranges::adjacent_find(tick_times_, is_pause);
+  Instant time = is_pause(tick_times_.back(), now) ? tick_times_.back() : now;
+  if (pause_start != tick_times_.end()) {
+    time = *pause_start;
+  }
+  return idle_time_ && time < resend_deadline_ ? *idle_time_ : time;
+}
+
+Task<> RequestClock::record_ticks() {
+  while (true) {
+    co_await sleep_for(kTickInterval);
+    std::shift_left(tick_times_.begin(), tick_times_.end(), 1);
+    tick_times_.back() = get_time();
+  }
+}
+
+}  // namespace caldera::nbd

@@ -47,6 +47,21 @@ Status start_relay(const Relay& relay) {
                     read_last_lines(relay.get_log_path(), 1).value_or("see the system's journal"));
 }
 
+// A running guest opens the socket again after a restart of the relay, and for a resize. Root can
+// open it with any owner.
+Result<uid_t> select_socket_owner(const Relay& relay, uid_t current_owner, uid_t requested_owner) {
+  if (requested_owner == current_owner || current_owner == 0 || !has_connected_guest(relay)) {
+    return requested_owner;
+  }
+  if (requested_owner == 0) {
+    return current_owner;
+  }
+  return make_error(ErrorCode::kConflict,
+                    "a running guest needs user {} as the socket owner of relay {}: stop that "
+                    "guest first, or pass that user in --user",
+                    current_owner, relay.name);
+}
+
 }  // namespace
 
 Result<RelayEndpoint> add_relay_uri(const std::string& uri,
@@ -70,7 +85,8 @@ Result<RelayEndpoint> add_relay_uri(const std::string& uri,
     config.uris.push_back(uri);
   }
   config.authority_certificate = authority_certificate;
-  config.socket_owner = socket_owner.value_or(geteuid());
+  ASSIGN_OR_RETURN(config.socket_owner, select_socket_owner(relay, config.socket_owner,
+                                                            socket_owner.value_or(geteuid())));
   RETURN_IF_ERROR(relay.store_config(config));
   RETURN_IF_ERROR(start_relay(relay));
   RETURN_IF_ERROR(relay.set_socket_owner(config.socket_owner));

@@ -12,7 +12,8 @@ struct RelayEndpoint {
 };
 
 // Adds `uri` to the relay of its attachment, which it creates and starts if necessary. Without
-// `socket_owner`, the calling user gets the socket.
+// `socket_owner`, the calling user gets the socket. The user of a running guest keeps it: that
+// suffices for root, and is kConflict for any other user.
 Result<RelayEndpoint> add_relay_uri(const std::string& uri,
                                     const std::string& authority_certificate,
                                     std::optional<uid_t> socket_owner);

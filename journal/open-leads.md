@@ -10,7 +10,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
-| A pause of a relay under 2 s does not count towards a first write's age. A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
+| A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
@@ -33,7 +33,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
 - Deleting a dirty bitmap's base may give `EIO`.
 - A relay in another PID namespace than QEMU identifies no process, so it may store no displacement.
-- A displaced guest may hang instead of failing after its relay restarts.
 - Pinned segments, held snapshots and runs can outgrow a message.
 
 ## Simulation

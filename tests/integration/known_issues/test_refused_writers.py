@@ -1,11 +1,14 @@
 """Valid writers that a gateway refuses, because it cannot distinguish them from stale ones."""
 
 import contextlib
+import os
+import signal
 import time
 from urllib.parse import urlsplit
 
 import pytest
 
+from harness.client import Client
 from harness.cluster import BINARY, MIB
 from harness.gateway_group import run_gateway_group
 from harness.known_issue import check_promise, expect_failure
@@ -15,6 +18,8 @@ from harness.releases import RELEASE_DIRECTORY
 from harness.scenarios import SMALL_CLUSTER
 from known_issues.test_guest_failover import make_relay_uri
 from test_relay_claims import write_in_new_process
+from test_relay_writers import read_output, run_guest
+from test_replaced_relay import attach_for_qemu, begin_write
 
 
 def format_direct_drive(uri, suffix=""):
@@ -37,6 +42,21 @@ def test_migration_of_a_guest_without_reconnect_delay(start_cluster, is_group):
             source.finish_migration(target)
             outputs = [target.run_io(command) for command in ("write 0 4k", "read 0 4k")]
             check_promise("failed" not in "".join(outputs), f"the destination got {outputs}")
+
+
+@expect_failure("nothing records the order of two writes while the relay is down")
+def test_switchover_while_the_relay_of_the_destination_is_down(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source = Client(cluster.create_attached_volume("vm", MIB))
+    with run_guest(attach_for_qemu(cluster)) as destination:
+        os.kill(cluster.run_json("relay", "list")[0]["pid"], signal.SIGKILL)
+        source.write(0, b"before the switchover")
+        begin_write(destination, 2)
+        time.sleep(1)
+        cluster.run("relay", "start")
+
+        output = read_output(destination)
+        check_promise("wrote" in output, f"the destination got {output}")
 
 
 @pytest.mark.previous_release

@@ -177,7 +177,7 @@ Task<> AttachmentLoad::send_read(Connection& connection, CellRange range) {
     connection.has_failed = true;
   } else if (has_error(reply, ErrorCode::kPermissionDenied) && is_revocation_requested_) {
     report.increment_counter("client.read_fenced");
-  } else if (context_.is_explained_read_error(reply)) {
+  } else if (context_.is_explained_read_error(reply, range)) {
     report.increment_counter("client.read_without_cells");
   } else if (reply && was_revoked) {
     report.record_violation("{}: a read succeeded on a revoked attachment", target_.volume);
@@ -208,7 +208,7 @@ Task<bool> AttachmentLoad::send_write(Connection& connection, nbd::Command comma
                                        id == kZeros ? Buffer() : encode_cells(range, id));
   report.record_event("write ended: volume={} start_time={} id={} result={}", target_.volume,
                       write.start_time, id, reply ? "ok" : reply.error().message);
-  const Outcome outcome = classify_reply(reply, connection.rank);
+  const Outcome outcome = classify_reply(reply, range, connection.rank);
   if (outcome == Outcome::kUnknown) {
     connection.has_failed = true;
   } else if (!must_be_rejected) {
@@ -219,7 +219,8 @@ Task<bool> AttachmentLoad::send_write(Connection& connection, nbd::Command comma
   co_return reply.has_value();
 }
 
-Outcome AttachmentLoad::classify_reply(const Result<Buffer>& reply, VolumeModel::WriterRank rank) {
+Outcome AttachmentLoad::classify_reply(const Result<Buffer>& reply, CellRange range,
+                                       VolumeModel::WriterRank rank) {
   Report& report = context_.report;
   if (reply) {
     report.increment_counter("client.write");
@@ -239,7 +240,7 @@ Outcome AttachmentLoad::classify_reply(const Result<Buffer>& reply, VolumeModel:
   }
   if (code == ErrorCode::kNoSpace && context_.options.may_run_out_of_space) {
     report.increment_counter("client.write_without_space");
-  } else if (!context_.is_explained_read_error(reply)) {
+  } else if (!context_.is_explained_read_error(reply, range)) {
     report.record_violation("{}: write: {}", target_.volume, reply.error());
   }
   return Outcome::kFailed;

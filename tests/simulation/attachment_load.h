@@ -60,7 +60,8 @@ class AttachmentLoad {
   Task<bool> send_write(Connection& connection, nbd::Command command, CellRange range);
 
   // Returns what the reply to a write says about its effect, and records an error without a cause.
-  VolumeModel::Outcome classify_reply(const Result<Buffer>& reply, VolumeModel::WriterRank rank);
+  VolumeModel::Outcome classify_reply(const Result<Buffer>& reply, CellRange range,
+                                      VolumeModel::WriterRank rank);
 
   WorkloadContext& context_;
   std::shared_ptr<VolumeModel> model_;

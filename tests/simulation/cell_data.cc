@@ -69,4 +69,14 @@ bool is_volume_block(ByteSpan block) {
   });
 }
 
+bool may_need_block(CellRange range, ByteSpan block) {
+  for (uint32_t begin = range.begin - range.begin % kCellsPerBlock; begin < range.end;
+       begin += kCellsPerBlock) {
+    if (decode_cells({begin, begin + kCellsPerBlock}, block)) {
+      return true;
+    }
+  }
+  return !is_volume_block(block);
+}
+
 }  // namespace caldera::simulation

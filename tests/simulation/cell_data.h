@@ -40,4 +40,8 @@ Result<CellValues> decode_cells(CellRange range, ByteSpan data);
 // Whether `block` decodes at some block index.
 bool is_volume_block(ByteSpan block);
 
+// Whether a request for `range` may need `block`: it decodes at one of the range's block indexes,
+// or it is a page of a map.
+bool may_need_block(CellRange range, ByteSpan block);
+
 }  // namespace caldera::simulation

@@ -268,14 +268,16 @@ void CellLedger::forget_faults() {
     }
   }
   unreliable_hosts_.clear();
-  has_had_unreadable_row_ = false;
+  unreadable_rows_.clear();
 }
 
 void CellLedger::record_unreadable_rows() {
   for (const auto& [id, stripe] : stripes_) {
     for (size_t row = 0; is_loss_permitted_ && !stripe.is_released && row < stripe.rows.size();
          ++row) {
-      has_had_unreadable_row_ |= lacks_data_cells(stripe.rows[row], &Cell::is_removed);
+      if (lacks_data_cells(stripe.rows[row], &Cell::is_removed)) {
+        unreadable_rows_.emplace(id, row);
+      }
       if (lacks_data_cells(stripe.rows[row], &Cell::is_destroyed)) {
         lost_rows_.emplace(id, row);
       }
@@ -283,9 +285,9 @@ void CellLedger::record_unreadable_rows() {
   }
 }
 
-std::set<std::string> CellLedger::list_lost_blocks() const {
+std::set<std::string> CellLedger::list_blocks(const RowSet& rows) const {
   std::set<std::string> blocks;
-  for (const auto& [id, row] : lost_rows_) {
+  for (const auto& [id, row] : rows) {
     const Stripe& stripe = stripes_.at(id);
     std::map<uint32_t, std::string_view> data_cells;
     for (const Cell* cell : stripe.rows[row]) {

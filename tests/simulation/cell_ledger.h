@@ -87,14 +87,17 @@ class CellLedger {
   // Without this call the faults are within the fault model, and no row counts as lost.
   void permit_loss() { is_loss_permitted_ = true; }
   // Whether a row has had fewer than 8 cells on mounted disks since forget_faults().
-  bool has_had_unreadable_row() const { return has_had_unreadable_row_; }
+  bool has_had_unreadable_row() const { return !unreadable_rows_.empty(); }
+  // Returns the data blocks of those rows.
+  std::set<std::string> list_unreadable_blocks() const { return list_blocks(unreadable_rows_); }
   // Whether the faults have destroyed more than 3 cells of a row.
   bool has_lost_rows() const { return !lost_rows_.empty(); }
   // Returns the data blocks of those rows.
-  std::set<std::string> list_lost_blocks() const;
+  std::set<std::string> list_lost_blocks() const { return list_blocks(lost_rows_); }
 
  private:
   using StripeId = std::pair<ShardId, ObjectId>;
+  using RowSet = std::set<std::pair<StripeId, size_t>>;
 
   struct Fragment {
     bool is_stored_on(std::string_view host) const {
@@ -109,6 +112,7 @@ class CellLedger {
                        uint32_t first_row, std::string_view data);
   static void release_fragment(Fragment& fragment);
   void record_unreadable_rows();
+  std::set<std::string> list_blocks(const RowSet& rows) const;
 
   const Simulator& simulator_;
   std::map<StripeId, Stripe> stripes_;
@@ -117,9 +121,9 @@ class CellLedger {
   // By shard, fragment index and fragment seed.
   std::map<std::tuple<ShardId, uint32_t, uint32_t>, ObjectId> chunks_by_seed_;
   std::set<std::string, std::less<>> unreliable_hosts_;
-  std::set<std::pair<StripeId, size_t>> lost_rows_;
+  RowSet lost_rows_;
+  RowSet unreadable_rows_;
   bool is_loss_permitted_ = false;
-  bool has_had_unreadable_row_ = false;
 };
 
 // Returns the number of fragment indexes for which a cell of `row` satisfies `predicate`.

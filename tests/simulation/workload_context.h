@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "simulation/cell_data.h"
 #include "simulation/cluster.h"
 #include "simulation/workload_options.h"
@@ -20,6 +22,15 @@ struct WorkloadContext {
   bool is_explained_read_error(const Result<T>& result) const {
     return cluster.get_ledger().has_had_unreadable_row() &&
            (has_error(result, ErrorCode::kIo) || has_error(result, ErrorCode::kDataLost));
+  }
+
+  // The same for a request that needs only the blocks of `range`.
+  template <typename T>
+  bool is_explained_read_error(const Result<T>& result, CellRange range) const {
+    return is_explained_read_error(result) &&
+           std::ranges::any_of(
+               cluster.get_ledger().list_unreadable_blocks(),
+               [&](const std::string& block) { return may_need_block(range, to_bytes(block)); });
   }
 
   Cluster& cluster;

@@ -10,3 +10,6 @@ restart, its relayed guests hung.
 **Tests.** `test_changed_nbd_address.py` and `DeploymentTest.JoinKeepsAllPreviousHostsOfAGateway`.
 
 **Cost.** A gateway stays certified for its previous hosts until its file is moved away before a `cluster join`.
+
+The first fix looked only in the directory of the gateway's new host, as a model testing upgrades showed. It now looks in all
+(`test_changed_gateway_address.py`).

@@ -117,6 +117,7 @@ Task<> JobPoller::supervise_job(RunningJob& running) {
     if (get_time() >= progress_time_ + kShardTimeout) {
       log_warning("shard does not answer, job cancelled",
                   {{"shard", session_.get_shard()}, {"job", running.job.id()}});
+      failed_jobs_.push_back(running.job.id());
       break;
     }
     co_await running.ended.wait_until(progress_time_ + kShardTimeout);

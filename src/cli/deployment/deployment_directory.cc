@@ -77,17 +77,28 @@ bool has_role(const path& credentials_path, Role role) {
   return identity && identity->role == role;
 }
 
+// The URIs of running guests name the previous hosts of a gateway. If the host of its `address` has
+// changed, its previous credential is in a sibling of the directory of `file_path`.
+void add_previous_hosts(const path& file_path, std::vector<std::string>& hosts) {
+  std::error_code error;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(file_path.parent_path().parent_path(), error)) {
+    if (const auto previous = rpc::load_credentials(entry.path() / file_path.filename())) {
+      for (const std::string& host : rpc::list_certified_hosts(*previous)) {
+        if (std::ranges::count(hosts, host) == 0) {
+          hosts.push_back(host);
+        }
+      }
+    }
+  }
+}
+
 Status add_credentials(FileSet& files, const rpc::Credentials& authority, const InventoryNode& node,
                        const path& file_path) {
   const Role role = get_credential_role(node.role);
   std::vector<std::string> hosts = list_certificate_hosts(node);
-  // The URIs of running guests name the previous hosts of a gateway.
-  if (const auto previous = rpc::load_credentials(file_path); previous && role == Role::kGateway) {
-    for (const std::string& host : rpc::list_certified_hosts(*previous)) {
-      if (std::ranges::count(hosts, host) == 0) {
-        hosts.push_back(host);
-      }
-    }
+  if (role == Role::kGateway) {
+    add_previous_hosts(file_path, hosts);
   }
   const auto credentials = rpc::issue_credentials(authority, node.name, role, hosts);
   if (!credentials) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "metadata/shard/map_usage.h"
 
@@ -83,7 +84,8 @@ std::vector<uint64_t> JobScheduler::record_poll(const proto::PollJobRequest& req
   if (request.sequence() < worker.poll_sequence) {
     return {};
   }
-  worker.poll_sequence = request.sequence();
+  const bool is_retry =
+      std::exchange(worker.poll_sequence, request.sequence()) == request.sequence();
   worker.poll_time = get_time();
   worker.failure_time = request.failed_jobs().empty() ? worker.failure_time : get_time();
   worker.accepts_repair = request.accepts_repair();
@@ -91,6 +93,8 @@ std::vector<uint64_t> JobScheduler::record_poll(const proto::PollJobRequest& req
   std::erase_if(worker.claims, [&](const proto::Job& job) {
     const bool is_running = std::ranges::count(request.running_jobs(), job.id()) > 0;
     if (!is_running) {
+      // After a retry, the response with this claim has not arrived in time.
+      worker.failure_time = is_retry && request.sequence() != 0 ? get_time() : worker.failure_time;
       release_job(job, std::ranges::count(request.failed_jobs(), job.id()) > 0);
     }
     return !is_running;

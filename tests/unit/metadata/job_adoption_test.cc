@@ -75,5 +75,21 @@ TEST_F(JobAdoptionTest, WorkerWithAFailedJobYieldsToAnotherThatPolls) {
   EXPECT_TRUE(scheduler.claim_job(failed_poll).value().has_flatten());
 }
 
+TEST_F(JobAdoptionTest, WorkerThatDoesNotReceiveItsClaimYieldsToAnother) {
+  options.claim_timeout = options.retry_delay = 0s;
+  JobScheduler scheduler(state, 2, options);
+  proto::PollJobRequest repeated_poll = make_poll(1, {});
+  repeated_poll.set_sequence(1);
+  scheduler.record_poll(repeated_poll);
+  EXPECT_TRUE(scheduler.claim_job(repeated_poll).value().has_flatten());
+  const proto::PollJobRequest other_poll = make_poll(2, {});
+  scheduler.record_poll(other_poll);
+
+  scheduler.record_poll(repeated_poll);
+
+  EXPECT_FALSE(scheduler.claim_job(repeated_poll));
+  EXPECT_TRUE(scheduler.claim_job(other_poll).value().has_flatten());
+}
+
 }  // namespace
 }  // namespace caldera::shard_test

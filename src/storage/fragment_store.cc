@@ -274,6 +274,7 @@ Task<Status> FragmentStore::erase_fragments(std::vector<FragmentId> fragments) {
     std::vector<wal::Extent> extents;
     for (const FragmentId& id : batch) {
       damaged_fragments_.erase(id);
+      observers_.on_deleted(id);
       const wal::ExtentList owned = state_->index.erase_fragment(id);
       extents.insert(extents.end(), owned.begin(), owned.end());
     }

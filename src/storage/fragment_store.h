@@ -18,6 +18,7 @@ class FragmentStore {
   struct Observers {
     std::function<void(const FragmentId&)> on_created = [](const FragmentId&) {};
     std::function<void(const FragmentId&)> on_damaged = [](const FragmentId&) {};
+    std::function<void(const FragmentId&)> on_deleted = [](const FragmentId&) {};
   };
 
   // Recovers `disk`, or formats it if it is blank. Fails as wal::Log::open() and recover_state().

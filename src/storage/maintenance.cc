@@ -23,6 +23,12 @@ Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
               has_untracked_damage_ = true;
             }
           },
+      .on_deleted =
+          [this](const FragmentId& id) {
+            if (const auto entry = reconcilers_.find(id.shard); entry != reconcilers_.end()) {
+              entry->second.record_deletion(id);
+            }
+          },
   });
 }
 

@@ -53,6 +53,12 @@ void Reconciler::report_damage(const FragmentId& id) {
   request_pass(get_time() + interval_);
 }
 
+void Reconciler::record_deletion(const FragmentId& id) {
+  if (deleted_fragments_) {
+    deleted_fragments_->insert(id);
+  }
+}
+
 void Reconciler::require_pass() {
   required_pass_count_ = started_pass_count_ + 1;
   request_pass(get_time());
@@ -126,6 +132,7 @@ Task<Result<size_t>> Reconciler::compare_references() {
   proto::ListReferencesRequest request;
   request.set_node(store_.get_identity().node.value);
   do {
+    deleted_fragments_.emplace();
     CO_ASSIGN_OR_RETURN(const auto page, co_await cluster_.call_shard(
                                              shard_, methods::kListReferences, request,
                                              {.attempt_timeout = methods::kListReferencesTimeout}));
@@ -133,7 +140,7 @@ Task<Result<size_t>> Reconciler::compare_references() {
     std::vector<FragmentId> missing;
     for (const auto& [id, length] : references) {
       const bool is_short = store_.get_index().get_length(id) < length;
-      has_short_fragment |= is_short;
+      has_short_fragment |= is_short && !deleted_fragments_->contains(id);
       if (is_short || store_.is_damaged(id)) {
         missing.push_back(id);
       }
@@ -147,6 +154,7 @@ Task<Result<size_t>> Reconciler::compare_references() {
     request.set_cursor(page.next_cursor());
     ++page_count;
   } while (!request.cursor().empty());
+  deleted_fragments_.reset();
   may_be_old_copy_ &= has_short_fragment;
   co_return page_count;
 }

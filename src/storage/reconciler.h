@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/cluster_client.h"
@@ -20,6 +21,8 @@ class Reconciler {
 
   // Reports a fragment that the node has found damaged.
   void report_damage(const FragmentId& id);
+  // Records that the node has deleted a fragment that it had stored.
+  void record_deletion(const FragmentId& id);
 
   // Whether the first pass has finished if it was needed, and the shard knows of all damage.
   bool is_reconciled() const {
@@ -59,6 +62,8 @@ class Reconciler {
   bool may_be_old_copy_;
   bool is_reporting_ = false;
   std::vector<FragmentId> damaged_fragments_;
+  // Since the request for the current page, which may still list them. Unset between passes.
+  std::optional<HashSet<FragmentId>> deleted_fragments_;
   WaitQueue damage_found_;
   TaskScope tasks_;
 };

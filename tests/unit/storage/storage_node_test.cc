@@ -31,6 +31,8 @@ struct MetadataState {
   proto::NodeSpace reported_space;
   uint32_t shard_count = 2;
   std::set<uint32_t> listed_shards;
+  Duration listing_delay{};
+  std::optional<bool> is_old_copy;  // As of the first heartbeat that is reconciled.
 };
 
 proto::HistoryClaim make_claim(uint64_t timeline_start, uint64_t position,
@@ -44,7 +46,10 @@ proto::HistoryClaim make_claim(uint64_t timeline_start, uint64_t position,
 }
 
 template <typename T>
-Task<Result<T>> return_response(T response) {
+Task<Result<T>> return_response(T response, Duration delay = {}) {
+  if (delay > 0s) {
+    co_await sleep_for(delay);
+  }
   co_return response;
 }
 
@@ -55,7 +60,9 @@ class FakeMetadata {
     add_handler(methods::kRegisterStorageNode, &FakeMetadata::register_node);
     add_handler(methods::kStorageHeartbeat, &FakeMetadata::record_heartbeat);
     add_handler(methods::kFindGarbage, &FakeMetadata::find_garbage);
-    add_handler(methods::kListReferences, &FakeMetadata::list_references);
+    server_.handle(methods::kListReferences, [this](const proto::ListReferencesRequest& request) {
+      return return_response(list_references(request), state_.listing_delay);
+    });
     add_handler(methods::kReportMissing, &FakeMetadata::record_missing);
     EXPECT_TRUE(server_.listen({"metadata", Process::kDefaultPort}));
   }
@@ -91,6 +98,9 @@ class FakeMetadata {
 
   proto::Empty record_heartbeat(const proto::StorageHeartbeatRequest& request) {
     state_.reported_space = request.space();
+    if (request.is_reconciled() && !state_.is_old_copy) {
+      state_.is_old_copy = request.may_be_old_copy();
+    }
     return {};
   }
 
@@ -218,6 +228,24 @@ TEST_F(StorageNodeTest, ServesWithItsStoredIdentityWhileMetadataIsDown) {
             copy_to_string(rows));
   ASSERT_TRUE(delete_fragment(make_fragment_id(2)));
   EXPECT_TRUE(has_error(user.run(read_range(make_fragment_id(2), range)), ErrorCode::kNotFound));
+}
+
+TEST_F(StorageNodeTest, OnlyAFragmentThatItHasNotDeletedMakesADiskAnOldCopy) {
+  state.shard_count = 1;
+  state.listing_delay = 400ms;
+  for (const bool is_stored : {true, false}) {
+    const FragmentId id = make_fragment_id(is_stored ? 1 : 2);
+    ASSERT_TRUE(!is_stored || append_cell(id));
+    state.references = {{id, kCellSize}};
+    restart_node();
+    state.is_old_copy.reset();
+    ASSERT_TRUE(delete_fragment(id));
+    state.references.clear();
+    simulator.run_for(10s);
+
+    EXPECT_TRUE(state.missing.contains(id));
+    EXPECT_EQ(state.is_old_copy, !is_stored);
+  }
 }
 
 TEST_F(StorageNodeTest, RejectsAnotherNodeAndMalformedRequests) {

@@ -10,3 +10,6 @@ Known from the tests of [the relay](guest-relay.md).
 and the relay cannot know when its first write was issued. The relay's sandbox under systemd has not run `virsh`.
 
 **Test.** `test_guests_survive_gateway_faults_and_grow_online`.
+
+The first fix stopped 5 s after it had accepted the guest's socket, even if no gateway answered, as a model testing the clients
+showed. The time now starts when a gateway has accepted the connection, and the test restarts the relay during a gateway outage.

@@ -159,16 +159,18 @@ class Relay::RemoteDevice final : public BlockDevice {
   TaskScope tasks_;
 };
 
-Task<Status> Relay::serve_client(Stream& client, std::string process, uint32_t socket) {
+Task<Status> Relay::serve_client(Stream& client, std::string process, uint32_t socket,
+                                 std::function<void()> on_open) {
   CO_ASSIGN_OR_RETURN(Handshake handshake, co_await begin_handshake(client));
   // Only the limits of the connection apply, so a client that is paused is never disconnected.
   co_return co_await serve_connection(
       client, std::move(handshake),
-      std::bind_front(&Relay::open_device, this, std::move(process), socket),
+      std::bind_front(&Relay::open_device, this, std::move(process), socket, std::move(on_open)),
       {.memory = std::make_shared<MemoryBudget>(kTiB)});
 }
 
 Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string process, uint32_t socket,
+                                                              std::function<void()> on_open,
                                                               std::string export_name) {
   const RelayWriters::Guest* const guest =
       export_name.empty() ? find_default_export_guest(process) : nullptr;
@@ -195,6 +197,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string proces
     writers_.default_export_guests.insert(new_guest);
     std::ignore = try_store_writers();
   }
+  on_open();
   co_return std::make_unique<RemoteDevice>(*this, new_guest, socket, std::move(client));
 }
 

@@ -74,8 +74,10 @@ class Relay {
 
   // Returns when `client`, whose peer is `socket` of `process`, ends its connection. It has its own
   // connection to the target, so that the gateway tells clients apart. A write that gets ENOSPC is
-  // repeated until there is space.
-  Task<Status> serve_client(Stream& client, std::string process = {}, uint32_t socket = 0);
+  // repeated until there is space. `on_open` runs once a gateway has accepted the connection.
+  Task<Status> serve_client(
+      Stream& client, std::string process = {}, uint32_t socket = 0,
+      std::function<void()> on_open = [] {});
 
   // Records for how long the guests of an earlier process stay idle, which bounds the age of the
   // first write that each may resend. Checks them once before it returns.
@@ -85,6 +87,7 @@ class Relay {
   class RemoteDevice;
 
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process, uint32_t socket,
+                                                         std::function<void()> on_open,
                                                          std::string export_name);
   // Refuses a new connection of `guest` that a migration would leave with failing requests.
   Status check_connection(const RelayWriters::Guest& guest, const ReconnectingClient& client) const;

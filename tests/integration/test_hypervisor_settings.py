@@ -67,14 +67,20 @@ def test_guests_survive_gateway_faults_and_grow_online(cluster: Cluster, scratch
             cluster.start_nodes("gateway-0")
             check_guests("silent_crash")
 
-        for relay in cluster.run_json("relay", "list"):
-            os.kill(relay["pid"], signal.SIGKILL)
-        wait_until(domain.is_paused, "the domain pauses")
-        committed_count = domain.get_count("committed")
-        run_caldera("relay", "start", env=os.environ | {"LIBVIRT_DEFAULT_URI": domain.uri})
-        wait_until(lambda: domain.get_count("committed") > committed_count + 1,
-                   "the relay resumes the domain")
-        check_guests("relay_restart")
+        for has_gateway_outage in (False, True):
+            for relay in cluster.run_json("relay", "list"):
+                os.kill(relay["pid"], signal.SIGKILL)
+            wait_until(domain.is_paused, "the domain pauses")
+            committed_count = domain.get_count("committed")
+            if has_gateway_outage:
+                cluster.kill_nodes("gateway-0")
+            run_caldera("relay", "start", env=os.environ | {"LIBVIRT_DEFAULT_URI": domain.uri})
+            if has_gateway_outage:
+                time.sleep(15)  # The relay must keep resuming the domain until a gateway answers.
+                cluster.start_nodes("gateway-0")
+            wait_until(lambda: domain.get_count("committed") > committed_count + 1,
+                       "the relay resumes the domain")
+            check_guests("relay_restart")
 
         for size in (2 * GIB, 3 * GIB):
             for volume in guests:

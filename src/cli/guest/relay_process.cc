@@ -77,9 +77,9 @@ class RelayServer {
   Task<> serve_client(std::unique_ptr<Stream> stream) {
     const auto& socket = dynamic_cast<uring::SocketStream&>(*stream);
     const std::string process = identify_process(socket.get_peer_process_id());
-    domain_resumer_.record_connection(process);
     const Status status = co_await nbd_relay_.serve_client(
-        *stream, process, find_peer_socket(socket.get_inode_number()).value_or(0));
+        *stream, process, find_peer_socket(socket.get_inode_number()).value_or(0),
+        [&] { domain_resumer_.record_connection(process); });
     if (!status && !has_error(status, ErrorCode::kUnavailable)) {
       log_warning("client disconnected", {{"error", status.error()}});
     }

@@ -137,10 +137,39 @@ Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
   for (const uint32_t index : list_fragments(~rebuilt)) {
     fragments[index] = Buffer();
   }
-  CO_ASSIGN_OR_RETURN(WrittenChunk written, co_await io.writer.replace_fragments(
-                                                session, std::move(chunk), std::move(fragments),
-                                                space_class, destination));
-  co_return RebuiltChunk{std::move(written), rebuilt, std::move(status)};
+  CO_ASSIGN_OR_RETURN(WrittenChunk written,
+                      co_await io.writer.replace_fragments(session, chunk, std::move(fragments),
+                                                           space_class, destination));
+  const FragmentMask stored = select_fragments([&](uint32_t index) {
+    return written.chunk.get_fragment_id(shard, index) != chunk.get_fragment_id(shard, index);
+  });
+  if (status && stored != rebuilt) {
+    status = make_error(ErrorCode::kUnavailable, "no node can take fragments {:#x} of chunk {}",
+                        rebuilt & ~stored, chunk.id);
+  }
+  co_return RebuiltChunk{std::move(written), stored, std::move(status)};
+}
+
+RepairPlan plan_repair(NodeSelector& nodes, const Placement& placement, RepairPlan requested,
+                       proto::SpaceClass space_class) {
+  const FragmentMask placeable = select_fragments([&](uint32_t index) {
+    if (!has_fragment(requested.targets, index)) {
+      return false;
+    }
+    const Result<NodeId> node = nodes.accepts_writes(placement[index])
+                                    ? Result<NodeId>(placement[index])
+                                    : nodes.choose_replacement(placement, index, space_class);
+    return node && nodes.accepts_writes(*node);
+  });
+  if (placeable != 0 || requested.destination != NodeId()) {
+    return requested;
+  }
+  for (const uint32_t index : list_fragments(requested.targets)) {
+    if (const auto move = nodes.find_enabling_move(placement, index, space_class)) {
+      return {to_fragment_mask(move->index), move->destination};
+    }
+  }
+  return requested;
 }
 
 Task<ParityReport> verify_parity(ObjectIo& io, ShardId shard, Chunk chunk) {

@@ -9,7 +9,7 @@ namespace caldera {
 // `chunk.has_lost_rows` tells whether a target had a row with a lasting error.
 struct RebuiltChunk : WrittenChunk {
   FragmentMask rebuilt_fragments = 0;
-  Status status;  // Why the other targets were not rebuilt: kDataLost, or else kUnavailable.
+  Status status;  // Why the other targets were not rebuilt. kDataLost takes precedence.
 };
 
 // Copies or reconstructs the fragments `targets` of `chunk`, which belongs to the shard of
@@ -21,6 +21,15 @@ struct RebuiltChunk : WrittenChunk {
 Task<Result<RebuiltChunk>> rebuild_fragments(
     ObjectIo& io, Session& session, Chunk chunk, FragmentMask targets,
     proto::SpaceClass space_class = proto::SPACE_CLASS_REPAIR, NodeId destination = NodeId());
+
+struct RepairPlan {
+  FragmentMask targets = 0;
+  NodeId destination;
+};
+
+// Returns `requested`, or a NodeSelector::find_enabling_move() if no target has a working node.
+RepairPlan plan_repair(NodeSelector& nodes, const Placement& placement, RepairPlan requested,
+                       proto::SpaceClass space_class);
 
 struct ParityReport {
   FragmentMask lost_fragments = 0;  // Absent, or with a row whose checksum does not match.

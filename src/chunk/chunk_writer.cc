@@ -82,6 +82,8 @@ class ChunkWriter::Upload {
     return nodes_.choose_replacement(output_.chunk.placement, index, space_class_, failed_nodes_);
   }
 
+  void omit_fragment(uint32_t index) { fragments_[index] = Buffer(); }
+
   Task<Status> store_fragments() {
     writer_.redirect_budget_.record_request();
     const auto interval = std::chrono::duration_cast<Duration>(
@@ -302,13 +304,22 @@ Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chun
   Upload upload(*this, session, {.chunk = chunk}, fragments, space_class);
   const FragmentMask targets =
       select_fragments([&](uint32_t index) { return !fragments[index].empty(); });
+  FragmentMask omitted = 0;
   for (FragmentMask unplaced = targets; const uint32_t index : list_fragments(targets)) {
     unplaced &= ~to_fragment_mask(index);
-    NodeId node = destination != NodeId() ? destination : chunk.placement[index];
-    if (!nodes_.accepts_writes(node)) {
-      CO_ASSIGN_OR_RETURN(node, upload.choose_replacement(index, unplaced));
+    const NodeId preferred = destination != NodeId() ? destination : chunk.placement[index];
+    const Result<NodeId> node = nodes_.accepts_writes(preferred)
+                                    ? Result<NodeId>(preferred)
+                                    : upload.choose_replacement(index, unplaced);
+    if (node) {
+      upload.redirect_fragment(index, *node);
+      continue;
     }
-    upload.redirect_fragment(index, node);
+    upload.omit_fragment(index);
+    omitted |= to_fragment_mask(index);
+    if (omitted == targets) {
+      co_return std::unexpected(node.error());
+    }
   }
   CO_RETURN_IF_ERROR(co_await upload.store_fragments());
   co_await upload.store_source_fragments(chunk);

@@ -45,7 +45,8 @@ class ChunkWriter {
 
   // Stores the nonempty `fragments` of an existing chunk under new names, with `space_class`.
   // Each goes to `destination`, or by default to its present node, if that accepts writes, and
-  // otherwise to another node. The source of the result is `chunk`.
+  // otherwise to another node. One for which there is no node stays as it is, unless that applies
+  // to all, which is an error. The source of the result is `chunk`.
   Task<Result<WrittenChunk>> replace_fragments(Session& session, Chunk chunk,
                                                FragmentBuffers fragments,
                                                proto::SpaceClass space_class, NodeId destination);

@@ -101,16 +101,7 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
   SpreadSelection selection = make_stripe_selection();
   for (const NodeId node : placement) {
     if (node != placement[index]) {
-      const auto entry = table_.get_nodes().find(node);
-      const bool is_active = entry != table_.get_nodes().end();
-      const StorageNode* const known = cluster_.find_storage_node(node);
-      const NodeLocation inactive{
-          .node = node,
-          .rack_index = kUnknownRackIndex,
-          .host = get_host_domain(
-              node, known != nullptr ? known->info : proto::StorageNodeInfo::default_instance()),
-          .counts_as_stopped = known != nullptr && counts_as_stopped(known->info)};
-      selection.add_unchecked(is_active ? entry->second.location : inactive);
+      selection.add_unchecked(get_location(node));
     }
   }
   std::vector<NodeId> all_excluded(excluded.begin(), excluded.end());
@@ -121,6 +112,26 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
   }
   RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
   return selection.get_nodes().back().node;
+}
+
+std::optional<NodeSelector::FragmentMove> NodeSelector::find_enabling_move(
+    const Placement& placement, uint32_t index, proto::SpaceClass space_class) {
+  table_.update(cluster_, failures_.get_probed_nodes());
+  SpreadSelection selection = make_stripe_selection();
+  for (const NodeId node : placement) {
+    if (node != placement[index]) {
+      selection.add_exchangeable(get_location(node));
+    }
+  }
+  selection.fill_by_exchange(rank_candidates(list_active_nodes(), {.space_class = space_class}));
+  // The exchanges end with a node on an unused host, which has the HostId of the moved fragment.
+  const NodeId destination = selection.get_nodes().back().node;
+  const auto moved_index = static_cast<uint32_t>(
+      std::ranges::find(placement, get_host_id(destination), get_host_id) - placement.begin());
+  if (!selection.is_complete() || moved_index == index || moved_index == kFragmentCount) {
+    return std::nullopt;
+  }
+  return FragmentMove{moved_index, destination};
 }
 
 bool NodeSelector::is_well_spread(const Placement& placement) const {
@@ -246,10 +257,7 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
   if (selection.is_complete()) {
     return {};
   }
-  std::vector<NodeId> nodes;
-  for (const auto& [id, node] : table_.get_nodes()) {
-    nodes.push_back(id);
-  }
+  const std::vector<NodeId> nodes = list_active_nodes();
   fill_from_nodes(selection, nodes, constraints, kFragmentCount);
   constraints.allows_suspect = true;
   if (!selection.is_complete()) {
@@ -280,6 +288,26 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
   }
   return make_error(ErrorCode::kUnavailable, "{} storage hosts are usable, expected {}", host_count,
                     kFragmentCount);
+}
+
+NodeLocation NodeSelector::get_location(NodeId node) const {
+  if (const auto entry = table_.get_nodes().find(node); entry != table_.get_nodes().end()) {
+    return entry->second.location;
+  }
+  const StorageNode* const known = cluster_.find_storage_node(node);
+  return {.node = node,
+          .rack_index = kUnknownRackIndex,
+          .host = get_host_domain(
+              node, known != nullptr ? known->info : proto::StorageNodeInfo::default_instance()),
+          .counts_as_stopped = known != nullptr && counts_as_stopped(known->info)};
+}
+
+std::vector<NodeId> NodeSelector::list_active_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : table_.get_nodes()) {
+    nodes.push_back(id);
+  }
+  return nodes;
 }
 
 // A random active copyset. Its replacement is the emptier of two random copysets.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -33,6 +34,16 @@ class NodeSelector {
   Result<NodeId> choose_replacement(const Placement& placement, uint32_t index,
                                     proto::SpaceClass space_class,
                                     std::span<const NodeId> excluded = {});
+
+  struct FragmentMove {
+    uint32_t index;
+    NodeId destination;
+  };
+
+  // A moved disk excludes the nodes of two hosts. If fragment `index` has no replacement for that
+  // reason, this returns the first of the moves of other fragments that lead to one.
+  std::optional<FragmentMove> find_enabling_move(const Placement& placement, uint32_t index,
+                                                 proto::SpaceClass space_class);
 
   // Whether the nodes are active and on distinct hosts, and no rack has both more than 3 of them
   // and more than an even share.
@@ -96,6 +107,8 @@ class NodeSelector {
                           const Constraints& constraints);
   Status fill_from_cluster(SpreadSelection& selection, Constraints constraints);
 
+  NodeLocation get_location(NodeId node) const;
+  std::vector<NodeId> list_active_nodes() const;
   size_t choose_copyset(const Constraints& constraints);
   bool is_eligible(const NodeTable::Node& node, const Constraints& constraints, Instant now) const;
   bool is_rack_suspect(uint32_t rack_index) const;

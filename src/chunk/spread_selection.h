@@ -39,6 +39,9 @@ class SpreadSelection {
     fixed_count_ = nodes_.size();
   }
 
+  // Adds a node that fill_by_exchange() may replace with another one of its HostId.
+  void add_exchangeable(NodeLocation location) { nodes_.push_back(location); }
+
   // Adds `location` unless the selection is complete, has its host, or has `rack_limit` nodes of
   // its rack.
   void try_add(NodeLocation location, size_t rack_limit) {

@@ -133,12 +133,15 @@ class Worker final : public JobExecutor {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid fragments={:#x} for chunk {}",
                            job.fragments(), chunk.id);
     }
+    const RepairPlan plan = plan_repair(
+        io_.nodes, chunk.placement,
+        {static_cast<FragmentMask>(job.fragments()), NodeId(job.destination())}, job.space_class());
     const uint64_t fragment_size = uint64_t{get_row_count(chunk.block_count)} * kRowSize;
-    co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(job.fragments())));
+    co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(plan.targets)));
     const Instant start_time = get_time();
     CO_ASSIGN_OR_RETURN(const RebuiltChunk repaired,
-                        co_await rebuild_fragments(io_, session, std::move(chunk), job.fragments(),
-                                                   job.space_class(), NodeId(job.destination())));
+                        co_await rebuild_fragments(io_, session, std::move(chunk), plan.targets,
+                                                   job.space_class(), plan.destination));
     // A chunk that was deleted during the job also looks lost. The shard then answers kConflict.
     if (repaired.rebuilt_fragments != 0 ||
         (repaired.chunk.has_lost_rows && !job.chunk().has_lost_rows() &&

@@ -14,6 +14,4 @@ disks after 40 s instead.
 **Cost.** The registration of a returning disk first asks every shard. If one does not answer, the disk is unconfirmed.
 
 **What remains.** A disk that returns after most of its fragments were rebuilt looks like a stale file below a mount point,
-and stays unconfirmed. In `known_issues/test_replacement_disk_space.py`, each stripe with at most 3 of the 6 new disks
-needs all 8 others, so only 11/14 of the space is usable. Placement could use more only by putting acknowledged writes on
-over 3 disks that may be interim. That was rejected.
+and stays unconfirmed. Recent replacements also [reduce the writable space](bug-writable-bytes-after-replacements.md).

@@ -17,7 +17,12 @@ HostSpaces collect_usable_hosts(const proto::Membership& membership) {
       if (space.rejects_writes()) {
         space.set_user_available_bytes(0);
       }
-      hosts.add_node(get_host_domain(NodeId(info.id()), info), space);
+      const HostDomain host = get_host_domain(NodeId(info.id()), info);
+      if (info.is_provisional()) {
+        hosts.add_provisional_node(host, space);
+      } else {
+        hosts.add_node(host, space);
+      }
     }
   }
   return hosts;

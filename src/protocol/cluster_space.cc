@@ -11,20 +11,33 @@ bool is_present(const proto::StorageNodeInfo& info) {
   return info.state() == proto::NODE_STATE_ACTIVE && info.is_up();
 }
 
-// Returns how many of `host_bytes` stripes can fill.
-uint64_t compute_stripe_capacity(std::vector<uint64_t> host_bytes) {
-  if (host_bytes.size() < kFragmentCount) {
+// Returns how many of `host_bytes` stripes of `width` fragments can fill.
+uint64_t compute_stripe_capacity(std::vector<uint64_t> host_bytes, size_t width = kFragmentCount) {
+  if (host_bytes.size() < width) {
     return 0;
   }
-  std::ranges::partial_sort(host_bytes, host_bytes.begin() + kFragmentCount, std::greater());
+  std::ranges::partial_sort(host_bytes, host_bytes.begin() + width, std::greater());
   uint64_t remaining_bytes = std::reduce(host_bytes.begin(), host_bytes.end());
-  uint64_t remaining_fragment_count = kFragmentCount;
+  uint64_t remaining_fragment_count = width;
   // A host with more than its share takes one fragment of every stripe, and does not fill up.
   for (auto host = host_bytes.begin(); *host * remaining_fragment_count > remaining_bytes; ++host) {
     remaining_bytes -= *host;
     --remaining_fragment_count;
   }
-  return remaining_bytes * kFragmentCount / remaining_fragment_count;
+  return remaining_bytes * width / remaining_fragment_count;
+}
+
+// Returns the limit that the hosts with `host_bytes` impose if `provisional_count` others exist.
+// Each stripe takes 8 of them while 8 have space, and then all that remain.
+uint64_t compute_provisional_limit(std::vector<uint64_t> host_bytes, size_t provisional_count) {
+  if (provisional_count <= kParityFragmentCount || provisional_count >= kFragmentCount) {
+    return UINT64_MAX;
+  }
+  const size_t required_count = kFragmentCount - provisional_count;
+  std::ranges::sort(host_bytes, std::greater());
+  return kFragmentCount *
+         std::max(compute_stripe_capacity(host_bytes, kDataFragmentCount) / kDataFragmentCount,
+                  host_bytes.size() < required_count ? 0 : host_bytes[required_count - 1]);
 }
 
 }  // namespace
@@ -44,20 +57,32 @@ void HostSpaces::add_node(HostDomain host, const proto::NodeSpace& space, const 
   }
 }
 
+void HostSpaces::add_provisional_node(HostDomain host, const proto::NodeSpace& space) {
+  add_node(host, space);
+  provisional_bytes_[host] += space.user_available_bytes();
+}
+
 ClusterSpace HostSpaces::measure_space(size_t failure_count) const {
-  std::vector<ClusterSpace> hosts;
-  for (const auto& [id, host] : hosts_) {
-    hosts.push_back(host);
-  }
+  std::vector<std::pair<HostDomain, ClusterSpace>> hosts(hosts_.begin(), hosts_.end());
   const auto survivors = hosts.begin() + std::min(failure_count, hosts.size());
-  std::ranges::partial_sort(hosts, survivors, std::greater(), &ClusterSpace::available_bytes);
+  std::ranges::partial_sort(hosts, survivors, std::greater(),
+                            [](const auto& entry) { return entry.second.available_bytes; });
   uint64_t used_bytes = 0;
   std::vector<uint64_t> available_bytes;
-  for (const ClusterSpace& host : std::span(survivors, hosts.end())) {
+  std::vector<uint64_t> preferred_bytes;  // Without the provisional hosts.
+  for (const auto& [id, host] : std::span(survivors, hosts.end())) {
     used_bytes += host.used_bytes;
     available_bytes.push_back(host.available_bytes);
+    const auto provisional = provisional_bytes_.find(id);
+    if (provisional == provisional_bytes_.end() || host.available_bytes == 0 ||
+        provisional->second < host.available_bytes) {
+      preferred_bytes.push_back(host.available_bytes);
+    }
   }
-  return {used_bytes, compute_stripe_capacity(std::move(available_bytes))};
+  const size_t provisional_count = available_bytes.size() - preferred_bytes.size();
+  return {used_bytes,
+          std::min(compute_stripe_capacity(std::move(available_bytes)),
+                   compute_provisional_limit(std::move(preferred_bytes), provisional_count))};
 }
 
 uint64_t HostSpaces::compute_balanced_capacity() const {

@@ -19,6 +19,9 @@ class HostSpaces {
   // A host whose nodes disagree on its rack counts in the first one.
   void add_node(HostDomain host, const proto::NodeSpace& space, const std::string& rack);
 
+  // measure_space() then counts that a stripe takes over 3 hosts with only such nodes if it must.
+  void add_provisional_node(HostDomain host, const proto::NodeSpace& space);
+
   size_t get_host_count() const { return hosts_.size(); }
 
   // Omits the `failure_count` hosts with the most available bytes.
@@ -33,6 +36,7 @@ class HostSpaces {
  private:
   HashMap<HostDomain, ClusterSpace> hosts_;
   HashMap<HostDomain, std::string> racks_;
+  HashMap<HostDomain, uint64_t> provisional_bytes_;  // Their part of the available bytes.
 };
 
 // Of the nodes that are active and up. It is unknown if they have fewer than 11 hosts.

@@ -105,6 +105,29 @@ TEST(HostSpacesTest, StripesNeedSpaceOnElevenHosts) {
   EXPECT_EQ(hosts.compute_balanced_capacity(), 11 * 200);
 }
 
+TEST(HostSpacesTest, StripesTakeOverThreeProvisionalHostsOnlyAfterOthersAreFull) {
+  const auto measure_available_bytes = [](HostSpaces hosts, uint32_t provisional_count) {
+    proto::NodeSpace space;
+    space.set_capacity_bytes(1100);
+    space.set_user_available_bytes(1100);
+    for (uint32_t index = 0; index < provisional_count; ++index) {
+      hosts.add_provisional_node(HostDomain(100 + index), space);
+    }
+    return hosts.measure_space().available_bytes;
+  };
+  HostSpaces hosts;
+  add_hosts(hosts, 1, 5, 0, 1100);
+  add_hosts(hosts, 6, 2, 0, 100);
+  EXPECT_EQ(measure_available_bytes(hosts, 4), 11 * 100);
+  EXPECT_EQ(measure_available_bytes(hosts, 6), 11 * 1100);
+  add_hosts(hosts, 6, 2, 0, 1000);
+  add_hosts(hosts, 8, 1, 0, 1100);
+  EXPECT_EQ(measure_available_bytes(hosts, 6), 11 * 1100);
+  EXPECT_EQ(measure_available_bytes(hosts, 11), 19 * 1100);
+  add_hosts(hosts, 9, 3, 0, 1100);
+  EXPECT_EQ(measure_available_bytes(hosts, 3), 14 * 1100);
+}
+
 TEST(AbsentNodesTest, ReplacedDisksAreNotAbsentAndRetiredNodesAreNoOutage) {
   HashMap<NodeId, StorageNode> nodes;
   const auto add_node = [&](const char* name, proto::NodeState state, bool is_up) {

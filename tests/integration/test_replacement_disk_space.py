@@ -2,13 +2,11 @@
 
 from harness.client import Client
 from harness.cluster import GIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import write_until_full
 from harness.waiting import TIMEOUT_SECONDS
 from test_drain_guards import start_storage_nodes, swap_disks
 
 
-@expect_failure("a stripe takes at most 3 recent replacements, so the other disks fill first")
 def test_writable_bytes_fit_after_six_disk_replacements(start_cluster):
     cluster = start_storage_nodes(start_cluster, 14)
     for index in range(6):
@@ -18,5 +16,4 @@ def test_writable_bytes_fit_after_six_disk_replacements(start_cluster):
     writable_bytes = cluster.get_status()["writable_bytes"]
 
     written_bytes = write_until_full(client, TIMEOUT_SECONDS)
-    check_promise(written_bytes >= 0.9 * writable_bytes,
-                  f"ENOSPC at written_bytes={written_bytes} with writable_bytes={writable_bytes}")
+    assert 0.9 * writable_bytes <= written_bytes <= 1.1 * writable_bytes

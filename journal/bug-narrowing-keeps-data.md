@@ -22,4 +22,5 @@ counts against the saving. When the base is deleted in turn, the next flattening
 
 **Cost.** Each step of a flattening loads its range once more, and such a child's measurement scans the base too.
 
-**Open.** Usage attributes the blocks of a narrowing's hidden version to a deleted snapshot, not to the volume.
+**What remains.** A narrowed clone without a snapshot has no base, because a pin names only one map. Its discarded data stays until
+that exceeds 17/16 of all that it inherits. `volume flatten` is always full.

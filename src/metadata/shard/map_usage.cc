@@ -55,7 +55,8 @@ std::vector<VersionUsage> list_version_usage(const MapState& map) {
     const bool has_same_predecessors =
         measured.previous_version() == previous_version &&
         measured.second_previous_version() == get_older_version(versions, index, 2) &&
-        measured.has_parent() == map.parent.has_value();
+        measured.has_parent() == map.parent.has_value() &&
+        (!measured.has_parent_reference() || from_proto(measured.parent_reference()) == map.parent);
     usage.is_current = has_same_predecessors && measured.version() == usage.version.value &&
                        !measured.may_include_later_writes();
     usage.allocated_block_count = measured.allocated_block_count();
@@ -130,6 +131,9 @@ proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_c
       missing.set_previous_version(get_older_version(versions, index, 1));
       missing.set_second_previous_version(get_older_version(versions, index, 2));
       missing.set_has_parent(map.parent.has_value());
+      if (map.parent && map.pin_owner == VolumeId()) {
+        *missing.mutable_parent_reference() = to_proto(*map.parent);
+      }
       missing.set_may_include_later_writes(
           !map.retained_versions.contains(versions[index].version));
     }

@@ -257,6 +257,12 @@ void finish_flattening(ShardState& state, MapId map) {
   decrement_retention(modified, flattening.version);
   ++modified.release_count;  // Compaction can now drop zero entries.
   ++modified.edit_count;
+  if (flattening.base) {
+    // Those of release 0.2.0 name no parent, and would stay current.
+    for (auto& [version, measurement] : modified.measurements) {
+      *measurement.mutable_parent_reference() = to_proto(modified.parent.value());
+    }
+  }
   const std::optional<MapId> former_parent = release_parent(state, modified);
   modify_map(state, map).parent = flattening.base;  // It takes over the retention.
   drop_unused_maps(state, former_parent);

@@ -1,6 +1,7 @@
 #include "metadata/shard/usage_queries.h"
 
 #include <algorithm>
+#include <span>
 
 #include "metadata/shard/map_usage.h"
 #include "metadata/shard/queries.h"
@@ -25,6 +26,52 @@ std::set<MapId> list_volume_maps(const ShardState& state, const VolumeState& vol
   return maps;
 }
 
+struct MeasuredMap {
+  const MapState* state;
+  std::vector<VersionUsage> versions = list_version_usage(*state);
+};
+
+// Whether `child` is the only holder of the version in which a narrowing has left `parent`.
+bool is_narrowed_from(const MapState& child, const MeasuredMap& parent) {
+  return child.range_block_count < parent.state->range_block_count &&
+         child.parent.value().version == parent.state->version &&
+         parent.versions.back().holder_count == 1;
+}
+
+// No user has made that version, so its blocks count for the oldest one that still shows them.
+void attribute_narrowed_blocks(VersionUsage& hidden, std::span<VersionUsage> versions) {
+  if (versions.empty() || versions.front().measurement == nullptr) {
+    return;
+  }
+  VersionUsage& oldest = versions.front();
+  const proto::Measurement& measured = *oldest.measurement;
+  const uint64_t count =
+      std::min(hidden.written_block_count, measured.has_base_difference_block_count()
+                                               ? measured.base_difference_block_count()
+                                               : measured.inherited_block_count());
+  hidden.written_block_count -= count;
+  oldest.written_block_count += count;
+  oldest.unique_block_count += versions.size() == 1 ? count : 0;
+  oldest.is_current &= hidden.is_current;
+}
+
+// `replacements` take precedence over the maps of `state`. A parent precedes its children.
+std::map<MapId, MeasuredMap> list_measured_maps(
+    const ShardState& state, const VolumeState& volume,
+    const std::map<MapId, MapState>& replacements = {}) {
+  std::map<MapId, MeasuredMap> maps;
+  for (const MapId id : list_volume_maps(state, volume)) {
+    const MapState& map = replacements.contains(id) ? replacements.at(id) : state.maps.get(id);
+    MeasuredMap& added = maps.emplace(id, MeasuredMap{&map}).first->second;
+    if (map.parent && map.pin_owner == VolumeId()) {
+      if (MeasuredMap& parent = maps.at(map.parent->map); is_narrowed_from(map, parent)) {
+        attribute_narrowed_blocks(parent.versions.back(), added.versions);
+      }
+    }
+  }
+  return maps;
+}
+
 // The oldest holder of a version is the owner of its written blocks.
 proto::UsageFigures make_figures(const VersionUsage& usage, bool is_owner, bool is_deleted) {
   const uint64_t exclusive_count =
@@ -38,7 +85,8 @@ proto::UsageFigures make_figures(const VersionUsage& usage, bool is_owner, bool 
 }
 
 // `volume` is null if the map belongs to none.
-proto::MapUsage describe_map(const MapState& map, const VolumeState* volume) {
+proto::MapUsage describe_map(const MeasuredMap& measured, const VolumeState* volume) {
+  const MapState& map = *measured.state;
   proto::MapUsage result;
   result.set_map(map.id.value);
   if (map.parent) {
@@ -62,7 +110,7 @@ proto::MapUsage describe_map(const MapState& map, const VolumeState* volume) {
       add_row(map.version, volume->size_bytes);
     }
   }
-  const std::vector<VersionUsage> versions = list_version_usage(map);
+  const std::vector<VersionUsage>& versions = measured.versions;
   for (const VersionUsage& usage : versions) {
     if (!rows_by_version.contains(usage.version)) {
       add_row(usage.version, map.block_count * kBlockSize).set_is_deleted(true);
@@ -99,15 +147,16 @@ Result<proto::ListUsageResponse> list_one_volume(const ShardState& state,
                                                  const proto::ListUsageRequest& request,
                                                  size_t page_size) {
   ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(VolumeId(request.volume())));
-  proto::ListUsageResponse response;
-  for (const MapId id : list_volume_maps(state, *volume)) {
-    MapState map = state.maps.get(id);
-    for (const proto::RecordUsageRequest& unrecorded : request.unrecorded()) {
-      if (unrecorded.map() == id.value) {
-        add_measurements(map, unrecorded);
-      }
+  std::map<MapId, MapState> updated_maps;
+  for (const proto::RecordUsageRequest& unrecorded : request.unrecorded()) {
+    if (const MapState* const map = state.maps.find(MapId(unrecorded.map()))) {
+      add_measurements(updated_maps.try_emplace(map->id, *map).first->second, unrecorded);
     }
-    proto::MapUsage& usage = *response.add_maps() = describe_map(map, volume);
+  }
+  proto::ListUsageResponse response;
+  for (const auto& [id, measured] : list_measured_maps(state, *volume, updated_maps)) {
+    const MapState& map = *measured.state;
+    proto::MapUsage& usage = *response.add_maps() = describe_map(measured, volume);
     usage.set_may_have_children(is_retained_by_child(map, *volume));
     *usage.mutable_job() = make_measure_job(map, page_size);
   }
@@ -126,7 +175,7 @@ proto::ListUsageResponse list_maps_without_volume(const ShardState& state,
   const auto add_map = [&](MapId id, const MapState& map) {
     return volume_maps.contains(id) || !has_requested_parent(map, request)
                ? 0
-               : (*response.add_maps() = describe_map(map, nullptr)).rows_size();
+               : (*response.add_maps() = describe_map({&map}, nullptr)).rows_size();
   };
   response.set_next_start_after(
       visit_page(state.maps, MapId(request.start_after()), page_size, add_map));
@@ -140,10 +189,10 @@ void describe_volume_usage(const ShardState& state, const VolumeState& volume,
   uint64_t stored_count = 0;
   uint64_t written_count = 0;
   bool is_current = true;
-  for (const MapId id : list_volume_maps(state, volume)) {
-    const MapState& map = state.maps.get(id);
+  for (const auto& [id, measured] : list_measured_maps(state, volume)) {
+    const MapState& map = *measured.state;
     stored_count += map.get_stored_block_count();
-    const std::vector<VersionUsage> versions = list_version_usage(map);
+    const std::vector<VersionUsage>& versions = measured.versions;
     for (const VersionUsage& usage : versions) {
       written_count += usage.written_block_count;
       is_current &= usage.is_current;
@@ -171,9 +220,9 @@ Result<proto::ListUsageResponse> list_usage(const ShardState& state,
   }
   proto::ListUsageResponse response;
   const auto add_volume = [&](VolumeId /*id*/, const VolumeState& volume) {
-    for (const MapId map : list_volume_maps(state, volume)) {
-      if (has_requested_parent(state.maps.get(map), request)) {
-        *response.add_maps() = describe_map(state.maps.get(map), &volume);
+    for (const auto& [id, measured] : list_measured_maps(state, volume)) {
+      if (has_requested_parent(*measured.state, request)) {
+        *response.add_maps() = describe_map(measured, &volume);
       }
     }
     return 1 + volume.snapshots.size();

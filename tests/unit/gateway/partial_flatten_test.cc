@@ -102,6 +102,10 @@ class PartialFlattenTest : public FaultFixture {
         .value();
   }
 
+  management::VolumeInfo get_volume_info() {
+    return run(management::get_volume_info(cluster->make_context(), kVolume)).value();
+  }
+
   nbd::Client* client = nullptr;
   std::string head = std::string(kBlockCount, 0);
   std::map<std::string, std::string> snapshots;
@@ -130,6 +134,36 @@ TEST_F(PartialFlattenTest, DataOfASnapshotIsNeitherCopiedNorListedAsChangedAfter
   create_snapshot("second");
   EXPECT_THAT(list_changes("first", "second"), testing::IsEmpty());
   check_contents();
+}
+
+TEST_F(PartialFlattenTest, NarrowedVolumeIsBilledForItsOwnBlocks) {
+  write_blocks(0, 16, 'a');
+  create_snapshot("first");
+  write_blocks(16, 176, 'b');
+  wait_for_narrowing();
+  run_for(1min);
+
+  const management::UsageFigures expected{176 * kBlockSize, 16 * kBlockSize, 176 * kBlockSize,
+                                          true};
+  EXPECT_EQ(get_volume_info().usage, expected);
+  EXPECT_EQ(get_volume_info().snapshot_used_bytes, 16 * kBlockSize);
+  EXPECT_EQ(run(management::list_usage(cluster->make_context(), kVolume)).value().back().figures,
+            expected);
+  EXPECT_EQ(run(management::list_cluster_usage(cluster->make_context())).value().back().figures,
+            expected);
+}
+
+TEST_F(PartialFlattenTest, CopiedBlocksAreBilledAfterAPartialFlattening) {
+  write_blocks(0, 16, 'a');
+  create_snapshot("first");
+  write_blocks(16, 64, 'b');
+  roll_back_to_temporary_snapshot();
+  write_blocks(16, 24, 'c');
+  run_for(2min);
+
+  EXPECT_EQ(get_volume_info().usage,
+            (management::UsageFigures{64 * kBlockSize, 16 * kBlockSize, 64 * kBlockSize, true}));
+  EXPECT_EQ(get_volume_info().snapshot_used_bytes, 16 * kBlockSize);
 }
 
 TEST_F(PartialFlattenTest, OpenViewsKeepTheWritesAndDiscardsOfTheDeletedSnapshot) {

@@ -16,8 +16,9 @@ constexpr Duration kQueryTimeout = 5s;
 // A flattening copies at most this many blocks for each one that it saves.
 constexpr uint64_t kMaxCopiedBlocksPerSavedBlock = 16;
 
-uint64_t count_writable_blocks(const ClusterClient& cluster) {
-  return measure_cluster_space(cluster.get_storage_nodes()).get_writable_bytes() / kBlockSize;
+// A copy takes space before it frees any. The copies of all shards get half of the free space.
+uint64_t get_copy_budget(const ClusterClient& cluster) {
+  return measure_cluster_space(cluster.get_storage_nodes()).get_writable_bytes() / kBlockSize / 2;
 }
 
 bool has_lost_data(const MapState& map) {
@@ -64,36 +65,80 @@ Task<> HiddenVersionReclaimer::run_loop() {
       continue;
     }
     find_hidden_versions();
-    parents_.clear();
-    add_parents(hidden_versions_);
     std::set<ShardId> parent_shards;
     for (const auto& [id, map] : state_.maps) {
-      if (map->parent && map->parent->shard != state_.shard) {
+      if (map->parent) {
         parent_shards.insert(map->parent->shard);
       }
     }
-    TaskScope calls;
-    for (const ShardId shard : parent_shards) {
-      calls.spawn(load_parents(shard));
+    const auto responses = co_await query_shards(std::move(parent_shards));
+    parents_.clear();
+    add_parents(hidden_versions_);
+    for (const proto::ListHiddenVersionsResponse& response : responses) {
+      add_parents(response);
     }
-    co_await calls.join();
-    if (const proto::FlattenMapsRequest request = select_maps();
-        request.maps_size() + request.partial_flattenings_size() != 0) {
-      log_info("flattening children of deleted snapshots",
-               {{"shard", state_.shard},
-                {"map_count", request.maps_size() + request.partial_flattenings_size()}});
-      (void)co_await replica_.propose(commands::kFlattenMaps, request);
-    }
+    co_await start_flattenings();
   }
 }
 
-Task<> HiddenVersionReclaimer::load_parents(ShardId shard) {
-  const auto response = co_await cluster_.call_shard(shard, methods::kListHiddenVersions,
-                                                     proto::ListHiddenVersionsRequest(),
-                                                     {.deadline = get_time() + kQueryTimeout});
-  if (response) {
-    add_parents(*response);
+// Omits this shard, and those that do not answer.
+Task<std::vector<proto::ListHiddenVersionsResponse>> HiddenVersionReclaimer::query_shards(
+    std::set<ShardId> shards) {
+  std::vector<proto::ListHiddenVersionsResponse> responses;
+  const auto query_shard = [&](ShardId shard) -> Task<> {
+    auto response = co_await cluster_.call_shard(shard, methods::kListHiddenVersions,
+                                                 proto::ListHiddenVersionsRequest(),
+                                                 {.deadline = get_time() + kQueryTimeout});
+    if (response) {
+      responses.push_back(*std::move(response));
+    }
+  };
+  shards.erase(state_.shard);
+  TaskScope calls;
+  for (const ShardId shard : shards) {
+    calls.spawn(query_shard(shard));
   }
+  co_await calls.join();
+  co_return responses;
+}
+
+// A shard's claim precedes its queries, so of two concurrent ones at least one sees the other.
+Task<> HiddenVersionReclaimer::start_flattenings() {
+  Selection selection = select_maps(UINT64_MAX);
+  const uint64_t selected_count = selection.block_count;
+  uint64_t claimed_count = count_claimed_blocks();
+  hidden_versions_.set_claimed_block_count(claimed_count + selected_count);
+  if (selected_count != 0) {
+    const auto& shards = cluster_.get_shards();
+    auto query = query_shards(std::set<ShardId>(shards.begin(), shards.end()));
+    for (const auto responses = co_await query; const auto& response : responses) {
+      claimed_count += response.claimed_block_count();
+    }
+    selection = select_maps(
+        std::min(selected_count, subtract_saturating(get_copy_budget(cluster_), claimed_count)));
+    hidden_versions_.set_claimed_block_count(count_claimed_blocks() + selection.block_count);
+  }
+  const proto::FlattenMapsRequest& request = selection.request;
+  if (const int map_count = request.maps_size() + request.partial_flattenings_size();
+      map_count != 0) {
+    log_info("flattening children of deleted snapshots",
+             {{"shard", state_.shard}, {"map_count", map_count}});
+    (void)co_await replica_.propose(commands::kFlattenMaps, request);
+  } else if (selected_count != 0) {
+    // Otherwise two shards could see each other's claim in every round.
+    co_await sleep_for(1ms * cluster_.get_runtime().random.draw_below(kQueryTimeout / 1ms));
+  }
+}
+
+// Omits the other flattenings, because a requested one may wait for the space that these free.
+uint64_t HiddenVersionReclaimer::count_claimed_blocks() const {
+  uint64_t count = 0;
+  for (const auto& [id, map] : state_.maps) {
+    if (map->flattening && get_hidden_parent(*map).has_reference()) {
+      count += find_copied_block_count(*map, map->flattening->base).value_or(0);
+    }
+  }
+  return count;
 }
 
 void HiddenVersionReclaimer::add_parents(const proto::ListHiddenVersionsResponse& versions) {
@@ -163,7 +208,7 @@ void HiddenVersionReclaimer::find_hidden_versions() {
       scopes[id].base = base;
     }
   }
-  hidden_versions_.Clear();
+  hidden_versions_.clear_items();
   for (const auto& [id, counts] : child_counts) {
     add_hidden_versions(state_.maps.get(id), counts);
   }
@@ -221,11 +266,12 @@ bool HiddenVersionReclaimer::should_flatten(const MapState& map, uint64_t copied
          get_parent_share(map);
 }
 
-// A copy takes space before it frees any. The copies of all shards get half of the free space, and
-// a single one may use all of that.
-proto::FlattenMapsRequest HiddenVersionReclaimer::select_maps() const {
-  proto::FlattenMapsRequest request;
-  const uint64_t budget = count_writable_blocks(cluster_) / 2;
+// Several copies get this shard's part of the budget, and a single one may use all of it.
+HiddenVersionReclaimer::Selection HiddenVersionReclaimer::select_maps(
+    uint64_t max_block_count) const {
+  Selection selection;
+  auto& [request, selected_count] = selection;
+  const uint64_t budget = get_copy_budget(cluster_);
   uint64_t claimed_count = 0;
   std::vector<std::pair<uint64_t, MapId>> candidates;
   for (const auto& [id, map] : state_.maps) {
@@ -242,8 +288,10 @@ proto::FlattenMapsRequest HiddenVersionReclaimer::select_maps() const {
   candidates.resize(std::min(candidates.size(), options_.page_size));
   const uint64_t shard_budget = budget / std::max<size_t>(cluster_.get_shards().size(), 1);
   for (const auto& [count, id] : candidates) {
-    if (count == 0 || claimed_count + count <= (claimed_count == 0 ? budget : shard_budget)) {
+    if (count == 0 || (claimed_count + count <= (claimed_count == 0 ? budget : shard_budget) &&
+                       selected_count + count <= max_block_count)) {
       claimed_count += count;
+      selected_count += count;
       if (const std::optional<MapReference> base = find_base(state_.maps.get(id))) {
         auto& item = *request.add_partial_flattenings();
         item.set_map(id.value);
@@ -253,7 +301,7 @@ proto::FlattenMapsRequest HiddenVersionReclaimer::select_maps() const {
       }
     }
   }
-  return request;
+  return selection;
 }
 
 }  // namespace caldera

@@ -28,8 +28,15 @@ class HiddenVersionReclaimer {
  private:
   using HiddenVersion = proto::ListHiddenVersionsResponse::Item;
 
+  struct Selection {
+    proto::FlattenMapsRequest request;
+    uint64_t block_count = 0;
+  };
+
   Task<> run_loop();
-  Task<> load_parents(ShardId shard);
+  Task<std::vector<proto::ListHiddenVersionsResponse>> query_shards(std::set<ShardId> shards);
+  Task<> start_flattenings();
+  uint64_t count_claimed_blocks() const;
   void add_parents(const proto::ListHiddenVersionsResponse& versions);
   const HiddenVersion& get_hidden_parent(const MapState& map) const;
   uint64_t get_parent_share(const MapState& map) const;
@@ -39,7 +46,7 @@ class HiddenVersionReclaimer {
   void find_hidden_versions();
   void add_hidden_versions(const MapState& map, const std::map<Version, uint32_t>& child_counts);
   bool should_flatten(const MapState& map, uint64_t copied_count, uint64_t budget) const;
-  proto::FlattenMapsRequest select_maps() const;
+  Selection select_maps(uint64_t max_block_count) const;
 
   ShardReplica& replica_;
   const ShardState& state_;

@@ -1,6 +1,8 @@
 // Flattenings that each fit into the free space, but do not fit together.
+#include "management/attachments.h"
 #include "management/flatten.h"
 #include "management/snapshots.h"
+#include "management/usage.h"
 #include "management/volumes.h"
 #include "protocol/cluster_space.h"
 #include "unit/gateway/gateway_fixture.h"
@@ -14,15 +16,22 @@ class ConcurrentFlattenTest : public GatewayFixture, public testing::WithParamIn
   // Creates image@base with 40% of the writable space.
   void create_image() {
     const management::Context context = cluster->make_context();
-    const uint64_t size = round_down(
-        measure_cluster_space(context.cluster.get_storage_nodes()).get_writable_bytes() * 2 / 5,
-        kMiB);
+    const uint64_t size = round_down(get_writable_bytes() * 2 / 5, kMiB);
     ASSERT_TRUE(run(management::create_volumes_in_shard(context, {"image"}, size, {})));
-    nbd::Client& client = connect(attach_volume("image"));
+    write_prefix("image", size);
+    ASSERT_TRUE(run(management::create_snapshots(context, {{"image", "base"}})));
+  }
+
+  uint64_t get_writable_bytes() {
+    return measure_cluster_space(cluster->make_context().cluster.get_storage_nodes())
+        .get_writable_bytes();
+  }
+
+  void write_prefix(const std::string& name, uint64_t size) {
+    nbd::Client& client = connect(attach_volume(name));
     for (uint64_t offset = 0; offset < size; offset += kMiB) {
       ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, offset, kMiB, 'i')));
     }
-    ASSERT_TRUE(run(management::create_snapshots(context, {{"image", "base"}})));
   }
 
   Task<bool> is_flattened(std::string name) {
@@ -51,6 +60,45 @@ TEST_P(ConcurrentFlattenTest, OneFinishesIfOnlyOneFits) {
   run_for(60s);
   EXPECT_EQ(std::ranges::count_if(names, [&](const auto& name) { return run(is_flattened(name)); }),
             1);
+}
+
+// Each copy takes between a quarter and half of the free space.
+TEST_P(ConcurrentFlattenTest, AutomaticCopiesOfAllShardsTakeAtMostHalfOfTheFreeSpace) {
+  simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount,
+                                                 .worker_count = 2};
+  configuration.metadata.initial_shard_count = GetParam();
+  configuration.metadata.cluster.max_shard_imbalance = 1;
+  configuration.worker.compaction.output_chunk_block_count = 64;
+  start_cluster(configuration);
+  run_for(5s);
+  const uint64_t size = round_down(get_writable_bytes() * 15 / 100, kMiB);
+  std::vector<management::SnapshotName> snapshots;
+  for (const std::string name : {"first", "second", "third", "fourth"}) {
+    ASSERT_TRUE(
+        run(management::create_volumes_in_shard(cluster->make_context(), {name}, size, {})));
+    write_prefix(name, size);
+    ASSERT_TRUE(run(management::detach_volumes(cluster->make_context(), {name})));
+    snapshots.push_back({name, "base"});
+    ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {snapshots.back()})));
+    ASSERT_TRUE(run(management::roll_back_snapshot(cluster->make_context(), snapshots.back())));
+    write_prefix(name, size / 10);
+  }
+  run_for(30s);
+  ASSERT_TRUE(run(management::delete_snapshots(cluster->make_context(), snapshots)));
+
+  ptrdiff_t max_flattening_count = 0;
+  for (int index = 0; index < 2400; ++index) {
+    run_for(50ms);
+    max_flattening_count = std::max(
+        max_flattening_count,
+        std::ranges::count_if(run(management::list_volumes(cluster->make_context())).value(),
+                              &management::VolumeInfo::is_flattening));
+  }
+  EXPECT_EQ(max_flattening_count, 1);
+  EXPECT_EQ(
+      std::ranges::count_if(run(management::list_cluster_usage(cluster->make_context())).value(),
+                            &management::Usage::is_deleted),
+      0);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, ConcurrentFlattenTest, testing::Values(1, 4));

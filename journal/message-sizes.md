@@ -75,10 +75,13 @@ with every fragment replaced. "Was" marks what could exceed its limit in 0.1.0.
 | Its session, attachment, pin and result records | Holds, clients | As above; 16 displaced clients; 16 MiB of results | 16 MB |
 | Its globals | Tombstones, pending unpins, retired nodes | 16 bytes for each volume or node | |
 
-What no limit covers, and how much it would take:
+What no limit covers, and how much it would take. No fix was attempted, and none of these states was built:
 
 - Pinned segments, each with lost data: 500,000 in one map for the first page of `LoadMap`, and about
   100,000 for `Compact` and `ReportMissing`.
 - Scheduled snapshots that outlive their retention, because each is attached or has a clone: 200,000
   of one volume on top of both limits.
 - Runs in one range's checkpoint record: 7 million, without any compaction.
+
+A limit on the first or the last would refuse a destage, which is a journal's only repair. A limit on the second would refuse
+a scheduled snapshot. Paging them needs a new format for `LoadMap`, `EditAssumptions` and the range record.

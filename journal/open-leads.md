@@ -21,11 +21,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
-- A chunk on a moved disk may find no replacement, so that a drain never ends. With fewer than 8 other hosts, a stripe takes
-  a fourth node in maintenance.
-- Each shard's automatic flattening may take half of the free space, so several shards together can exceed that half.
+- With fewer than 8 other hosts, a stripe takes a fourth node in maintenance.
 - A deletion during a node's first reconciliation may mark its disk as an old copy for 7 days.
-- With a moved disk, a repair of two fragments may rebuild neither.
 - An interrupted `node remove --force` can leave nodes retired.
 - Without a spare host, a disk that fails only reads fails every job that takes over 1 s.
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell

@@ -80,7 +80,7 @@ def test_guests_survive_gateway_faults_and_grow_online(cluster: Cluster, scratch
                 cluster.start_nodes("gateway-0")
             wait_until(lambda: domain.get_count("committed") > committed_count + 1,
                        "the relay resumes the domain")
-            check_guests("relay_restart")
+            check_guests("relay_restart_in_outage" if has_gateway_outage else "relay_restart")
 
         for size in (2 * GIB, 3 * GIB):
             for volume in guests:

@@ -12,10 +12,16 @@
 
 namespace caldera {
 
+struct NoKeyIndex {
+  void insert(const auto& /*key*/) {}
+  void erase(const auto& /*key*/) {}
+};
+
 // Holds values up to a total weight of `capacity`, with S3-FIFO eviction: a new value passes
 // through a small queue, and enters the main queue if it is used there or soon after its eviction.
 // A hit touches only the hash table. The newest value stays even if it exceeds the capacity.
-template <typename KeyType, typename Value>
+// The cache inserts each of its keys into a KeyIndex, and erases it there on its removal.
+template <typename KeyType, typename Value, typename KeyIndex = NoKeyIndex>
 class FifoCache {
  public:
   using Key = KeyType;
@@ -47,6 +53,7 @@ class FifoCache {
     Entry entry{std::move(value), weight, ++last_serial_, use_count, is_in_main};
     enqueue_entry(key, entry);
     entries_.emplace(key, std::move(entry));
+    key_index_.insert(key);
     if (ghosts_.size() < entries_.size()) {
       ghosts_.assign(std::bit_ceil(entries_.size()), 0);
     }
@@ -66,20 +73,13 @@ class FifoCache {
     return use_count;
   }
 
-  void erase_matching_keys(const auto& predicate) {
-    for (auto position = entries_.begin(); position != entries_.end();) {
-      if (const auto current = position++; predicate(current->first)) {
-        erase_entry(current);
-      }
-    }
-  }
-
   void set_capacity(size_t capacity) {
     if (std::exchange(capacity_, capacity) > capacity) {
       evict_until_fits(0);
     }
   }
 
+  const KeyIndex& get_key_index() const { return key_index_; }
   size_t get_capacity() const { return capacity_; }
   size_t get_weight() const { return queues_[0].weight + queues_[1].weight; }
   size_t size() const { return entries_.size(); }
@@ -122,6 +122,7 @@ class FifoCache {
 
   void erase_entry(Position position) {
     queues_[position->second.is_in_main].weight -= position->second.weight;
+    key_index_.erase(position->first);
     entries_.erase(position);
   }
 
@@ -164,6 +165,7 @@ class FifoCache {
 
   size_t capacity_;
   HashMap<Key, Entry> entries_;
+  KeyIndex key_index_;
   std::array<Queue, 2> queues_;  // Indexed by Entry::is_in_main.
   // The fingerprints of evicted keys, direct-mapped.
   std::vector<uint16_t> ghosts_ = {0};

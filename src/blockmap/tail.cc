@@ -103,12 +103,18 @@ void Tail::append(const MapEntry& entry, Buffer data, Version last_snapshot_vers
     if (Item* const previous = std::exchange(journal_index_[entry.first_block], &item)) {
       item.use_count = BlockCache::increment_use_count(previous->use_count);
       mark_overwritten(*previous, last_snapshot_version);
+    } else {
+      journal_blocks_.insert(entry.first_block);
     }
     return;
   }
-  evict_cached_blocks(entry.first_block, entry.get_end_block());
+  for (const uint64_t block :
+       cache_.get_key_index().list_blocks(view_id_, entry.first_block, entry.get_end_block())) {
+    cache_.erase(get_cache_key(block));
+  }
   for (Item* const covered : list_journal_items(entry.first_block, entry.get_end_block())) {
     journal_index_.erase(covered->entry.first_block);
+    journal_blocks_.erase(covered->entry.first_block);
     mark_overwritten(*covered, last_snapshot_version);
   }
   insert_interval(entry);
@@ -123,6 +129,7 @@ void Tail::remove_prefix(Version version) {
       remove_intervals(item.entry);
     } else if (!item.is_dead && find_journal_item(item.entry.first_block) == &item) {
       journal_index_.erase(item.entry.first_block);
+      journal_blocks_.erase(item.entry.first_block);
       if (!item.data.empty() && cache_.get_capacity() > 0) {
         // The block's memory passes from the write buffer to the cache, so nothing is evicted.
         cache_.set_capacity(cache_.get_capacity() + 1);
@@ -134,6 +141,7 @@ void Tail::remove_prefix(Version version) {
   }
   if (journal_index_.empty()) {
     journal_index_.rehash(0);
+    journal_blocks_ = {};
   }
   erase_if(objects_, [&](const auto& object) { return object.second.last_version <= version; });
 }
@@ -198,20 +206,6 @@ bool Tail::is_unchanged_since(uint64_t first_block, uint64_t end_block, Version 
          });
 }
 
-// By a lookup of each block or by a scan, whichever is cheaper.
-void Tail::evict_cached_blocks(uint64_t first_block, uint64_t end_block) {
-  constexpr size_t kScannedKeysPerLookup = 4;
-  if (end_block - first_block > cache_.size() / kScannedKeysPerLookup) {
-    cache_.erase_matching_keys([&](const BlockCache::Key& key) {
-      return get_cache_key(first_block) <= key && key < get_cache_key(end_block);
-    });
-    return;
-  }
-  for (uint64_t block = first_block; block < end_block; ++block) {
-    cache_.erase(get_cache_key(block));
-  }
-}
-
 void Tail::find_locations(uint64_t first_block, uint64_t end_block, LocationList& locations) const {
   for (const Item* const item : list_journal_items(first_block, end_block)) {
     find_extents(first_block, item->entry.first_block, locations);
@@ -221,11 +215,11 @@ void Tail::find_locations(uint64_t first_block, uint64_t end_block, LocationList
   find_extents(first_block, end_block, locations);
 }
 
-// Returns them in ascending order, by a lookup of each block or by a scan, whichever is cheaper.
+// Returns them in ascending order. A short range needs no allocation.
 boost::container::small_vector<Tail::Item*, 16> Tail::list_journal_items(uint64_t first_block,
                                                                          uint64_t end_block) const {
   boost::container::small_vector<Item*, 16> items;
-  if (end_block - first_block <= journal_index_.size()) {
+  if (end_block - first_block <= BlockSet::kMaskSize) {
     for (uint64_t block = first_block; block < end_block; ++block) {
       if (const auto position = journal_index_.find(block); position != journal_index_.end()) {
         items.push_back(position->second);
@@ -233,12 +227,9 @@ boost::container::small_vector<Tail::Item*, 16> Tail::list_journal_items(uint64_
     }
     return items;
   }
-  for (const auto& [block, item] : journal_index_) {
-    if (first_block <= block && block < end_block) {
-      items.push_back(item);
-    }
+  for (const uint64_t block : journal_blocks_.list_blocks(first_block, end_block)) {
+    items.push_back(journal_index_.at(block));
   }
-  std::ranges::sort(items, {}, [](const Item* item) { return item->entry.first_block; });
   return items;
 }
 

@@ -128,7 +128,6 @@ class Tail {
   boost::container::small_vector<Item*, 16> list_journal_items(uint64_t first_block,
                                                                uint64_t end_block) const;
   void insert_interval(const MapEntry& entry);
-  void evict_cached_blocks(uint64_t first_block, uint64_t end_block);
   void split_interval(uint64_t block);
   void mark_overwritten(Item& item, Version last_snapshot_version);
   Buffer replace_data(Item& item, Buffer data);
@@ -141,6 +140,7 @@ class Tail {
   ItemList items_;
   // The journal entries that no later entry covers. They take precedence over `extent_index_`.
   HashMap<uint64_t, Item*> journal_index_;
+  BlockSet journal_blocks_;  // The keys of `journal_index_`.
   ExtentIndex extent_index_;
   HashMap<ObjectId, Object> objects_;
   TailUsage usage_;

@@ -70,7 +70,9 @@ TEST(FifoCacheTest, NeverReturnsAnErasedOrReplacedValue) {
       cache.erase(key);
       model.erase(key);
     } else if (choice == 70) {
-      cache.erase_matching_keys([&](int other_key) { return other_key > key; });
+      for (int other_key = key + 1; other_key < 200; ++other_key) {
+        cache.erase(other_key);
+      }
       model.erase(model.upper_bound(key), model.end());
       cache.set_capacity(4 + random() % 500);
     } else if (const int* const value = cache.find(key)) {

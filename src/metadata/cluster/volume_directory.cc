@@ -313,13 +313,13 @@ void VolumeDirectory::add_volume(const std::string& name, VolumeLocation locatio
                                  const GroupMembership& group) {
   volumes_.emplace(name, location);
   if (!group.name.empty()) {
-    groups_.emplace(name, group);
+    join_group(name, group);
   }
   ++volume_counts_[location.shard];
 }
 
 void VolumeDirectory::remove_volume(const std::string& name) {
-  groups_.erase(name);
+  leave_group(name);
   --volume_counts_[volumes_.extract(name).mapped().shard];
 }
 

@@ -105,6 +105,8 @@ class VolumeDirectory {
   void restore_piece(const proto::ClusterCheckpointPiece& piece);
 
  private:
+  void join_group(const std::string& volume_name, const GroupMembership& group);
+  void leave_group(const std::string& volume_name);
   Status check_names(const proto::ChangeVolumesRequest& request) const;
   void assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
                         uint32_t max_shard_imbalance);
@@ -114,7 +116,8 @@ class VolumeDirectory {
   void remove_volume(const std::string& name);
 
   std::map<std::string, VolumeLocation> volumes_;
-  std::map<std::string, GroupMembership> groups_;  // By volume name.
+  std::map<std::string, GroupMembership> groups_;               // By volume name.
+  std::map<std::string, std::set<std::string>> group_members_;  // The inverse of `groups_`.
   std::map<std::string, proto::VolumeOperation> operations_;
   FifoTable<Outcome, &Outcome::request_id, kMaxOutcomeCount> outcomes_;
   uint64_t evicted_request_index_ = 0;  // The highest of the evicted outcomes.

@@ -9,14 +9,16 @@ namespace caldera {
 
 Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request,
                                   uint64_t request_index) {
-  const auto is_member = [&](const auto& entry) { return entry.second.name == request.name(); };
-  if (request.volumes().empty() && std::ranges::any_of(groups_, [&](const auto& entry) {
-        return is_member(entry) && is_after_request(entry.second.request_index, request_index);
+  const auto position = group_members_.find(request.name());
+  const auto members =
+      position == group_members_.end() ? std::set<std::string>() : position->second;
+  if (request.volumes().empty() && std::ranges::any_of(members, [&](const std::string& name) {
+        return is_after_request(groups_.at(name).request_index, request_index);
       })) {
     return make_error(ErrorCode::kConflict, "a later request has set volume group '{}'",
                       request.name());
   }
-  const size_t remaining_count = std::ranges::count_if(groups_, std::not_fn(is_member));
+  const size_t remaining_count = groups_.size() - members.size();
   if (request.name().empty() || request.name().size() > kMaxNameLength ||
       std::cmp_greater(request.volumes_size(), kMaxGroupSize) ||
       remaining_count + request.volumes_size() > kMaxGroupedVolumeCount) {
@@ -34,11 +36,29 @@ Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request,
       return make_error(ErrorCode::kConflict, "volume '{}' is already in group '{}'", name, group);
     }
   }
-  std::erase_if(groups_, is_member);
+  for (const std::string& name : members) {
+    leave_group(name);
+  }
   for (const std::string& name : request.volumes()) {
-    groups_[name] = {request.name(), request_index};
+    join_group(name, {request.name(), request_index});
   }
   return {};
+}
+
+void VolumeDirectory::join_group(const std::string& volume_name, const GroupMembership& group) {
+  if (groups_.emplace(volume_name, group).second) {
+    group_members_[group.name].insert(volume_name);
+  }
+}
+
+void VolumeDirectory::leave_group(const std::string& volume_name) {
+  if (const auto entry = groups_.extract(volume_name)) {
+    const auto position = group_members_.find(entry.mapped().name);
+    position->second.erase(volume_name);
+    if (position->second.empty()) {
+      group_members_.erase(position);
+    }
+  }
 }
 
 GroupMembership VolumeDirectory::get_group(const std::string& volume_name) const {

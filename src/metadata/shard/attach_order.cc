@@ -30,8 +30,7 @@ void record_attach(ShardState& state, const AttachmentTarget& target) {
   VolumeState& volume = state.volumes.get_mutable(target.volume);
   uint64_t& index = target.snapshot.empty()
                         ? volume.attach_index
-                        : std::ranges::find(volume.snapshots, target.snapshot, &SnapshotState::name)
-                              ->attach_index;
+                        : volume.get_mutable_snapshot(target.snapshot).attach_index;
   index = std::max(index, state.request_index);
 }
 

@@ -22,8 +22,7 @@ Result<AttachmentId*> get_attachment_field(ShardState& state, const proto::Targe
     return &state.volumes.get_mutable(id).attachment;
   }
   RETURN_IF_ERROR(state.get_snapshot(target));
-  std::vector<SnapshotState>& snapshots = state.volumes.get_mutable(id).snapshots;
-  return &std::ranges::find(snapshots, target.snapshot(), &SnapshotState::name)->attachment;
+  return &state.volumes.get_mutable(id).get_mutable_snapshot(target.snapshot()).attachment;
 }
 
 void begin_lease(ShardState& state, AttachmentId id, const proto::OpenAttachmentRequest& request) {

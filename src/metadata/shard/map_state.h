@@ -1,6 +1,8 @@
 // A block map as a shard stores it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <boost/container/flat_map.hpp>
 #include <optional>
 #include <vector>
@@ -83,7 +85,7 @@ struct MapState {
   uint64_t data_commit_position = 0;
 
   // The number of snapshots and child maps that retain each version.
-  boost::container::flat_map<Version, uint32_t> retained_versions;
+  absl::btree_map<Version, uint32_t> retained_versions;
   // Incremented when a version stops being retained, or the map stops being writable.
   uint64_t release_count = 0;
   // By their version. Only list_version_usage() knows which are current.

@@ -8,8 +8,15 @@
 namespace caldera {
 
 const SnapshotState* VolumeState::find_snapshot(std::string_view snapshot_name) const {
-  const auto position = std::ranges::find(snapshots, snapshot_name, &SnapshotState::name);
-  return position == snapshots.end() ? nullptr : &*position;
+  const auto& index = snapshots.get<SnapshotsByName>();
+  const auto position = index.find(snapshot_name);
+  return position == index.end() ? nullptr : &*position;
+}
+
+SnapshotState& VolumeState::get_mutable_snapshot(std::string_view snapshot_name) {
+  const SnapshotState* const snapshot = find_snapshot(snapshot_name);
+  CALDERA_ASSERT(snapshot != nullptr);
+  return const_cast<SnapshotState&>(*snapshot);  // SnapshotList is const only to protect the name.
 }
 
 bool ShardState::is_garbage(const FragmentId& fragment) const {

@@ -14,6 +14,7 @@
 #include "metadata/shard/attachment_clients.h"
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
+#include "metadata/shard/snapshot_list.h"
 #include "metadata/shard/source_table.h"
 #include "protocol/export_name.h"
 #include "protocol/shard.pb.h"
@@ -21,25 +22,12 @@
 
 namespace caldera {
 
-struct SnapshotState {
-  std::string name;
-  MapId map;
-  Version version;
-  uint64_t size_bytes = 0;
-  int64_t created_at_ms = 0;
-  AttachmentId attachment;  // 0 if detached.
-  uint64_t schedule = 0;    // The schedule that took it, if any.
-  // The request indexes of its creation and of its newest attach, or 0. See protocol/request_id.h.
-  uint64_t request_index = 0;
-  uint64_t attach_index = 0;
-};
-
 struct VolumeState {
   std::string name;
   uint64_t size_bytes = 0;
   MapId map;
-  AttachmentId attachment;               // 0 if detached.
-  std::vector<SnapshotState> snapshots;  // Oldest first.
+  AttachmentId attachment;  // 0 if detached.
+  SnapshotList snapshots;
   std::optional<proto::VolumeLimits> limits;
   bool is_protected = false;  // From deletion.
   // The newest attempt of a snapshot in several shards, and its snapshot until it is resolved.
@@ -49,6 +37,9 @@ struct VolumeState {
   uint64_t attach_index = 0;    // As in SnapshotState.
 
   const SnapshotState* find_snapshot(std::string_view snapshot_name) const;
+
+  // The snapshot must exist, and the caller must not change its name.
+  SnapshotState& get_mutable_snapshot(std::string_view snapshot_name);
 };
 
 // A volume, or one of its snapshots if `snapshot` is not empty.

@@ -38,8 +38,8 @@ Status delete_snapshot(ShardState& state, const proto::Target& target) {
   ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(target));
   RETURN_IF_ERROR(state.check_detached(snapshot->attachment));
   release_version(state, snapshot->map, snapshot->version);
-  std::erase_if(state.volumes.get_mutable(VolumeId(target.volume())).snapshots,
-                [&](const SnapshotState& other) { return other.name == target.snapshot(); });
+  SnapshotList& snapshots = state.volumes.get_mutable(VolumeId(target.volume())).snapshots;
+  snapshots.get<SnapshotsByName>().erase(target.snapshot());
   return {};
 }
 

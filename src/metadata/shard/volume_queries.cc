@@ -108,16 +108,16 @@ Result<proto::ListSnapshotsResponse> list_snapshots(const ShardState& state,
   }
   for (; position != end; ++position) {
     const auto& [id, volume] = *position;
-    std::span<const SnapshotState> snapshots = volume->snapshots;
+    auto first = volume->snapshots.begin();
     if (id.value == previous.volume()) {
       const SnapshotState* const listed = volume->find_snapshot(previous.name());
       if (listed != nullptr && listed->created_at_ms == previous.created_at_ms()) {
-        snapshots = snapshots.subspan(listed + 1 - snapshots.data());
+        first = std::next(volume->snapshots.iterator_to(*listed));
       } else {
         response.set_restarts_volume(true);
       }
     }
-    for (const SnapshotState& snapshot : snapshots) {
+    for (const SnapshotState& snapshot : std::ranges::subrange(first, volume->snapshots.end())) {
       if (std::cmp_greater_equal(response.snapshots_size(), page_size)) {
         response.set_is_truncated(true);
         return response;

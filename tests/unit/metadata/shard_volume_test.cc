@@ -23,6 +23,37 @@ class ShardVolumeTest : public ShardMachineTest {
   }
 };
 
+// A key that counts its comparisons with snapshot names.
+struct CountingName {
+  std::string name;
+  size_t& comparison_count;
+
+  friend auto operator<=>(const CountingName& key, const std::string& other) {
+    ++key.comparison_count;
+    return key.name <=> other;
+  }
+};
+
+TEST_F(ShardVolumeTest, SnapshotCommandsNeitherScanNorMoveTheOtherSnapshots) {
+  ASSERT_EQ(create_volume(1), std::nullopt);
+  proto::CreateSnapshotsRequest request;
+  for (int index = 0; index < 8192; ++index) {
+    *request.add_targets() = make_targets_request(1, std::to_string(index)).targets(0);
+  }
+  ASSERT_TRUE(apply_command(commands::kCreateSnapshots, request));
+  const VolumeState& volume = get_state().volumes.get(VolumeId(1));
+  const SnapshotState* const newest = &volume.snapshots.back();
+
+  ASSERT_TRUE(apply_command(commands::kDeleteSnapshots, make_targets_request(1, "0")));
+
+  EXPECT_EQ(volume.snapshots.size(), 8191);
+  EXPECT_EQ(volume.find_snapshot("8191"), newest);
+  size_t comparison_count = 0;
+  EXPECT_EQ(&*volume.snapshots.get<SnapshotsByName>().find(CountingName{"8191", comparison_count}),
+            newest);
+  EXPECT_LE(comparison_count, 28);
+}
+
 TEST_F(ShardVolumeTest, CreationIsIdempotentAndCannotFollowDeletion) {
   EXPECT_EQ(create_volume(1), std::nullopt);
   EXPECT_EQ(create_volume(1), std::nullopt);

@@ -5,6 +5,7 @@
 #include "base/block_pool.h"
 #include "gateway/epoch_confirmation.h"
 #include "nbd/wire.h"
+#include "runtime/background_yield.h"
 
 namespace caldera {
 namespace {
@@ -145,6 +146,7 @@ Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(ui
   const uint64_t end = offset + length;
   std::vector<nbd::AllocationExtent> extents;
   for (size_t location_count = 0; offset < end && location_count < kAllocationStepBlockCount;) {
+    co_await yield_to_foreground();
     const uint64_t first_block = offset / kBlockSize;
     const uint64_t end_block =
         std::min(first_block + kAllocationStepBlockCount, divide_round_up(end, kBlockSize));
@@ -171,6 +173,7 @@ Task<Status> VolumeDevice::open_dirty_bitmap(std::string name) {
 
 Task<Result<std::vector<nbd::DirtyExtent>>> VolumeDevice::get_dirty_extents(uint64_t offset,
                                                                             uint64_t length) {
+  co_await yield_to_foreground();
   // The lookup fails once the attachment is revoked.
   CO_RETURN_IF_ERROR(co_await open_volume_->volume.find_locations(0, 1));
   co_return co_await dirty_bitmap_.get_extents(offset, length);

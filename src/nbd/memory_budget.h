@@ -21,6 +21,12 @@ class MemoryPool {
     return held_bytes < kGuaranteedSize + get_free_bytes() / 2;
   }
 
+  // A holder that cannot release its memory may also use a reserve of twice the capacity. Its share
+  // is small, since it will not converge to that of later holders.
+  bool admits_stalled_holder(uint64_t held_bytes) const {
+    return held_bytes < kGuaranteedSize + subtract_saturating(3 * capacity_, used_bytes_) / 16;
+  }
+
   void add_usage(uint64_t byte_count) { used_bytes_ += byte_count; }
   void remove_usage(uint64_t byte_count) {
     CALDERA_ASSERT(byte_count <= used_bytes_);

@@ -8,6 +8,8 @@ namespace caldera::nbd {
 namespace {
 
 constexpr uint64_t kMaxPendingWriteBytes = kMaxPayloadSize;
+// A disk is stalled once none of its writes, or none of its discards, has ended for this long.
+constexpr Duration kMinStallDuration = 1s;
 
 const RequestCounters kReads("nbd_read");
 const RequestCounters kWrites("nbd_write");
@@ -117,7 +119,22 @@ Operation RequestTable::start_operation(Request& request) {
 
 bool RequestTable::admits_modification() const {
   const uint64_t held_bytes = disk_->pending_write_bytes;
-  return held_bytes < kMaxPendingWriteBytes && memory_->writes.admits_holder(held_bytes);
+  const auto is_stalled = [](const RequestStatistics& statistics) {
+    return statistics.get_stall_duration(get_cached_time()) >= kMinStallDuration;
+  };
+  return held_bytes < kMaxPendingWriteBytes &&
+         (memory_->writes.admits_holder(held_bytes) ||
+          ((is_stalled(disk_->writes) || is_stalled(disk_->discards)) &&
+           memory_->writes.admits_stalled_holder(held_bytes)));
+}
+
+// Each notification admits one slice of every waiting connection, so that none starves.
+Task<> RequestTable::wait_for_write_memory() const {
+  Instant deadline;
+  do {
+    deadline = get_time() + kMinStallDuration;
+    co_await disk_->write_memory_released.wait_until(deadline);
+  } while (get_time() >= deadline && !admits_modification());
 }
 
 void RequestTable::release_read_memory(Request& request) {

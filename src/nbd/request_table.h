@@ -9,6 +9,7 @@
 #include "nbd/memory_budget.h"
 #include "nbd/operation.h"
 #include "nbd/wire.h"
+#include "runtime/task.h"
 
 namespace caldera::nbd {
 
@@ -68,9 +69,11 @@ class RequestTable {
   // Returns the Operation for the next slice of `request`.
   Operation start_operation(Request& request);
 
-  // Whether the disk's share of the write memory permits another modification. If not,
-  // DiskState::write_memory_released is notified when it does.
+  // Whether the disk's share of the write memory permits another modification. A disk whose
+  // modifications are stalled also has a share of the reserve, because the parser reaches the reads
+  // of a connection only after the preceding payloads.
   bool admits_modification() const;
+  Task<> wait_for_write_memory() const;
 
   size_t get_read_operation_count() const { return read_operation_count_; }
   uint64_t get_read_bytes() const { return read_bytes_; }

@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "nbd/block_status.h"
+#include "runtime/background_yield.h"
 #include "runtime/backoff.h"
 
 namespace caldera::nbd {
@@ -161,10 +162,9 @@ Task<Status> Transmission::receive_requests() {
       device_.record_modification_request();
     }
     for (uint32_t remaining_length = header.length; remaining_length > 0;) {
-      // Each notification admits one slice of every waiting connection, so that none starves.
       if (!requests_->admits_modification()) {
         start_hangup_checks();
-        co_await info_.disk->write_memory_released.wait();
+        co_await requests_->wait_for_write_memory();
       }
       const uint32_t length = request.get_slice_length();
       remaining_length -= length;
@@ -202,9 +202,7 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
   restart_stall_timer();
   while (!missing_bytes.empty()) {
     if (missing_bytes.size() >= kMinBulkSize) {
-      RequeueAwaiter background_turn;
-      background_turn.set_background(true);
-      co_await background_turn;
+      co_await yield_to_foreground();
     }
     CO_ASSIGN_OR_RETURN(const size_t byte_count, stream_.read_available(missing_bytes));
     missing_bytes = missing_bytes.subspan(byte_count);

@@ -1,5 +1,7 @@
 #include <list>
 
+#include "management/attachments.h"
+#include "management/snapshots.h"
 #include "management/volumes.h"
 #include "unit/gateway/gateway_fixture.h"
 #include "unit/nbd/test_client.h"
@@ -73,6 +75,25 @@ TEST_F(ClientIsolationTest, PendingLargeWritesLeaveMemoryForOtherVolumes) {
   EXPECT_TRUE(discard_reply && *discard_reply);
 }
 
+TEST_F(ClientIsolationTest, ReadBehindAStalledWriteContinuesWhileOtherVolumesHoldWriteMemory) {
+  nbd::Client& client = connect(create_large_volume());
+  std::list<TestClient> writers;
+  while (writers.size() < kNeighbourCount) {
+    writers.push_back(open_export(create_large_volume()));
+  }
+  stall_writes();
+  for (TestClient& writer : writers) {
+    writer.send_write(0, std::string(kMaxPayloadSize, 'a'));
+    run_for(2s);
+  }
+  const Reply& write_reply = start_request(client, Command::kWrite, kMiB, 4 * kMiB, 'b');
+  const Reply& read_reply = start_request(client, Command::kRead, 0, kBlockSize);
+  run_for(10s);
+
+  EXPECT_FALSE(write_reply);
+  EXPECT_TRUE(read_reply && *read_reply);
+}
+
 TEST_F(ClientIsolationTest, ClientsThatStopReadingDelayNoOtherClient) {
   nbd::Client& client = connect(create_large_volume());
   const std::list<TestClient> stalled_clients = start_largest_reads();
@@ -81,6 +102,32 @@ TEST_F(ClientIsolationTest, ClientsThatStopReadingDelayNoOtherClient) {
   EXPECT_LT(get_now() - start_time, 100ms);
   EXPECT_TRUE(wait_for_reply(start_request(client, Command::kRead, 0, kMaxPayloadSize)));
   EXPECT_LT(get_now() - start_time, 1s);
+}
+
+TEST_F(ClientIsolationTest, LongBlockStatusRequestsYieldToALaterRequest) {
+  constexpr uint64_t kLongRequestCount = 16;
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"sparse"}, 2 * kGiB)));
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{"sparse", "backup"}})));
+  const auto attachments = run(management::attach_snapshots(
+      cluster->make_context(), {{"sparse", "backup"}}, {.gateway = "gateway-0"}));
+  const nbd::Uri uri = nbd::parse_uri(attachments.value().front().uri).value();
+  TestClient client(cluster->get_client(), uri.address);
+  client.exchange_greeting();
+  client.call_option(nbd::Option::kStructuredReply);
+  client.select_context(uri.export_name, nbd::kAllocationContextName);
+  ASSERT_EQ(client.select_export(uri.export_name).back().type, nbd::OptionReply::kAck);
+  client.receive_chunk(client.send_request(Command::kBlockStatus, 0, 2 * kGiB),
+                       nbd::ChunkType::kBlockStatus);  // Loads the map.
+
+  get_process(NodeRole::kGateway).pause();
+  for (uint64_t index = 0; index < kLongRequestCount; ++index) {
+    client.send_request(Command::kBlockStatus, 0, 2 * kGiB);
+  }
+  const uint64_t read_cookie = client.send_request(Command::kRead, 0, kBlockSize);
+  run_for(1ms);
+  get_process(NodeRole::kGateway).resume();
+
+  EXPECT_EQ(client.receive_record<nbd::ChunkHeader>().cookie, read_cookie);
 }
 
 TEST_F(ClientIsolationTest, SlowReadersStayConnected) {

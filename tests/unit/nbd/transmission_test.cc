@@ -225,6 +225,17 @@ TEST_F(TransmissionTest, LargestRequestsNeedOnlyTheGuaranteedMemory) {
   EXPECT_EQ(limits.memory->reads.get_used_bytes(), 0);
 }
 
+TEST_F(TransmissionTest, StalledWritesUseABoundedReserve) {
+  limits.memory->writes.add_usage(300 * kMiB);
+  disk.latency = 1h;
+  TestClient client = open_export();
+  client.send_write(0, std::string(kMaxPayloadSize, 'x'));
+  simulator.run_for(500ms);
+  EXPECT_EQ(disk.started_count, 1);
+  simulator.run_for(1min);
+  EXPECT_EQ(disk.started_count, 6);  // 1 MiB, plus a sixteenth of the 78 MiB that remain of 384.
+}
+
 TEST_F(TransmissionTest, UnreadStatusRepliesStopTheParser) {
   TestClient client = open_export();
   for (int index = 0; index < 200'000; ++index) {

@@ -63,6 +63,7 @@ class NodeSelector {
 
   // Makes `node` suspect until it answers a probe, whose delay grows with repeated failures.
   void record_failure(NodeId node) { failures_.record_failure(node); }
+  const FailureDetector& get_failure_detector() const { return failures_; }
 
   // Records the space that `node` has reported to another thread.
   void record_space(NodeId node, const proto::NodeSpace& space) {

@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "gateway/group_forwarding.h"
+#include "gateway/storage_link_monitor.h"
 #include "protocol/client_tag.h"
 
 namespace caldera {
@@ -76,7 +77,9 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
   request.set_requires_nbd_tls(options_.start_forwarding_tls != nullptr);
   request.set_group(options_.group.name);
   request.set_group_address(options_.group.address);
-  return cluster_.send_service_heartbeats(std::move(request), kHeartbeatInterval);
+  StorageLinkMonitor links(cluster_, io_.nodes.get_failure_detector());
+  co_await cluster_.send_service_heartbeats(std::move(request), kHeartbeatInterval,
+                                            [&links] { return links.list_unreachable_nodes(); });
 }
 
 Task<> Gateway::stop() {

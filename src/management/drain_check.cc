@@ -4,6 +4,7 @@
 #include <set>
 
 #include "chunk/failure_domain_map.h"
+#include "management/link_health.h"
 #include "management/membership.h"
 #include "protocol/cluster_space.h"
 #include "protocol/node_usage.h"
@@ -65,7 +66,7 @@ class DrainCheck {
           "cannot drain: {} hosts with a node that is active{} would remain, and writes need {}",
           host_count, removes_usable_node_ ? ", up and not in maintenance" : "", kFragmentCount);
     }
-    return {};
+    return removes_usable_node_ ? check_gateway_links() : Status();
   }
 
   // A node that is down may return. Its drain must fit once the other nodes have returned too.
@@ -105,6 +106,24 @@ class DrainCheck {
 
  private:
   bool is_remaining(const NodeInfo& node) const { return !names_.contains(node.name); }
+
+  Status check_gateway_links() const {
+    std::vector<NodeInfo> nodes = nodes_;
+    for (NodeInfo& node : nodes) {
+      node.is_up &=
+          node.role != NodeRole::kStorage || (is_remaining(node) && !node.maintenance_end_time);
+    }
+    for (const StorageLinkFault& fault : list_storage_link_faults(nodes)) {
+      if (fault.usable_host_count < kFragmentCount) {
+        return make_error(ErrorCode::kConflict,
+                          "cannot drain: writes would stall on {}, to which these storage nodes do "
+                          "not answer: {}",
+                          format_name_list(fault.gateway_names),
+                          format_name_list(fault.node_names));
+      }
+    }
+    return {};
+  }
 
   void add_active_node(const proto::Membership::StorageNode& node, const NodeUsage& usage) {
     const proto::StorageNodeInfo& info = node.info();

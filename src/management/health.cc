@@ -83,7 +83,7 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
   // By condition and advice.
   std::map<std::pair<std::string, std::string_view>, std::vector<std::string>> names_by_problem;
   for (const NodeInfo& node : status.nodes) {
-    if (node.is_up || node.state == NodeState::kRetired) {
+    if (node.is_up || node.has_cut_link || node.state == NodeState::kRetired) {
       continue;
     }
     if (node.is_reconciling) {
@@ -242,8 +242,9 @@ ClusterStatus assess_health(const ClusterReports& reports) {
   assess_replaced_disks(reports, status);
   assess_drains(reports, status);
   assess_racks(status);
-  assess_nodes(reports, status);
   assess_metadata_links(reports, status);
+  assess_nodes(reports, status);
+  assess_storage_links(status);
   if (status.health == Health::kOk && !reports.membership.is_confirmed()) {
     add_problem(status, Health::kDegraded,
                 "A new metadata leader has not heard from every node yet. No action is needed.");

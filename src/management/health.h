@@ -15,6 +15,7 @@ struct ClusterReports {
   std::vector<proto::GroupHealth> groups;
   std::vector<proto::HistoryStatus> histories;
   std::vector<proto::ShardStatistics> shards;
+  std::set<std::string> cut_replicas;  // See find_cut_replicas().
   std::vector<ShardId> unavailable_shards;
   std::vector<std::string> metadata_problems;  // Why those are unavailable, if that is known.
 };

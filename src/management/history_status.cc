@@ -96,7 +96,8 @@ Task<Result<HistoryStatus>> load_history_status(Context context, proto::GroupLay
   const Instant deadline =
       std::min(get_time() + kConfirmationTimeout, context.deadline - kConfirmationTimeout);
   while (true) {
-    auto history = co_await query_group(context, replicas, methods::kGetHistoryStatus, request);
+    auto history = co_await query_group(context, ShardId(layout.id()), replicas,
+                                        methods::kGetHistoryStatus, request);
     if (!history ||
         (history->state() >= HistoryStatus::STATE_CURRENT && !history->has_lagging_witnesses()) ||
         get_time() >= deadline) {

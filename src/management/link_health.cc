@@ -1,9 +1,16 @@
 #include "management/link_health.h"
 
+#include <map>
 #include <set>
+
+#include "management/membership.h"
+#include "protocol/geometry.h"
+#include "rpc/builtin_methods.h"
 
 namespace caldera::management {
 namespace {
+
+constexpr Duration kPingTimeout = 500ms;
 
 std::string get_node_name(const ClusterStatus& status, const std::string& address) {
   const auto node = std::ranges::find_if(status.nodes, [&](const NodeInfo& other) {
@@ -16,9 +23,66 @@ std::string format_names(const std::set<std::string>& names) {
   return format_name_list(std::vector(names.begin(), names.end()));
 }
 
+Task<Status> add_if_answering(Context context, std::string address,
+                              std::set<std::string>& addresses) {
+  CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+  CO_RETURN_IF_ERROR(co_await context.cluster.get_rpc().call(
+      parsed, rpc::kPing, {}, {},
+      {.timeout = std::min(kPingTimeout, context.deadline - get_time()),
+       .lane = rpc::Lane::kControl}));
+  addresses.insert(std::move(address));
+  co_return Status();
+}
+
+void assess_cut_replicas(const ClusterReports& reports, ClusterStatus& status) {
+  std::set<std::string> links;
+  for (const proto::GroupHealth& group : reports.groups) {
+    for (const proto::GroupHealth::Voter& voter : group.voters()) {
+      if (!voter.is_reachable() && reports.cut_replicas.contains(voter.address())) {
+        links.insert(fmt::format("{} to {}", get_node_name(status, group.leader_address()),
+                                 get_node_name(status, voter.address())));
+      }
+    }
+  }
+  for (NodeInfo& node : status.nodes) {
+    node.has_cut_link =
+        node.role == NodeRole::kMetadata && reports.cut_replicas.contains(node.address);
+  }
+  if (!links.empty()) {
+    add_problem(
+        status, Health::kDegraded,
+        fmt::format("These metadata nodes run, but the first of each pair leads a group and "
+                    "gets no answer from the second: {}. Check the network between them, "
+                    "and the disk of the second.",
+                    format_names(links)));
+  }
+}
+
 }  // namespace
 
+Task<std::set<std::string>> find_cut_replicas(Context context, const ClusterReports& reports) {
+  std::set<std::string> unreachable_addresses;
+  for (const proto::GroupHealth& group : reports.groups) {
+    for (const proto::GroupHealth::Voter& voter : group.voters()) {
+      if (!voter.is_reachable()) {
+        unreachable_addresses.insert(voter.address());
+      }
+    }
+  }
+  std::set<std::string> addresses;
+  std::vector<Task<Status>> pings;
+  for (const proto::Membership::Service& service : reports.membership.services()) {
+    if (const std::string& address = service.registration().raft_address();
+        service.is_up() && unreachable_addresses.contains(address)) {
+      pings.push_back(add_if_answering(context, address, addresses));
+    }
+  }
+  co_await wait_for_all(std::move(pings));
+  co_return addresses;
+}
+
 void assess_metadata_links(const ClusterReports& reports, ClusterStatus& status) {
+  assess_cut_replicas(reports, status);
   std::set<std::string> slow_nodes;
   std::set<std::string> broken_links;
   for (const proto::GroupHealth& group : reports.groups) {
@@ -47,6 +111,65 @@ void assess_metadata_links(const ClusterReports& reports, ClusterStatus& status)
                             "nodes: {}. Check the network between them.",
                             format_names(broken_links)));
   }
+}
+
+std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo> nodes) {
+  HashMap<NodeId, std::string> storage_names;
+  for (const NodeInfo& node : nodes) {
+    if (node.role == NodeRole::kStorage && node.is_up && node.state != NodeState::kRetired) {
+      storage_names.emplace(node.id, node.name);
+    }
+  }
+  std::map<std::set<NodeId>, std::vector<std::string>> gateways_by_nodes;
+  for (const NodeInfo& gateway : nodes) {
+    std::set<NodeId> ids(gateway.unreachable_nodes.begin(), gateway.unreachable_nodes.end());
+    std::erase_if(ids, [&](NodeId id) { return !storage_names.contains(id); });
+    if (gateway.is_up && !ids.empty()) {
+      gateways_by_nodes[ids].push_back(gateway.name);
+    }
+  }
+  std::vector<StorageLinkFault> faults;
+  for (const auto& [ids, gateway_names] : gateways_by_nodes) {
+    StorageLinkFault& fault = faults.emplace_back(gateway_names);
+    fault.nodes = ids;
+    for (const NodeId id : ids) {
+      fault.node_names.push_back(storage_names.at(id));
+    }
+    fault.usable_host_count = make_active_spread(nodes, [&](const NodeInfo& node) {
+                                return node.is_up && !ids.contains(node.id);
+                              }).get_host_count();
+  }
+  return faults;
+}
+
+void assess_storage_links(ClusterStatus& status) {
+  const std::vector<StorageLinkFault> faults = list_storage_link_faults(status.nodes);
+  size_t writing_gateway_count = std::ranges::count_if(status.nodes, [](const NodeInfo& node) {
+    return node.role == NodeRole::kGateway && node.is_up;
+  });
+  uint32_t max_host_count = 0;
+  for (const StorageLinkFault& fault : faults) {
+    std::set<HostDomain> hosts;
+    for (const NodeInfo& node : status.nodes) {
+      if (node.role == NodeRole::kStorage && fault.nodes.contains(node.id)) {
+        hosts.insert(node.host_domain);
+      }
+    }
+    max_host_count = std::max<uint32_t>(max_host_count, hosts.size());
+    status.tolerated_write_failure_count =
+        std::min(status.tolerated_write_failure_count,
+                 subtract_saturating(fault.usable_host_count, kFragmentCount));
+    const bool stalls_writes = fault.usable_host_count < kFragmentCount;
+    writing_gateway_count -= stalls_writes ? fault.gateway_names.size() : 0;
+    add_problem(status, writing_gateway_count == 0 ? Health::kUnavailable : Health::kDegraded,
+                fmt::format("These storage nodes run, but do not answer {}{}: {}. Check the "
+                            "network, the firewall and the MTU between them.",
+                            format_name_list(fault.gateway_names),
+                            stalls_writes ? ", whose writes stall" : "",
+                            format_name_list(fault.node_names)));
+  }
+  status.tolerated_data_failure_count =
+      subtract_saturating(status.tolerated_data_failure_count, max_host_count);
 }
 
 }  // namespace caldera::management

@@ -4,7 +4,26 @@
 
 namespace caldera::management {
 
-// Reports the metadata nodes that work, but are slow or lossy, or that a gateway cannot reach.
+// Returns the addresses of the voters that their leader cannot reach, although they send heartbeats
+// and answer this process.
+Task<std::set<std::string>> find_cut_replicas(Context context, const ClusterReports& reports);
+
+// Reports the metadata nodes that work, but are slow or lossy, or that a gateway or a leader cannot
+// reach.
 void assess_metadata_links(const ClusterReports& reports, ClusterStatus& status);
+
+// The gateways that cannot reach the same storage nodes.
+struct StorageLinkFault {
+  std::vector<std::string> gateway_names;
+  std::vector<std::string> node_names;
+  std::set<NodeId> nodes;
+  uint32_t usable_host_count = 0;  // For these gateways.
+};
+
+// Considers only the gateways and storage nodes of `nodes` that are up.
+std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo> nodes);
+
+// Reports these faults, and lowers the tolerated failures to those of the worst gateway.
+void assess_storage_links(ClusterStatus& status);
 
 }  // namespace caldera::management

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "chunk/failure_domain_map.h"
+#include "management/link_health.h"
 #include "management/membership.h"
 #include "management/requests.h"
 #include "management/status.h"
@@ -54,8 +55,14 @@ class StopForecast {
         remaining_hosts_.add_node(get_host_domain(NodeId(info.id()), info), info.space());
       }
     }
-    co_return co_await run_for_each_shard(
-        context, [&](ShardId shard) { return load_shard(context, shard, request); });
+    CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+        context, [&](ShardId shard) { return load_shard(context, shard, request); }));
+    if (stops_role(NodeRole::kStorage)) {
+      for (const StorageLinkFault& fault : list_storage_link_faults(nodes_)) {
+        CO_RETURN_IF_ERROR(co_await assess_link_fault(context, fault, request));
+      }
+    }
+    co_return Status();
   }
 
   const std::vector<NodeInfo>& get_nodes() const { return nodes_; }
@@ -66,6 +73,7 @@ class StopForecast {
     if (stops_role(NodeRole::kStorage)) {
       assess_storage(assessment);
       assess_space(assessment);
+      std::ranges::copy(link_problems_, std::back_inserter(assessment.problems));
     }
     if (stops_role(NodeRole::kMetadata)) {
       assess_metadata(assessment);
@@ -100,6 +108,25 @@ class StopForecast {
     live_bytes_ += statistics.stored_bytes() - statistics.dead_bytes();
     CO_ASSIGN_OR_RETURN(proto::GroupHealth group, co_await load_group_health(context, shard));
     groups_.push_back(std::move(group));
+    co_return Status();
+  }
+
+  // For the gateways of `fault`, its nodes are down in addition to those of `request`.
+  Task<Status> assess_link_fault(Context context, const StorageLinkFault& fault,
+                                 proto::GetShardStatisticsRequest request) {
+    for (const NodeId node : fault.nodes) {
+      request.add_down_nodes(node.value);
+    }
+    CO_ASSIGN_OR_RETURN(const auto shards, co_await load_shard_statistics(context, request));
+    const bool stalls_reads = std::ranges::any_of(shards, [](const proto::ShardStatistics& shard) {
+      return shard.max_lost_fragment_count() > kParityFragmentCount;
+    });
+    if (stalls_reads || fault.usable_host_count < kFragmentCount) {
+      link_problems_.push_back(
+          fmt::format("{} would stall on {}, to which these storage nodes do not answer: {}.",
+                      stalls_reads ? "Reads" : "Writes", format_name_list(fault.gateway_names),
+                      format_name_list(fault.node_names)));
+    }
     co_return Status();
   }
 
@@ -178,6 +205,7 @@ class StopForecast {
   std::vector<NodeInfo> selected_;
   std::vector<proto::GroupHealth> groups_;
   uint32_t max_lost_count_ = 0;
+  std::vector<std::string> link_problems_;
   HostSpaces remaining_hosts_;
   uint64_t live_bytes_ = 0;
 };

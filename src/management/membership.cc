@@ -233,6 +233,9 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                        .rpc_address = registration.rpc_address(),
                        .is_up = service.is_up(),
                        .release = find_release(service.version())});
+      for (const uint32_t node : service.unreachable_nodes()) {
+        nodes.back().unreachable_nodes.emplace_back(node);
+      }
     } else if (const std::string& address = registration.raft_address();
                service.is_up() || has_any_replica(membership, address)) {
       NodeInfo& node =

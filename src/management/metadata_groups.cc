@@ -246,12 +246,22 @@ Task<Status> wait_until_groups_converged(Context context) {
       }
     }
     if (changing_names.empty()) {
+      const HistorySurvey::States states =
+          co_await context.cluster.get_history_survey().load_states();
+      for (uint32_t id = 0; id < states.size(); ++id) {
+        if (states[id] && *states[id] < proto::HistoryStatus::STATE_CURRENT) {
+          changing_names.push_back(format_group_name(id));
+        }
+      }
+    }
+    if (changing_names.empty()) {
       co_return Status();
     }
     if (get_time() + 2 * kSettlePollInterval >= context.deadline) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "these groups are still changing their replicas: {}",
-                           fmt::join(changing_names, ", "));
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "these groups are still changing their replicas, or await their confirmation: {}",
+          fmt::join(changing_names, ", "));
     }
     co_await sleep_for(kSettlePollInterval);
   }

@@ -35,6 +35,12 @@ struct NodeInfo {
   bool is_up = false;                  // A storage node must also have reconciled with every shard.
   std::optional<std::string> release;  // Unknown until the node has sent the leader a heartbeat.
 
+  // For a metadata node in a ClusterStatus: it runs, but a leader cannot reach it.
+  bool has_cut_link = false;
+
+  // For gateways: the storage nodes that do not answer it.
+  std::vector<NodeId> unreachable_nodes;
+
   // For storage nodes.
   NodeId id;
   HostDomain host_domain;

@@ -5,6 +5,7 @@
 
 #include "management/health.h"
 #include "management/history_status.h"
+#include "management/link_health.h"
 #include "management/membership.h"
 #include "management/queries.h"
 #include "management/quorum_diagnosis.h"
@@ -26,15 +27,15 @@ Task<Status> load_group_reports(Context context, const proto::GroupLayout& layou
   CO_ASSIGN_OR_RETURN(const auto replicas, parse_addresses(layout.replica_addresses()));
   proto::GetGroupHealthRequest health_request;
   health_request.set_shard(layout.id());
-  CO_ASSIGN_OR_RETURN(
-      proto::GroupHealth health,
-      co_await query_group(context, replicas, methods::kGetGroupHealth, health_request));
+  CO_ASSIGN_OR_RETURN(proto::GroupHealth health,
+                      co_await query_group(context, ShardId(layout.id()), replicas,
+                                           methods::kGetGroupHealth, health_request));
   if (layout.id() != 0) {
     proto::GetShardStatisticsRequest request = make_statistics_request(reports.membership);
     request.set_shard(layout.id());
-    CO_ASSIGN_OR_RETURN(
-        proto::ShardStatistics statistics,
-        co_await query_group(context, replicas, methods::kGetShardStatistics, request));
+    CO_ASSIGN_OR_RETURN(proto::ShardStatistics statistics,
+                        co_await query_group(context, ShardId(layout.id()), replicas,
+                                             methods::kGetShardStatistics, request));
     reports.shards.push_back(std::move(statistics));
   }
   CO_ASSIGN_OR_RETURN(auto history, co_await load_history_status(context, layout));
@@ -49,7 +50,7 @@ Task<Result<ClusterReports>> load_reports(Context context) {
   request.set_allows_unconfirmed_history(true);
   CO_ASSIGN_OR_RETURN(
       proto::Membership membership,
-      co_await query_group(context, context.cluster.get_cluster_group().get_replicas(),
+      co_await query_group(context, ShardId(), context.cluster.get_cluster_group().get_replicas(),
                            methods::kGetMembership, request));
   ClusterReports reports;
   reports.membership = co_await confirm_membership(context, std::move(membership), request);
@@ -65,6 +66,7 @@ Task<Result<ClusterReports>> load_reports(Context context) {
       reports.unavailable_shards.emplace_back(layouts[index].id());
     }
   }
+  reports.cut_replicas = co_await find_cut_replicas(context, reports);
   co_return reports;
 }
 
@@ -76,8 +78,9 @@ Task<std::vector<std::string>> diagnose_after_delay(Context context) {
 }
 
 Task<> warn_of_skipped_snapshots(Context context, ClusterStatus& status) {
-  const auto list = co_await query_group(
-      context, context.cluster.get_cluster_group().get_replicas(), methods::kListSchedules, {});
+  const auto list =
+      co_await query_group(context, ShardId(), context.cluster.get_cluster_group().get_replicas(),
+                           methods::kListSchedules, {});
   for (const proto::SnapshotSchedule& schedule :
        (list ? *list : proto::ScheduleList::default_instance()).schedules()) {
     if (schedule.last_run().skipped_count() != 0) {

@@ -71,10 +71,18 @@ Task<Error> ClusterClient::wait_for_rejection() {
   co_return view_status_.error();
 }
 
-Task<> ClusterClient::send_service_heartbeats(proto::ServiceHeartbeatRequest request,
-                                              Duration interval) {
+Task<> ClusterClient::send_service_heartbeats(
+    proto::ServiceHeartbeatRequest request, Duration interval,
+    std::function<std::vector<NodeId>()> list_unreachable_nodes) {
   *request.mutable_version() = get_node_version();
   while (true) {
+    // A leader of release 0.2.0 would log the field as a part of the registration.
+    if (list_unreachable_nodes && format_version_ >= kFormatVersion3) {
+      request.clear_unreachable_nodes();
+      for (const NodeId node : list_unreachable_nodes()) {
+        request.add_unreachable_nodes(node.value);
+      }
+    }
     if (const auto response = co_await cluster_group_.call(methods::kServiceHeartbeat, request);
         !response) {
       log_warning("heartbeat rejected", {{"name", request.name()}, {"error", response.error()}});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "base/hash_map.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/group_client.h"
+#include "protocol/history_survey.h"
 #include "protocol/identifiers.h"
 #include "protocol/storage_messages.h"
 #include "runtime/task_scope.h"
@@ -42,6 +44,7 @@ class ClusterClient {
   Runtime get_runtime() const { return runtime_; }
   rpc::Client& get_rpc() { return rpc_; }
   GroupClient& get_cluster_group() { return cluster_group_; }
+  HistorySurvey& get_history_survey() { return history_survey_; }
 
   // Includes the storage nodes in all later views. call_node() implies it.
   const std::vector<Address>& get_configured_addresses() const {
@@ -65,7 +68,9 @@ class ClusterClient {
   }
 
   // Registers a gateway, a worker or a metadata node, and reports it as running until cancelled.
-  Task<> send_service_heartbeats(proto::ServiceHeartbeatRequest request, Duration interval);
+  // The optional `list_unreachable_nodes` supplies the field `unreachable_nodes` of each heartbeat.
+  Task<> send_service_heartbeats(proto::ServiceHeartbeatRequest request, Duration interval,
+                                 std::function<std::vector<NodeId>()> list_unreachable_nodes = {});
 
   std::vector<ShardId> get_shards() const;
 
@@ -155,6 +160,7 @@ class ClusterClient {
   uint64_t required_refresh_count_ = 0;
   WaitQueue refresh_requested_;
   WaitQueue view_changed_;
+  HistorySurvey history_survey_{*this};
   TaskScope tasks_;
 };
 

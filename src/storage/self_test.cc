@@ -12,7 +12,6 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kNextReplicaDelay = 200ms;
 constexpr Duration kDiskTimeout = 15s;  // Two of them are the timeout of a put.
 constexpr Duration kReachabilityTimeout = rpc::kDefaultCallTimeout + 2s;
-constexpr size_t kPaddingSize = 10 * kKiB;  // Above a jumbo frame.
 
 }  // namespace
 
@@ -110,7 +109,7 @@ Task<Status> SelfTest::ask_replicas() {
 Task<Status> SelfTest::ask_replica(Address replica) {
   proto::CheckReachabilityRequest request;
   request.set_node(store_.get_identity().node.value);
-  request.set_padding(std::string(kPaddingSize, '\0'));
+  request.set_padding(std::string(kReachabilityPaddingSize, '\0'));
   const auto response = co_await cluster_.get_rpc().call(
       replica, methods::kCheckReachability, request, {}, {.timeout = kReachabilityTimeout});
   if (response) {

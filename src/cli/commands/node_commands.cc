@@ -42,7 +42,9 @@ TableRow make_node_row(const NodeInfo& node) {
   }
   return {node.name,
           std::string(management::format_node_role(node.role)),
-          node.is_up ? "up" : "down",
+          node.is_up          ? "up"
+          : node.has_cut_link ? "cut off"
+                              : "down",
           state,
           node.address.empty() ? "-" : node.address,
           node.rack.empty() ? "-" : node.rack,

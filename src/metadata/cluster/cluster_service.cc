@@ -435,14 +435,17 @@ Task<Result<rpc::Reply<proto::Empty>>> ClusterService::record_service_heartbeat(
   CO_RETURN_IF_ERROR(check_service_role(request, caller_role));
   CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
                       take_version(request, context_.get_state()));
+  const std::vector<uint32_t> unreachable_nodes(request.unreachable_nodes().begin(),
+                                                request.unreachable_nodes().end());
+  request.clear_unreachable_nodes();
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
-  if (!monitor->record_service_heartbeat(request, version)) {
+  if (!monitor->record_service_heartbeat(request, version, unreachable_nodes)) {
     CO_RETURN_IF_ERROR(check_registry_capacity(context_.get_state().nodes, request));
     Command command;
     *command.mutable_register_service() = request;
     CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
     CO_ASSIGN_OR_RETURN(monitor, get_monitor());
-    monitor->record_service_heartbeat(request, version);
+    monitor->record_service_heartbeat(request, version, unreachable_nodes);
   }
   co_return rpc::Reply<proto::Empty>();
 }

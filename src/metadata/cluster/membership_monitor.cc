@@ -209,7 +209,8 @@ void MembershipMonitor::update_failure_domains() {
 }
 
 bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
-                                                 const proto::NodeVersion& version) {
+                                                 const proto::NodeVersion& version,
+                                                 std::span<const uint32_t> unreachable_nodes) {
   const auto position = services_.find(get_service_key(request));
   if (position == services_.end() ||
       position->second.registration.SerializeAsString() != request.SerializeAsString()) {
@@ -217,6 +218,9 @@ bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRe
   }
   record_heartbeat(position->second.liveness);
   position->second.version = version;
+  position->second.unreachable_nodes.assign(unreachable_nodes.begin(), unreachable_nodes.end());
+  std::erase_if(position->second.unreachable_nodes,
+                [&](uint32_t node) { return !nodes_.contains(NodeId(node)); });
   return true;
 }
 
@@ -424,6 +428,10 @@ proto::Membership MembershipMonitor::make_membership(
     *entry.mutable_registration() = service.registration;
     entry.set_is_up(service.liveness.is_up());
     *entry.mutable_version() = service.version;
+    if (service.liveness.is_up()) {
+      entry.mutable_unreachable_nodes()->Add(service.unreachable_nodes.begin(),
+                                             service.unreachable_nodes.end());
+    }
     // GroupHealth reports a failed metadata node sooner.
     is_confirmed &= service.liveness.is_confirmed() ||
                     key.first == proto::ServiceHeartbeatRequest::ROLE_METADATA;

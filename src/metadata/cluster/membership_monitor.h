@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "metadata/cluster/cluster_options.h"
 #include "metadata/cluster/domain_resolver.h"
@@ -36,7 +37,8 @@ class MembershipMonitor {
   // Both return false, with no effect, for a node that must register again.
   bool record_storage_heartbeat(const proto::StorageHeartbeatRequest& request);
   bool record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
-                                const proto::NodeVersion& version = {});
+                                const proto::NodeVersion& version = {},
+                                std::span<const uint32_t> unreachable_nodes = {});
 
   // Lets one `liveness_interval` pass.
   void advance_time();
@@ -82,6 +84,7 @@ class MembershipMonitor {
     Liveness liveness{true};
     proto::ServiceHeartbeatRequest registration;
     proto::NodeVersion version;
+    std::vector<uint32_t> unreachable_nodes;
   };
 
   // Whether writes remain possible while the flapping nodes are reported down.

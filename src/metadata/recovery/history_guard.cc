@@ -24,8 +24,7 @@ constexpr uint64_t kMaxAwaitedRoundCount = 500ms / kPublishInterval;
 constexpr Duration kPublicationTimeout = 8s;
 constexpr Duration kTransferInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
-// A group without a leader must not keep the others from serving.
-constexpr Duration kOtherGroupTimeout = 3s;
+constexpr Duration kMaxSurveyInterval = 1s;
 
 // Such a group may have formed on blank disks, whichever election its leader has won.
 bool has_never_served(const HistoryGuard::GuardedGroup& group) {
@@ -314,31 +313,27 @@ Task<> HistoryGuard::query_witness(NodeId node, std::set<NodeId>& confirming_nod
 // on that copy. If it then served, the return of the current disks would roll it back.
 Task<> HistoryGuard::wait_for_other_groups() {
   while (true) {
-    std::vector<Task<Result<HistoryStatus>>> calls;
-    for (const proto::GroupLayout& layout : cluster_.get_group_layouts()) {
-      if (layout.id() != group_.id.value) {
-        calls.push_back(cluster_.call_group(ShardId(layout.id()), methods::kGetHistoryStatus, {},
-                                            {.deadline = get_time() + kOtherGroupTimeout}));
-      }
+    HistorySurvey::States states = co_await cluster_.get_history_survey().load_states();
+    if (group_.id.value < states.size()) {
+      states[group_.id.value].reset();
     }
-    const auto statuses = co_await wait_for_all(std::move(calls));
     const auto has_state = [&](HistoryStatus::State state) {
-      return std::ranges::any_of(
-          statuses, [&](const auto& status) { return status && status->state() == state; });
+      return std::ranges::count(states, std::optional(state)) != 0;
     };
     if (!check_not_rolled_back()) {
       co_return;
     }
     // Only the cluster group, whose layout is the first, knows whether the cluster is established.
     const bool awaits_cluster_group =
-        group_.id != ShardId() && has_never_served(group_) && !statuses.at(0);
+        group_.id != ShardId() && has_never_served(group_) && !states.at(0);
     if (has_state(HistoryStatus::STATE_ROLLED_BACK)) {
       group_.replica.set_rolled_back(true);
     } else if (!has_state(HistoryStatus::STATE_AWAITING_WITNESSES) && !awaits_cluster_group &&
                !group_.replica.has_conflict_on_disk()) {
       co_return;
     }
-    co_await sleep_for(kRetryInterval * statuses.size());
+    co_await sleep_for(
+        std::min<Duration>(kRetryInterval * (std::ssize(states) - 1), kMaxSurveyInterval));
   }
 }
 

@@ -72,5 +72,23 @@ TEST_F(CutLeaderLinkTest, VolumeIsCreatedWithoutTheLinkBetweenTheLeaders) {
   EXPECT_TRUE(status && *status);
 }
 
+TEST_F(CutLeaderLinkTest, StatusTellsACutLinkFromAStoppedMetadataNode) {
+  get_links().partition({shard_leader}, {cluster_leader});
+  run_for(1min);
+  std::string problems = fmt::format("{}", fmt::join(get_status().problems, " "));
+  EXPECT_FALSE(problems.contains("Start them")) << problems;
+  EXPECT_TRUE(problems.contains(fmt::format("{} to {}", cluster_leader, shard_leader))) << problems;
+
+  cluster->get_node(shard_leader).process.crash();
+  problems = fmt::format("{}", fmt::join(get_status().problems, " "));
+  EXPECT_TRUE(problems.contains("Start them")) << problems;
+}
+
+TEST_F(CutLeaderLinkTest, StatusIsOkOnAHostThatIsCutFromBothLeaders) {
+  get_links().partition({cluster->get_client().get_name()}, {cluster_leader, shard_leader});
+
+  EXPECT_EQ(get_status().problems, std::vector<std::string>());
+}
+
 }  // namespace
 }  // namespace caldera

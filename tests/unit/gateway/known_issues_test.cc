@@ -9,14 +9,17 @@ namespace {
 
 using KnownIssueTest = FaultFixture;
 
-TEST_F(KnownIssueTest, StatusTellsACutLinkFromAStoppedMetadataNode) {
-  start_with_data({.metadata_node_count = 7});
-  run_for(1min);
-  get_links().partition({find_leader(0)}, {find_leader(1)});
-  run_for(1min);
+TEST_F(KnownIssueTest, ReadContinuesBehindAnyStalledWrite) {
+  start_cluster({.storage_node_count = 11});
+  const std::vector<nbd::Client*> clients = connect_new_volumes("stalled-", 32, 32 * kMiB);
+  get_process(NodeRole::kStorage).crash();
+  for (nbd::Client* const client : clients) {
+    start_request(*client, nbd::Command::kWrite, kMiB, 16 * kMiB, 'a');
+    run_for(2s);
+  }
 
-  const std::string problems = fmt::format("{}", fmt::join(get_status().problems, " "));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(problems.contains("Start them")), "problems");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(is_answered(*clients.back(), nbd::Command::kRead, 0, kBlockSize)), "is_answered");
 }
 
 TEST_F(KnownIssueTest, FiveIntactReplicasHaveAQuorumAfterVacancies) {

@@ -1,10 +1,16 @@
+#include <gmock/gmock.h>
+
 #include "management/check.h"
+#include "management/drain.h"
+#include "management/maintenance.h"
 #include "unit/gateway/fault_fixture.h"
 
 namespace caldera {
 namespace {
 
 using management::Health;
+using testing::ElementsAre;
+using testing::HasSubstr;
 
 class NodeHealthTest : public FaultFixture {
  protected:
@@ -13,6 +19,12 @@ class NodeHealthTest : public FaultFixture {
       ASSERT_TRUE(write_block(client, 0, 'a'));
       run_for(1s);
     }
+  }
+
+  bool is_safe_to_stop(std::vector<std::string> names) {
+    return run(management::assess_stop(cluster->make_context(), {.names = std::move(names)}))
+        .value()
+        .is_safe();
   }
 };
 
@@ -72,6 +84,74 @@ TEST_F(NodeHealthTest, SlowDiskAndSlowLinkAreNotFailures) {
   write_each_second(client, 30);
 
   EXPECT_EQ(get_counter("log.storage_node_is_down"), 0);
+}
+
+TEST_F(NodeHealthTest, StorageNodeThatNoGatewayReachesPreventsAStopAndADrain) {
+  start_with_data({.storage_node_count = 12});
+  get_links().partition({"gateway-0", "gateway-1"}, {"storage-0"});
+  run_for(30s);
+
+  const management::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health, Health::kDegraded);
+  EXPECT_THAT(status.problems, ElementsAre(HasSubstr("answer gateway-0, gateway-1: storage-0.")));
+  EXPECT_EQ(status.tolerated_write_failure_count, 0);
+  EXPECT_EQ(status.tolerated_data_failure_count, 2);
+  EXPECT_FALSE(is_safe_to_stop({"storage-1"}));
+  EXPECT_TRUE(is_safe_to_stop({"storage-0"}));
+  EXPECT_TRUE(
+      has_error(run(management::start_drain(cluster->make_context(), {.names = {"storage-1"}})),
+                ErrorCode::kConflict));
+
+  cluster->get_node(find_leader(0)).process.crash();
+  run_for(2s);
+  EXPECT_FALSE(is_safe_to_stop({"storage-1"}));
+  get_links().heal();
+  run_for(10s);
+  EXPECT_TRUE(is_safe_to_stop({"storage-1"}));
+}
+
+TEST_F(NodeHealthTest, StopThatStallsTheReadsOfOneGatewayIsUnsafe) {
+  start_with_data({.storage_node_count = 15});
+  run_for(1min);
+  std::vector<simulation::Node*> nodes = cluster->get_nodes(NodeRole::kStorage);
+  std::ranges::sort(nodes, std::greater(),
+                    [](auto* node) { return node->disk->get_counters().written_bytes; });
+  const std::vector<std::string> names{nodes[1]->get_name(), nodes[2]->get_name(),
+                                       nodes[3]->get_name()};
+  ASSERT_TRUE(is_safe_to_stop(names));
+  get_links().partition({"gateway-0"}, {nodes[0]->get_name()});
+  run_for(30s);
+
+  EXPECT_FALSE(is_safe_to_stop(names));
+  EXPECT_TRUE(is_safe_to_stop({names[0], names[1]}));
+}
+
+TEST_F(NodeHealthTest, GatewayWithoutStorageLinksMarksNoNodeDown) {
+  start_with_data({});
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    get_links().partition({"gateway-1"}, {node->get_name()});
+  }
+  run_for(1min);
+
+  const management::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health, Health::kDegraded);
+  EXPECT_THAT(status.problems, ElementsAre(HasSubstr("gateway-1, whose writes stall")));
+  EXPECT_EQ(get_counter("log.storage_node_is_down"), 0);
+  EXPECT_TRUE(is_safe_to_stop({"gateway-1", "storage-0"}));
+}
+
+TEST_F(NodeHealthTest, SlowOrRestartedStorageNodeIsNotUnreachable) {
+  nbd::Client& client = start_with_data({.storage_node_count = 11});
+  set_disk_latency("storage-0", 4s);
+  get_links().set_host_delay("storage-1", 500ms);
+  for (const Duration downtime : {1s, 20s}) {
+    get_process(NodeRole::kStorage, 2).crash();
+    run_for(downtime);
+    get_process(NodeRole::kStorage, 2).restart();
+    write_each_second(client, 10);
+  }
+
+  EXPECT_EQ(get_counter("log.storage_node_is_unreachable"), 0);
 }
 
 }  // namespace

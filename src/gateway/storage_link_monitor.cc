@@ -1,0 +1,93 @@
+#include "gateway/storage_link_monitor.h"
+
+#include "base/log.h"
+#include "protocol/reachability_methods.h"
+#include "rpc/builtin_methods.h"
+
+namespace caldera {
+namespace {
+
+constexpr Duration kMinRoundDuration = 10s;
+// In a large cluster, each probe costs a TLS handshake.
+constexpr Duration kMinProbeInterval = 250ms;
+constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kRetryDelay = 1s;
+// An unreachable node exceeds both. The view reports a stopped node as down sooner.
+constexpr Duration kMinOutageDuration = 10s;
+constexpr size_t kMinFailureCount = 2;
+
+}  // namespace
+
+StorageLinkMonitor::StorageLinkMonitor(ClusterClient& cluster, const FailureDetector& detector)
+    : cluster_(cluster), detector_(detector) {
+  tasks_.spawn(probe_nodes_in_turn());
+}
+
+std::vector<NodeId> StorageLinkMonitor::list_unreachable_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, is_unreachable] : probed_nodes_) {
+    if (is_unreachable && is_node_up(node)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+Task<> StorageLinkMonitor::probe_nodes_in_turn() {
+  while (true) {
+    std::vector<NodeId> nodes;
+    for (const auto& [id, node] : cluster_.get_storage_nodes()) {
+      nodes.push_back(id);
+    }
+    if (nodes.empty()) {
+      co_await cluster_.wait_for_view(Instant::max());
+      continue;
+    }
+    // Gateways that start together do not probe the same node together.
+    std::ranges::rotate(nodes,
+                        nodes.begin() + cluster_.get_runtime().random.draw_below(nodes.size()));
+    for (const NodeId node : nodes) {
+      co_await sleep_for(std::max(kMinProbeInterval, kMinRoundDuration / std::ssize(nodes)));
+      start_probe(node);
+      for (const NodeId suspect : detector_.get_probed_nodes()) {
+        start_probe(suspect);
+      }
+    }
+  }
+}
+
+void StorageLinkMonitor::start_probe(NodeId node) {
+  if (is_node_up(node) && probed_nodes_.emplace(node, false).second) {
+    tasks_.spawn(probe_until_answered(node));
+  }
+}
+
+Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
+  proto::CheckReachabilityRequest request;
+  request.set_padding(std::string(kReachabilityPaddingSize, '\0'));
+  const Instant start_time = get_time();
+  for (size_t failure_count = 1; is_node_up(node); ++failure_count) {
+    const uint64_t view_count = cluster_.get_view_count();
+    const auto reply = co_await cluster_.get_rpc().call(
+        cluster_.find_storage_node(node)->address, rpc::RawMethod{rpc::kPing.id},
+        request.SerializeAsString(), {}, {.timeout = kProbeTimeout, .lane = rpc::Lane::kControl});
+    if (reply) {
+      break;
+    }
+    co_await sleep_for(kRetryDelay);
+    // Without a new view, the node may be down, or this gateway cut from the whole cluster.
+    if (failure_count >= kMinFailureCount && get_time() - start_time >= kMinOutageDuration &&
+        cluster_.get_view_count() != view_count && is_node_up(node) &&
+        !std::exchange(probed_nodes_.at(node), true)) {
+      log_warning("storage node is unreachable", {{"node", node}, {"error", reply.error()}});
+    }
+  }
+  probed_nodes_.erase(node);
+}
+
+bool StorageLinkMonitor::is_node_up(NodeId node) const {
+  const StorageNode* const storage_node = cluster_.find_storage_node(node);
+  return storage_node != nullptr && storage_node->info.is_up();
+}
+
+}  // namespace caldera

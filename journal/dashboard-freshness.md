@@ -24,8 +24,7 @@ or shows no quorum, the dependent sections are stale and send nothing.
 Counters of completions cannot tell a stall from idleness, and the health explains only the stalls
 whose cause it knows. So a gateway counts the requests in flight for each volume and operation, and
 keeps the time of the last progress. That adds no clock read, lock or atomic read-modify-write to a
-request. The age of the oldest request would need a list. Without it, one stuck request is not
-reported while others of its kind complete on the same volume.
+request. That missed [one stuck request](bug-monitoring-gaps.md).
 
 ## Traffic
 

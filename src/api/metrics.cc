@@ -20,6 +20,10 @@ using management::NodeRole;
 
 constexpr std::array kNbdOperations{"read", "write", "zero"};
 
+// Without a membership, the status has already used its timeout, and any node may be down.
+constexpr Duration kOutageQueryTimeout = 1s;
+constexpr Duration kOutageScrapeTimeout = 3s;
+
 void add_gauge(MetricWriter& writer, std::string_view name, std::string_view help, double value,
                std::string_view labels = {}) {
   writer.add_sample({name, "gauge", help}, labels, value);
@@ -112,10 +116,12 @@ void add_request_metrics(MetricWriter& writer, const RequestTotals& totals,
 }
 
 Task<> collect_node_metrics(management::StatisticsClient& client, const NodeInfo& node,
-                            MetricWriter& writer) {
+                            bool is_membership_current, MetricWriter& writer) {
   const std::string labels = format_label("node", node.name) + "," +
                              format_label("role", management::format_node_role(node.role));
-  add_node_metrics(writer, node, labels + "," + format_label("rack", node.rack));
+  if (is_membership_current) {
+    add_node_metrics(writer, node, labels + "," + format_label("rack", node.rack));
+  }
   Result<CounterValues> counters = co_await client.fetch_counters(node);
   add_gauge(writer, "node_scraped", "Whether the node returned its counters.", counters.has_value(),
             labels);
@@ -157,14 +163,29 @@ Task<Result<std::string>> collect_metrics(management::Context context,
   const ClusterStatus status = co_await management::get_status(context);
   MetricWriter writer;
   add_cluster_metrics(writer, status);
+  const bool is_membership_current = !status.nodes.empty();
+  std::vector<NodeInfo> nodes = status.nodes;
+  if (context.last_nodes != nullptr && is_membership_current) {
+    *context.last_nodes = nodes;
+  } else if (context.last_nodes != nullptr) {
+    nodes = *context.last_nodes;
+    for (NodeInfo& node : nodes) {
+      node.is_up = true;  // It may have started since.
+    }
+    context.query_timeout = kOutageQueryTimeout;
+  }
   management::StatisticsClient client(context);
   TaskScope tasks;
-  for (const NodeInfo& node : status.nodes) {
+  for (const NodeInfo& node : nodes) {
     if (is_selected(node.role) && node.state != management::NodeState::kRetired) {
-      tasks.spawn(collect_node_metrics(client, node, writer));
+      tasks.spawn(collect_node_metrics(client, node, is_membership_current, writer));
     }
   }
-  co_await tasks.join();
+  const Instant deadline =
+      is_membership_current ? Instant::max() : get_time() + kOutageScrapeTimeout;
+  while (!tasks.empty() && get_time() < deadline) {
+    co_await tasks.wait_for_next(deadline);
+  }
   co_return writer.get_text();
 }
 

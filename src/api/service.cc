@@ -184,7 +184,9 @@ Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, AccessL
 
 Task<HttpResponse> Service::run_operation(const Route& route, const Json& arguments,
                                           std::optional<std::string> idempotency_key) {
-  const management::Context context{cluster_, get_time() + options_.operation_timeout};
+  const management::Context context{.cluster = cluster_,
+                                    .deadline = get_time() + options_.operation_timeout,
+                                    .last_nodes = &last_nodes_};
   const Operation operation =
       std::bind_front(&Service::run_handler, this, std::cref(route), std::cref(arguments));
   // The key is recorded before the wait for a slot, because it fixes what the names identify.

@@ -4,6 +4,7 @@
 
 #include "api/route.h"
 #include "api/tokens.h"
+#include "management/nodes.h"
 #include "runtime/semaphore.h"
 
 namespace caldera::api {
@@ -35,6 +36,7 @@ class Service {
 
   ServiceOptions options_;
   ClusterClient cluster_;
+  std::vector<management::NodeInfo> last_nodes_;
   Semaphore operation_slots_;
   Semaphore snapshot_listing_lock_{1};  // One such listing can take hundreds of MiB.
   Instant next_refusal_log_time_ = Instant::min();

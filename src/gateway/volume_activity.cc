@@ -31,7 +31,7 @@ proto::VolumeActivity::Requests to_proto(const nbd::RequestStatistics& statistic
   requests.set_count(statistics.get_count());
   requests.set_byte_count(statistics.get_byte_count());
   requests.set_nanoseconds(statistics.get_total_duration().count());
-  requests.set_stall_nanoseconds(statistics.get_stall_duration(get_cached_time()).count());
+  requests.set_stall_nanoseconds(statistics.get_oldest_operation_age(get_cached_time()).count());
   return requests;
 }
 

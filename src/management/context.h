@@ -35,6 +35,8 @@ struct Attempt {
   ShardId replay_shard;
 };
 
+struct NodeInfo;
+
 inline constexpr Duration kDefaultQueryTimeout = 5s;
 
 struct Context {
@@ -43,6 +45,9 @@ struct Context {
   Attempt* attempt = nullptr;
   // How long monitoring waits for one response, before it reports the node or group as unavailable.
   Duration query_timeout = kDefaultQueryTimeout;
+  // For a server: the nodes of its last scrape, which replace the membership while it is
+  // unavailable.
+  std::vector<NodeInfo>* last_nodes = nullptr;
 
   bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
   bool is_replay() const { return attempt != nullptr && attempt->replay_shard != ShardId(); }

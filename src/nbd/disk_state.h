@@ -10,14 +10,21 @@ namespace caldera::nbd {
 // One thread adds, without a lock or an atomic read-modify-write. Any thread may read.
 class RequestStatistics {
  public:
-  void record_operation_start(Instant now) {
+  // Returns the `generation` for record_operation_end().
+  bool record_operation_start(Instant now) {
+    const bool generation = generation_;
     if (in_flight_count_++ == 0) {
       progress_time_.store(now, std::memory_order_relaxed);
+      start_generation(now);
     }
+    return generation;
   }
 
-  void record_operation_end(Instant now) {
+  void record_operation_end(Instant now, bool generation) {
     progress_time_.store(--in_flight_count_ == 0 ? Instant::max() : now, std::memory_order_relaxed);
+    if (generation != generation_ && --previous_generation_count_ == 0) {
+      start_generation(now);
+    }
   }
 
   void record_request(uint64_t byte_count, Duration duration) {
@@ -35,7 +42,21 @@ class RequestStatistics {
     return now - std::min(now, progress_time_.load());
   }
 
+  // Returns a lower bound for the age of the oldest operation in flight, which is at least
+  // get_stall_duration(). It grows without limit for an operation that never ends.
+  Duration get_oldest_operation_age(Instant now) const {
+    return now - std::min(now, generation_start_time_.load());
+  }
+
  private:
+  // A generation starts once the operations that preceded the current one have ended.
+  void start_generation(Instant now) {
+    generation_ = !generation_;
+    previous_generation_count_ = in_flight_count_;
+    generation_start_time_.store(in_flight_count_ == 0 ? Instant::max() : now,
+                                 std::memory_order_relaxed);
+  }
+
   static void increase_value(std::atomic<uint64_t>& value, uint64_t amount) {
     value.store(value.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
   }
@@ -45,6 +66,9 @@ class RequestStatistics {
   std::atomic<uint64_t> nanoseconds_;
   uint64_t in_flight_count_ = 0;
   std::atomic<Instant> progress_time_{Instant::max()};  // The maximum while idle.
+  bool generation_ = false;
+  uint64_t previous_generation_count_ = 0;
+  std::atomic<Instant> generation_start_time_{Instant::max()};  // Likewise.
 };
 
 // What the server maintains for all connections to one disk, including those that have ended.

@@ -24,16 +24,18 @@ struct Request;
 class Operation {
  public:
   Operation() = default;
-  Operation(Request& request, uint64_t offset, uint32_t length)
-      : request_(&request), offset_(offset), length_(length) {}
+  Operation(Request& request, uint64_t offset, uint32_t length, bool generation)
+      : request_(&request), offset_(offset), length_(length), generation_(generation) {}
   Operation(Operation&& other) noexcept
       : request_(std::exchange(other.request_, nullptr)),
         offset_(other.offset_),
-        length_(other.length_) {}
+        length_(other.length_),
+        generation_(other.generation_) {}
   Operation& operator=(Operation other) noexcept {
     std::swap(request_, other.request_);
     std::swap(offset_, other.offset_);
     std::swap(length_, other.length_);
+    std::swap(generation_, other.generation_);
     return *this;
   }
   ~Operation() {
@@ -73,6 +75,7 @@ class Operation {
   Request* request_ = nullptr;
   uint64_t offset_ = 0;
   uint32_t length_ = 0;
+  bool generation_ = false;  // See RequestStatistics.
 };
 
 }  // namespace caldera::nbd

@@ -109,12 +109,12 @@ Operation RequestTable::start_operation(Request& request) {
                                  : request_count_ > kMinBulkWriteDepth;
   request.is_bulk = request.has_payload() && (request.length >= kMinBulkSize || is_queue_deep);
   const Instant now = get_cached_time();
-  get_statistics(request.command).record_operation_start(now);
+  const bool generation = get_statistics(request.command).record_operation_start(now);
   request.start_time = std::min(request.start_time, now);
   ++request.operation_count;
   const uint64_t offset = request.offset + request.started_length;
   request.started_length += length;
-  return {request, offset, length};
+  return {request, offset, length, generation};
 }
 
 bool RequestTable::admits_modification() const {
@@ -143,10 +143,10 @@ void RequestTable::release_read_memory(Request& request) {
 }
 
 void RequestTable::end_operation(Request& request, uint64_t offset, uint32_t length,
-                                 const Error* error) {
+                                 bool generation, const Error* error) {
   CALDERA_ASSERT(request.operation_count > 0);
   --request.operation_count;
-  get_statistics(request.command).record_operation_end(get_cached_time());
+  get_statistics(request.command).record_operation_end(get_cached_time(), generation);
   if (is_modification(request.command)) {
     const uint32_t size = get_modification_size(request.command, length);
     disk_->pending_write_bytes -= size;
@@ -210,7 +210,7 @@ void Operation::fail(const Error& error) {
 
 void Operation::finish(const Error* error) {
   Request& request = *std::exchange(request_, nullptr);
-  request.table.end_operation(request, offset_, length_, error);
+  request.table.end_operation(request, offset_, length_, generation_, error);
 }
 
 }  // namespace caldera::nbd

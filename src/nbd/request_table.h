@@ -82,7 +82,8 @@ class RequestTable {
  private:
   friend class Operation;
 
-  void end_operation(Request& request, uint64_t offset, uint32_t length, const Error* error);
+  void end_operation(Request& request, uint64_t offset, uint32_t length, bool generation,
+                     const Error* error);
   RequestStatistics& get_statistics(Command command) const;
 
   std::shared_ptr<MemoryBudget> memory_;

@@ -10,6 +10,7 @@ from harness.client import ModelClient
 from harness.cluster import Cluster
 from harness.firewall import CAN_PARTITION, drop_matching_packets, drop_packets
 from harness.load import create_populated_volume, repeat_in_background
+from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(not CAN_PARTITION, reason="nftables needs root")
@@ -62,3 +63,12 @@ def test_leadership_leaves_a_node_that_loses_packets(cluster, record_property):
         wait_until(lambda: get_leader_name(cluster) != leader, "leadership moves")
     volume.verify()
     cluster.wait_until_healthy()
+
+
+def test_node_wait_succeeds_with_one_cut_link(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.wait_until_healthy()
+    leader = cluster.get_nodes()[cluster.run_json("metadata", "groups")[0]["nodes"][0]]
+
+    with drop_matching_packets(f"ip saddr 127.0.0.1 ip daddr {leader['host']}"):
+        cluster.run("node", "wait", "storage-0", "--timeout", 25)

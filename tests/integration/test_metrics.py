@@ -58,6 +58,9 @@ def test_metrics_follow_requests_and_failures(cluster: Cluster) -> None:
     cluster.kill_nodes(*cluster.get_node_names("metadata")[1:])
     wait_until(lambda: api.get_metrics()['caldera_health{state="unavailable"}'], "unavailable")
     assert "caldera_raw_used_bytes" not in api.get_metrics()
+    metrics = api.get_metrics()
+    assert metrics['caldera_node_scraped{node="gateway-0",role="gateway"}'] == 1
+    assert not any(series.startswith("caldera_node_up") for series in metrics)
 
 
 @pytest.mark.threaded

@@ -7,10 +7,16 @@
 #include "management/link_health.h"
 #include "management/membership.h"
 #include "protocol/cluster_space.h"
+#include "protocol/geometry.h"
 #include "protocol/node_usage.h"
 
 namespace caldera::management {
 namespace {
+
+// A fragment has a checksum in each row, and pads at most one row and one page of its disk.
+uint64_t get_max_allocated_bytes(uint64_t stored_bytes, uint64_t fragment_count) {
+  return to_raw_bytes(stored_bytes / kBlockSize * kRowSize) + fragment_count * 2 * kRowSize;
+}
 
 // Returns the raw bytes of all data at full redundancy, without the garbage that compaction has
 // found. A disk that is down or replaced reports no current space, so its fragments are assumed to
@@ -31,13 +37,19 @@ uint64_t estimate_required_bytes(const proto::Membership& membership,
   }
   uint64_t stored_bytes = 0;
   uint64_t dead_bytes = 0;
+  bool has_sources = false;
   for (const proto::ShardStatistics& shard : shards) {
     stored_bytes += shard.stored_bytes();
     dead_bytes += shard.dead_bytes();
+    has_sources |= !shard.source_nodes().empty();
   }
   const uint64_t mean_size = used_bytes / std::max<uint64_t>(measured_fragment_count, 1);
-  return std::max(mean_size * fragment_count, to_raw_bytes(stored_bytes)) -
-         to_raw_bytes(dead_bytes);
+  uint64_t allocated_bytes = mean_size * fragment_count;
+  if (!has_sources) {  // `used_bytes` includes the fragments that await their deletion.
+    allocated_bytes =
+        std::min(allocated_bytes, get_max_allocated_bytes(stored_bytes, fragment_count));
+  }
+  return std::max(allocated_bytes, to_raw_bytes(stored_bytes)) - to_raw_bytes(dead_bytes);
 }
 
 class DrainCheck {

@@ -41,8 +41,6 @@ These seeds fail at commit 769a0e2, and have not been analyzed. Any change redra
 | Four fragments stay missing unreported; probably the delayed edit that is fixed | 5209283 |
 | A recovery stays unfinished | 5207550, 7016808 |
 
-Seed 9102088 fails at commit 8c0a61f: a finalization calls a running metadata node down, 3.3 s after the new leader's power
-loss. Probably its heartbeat waits on the dead connection for `kControlAttemptTimeout`, which exceeds the node timeout.
 In seed 7016808 a client keeps the identity of a cluster on blank disks. In 5207550 a shard never leaves `STATE_AWAITING_GROUPS`.
 
 The fault `late_messages` did not find the late open or the late map load in 400 seeds of the unfixed code. With

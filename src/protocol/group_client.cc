@@ -5,6 +5,7 @@
 
 #include "base/format_version.h"
 #include "protocol/forwarding_methods.h"
+#include "rpc/builtin_methods.h"
 #include "rpc/error_details.h"
 #include "runtime/backoff.h"
 
@@ -87,6 +88,9 @@ class GroupClient::Call {
     }
     if (now >= hedge_time_) {
       hedge_time_ = now + hedge_interval_ + group_.mean_latency_;
+      if (lane_ == rpc::Lane::kControl) {
+        probe_pending_connections();
+      }
       start_hedge();
     }
     return hedge_time_;
@@ -95,6 +99,14 @@ class GroupClient::Call {
   Instant get_hedge_time(Instant start_time) const {
     return options_.hedge_delay ? start_time + *options_.hedge_delay + 2 * group_.mean_latency_
                                 : Instant::max();
+  }
+
+  // A host that acknowledged a request and then lost power resets the connection only when it gets
+  // more output. Until then, it looks like an overloaded server.
+  void probe_pending_connections() {
+    for (const Attempt& attempt : attempts_) {
+      group_.rpc_.notify(attempt.replica, rpc::kKeepAlive, {}, {}, lane_);
+    }
   }
 
   void start_hedge() {

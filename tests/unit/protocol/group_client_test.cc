@@ -4,6 +4,7 @@
 
 #include "protocol/shard_methods.h"
 #include "rpc/server.h"
+#include "runtime/task_scope.h"
 #include "support/simulator.h"
 
 namespace caldera {
@@ -14,15 +15,20 @@ class GroupClientTest : public testing::Test {
   GroupClientTest() {
     std::vector<Address> addresses;
     for (size_t index = 0; index < 3; ++index) {
-      Process& replica = *replicas.emplace_back(&simulator.add_process(fmt::format("m{}", index)));
-      auto& server = replica.create<rpc::Server>(replica.get_runtime());
-      server.handle(methods::kOpenSession,
-                    std::bind_front(&GroupClientTest::handle_open, this, index));
-      addresses.push_back(replica.get_address());
-      EXPECT_TRUE(replica.execute([&] { return server.listen(addresses.back()); }));
+      replicas.push_back(&simulator.add_process(fmt::format("m{}", index)));
+      addresses.push_back(replicas.back()->get_address());
+      start_server(index);
     }
     group =
         &client.create<GroupClient>(client.create<rpc::Client>(client.get_runtime()), addresses);
+  }
+
+  void start_server(size_t index) {
+    Process& replica = *replicas[index];
+    auto& server = replica.create<rpc::Server>(replica.get_runtime());
+    server.handle(methods::kOpenSession,
+                  std::bind_front(&GroupClientTest::handle_open, this, index));
+    EXPECT_TRUE(replica.execute([&] { return server.listen(replica.get_address()); }));
   }
 
   Task<Result<proto::OpenSessionResponse>> handle_open(size_t index,
@@ -120,6 +126,25 @@ TEST_F(GroupClientTest, ControlCallFindsTheSuccessorOfAPausedLeader) {
   EXPECT_TRUE(
       client.run(group->call(methods::kOpenSession, request, {.lane = rpc::Lane::kControl})));
   EXPECT_LT(simulator.get_time() - start_time, 1100ms);
+}
+
+TEST_F(GroupClientTest, ControlCallReconnectsToALeaderThatLostPowerAfterItsRequest) {
+  EXPECT_TRUE(call_group());
+  leader_delay = 1h;
+  std::optional<Result<proto::OpenSessionResponse>> result;
+  client.execute([&] {
+    client.spawn(store_result(
+        group->call(methods::kOpenSession, request, {.lane = rpc::Lane::kControl}), result));
+  });
+  simulator.run_for(100ms);
+  replicas[leader_index]->lose_power();
+  simulator.run_for(500ms);
+  leader_delay = {};
+  replicas[leader_index]->restart();
+  start_server(leader_index);
+  simulator.run_for(1s);  // A heartbeat must arrive within the node timeout of 3 s.
+
+  EXPECT_TRUE(result && *result);
 }
 
 TEST_F(GroupClientTest, DoesNotRetryADefiniteError) {

@@ -6,7 +6,9 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 | Lead | Where |
 |---|---|
-| The simulation has no oracle for fragments that are lost before an edit. | `tests/simulation` |
+| `force-quorum --backup` prefers any running replica to the backup, even a much older one on a replaced node. | `management/recovery_plan.cc` |
+| A drain that 0.2.0 finished without checking retained sources counts as a forced one. | `is_previous_disk_needed` |
+| A reconciliation of several pages may miss a chunk that moves from the tail to a range between two pages. | `storage/reconciler.cc` |
 | Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
@@ -22,7 +24,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
 - With fewer than 8 other hosts, a stripe takes a fourth node in maintenance.
-- A deletion during a node's first reconciliation may mark its disk as an old copy for 7 days.
 - An interrupted `node remove --force` can leave nodes retired.
 - Without a spare host, a disk that fails only reads fails every job that takes over 1 s.
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
@@ -31,6 +32,20 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - Deleting a dirty bitmap's base may give `EIO`.
 - A relay in another PID namespace than QEMU identifies no process, so it may store no displacement.
 - Pinned segments, held snapshots and runs can outgrow a message.
+
+## Tools
+
+- During `finalize-upgrade`, overlapping requests with one idempotency key once got a 500 that asked for format version 3.
+- A failed confirmation of `maintenance start` leaves the maintenance on. `backup restore` may ignore a signal.
+- `metadata replace A B` accepts a B that stopped seconds ago. `volume usage` took 23 s on a volume of 1 PiB, without a deadline.
+- A replica that has abandoned a fork for a generation that is later given up may ignore the surviving one.
+- A worker of 0.2.0 gets `kBusy` from a new leader for as long as one of its targets is down.
+- The resumer of an idle second disk never ends, and would resume a libvirt domain that another disk's error has paused.
+- After an `EAGAIN` silence, `volume import` may lose its reconnection timeout.
+- A path between group members that drops only large packets may never replace the holder.
+- On a full cluster, compactions and destages may be unable to replace a late node (`move_fragments`).
+- A flattening that inherits a lost block may copy one step again every 2 s. That at depth 16 may fill the cluster.
+- No tester has run over 128 GiB of real data in one volume.
 
 ## Simulation
 
@@ -43,9 +58,8 @@ These seeds fail at commit 769a0e2, and have not been analyzed. Any change redra
 
 In seed 7016808 a client keeps the identity of a cluster on blank disks. In 5207550 a shard never leaves `STATE_AWAITING_GROUPS`.
 
-The fault `late_messages` did not find the late open or the late map load in 400 seeds of the unfixed code. With
-`requests_after_takeover`, 1 of 500 found the first. The injector loses no metadata disk among substitutes outside the last round,
-and no oracle requires progress during a tolerated fault.
+The injector loses no metadata disk among substitutes outside the last round. No seed slices a request or restores a backup. Any
+`ENOSPC` on disks of up to 4 MiB is excused, and one unreadable map page or block of zeros excuses every `EIO`.
 
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.

@@ -23,6 +23,8 @@ from harness.request_history import (CELLS, WINDOW_CELL_COUNT, WINDOW_CENTERS, W
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 QUEUE_DEPTH = 8
+SHARED_PROBABILITY = 0.3
+RECONNECTION_PROBABILITY = 0.005
 MAX_SNAPSHOT_COUNT = 4
 VOLUME_SIZES = [center + offset for center in WINDOW_CENTERS for offset in (0, 512, WINDOW_RADIUS)]
 
@@ -44,7 +46,9 @@ class RecordingApi:
             headers = {"Authorization": f"Bearer {client.token}", "Idempotency-Key": key}
             with contextlib.suppress(OSError, http.client.HTTPException):
                 response = client.send_request(method, path, body, headers)
-                return None if response.status == 503 else (response.status, response.text)
+                # During finalize-upgrade, a shard may lack the format of the cluster group.
+                if response.status != 503 and "needs format version" not in response.text:
+                    return response.status, response.text
             return None
 
         response = wait_until(send_request, f"{method} {path} is answered")
@@ -62,6 +66,9 @@ class RecordingApi:
             duplicate = executor.submit(self.send_until_answered, *change)
             status, text = self.send_until_answered(*change)
             duplicate.result()
+        if status == 409 and "no gateway is running" in text:
+            time.sleep(0.5)
+            return self.change(method, path, **parameters)
         assert status in (200, 204), f"{change}: {status} {text}"
         self.changes.append(change)
         self.send_until_answered(*random.choice(self.changes))
@@ -186,7 +193,7 @@ class RecordingClient:
             weights = [12 * may_write, may_write, 6, 1]
             self.send_request(random.choices(["write", "zero", "read", "status"], weights)[0],
                               self.choose_cells())
-            if random.random() < 0.005:
+            if random.random() < RECONNECTION_PROBABILITY:
                 self.reconnect()
             self.wait_for_replies(random.randrange(QUEUE_DEPTH))
         self.wait_for_replies()
@@ -233,7 +240,7 @@ class VolumeLoad:
             future.result()
 
     def run_attachment(self) -> None:
-        is_shared = random.random() < 0.3
+        is_shared = random.random() < SHARED_PROBABILITY
         self.timeline.has_shared_attachment |= is_shared
         uri = self.change_volume("attach", shared=is_shared)["uri"]
         client = self.open_volume(uri)

@@ -21,6 +21,16 @@ uint64_t get_copy_budget(const ClusterClient& cluster) {
   return measure_cluster_space(cluster.get_storage_nodes()).get_writable_bytes() / kBlockSize / 2;
 }
 
+Task<> query_shard(ClusterClient& cluster, ShardId shard,
+                   std::vector<proto::ListHiddenVersionsResponse>& responses) {
+  auto response = co_await cluster.call_shard(shard, methods::kListHiddenVersions,
+                                              proto::ListHiddenVersionsRequest(),
+                                              {.deadline = get_time() + kQueryTimeout});
+  if (response) {
+    responses.push_back(*std::move(response));
+  }
+}
+
 bool has_lost_data(const MapState& map) {
   return std::ranges::any_of(map.ranges,
                              [](const auto& entry) { return entry.second->has_lost_data(); });
@@ -85,18 +95,10 @@ Task<> HiddenVersionReclaimer::run_loop() {
 Task<std::vector<proto::ListHiddenVersionsResponse>> HiddenVersionReclaimer::query_shards(
     std::set<ShardId> shards) {
   std::vector<proto::ListHiddenVersionsResponse> responses;
-  const auto query_shard = [&](ShardId shard) -> Task<> {
-    auto response = co_await cluster_.call_shard(shard, methods::kListHiddenVersions,
-                                                 proto::ListHiddenVersionsRequest(),
-                                                 {.deadline = get_time() + kQueryTimeout});
-    if (response) {
-      responses.push_back(*std::move(response));
-    }
-  };
   shards.erase(state_.shard);
   TaskScope calls;
   for (const ShardId shard : shards) {
-    calls.spawn(query_shard(shard));
+    calls.spawn(query_shard(cluster_, shard, responses));
   }
   co_await calls.join();
   co_return responses;

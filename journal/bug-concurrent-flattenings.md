@@ -6,7 +6,7 @@
 
 **Cause.** Each job got the whole free space, and published steps keep theirs.
 
-**Fix.** Before its first copy, a job lists the claimed flatten jobs of all shards. It runs beside them only if their
+**Fix.** Before its first copy, a job lists the [copying](bug-flatten-queue.md) flatten jobs of all shards. It runs beside them only if their
 inherited blocks fit together. An unmeasured map counts with its size. Among jobs that start together, the first by shard
 and map waits for the others to fail.
 

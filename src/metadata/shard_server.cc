@@ -201,7 +201,8 @@ void ShardServer::register_data_methods() {
   });
   route_method(methods::kListFlattenJobs,
                [this](Shard&, const proto::ListFlattenJobsRequest& request) {
-                 return job_services_.at(ShardId(request.shard())).list_flatten_jobs();
+                 return job_services_.at(ShardId(request.shard()))
+                     .list_flatten_jobs(MapId(request.copying_map()));
                });
 }
 

@@ -268,10 +268,11 @@ class MapFlattener {
     for (uint64_t index = job_.first_range_index(); index * range_size_ < job_.map_block_count();
          ++index) {
       const Status status = co_await copy_range(index);
-      if (has_error(status, ErrorCode::kDataLost) && job_.allows_steps()) {
+      // The version may show a lost block, or hold the space that the job waits for.
+      if (!status && job_.allows_steps() && job_.may_advance_version()) {
         proto::FlattenRequest edit;
         edit.set_advances_version(true);
-        CO_RETURN_IF_ERROR(co_await publish_edit(std::move(edit), get_time()));
+        (void)co_await publish_edit(std::move(edit), get_time());
       }
       CO_RETURN_IF_ERROR(status);
     }

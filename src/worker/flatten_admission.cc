@@ -15,10 +15,12 @@ using JobKey = std::pair<ShardId, MapId>;
 using BlockCounts = std::map<JobKey, uint64_t>;
 
 // Adds nothing if `shard` has no leader or one of release 0.2.0, so that it stops no other shard.
-Task<> load_block_counts(ClusterClient& cluster, ShardId shard, BlockCounts& block_counts) {
-  const auto response =
-      co_await cluster.call_shard(shard, methods::kListFlattenJobs, proto::ListFlattenJobsRequest(),
-                                  {.deadline = get_time() + kQueryTimeout});
+Task<> load_block_counts(ClusterClient& cluster, ShardId shard, MapId copying_map,
+                         BlockCounts& block_counts) {
+  proto::ListFlattenJobsRequest request;
+  request.set_copying_map(copying_map.value);
+  const auto response = co_await cluster.call_shard(shard, methods::kListFlattenJobs, request,
+                                                    {.deadline = get_time() + kQueryTimeout});
   if (response) {
     for (const auto& item : response->items()) {
       block_counts[{shard, MapId(item.map())}] = item.max_block_count();
@@ -28,19 +30,26 @@ Task<> load_block_counts(ClusterClient& cluster, ShardId shard, BlockCounts& blo
 
 }  // namespace
 
-// A job's claim precedes its queries, so of two concurrent jobs at least one sees the other.
+// A job tells its shard before it queries the others, so of two concurrent jobs at least one sees
+// the other. It can therefore ignore those that its first queries did not list.
 Task<Status> admit_flatten_job(ClusterClient& cluster, ShardId shard,
                                const proto::FlattenJob& job) {
   const JobKey key{shard, MapId(job.map())};
   const Instant deadline = get_time() + kClaimReleaseTimeout;
-  while (true) {
+  for (BlockCounts previous_counts;;) {
     const bool is_last_attempt = get_time() >= deadline;
     BlockCounts block_counts{{key, job.map_block_count()}};
+    co_await load_block_counts(cluster, shard, key.second, block_counts);
     TaskScope queries;
     for (const ShardId queried_shard : cluster.get_shards()) {
-      queries.spawn(load_block_counts(cluster, queried_shard, block_counts));
+      if (queried_shard != shard) {
+        queries.spawn(load_block_counts(cluster, queried_shard, MapId(), block_counts));
+      }
     }
     co_await queries.join();
+    std::erase_if(block_counts, [&](const auto& entry) {
+      return !previous_counts.empty() && !previous_counts.contains(entry.first);
+    });
     uint64_t total_block_count = 0;
     for (const auto& [job_key, block_count] : block_counts) {
       total_block_count += block_count;
@@ -56,6 +65,7 @@ Task<Status> admit_flatten_job(ClusterClient& cluster, ShardId shard,
                            job.map(), block_counts.size(), total_block_count,
                            job.available_block_count());
     }
+    previous_counts = std::move(block_counts);
     co_await sleep_for(kPollInterval);
   }
 }

@@ -7,8 +7,9 @@
 
 namespace caldera {
 
-// Succeeds if `job`, which is claimed in `shard`, is the only claimed flatten job of the cluster,
-// or if all of them fit into its `available_block_count`. Otherwise it fails with kNoSpace.
+// Succeeds if `job`, which is claimed in `shard`, is the only flatten job of the cluster that
+// copies data, or if all of them fit into its `available_block_count`. Otherwise it fails with
+// kNoSpace.
 Task<Status> admit_flatten_job(ClusterClient& cluster, ShardId shard, const proto::FlattenJob& job);
 
 }  // namespace caldera

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "metadata/shard/map_usage.h"
+#include "metadata/shard/mutations.h"
 
 namespace caldera {
 namespace {
@@ -30,6 +31,7 @@ proto::FlattenJob make_flatten_job(const MapState& map, const ClusterConditions&
   if (const std::optional<MapReference>& base = map.flattening.value().base) {
     *job.mutable_base() = to_proto(*base);
   }
+  job.set_may_advance_version(can_advance_flattening_version(map));
   job.set_map_block_count(map.block_count);
   job.set_available_block_count(cluster.get_space().get_writable_bytes() / kBlockSize +
                                 dead_block_count);
@@ -114,8 +116,15 @@ std::vector<uint64_t> JobScheduler::record_poll(const proto::PollJobRequest& req
 }
 
 bool JobScheduler::try_adopt_job(const proto::Job& job) {
-  return job.has_flatten() ? flattenings_.try_adopt_map(MapId(job.flatten().map()))
-                           : job.has_compaction() && compactions_.try_adopt_job(job.compaction());
+  if (!job.has_flatten()) {
+    return job.has_compaction() && compactions_.try_adopt_job(job.compaction());
+  }
+  const MapId map(job.flatten().map());
+  const bool is_adopted = flattenings_.try_adopt_map(map);
+  if (is_adopted) {
+    copying_maps_.insert(map);  // It may have told the previous leader.
+  }
+  return is_adopted;
 }
 
 bool JobScheduler::is_superseded(const proto::PollJobRequest& request) const {
@@ -143,13 +152,16 @@ std::optional<proto::Job> JobScheduler::claim_job(const proto::PollJobRequest& r
   return job;
 }
 
-proto::ListFlattenJobsResponse JobScheduler::list_flatten_jobs() const {
+proto::ListFlattenJobsResponse JobScheduler::list_flatten_jobs(MapId copying_map) {
   proto::ListFlattenJobsResponse response;
   for (const auto& [session, worker] : workers_) {
     for (const proto::Job& job : worker.claims) {
       const MapState* const map =
           job.has_flatten() ? state_.maps.find(MapId(job.flatten().map())) : nullptr;
-      if (map != nullptr && map->flattening) {
+      if (map != nullptr && map->id == copying_map) {
+        copying_maps_.insert(copying_map);
+      }
+      if (map != nullptr && map->flattening && copying_maps_.contains(map->id)) {
         auto& item = *response.add_items();
         item.set_map(map->id.value);
         item.set_max_block_count(
@@ -223,6 +235,7 @@ void JobScheduler::release_job(const proto::Job& job, bool has_failed) {
   } else if (job.has_measure()) {
     measurements_.release_job(MapId(job.measure().map()), has_failed);
   } else if (job.has_flatten()) {
+    copying_maps_.erase(MapId(job.flatten().map()));
     flattenings_.release_map(MapId(job.flatten().map()), has_failed);
   } else {
     compactions_.release_job(job.compaction(), has_failed);

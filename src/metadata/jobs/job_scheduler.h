@@ -43,7 +43,7 @@ class JobScheduler {
   // Returns a job that `request` accepts, claimed for its session. Requires !is_superseded().
   std::optional<proto::Job> claim_job(const proto::PollJobRequest& request);
 
-  proto::ListFlattenJobsResponse list_flatten_jobs() const;
+  proto::ListFlattenJobsResponse list_flatten_jobs(MapId copying_map);
 
   // Whether neither commits nor a sweep call for frequent checks.
   bool is_idle() const {
@@ -83,6 +83,7 @@ class JobScheduler {
   CompactionPlanner compactions_{state_, cluster_, repairs_, options_};
   MapJobPlanner destages_;
   MapJobPlanner flattenings_;
+  HashSet<MapId> copying_maps_;  // Among the claimed ones of `flattenings_`.
   MeasurePlanner measurements_{state_};
   SpreadPlanner spreads_{state_, cluster_.get_domains(), options_};
   RebalancePlanner moves_{state_, cluster_.get_domains(), options_};

@@ -28,7 +28,7 @@ Task<Result<proto::PollJobResponse>> JobService::poll_job(proto::PollJobRequest 
   co_return response;
 }
 
-Task<Result<proto::ListFlattenJobsResponse>> JobService::list_flatten_jobs() const {
+Task<Result<proto::ListFlattenJobsResponse>> JobService::list_flatten_jobs(MapId copying_map) {
   const uint64_t term = shard_.get_leader_term();
   if (term == 0) {
     co_return make_error(ErrorCode::kNotLeader, "this replica does not lead shard {}",
@@ -37,7 +37,7 @@ Task<Result<proto::ListFlattenJobsResponse>> JobService::list_flatten_jobs() con
   if (!scheduler_ || scheduler_->get_term() != term) {
     co_return proto::ListFlattenJobsResponse();
   }
-  co_return scheduler_->list_flatten_jobs();
+  co_return scheduler_->list_flatten_jobs(copying_map);
 }
 
 Status JobService::refresh_scheduler(SessionId session) {

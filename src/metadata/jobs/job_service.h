@@ -18,7 +18,7 @@ class JobService {
   Task<Result<proto::PollJobResponse>> poll_job(proto::PollJobRequest request);
 
   // Fails with kNotLeader.
-  Task<Result<proto::ListFlattenJobsResponse>> list_flatten_jobs() const;
+  Task<Result<proto::ListFlattenJobsResponse>> list_flatten_jobs(MapId copying_map);
 
  private:
   // Brings `scheduler_` up to date, and checks that `session` is open.

@@ -237,13 +237,18 @@ void start_partial_flattening(ShardState& state, MapId map, const MapReference& 
   }
 }
 
+bool can_advance_flattening_version(const MapState& map) {
+  const Version version = map.flattening.value().version;
+  return version != map.version && map.retained_versions.at(version) == 1;
+}
+
 // A later version inherits a subset of the blocks, so the edits of earlier jobs stay valid.
 void advance_flattening_version(ShardState& state, MapId map) {
   MapState& modified = modify_map(state, map);
-  Version& version = modified.flattening.value().version;
-  if (modified.retained_versions.at(version) > 1 || version == modified.version) {
+  if (!can_advance_flattening_version(modified)) {
     return;
   }
+  Version& version = modified.flattening.value().version;
   const auto next = modified.retained_versions.upper_bound(version);
   const Version next_version =
       next == modified.retained_versions.end() ? modified.version : next->first;

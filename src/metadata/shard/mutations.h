@@ -39,6 +39,9 @@ void start_flattening(ShardState& state, MapId map);
 // its own volume. `base` must still be retained.
 void start_partial_flattening(ShardState& state, MapId map, const MapReference& base);
 
+// Whether advance_flattening_version() would have an effect on `map`, which is being flattened.
+bool can_advance_flattening_version(const MapState& map);
+
 // Moves the flattening of `map` to the oldest version that a volume, snapshot or child map shows.
 void advance_flattening_version(ShardState& state, MapId map);
 

@@ -62,6 +62,34 @@ TEST_P(ConcurrentFlattenTest, OneFinishesIfOnlyOneFits) {
             1);
 }
 
+TEST_P(ConcurrentFlattenTest, OneThatWaitsForSpaceRetainsNoDiscardedData) {
+  simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount};
+  configuration.metadata.initial_shard_count = GetParam();
+  start_cluster(configuration);
+  run_for(5s);
+  const uint64_t initial_bytes = get_writable_bytes();
+  ASSERT_NO_FATAL_FAILURE(create_image());
+  ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {"image", "base"}, "clone")));
+  const uint64_t written_bytes = round_down(initial_bytes / 8, kMiB);
+  write_prefix("clone", written_bytes);
+  const uint64_t other_bytes = round_down(initial_bytes / 3, kMiB);
+  ASSERT_TRUE(run(
+      management::create_volumes_in_shard(cluster->make_context(), {"other"}, other_bytes, {})));
+  write_prefix("other", other_bytes);
+  run_for(10s);
+  const uint64_t previous_bytes = get_writable_bytes();
+  ASSERT_TRUE(run(management::start_flattening(cluster->make_context(), {"clone"})));
+  run_for(10s);
+  ASSERT_FALSE(run(is_flattened("clone")));
+
+  ASSERT_TRUE(wait_for_reply(
+      start_request(connect(attach_volume("clone")), nbd::Command::kTrim, 0,
+                    static_cast<uint32_t>(round_down(initial_bytes * 2 / 5, kMiB)), 0)));
+  run_for(3min);
+  EXPECT_TRUE(run(is_flattened("clone")));
+  EXPECT_GT(get_writable_bytes(), previous_bytes + written_bytes * 9 / 10);
+}
+
 // Each copy takes between a quarter and half of the free space.
 TEST_P(ConcurrentFlattenTest, AutomaticCopiesOfAllShardsTakeAtMostHalfOfTheFreeSpace) {
   simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount,

@@ -12,6 +12,7 @@ class JobAdoptionTest : public testing::Test {
  protected:
   JobAdoptionTest() {
     MapState& map = state.maps.insert(kMap, {.id = kMap, .flattening = Flattening()});
+    map.retained_versions[map.flattening.value().version] = 1;
     RangeState& range = map.ranges.insert(0, {});
     for (; range.runs.size() <= options.max_run_count; map.version = map.version + 1) {
       range.runs.push_back({{map.version, map.version + 1, 1}});

@@ -7,3 +7,5 @@ Found by a model reviewing [that change](bug-narrowing-keeps-data.md), before it
 **Fix.** A measurement names the parent that its job began with.
 
 **Test.** `PartialFlattenTest.CopiedBlocksAreBilledAfterAPartialFlattening`.
+
+A model testing that change found it too, and that the stale figures kept a deleted base (`test_usage_after_partial_flattening.py`).

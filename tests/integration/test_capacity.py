@@ -73,7 +73,14 @@ def test_cluster_78_percent_full_takes_overwrites_during_and_after_a_pause(start
     wait_until(lambda: cluster.get_status()["tolerated_data_failure_count"] > 0,
                "each chunk has 9 fragments")
     overwrite_and_verify("during the pause")
-    assert cluster.get_status()["health"] == "degraded"
+
+    def is_degraded() -> bool:
+        """With 11 usable hosts, one late heartbeat makes the health unavailable."""
+        health = cluster.get_status()["health"]
+        assert health != "ok"
+        return health == "degraded"
+
+    wait_until(is_degraded, "health is degraded")
     cluster.resume_nodes(*paused_names)
     overwrite_and_verify("after the pause")
     cluster.wait_until_healthy()

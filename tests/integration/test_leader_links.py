@@ -16,9 +16,13 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.skipif(not CAN_PARTITION, reason="nftables needs root")
 
 
-def get_leader_name(cluster: Cluster) -> str:
+def get_shard_group(cluster: Cluster) -> dict:
     [volume] = cluster.run_json("volume", "list")
-    return cluster.run_json("metadata", "groups")[volume["shard"]]["leader"]
+    return cluster.run_json("metadata", "groups")[volume["shard"]]
+
+
+def get_leader_name(cluster: Cluster) -> str:
+    return get_shard_group(cluster)["leader"]
 
 
 def wait_for_problem(cluster: Cluster, text: str) -> None:
@@ -41,11 +45,12 @@ def record_write_pauses(volume: ModelClient, record_property: Callable) -> Itera
 
 def test_gateway_writes_while_it_is_cut_from_the_leader(cluster, record_property):
     volume = create_populated_volume(cluster, size="4M")
-    leader = get_leader_name(cluster)
+    # A gateway notices only a cut link to a leader. Leadership always returns to the preferred one.
+    leader = get_shard_group(cluster)["nodes"][0]
     with (drop_packets(cluster, ["gateway-0"], [leader]),
           record_write_pauses(volume, record_property)):
         wait_for_problem(cluster, f"gateway-0 to {leader}")
-        wait_until(lambda: get_leader_name(cluster) != leader, "leadership moves")
+        wait_until(lambda: get_leader_name(cluster) not in (leader, None), "leadership moves")
     volume.verify()
     cluster.wait_until_healthy()
 

@@ -24,6 +24,12 @@ def test_old_disk_and_stale_replicas_wait_for_paused_replicas(cluster, scratch_d
     cluster.resume_nodes(old_name)
     cluster.wait_until_healthy()
 
+    def is_diagnosed():
+        """The diagnosis also counts a running replica that answers late."""
+        status = cluster.get_status()
+        assert status["health"] == "unavailable"
+        return "3 of 7 replicas do not answer" in status["problems"][0]
+
     # The outer rule keeps the kernel from delivering what the paused nodes have already sent.
     with drop_packets(cluster, paused_names, stale_names):
         with (drop_packets(cluster, stale_names, NAMES[3:]),
@@ -35,12 +41,10 @@ def test_old_disk_and_stale_replicas_wait_for_paused_replicas(cluster, scratch_d
             (scratch_directory / old_name).rename(cluster.directory / old_name)
             cluster.start_nodes(old_name, "gateway-0")
         time.sleep(8)
-        status = cluster.get_status()
+        wait_until(is_diagnosed, "status names the paused replicas")
     cluster.resume_nodes(*paused_names)
 
     volume.verify()
-    assert status["health"] == "unavailable"
-    assert "3 of 7 replicas do not answer" in status["problems"][0]
     cluster.wait_until_healthy()
 
 

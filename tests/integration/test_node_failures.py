@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import threading
 import time
@@ -16,6 +17,7 @@ from harness.load import (create_populated_volume, repeat_in_background, run_ben
 from harness.waiting import wait_until
 
 THREE_NODES = ("storage-0", "storage-1", "storage-2")
+REPAIR_DELAY_SECONDS = 30
 
 
 def wait_until_health(cluster: Cluster, health: str) -> None:
@@ -258,18 +260,33 @@ def test_drain_under_load_keeps_full_redundancy(cluster):
     assert_tolerates_three_more_failures(cluster, volume)
 
 
-def test_restart_of_a_storage_node_moves_almost_nothing(cluster):
+def check_restart_traffic(cluster: Cluster) -> bool:
+    """Returns False if a repair was due, because the restart was slow or another node was down."""
     Client(cluster.create_attached_volume("vm", "256M")).write(0, generate_data(MIB, 0) * 256)
     cluster.wait_until_consistent()
     sent_bytes = cluster.get_counter("network_bytes_sent", role="worker")
 
+    kill_time = time.monotonic()
     cluster.kill_nodes("storage-0")
     wait_until_health(cluster, "degraded")
     cluster.start_nodes("storage-0")
+    cluster.run("node", "wait", "storage-0")
+    outage_seconds = time.monotonic() - kill_time
     cluster.wait_until_healthy()
 
+    logs = "".join(cluster.read_logs().values())
+    down_names = set(re.findall(r"storage node is down: name=(\S+)", logs))
+    if outage_seconds >= REPAIR_DELAY_SECONDS or down_names != {"storage-0"}:
+        print(f"no valid restart: {outage_seconds=}, {down_names=}")
+        cluster.stop_all()
+        return False
     # The node holds about 25 MiB.
     assert cluster.get_counter("network_bytes_sent", role="worker") - sent_bytes < 8 * MIB
+    return True
+
+
+def test_restart_of_a_storage_node_moves_almost_nothing(start_cluster):
+    wait_until(lambda: check_restart_traffic(start_cluster()), "a restart precedes the repair")
 
 
 def test_lost_storage_node_is_rebuilt_while_hundreds_of_volumes_are_busy(cluster, record_property):

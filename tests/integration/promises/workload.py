@@ -106,8 +106,11 @@ class Workload:
                    or self.get_used_fraction() < MAX_EMPTY_USED_FRACTION, "space is reclaimed")
 
     def get_used_fraction(self) -> float:
-        status = self.cluster.get_status()
-        return float(status["raw_used_bytes"] / max(1, status["raw_capacity_bytes"]))
+        """Waits for a leader of the cluster group, without which `status` lists no node."""
+        status = wait_until(
+            lambda: (status := self.cluster.get_status())["raw_capacity_bytes"] and status,
+            "status has the capacity")
+        return float(status["raw_used_bytes"] / status["raw_capacity_bytes"])
 
     def summarize_history(self) -> dict[str, int]:
         counts: Counter[str] = Counter()

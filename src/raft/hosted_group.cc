@@ -73,6 +73,9 @@ void HostedGroup::deliver_message(const Message& message) {
     const std::string& conflict = replica_.get_state().conflict;
     const bool was_halted = !conflict.empty();
     replica_.receive_message(message, get_cached_time());
+    if (!message.entries.empty()) {
+      arrival_times_.record_arrival(replica_.get_state().log, get_time());
+    }
     if (!was_halted && !conflict.empty()) {
       log_error("raft_group_halted", {{"group", id_}, {"conflict", conflict}});
     }
@@ -171,8 +174,10 @@ void HostedGroup::apply_entries() {
   for (uint64_t byte_count = 0; applied_index_ < last_index && byte_count < kMaxApplyBytes;) {
     const Entry& entry = state.log.get_entry(++applied_index_);
     byte_count += entry.get_data().size();
+    const Instant arrival_time = arrival_times_.take_arrival_time(state.log, applied_index_);
     if (entry.get_type() == EntryType::kCommand) {
       last_command_term_ = entry.get_term();
+      state_machine_.record_arrival_time(arrival_time);
       std::string result = state_machine_.apply(applied_index_, entry.get_data());
       if (!proposals_.empty() && proposals_.front().index == applied_index_) {
         CALDERA_ASSERT(entry.get_term() == announced_leader_term_);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "raft/arrival_times.h"
 #include "raft/checkpoint_transfer.h"
 #include "raft/group.h"
 #include "raft/replica.h"
@@ -146,6 +147,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   StateMachine& state_machine_;
   Replica replica_;
   uint64_t applied_index_;
+  ArrivalTimes arrival_times_;
   uint64_t last_command_term_ = 0;      // Of the last command that this boot has applied.
   uint64_t announced_leader_term_ = 0;  // Zero if is_leader() was false.
   std::deque<Proposal> proposals_;      // In index order.

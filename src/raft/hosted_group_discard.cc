@@ -119,6 +119,7 @@ void HostedGroup::discard_requested_state() {
   }
   is_suspended_ = true;
   applied_index_ = 0;
+  arrival_times_ = {};
   if (Status status = restore_state_machine(state_machine_, initial_pieces_); !status) {
     context_.store.fail(std::move(status).error());
   }

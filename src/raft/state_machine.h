@@ -11,6 +11,7 @@
 #include "base/format_version.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "runtime/clock.h"
 
 namespace caldera::raft {
 
@@ -49,6 +50,10 @@ class StateMachine {
   // and must not call Group::propose(). `index` increases, with gaps. After a restart, the commands
   // since the last checkpoint are applied again, to the restored state.
   virtual std::string apply(uint64_t index, std::string_view command) = 0;
+
+  // May precede apply(), if this replica already had that command at `time`. No result may depend
+  // on it.
+  virtual void record_arrival_time(Instant /*time*/) {}
 
   // Must be cheap: it copies references, not contents.
   virtual std::unique_ptr<Checkpoint> capture_checkpoint() = 0;

@@ -98,6 +98,7 @@ std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
   // A replica stops before it stores a command of a newer release.
   CALDERA_ASSERT(get_command_version(command) <= kNewestFormatVersion);
   state_.applied_index = index;
+  state_.apply_time = std::exchange(arrival_time_, Instant::max());
   if (state_.format_version < kFormatVersion2 && is_proposed_while_halted(command[1])) {
     state_.history.skip_index(index);
   } else {
@@ -123,7 +124,7 @@ std::string ShardStateMachine::call_handler(std::string_view command) {
 }
 
 std::string ShardStateMachine::apply_commit(std::string_view command) {
-  state_.apply_time = read_clock_();
+  state_.apply_time = std::min(state_.apply_time, read_clock_());
   std::string result(1, '\0');
   const Result<CommitView> commit = CommitView::parse(to_bytes(command));
   const Status status =

@@ -27,6 +27,7 @@ class ShardStateMachine final : public raft::StateMachine {
   void set_observer(ShardObserver* observer) { state_.observer = observer; }
 
   std::string apply(uint64_t index, std::string_view command) override;
+  void record_arrival_time(Instant time) override { arrival_time_ = time; }
   std::unique_ptr<raft::Checkpoint> capture_checkpoint() override;
   std::unique_ptr<raft::CheckpointRestorer> begin_restore() override;
   FormatVersion get_format_version() const override { return state_.format_version; }
@@ -53,7 +54,8 @@ class ShardStateMachine final : public raft::StateMachine {
   ShardState state_;
   TimeSource read_clock_;
   Instant restore_time_ = read_clock_();
-  std::array<Handler, 256> handlers_;  // By command type.
+  Instant arrival_time_ = Instant::max();  // Of the next command.
+  std::array<Handler, 256> handlers_;      // By command type.
 };
 
 // Returns the log entry that applies the command `type` to `request`.

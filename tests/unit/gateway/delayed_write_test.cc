@@ -4,7 +4,7 @@
 #include "nbd/relay.h"
 #include "runtime/acceptor.h"
 #include "simulation/nbd_requests.h"
-#include "unit/gateway/gateway_fixture.h"
+#include "unit/gateway/fault_fixture.h"
 
 namespace caldera {
 namespace {
@@ -22,7 +22,7 @@ Task<> run_relay(Process& host, nbd::Uri uri) {
 }
 
 // `source` has written, and `destination` has connected, as in a live migration.
-class DelayedWriteFixture : public GatewayFixture {
+class DelayedWriteFixture : public FaultFixture {
  protected:
   void start_migration(bool uses_relay, bool is_forwarded, bool shares_uri) {
     simulation::ClusterConfiguration configuration;
@@ -73,8 +73,6 @@ class DelayedWriteFixture : public GatewayFixture {
     start_destination_write();
     run_for(3s);
   }
-
-  SimulatedLinks& get_links() { return cluster->get_simulator().get_links(); }
 
   void expect_to_remain_writer(nbd::Client& client) {
     ASSERT_TRUE(write_block(client, 0, 'c'));
@@ -244,6 +242,34 @@ TEST_F(RelayClaimTest, MigrationOfABusyGuestSurvivesARestartOfAllNodes) {
   restart_nodes(NodeRole::kGateway);
   restart_nodes(NodeRole::kMetadata);
   EXPECT_EQ(finish_delayed_write(), 'D');
+}
+
+TEST_F(RelayClaimTest, MigrationSurvivesTheLossOfTheGatewayAndTheShardLeaderAtTheSwitchover) {
+  Process& leader = cluster->get_node(find_leader(1)).process;
+  get_links().block_link(gateway_name, last_hop);  // The relay's version is outdated.
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  leader.pause();  // Its followers have not learned of that commit.
+  get_process(NodeRole::kGateway).crash();
+  run_for(50ms);
+  start_destination_write();
+  run_for(5s);
+  get_process(NodeRole::kGateway).restart();
+  EXPECT_EQ(finish_delayed_write(), 'D');
+  leader.resume();
+}
+
+TEST_F(RelayClaimTest, WriteBeforeTheLossOfTheShardLeaderRefusesTheClaim) {
+  Process& leader = cluster->get_node(find_leader(1)).process;
+  get_links().block_link(last_hop, gateway_name);
+  start_destination_write();
+  run_for(10ms);
+  ASSERT_TRUE(write_block(*source, 0, 'c'));
+  leader.pause();
+  get_process(NodeRole::kGateway).crash();
+  run_for(5s);
+  get_process(NodeRole::kGateway).restart();
+  EXPECT_EQ(finish_delayed_write(), 'c');
+  leader.resume();
 }
 
 TEST_F(RelayClaimTest, WriteDuringAShortPauseOfTheRelayRefusesTheClaim) {

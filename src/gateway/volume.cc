@@ -179,6 +179,9 @@ Task<Status> Volume::open_lease() {
     co_return status;
   }
   const Duration commit_age = std::chrono::microseconds(opened.description.last_commit_age_us());
+  if (inherited_write_time_ == Instant::max()) {
+    is_inherited_write_time_unknown_ = commit_age == Duration::zero();
+  }
   inherited_write_time_ =
       std::min(inherited_write_time_, get_time() - commit_age + get_max_clock_error(commit_age));
   limiter_.set_limits(opened.description.limits());

@@ -58,6 +58,9 @@ class Volume {
   // An upper bound for the time of the last write before this object's first open.
   Instant get_inherited_write_time() const { return inherited_write_time_; }
 
+  // Whether that bound is only the time of the open, because the shard's leader was release 0.2.0.
+  bool is_inherited_write_time_unknown() const { return is_inherited_write_time_unknown_; }
+
   // Lags behind the shard only while claim_attachment() runs.
   std::optional<ClientId> get_writing_client() const { return writing_client_; }
 
@@ -114,6 +117,7 @@ class Volume {
   RateLimiter limiter_;
   bool is_first_holder_ = false;
   Instant inherited_write_time_ = Instant::max();
+  bool is_inherited_write_time_unknown_ = false;
   std::optional<ClientId> writing_client_;
   uint64_t started_open_count_ = 0;
   uint64_t finished_open_count_ = 0;

@@ -69,7 +69,8 @@ Result<nbd::VersionReply> VolumeDevice::query_version() {
   ASSIGN_OR_RETURN(const Version version, open_volume_->volume.get_current_version());
   return nbd::VersionReply{
       .version = open_volume_->writer.is_idle() ? version.value : nbd::kUnstableVersion,
-      .write_age_us = open_volume_->arbiter.get_last_write_age() / 1us};
+      .write_age_us = open_volume_->arbiter.get_last_write_age() / 1us,
+      .is_write_age_unknown = open_volume_->arbiter.is_last_write_age_unknown() ? 1U : 0U};
 }
 
 Task<Status> VolumeDevice::claim_disk(Duration request_age) {

@@ -83,7 +83,12 @@ class WriterArbiter {
   // Returns a lower bound for the time since the arrival of any connection's last write.
   Duration get_last_write_age() const;
 
-  // Increases whenever the writer changes.
+  // See nbd::VersionReply::is_write_age_unknown.
+  bool is_last_write_age_unknown() const {
+    return volume_.is_inherited_write_time_unknown() && election_time_ == Instant::min();
+  }
+
+  // Increases whenever the writer changes, or a connection is fenced.
   uint64_t get_term() const { return term_; }
 
   bool is_idle() const { return claims_.empty(); }

@@ -72,6 +72,7 @@ Task<> DiskClaimant::poll_version() {
       co_return;
     }
     if (!reply) {
+      is_poll_unsupported_ |= has_error(reply, ErrorCode::kInvalidArgument);
       co_await sleep_for(has_error(reply, ErrorCode::kBusy) ? kPollRetryDelay
                                                             : kUnsupportedPollInterval);
       continue;
@@ -80,6 +81,7 @@ Task<> DiskClaimant::poll_version() {
     if (reply->version != kUnstableVersion &&
         get_time() - write_age <= get_earliest_request_time()) {
       version_ = reply->version;
+      is_poll_unsupported_ = false;
     }
     co_await sleep_for(kMinPollInterval);
   }
@@ -98,7 +100,11 @@ Task<> DiskClaimant::store_versions() {
 Task<Status> DiskClaimant::attempt_claim() {
   CO_ASSIGN_OR_RETURN(const VersionReply reply, co_await query_version(kUnstableVersion));
   const bool is_unchanged = reply.version == version_ && version_ != kUnstableVersion;
-  const Duration request_age = is_unchanged ? Duration() : get_time() - request_time_.value();
+  // The write was issued for a gateway of release 0.2.0, which would have accepted it, and no
+  // process can tell whether another one has followed.
+  const bool is_unordered = is_poll_unsupported_ && reply.is_write_age_unknown != 0;
+  const Duration request_age =
+      is_unchanged || is_unordered ? Duration() : get_time() - request_time_.value();
   CO_RETURN_IF_ERROR(co_await call_once(client_, Command::kClaim, request_age / 1us, 0));
   co_return Status();
 }

@@ -39,6 +39,7 @@ class DiskClaimant {
   uint64_t version_;                     // The last one whose writes precede the first write.
   std::optional<RequestClock> clock_;    // Absent once `request_time_` is set.
   std::optional<Instant> request_time_;  // A lower bound for that of the first write.
+  bool is_poll_unsupported_ = false;     // Since the last update of `version_`.
   TaskScope tasks_;
 };
 

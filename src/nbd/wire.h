@@ -206,6 +206,9 @@ struct SimpleReplyHeader {
 struct VersionReply {
   BigUint64 version;
   BigUint64 write_age_us;  // A lower bound for the time since the last modification arrived.
+  // 1 if this gateway has received no modification, and a shard leader of release 0.2.0 has not
+  // dated the earlier ones. `write_age_us` then counts from the open of the volume.
+  BigUint64 is_write_age_unknown;
 };
 
 // Starts each chunk of a structured reply.

@@ -82,6 +82,16 @@ Task<Status> VolumeDevice::claim_disk(Duration request_age) {
   co_return status;
 }
 
+Result<uint64_t> VolumeDevice::fence_predecessor(uint64_t predecessor_id) {
+  if (!info_.allows_multiple_connections) {
+    return BlockDevice::fence_predecessor(predecessor_id);
+  }
+  if (predecessor_id != 0) {
+    open_volume_->arbiter.fence_connection(predecessor_id);
+  }
+  return connection_.id;
+}
+
 void VolumeDevice::record_modification_request() {
   if (!connection_.has_written) {
     open_volume_->arbiter.record_first_request(connection_.client);
@@ -121,13 +131,16 @@ void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
 }
 
 bool VolumeDevice::may_write() const {
-  return info_.allows_multiple_connections ? connection_.has_written
+  return info_.allows_multiple_connections ? connection_.has_written && !connection_.is_fenced
                                            : open_volume_->arbiter.is_writer(connection_);
 }
 
 Task<> VolumeDevice::elect_writer_and_write(nbd::Operation operation, Buffer data) {
   Status status;
-  if (info_.allows_multiple_connections) {
+  if (connection_.is_fenced) {
+    status = make_error(ErrorCode::kUnavailable, "the client has replaced connection {}",
+                        connection_.id);
+  } else if (info_.allows_multiple_connections) {
     connection_.has_written = true;
   } else {
     status = co_await open_volume_->arbiter.elect_writer(connection_);

@@ -49,6 +49,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
   Result<nbd::VersionReply> query_version() override;
   Task<Status> claim_disk(Duration request_age) override;
+  Result<uint64_t> fence_predecessor(uint64_t predecessor_id) override;
   void record_modification_request() override;
   void record_acknowledgement(Instant arrival_time) override;
   nbd::LivenessCheck get_liveness_check() const override;

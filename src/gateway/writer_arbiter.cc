@@ -53,6 +53,7 @@ Task<Status> WriterArbiter::add_connection(Connection& connection) {
     connected_clients_.erase(connected_clients_.begin());
   }
   connection.serial = ++last_serial_;
+  connection.id = (volume_.get_description().epoch() << 32) + connection.serial;
   connection.open_time = connection.query_time = get_cached_time();
   connections_.push_back(connection);
   co_return Status();
@@ -233,6 +234,13 @@ Task<Status> WriterArbiter::elect_writer(Connection& connection) {
         !volume_.is_first_holder() || last_serial_ - disconnect_count_ > 2;
   }
   co_return Status();
+}
+
+void WriterArbiter::fence_connection(uint64_t id) {
+  for (Connection& connection : connections_) {
+    connection.is_fenced |= connection.id == id;
+  }
+  ++term_;
 }
 
 void WriterArbiter::record_election() {

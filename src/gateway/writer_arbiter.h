@@ -23,9 +23,11 @@ class WriterArbiter {
   struct Connection : ListHook {
     ClientId client;
     uint64_t serial = 0;  // Higher for a newer connection.
+    uint64_t id = 0;      // Unique among all holders of the attachment.
     Instant open_time;
     Instant query_time;  // Of its last version query, or `open_time`. A claim is sent after it.
     bool is_displaced = false;
+    bool is_fenced = false;  // By fence_connection().
     bool has_written = false;
     bool is_relayed_guest = false;  // It has sent a version query.
     std::optional<Future<Status>> claim;
@@ -79,6 +81,10 @@ class WriterArbiter {
   // kPermissionDenied if that is a long time, in which another connection may have written. kBusy:
   // the result depends on the claim's time in transit, so the client must repeat it.
   Task<Status> elect_claimant(Connection& connection, Duration request_age);
+
+  // For a shared attachment: ends the writes of the connection with `id`, which its client has
+  // replaced. Those in progress precede all later ones, also if that connection has closed.
+  void fence_connection(uint64_t id);
 
   // Returns a lower bound for the time since the arrival of any connection's last write.
   Duration get_last_write_age() const;

@@ -65,6 +65,12 @@ class BlockDevice {
     co_return make_error(ErrorCode::kUnsupported, "the device accepts no claim");
   }
 
+  // Orders the started modifications of connection `predecessor_id` before those of this one, and
+  // refuses its later ones. 0 names no connection. Returns the identifier of this connection.
+  virtual Result<uint64_t> fence_predecessor(uint64_t /*predecessor_id*/) {
+    return make_error(ErrorCode::kUnsupported, "the device does not identify connections");
+  }
+
   // Called with the header of a valid modification, before its payload is received.
   virtual void record_modification_request() {}
 

@@ -172,11 +172,28 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection(Dur
   next_attempt_time_ = start_time + retry_delay;
   // A write that the kernel retransmitted later could replace newer data of a shared attachment.
   stream->enable_abortive_close();
-  auto client = co_await run_handshake_step(
-      Client::open_export(std::move(stream), uri_.export_name, /*requests_liveness=*/true),
-      open_timeout_);
+  auto client = co_await run_handshake_step(open_export(std::move(stream)), open_timeout_);
   if (has_error(client, ErrorCode::kTimeout)) {
     open_timeout_ = std::min(2 * open_timeout_, kMaxSilenceTimeout);
+  }
+  co_return client;
+}
+
+// All connections of a shared disk may write, and a proxy may still hold requests of the last one.
+Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
+    std::unique_ptr<Stream> stream) {
+  CO_ASSIGN_OR_RETURN(auto client, co_await Client::open_export(std::move(stream), uri_.export_name,
+                                                                /*requests_liveness=*/true));
+  const uint16_t flags = client->get_descriptor().flags;
+  if ((flags & kExportCanMultiConn) == 0 || (flags & kExportReadOnly) != 0) {
+    co_return client;
+  }
+  const Result<Buffer> reply =
+      co_await client->call(Command::kFencePredecessor, connection_id_, sizeof(BigUint64));
+  if (reply) {
+    connection_id_ = load_record<BigUint64>(reply->get_bytes());
+  } else if (!has_error(reply, ErrorCode::kInvalidArgument)) {  // Release 0.2.0 lacks the command.
+    co_return std::unexpected(reply.error());
   }
   co_return client;
 }

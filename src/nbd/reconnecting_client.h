@@ -16,8 +16,9 @@ Result<Buffer> to_retry_result(Result<Buffer> result);
 
 // An NBD client that replaces a connection that has failed or fallen silent, and resends the
 // unanswered requests. The server must acknowledge only durable writes, and must fence a connection
-// once a newer one has written, as a gateway does. Overlapping modifications are sent one at a
-// time, because resending several could reverse an order that a reader has already seen.
+// once a newer one has written or, on a shared disk, has named it, as a gateway does. Overlapping
+// modifications are sent one at a time, because resending several could reverse an order that a
+// reader has already seen.
 class ReconnectingClient {
  public:
   // Fails with kPermissionDenied if the server has revoked the export, and otherwise retries until
@@ -62,6 +63,7 @@ class ReconnectingClient {
 
   bool overlaps_earlier_modification(const Modification& modification) const;
   Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
+  Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream);
   void drop_connection(const Error& error);
   void close_connection(const std::string& reason);
   Task<> detect_silence();
@@ -72,7 +74,8 @@ class ReconnectingClient {
   std::optional<Duration> reconnection_timeout_;
   ExportDescriptor descriptor_{};
   std::string description_;
-  std::shared_ptr<Client> connection_;         // Null while disconnected.
+  uint64_t connection_id_ = 0;          // The server's, for the last connection to a shared disk.
+  std::shared_ptr<Client> connection_;  // Null while disconnected.
   IntrusiveList<Modification> modifications_;  // The unanswered ones, oldest first.
   WaitQueue modification_ended_;
   Semaphore connect_lock_{1};

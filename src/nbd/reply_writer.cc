@@ -49,6 +49,11 @@ void ReplyWriter::send_version(uint64_t cookie, const VersionReply& reply) {
   record_queued_reply();
 }
 
+void ReplyWriter::send_connection_id(uint64_t cookie, uint64_t connection_id) {
+  send_records(SimpleReplyHeader{.error = 0, .cookie = cookie}, BigUint64(connection_id));
+  record_queued_reply();
+}
+
 void ReplyWriter::send_reply_prefix() {
   if (prefix_size_ == 0) {
     const BigUint32 magic = uses_structured_replies_ ? kChunkMagic : kSimpleReplyMagic;

@@ -138,6 +138,11 @@ Task<Status> Transmission::receive_requests() {
       CO_RETURN_IF_ERROR(co_await answer_claim(header));
       continue;
     }
+    if (command == Command::kFencePredecessor && header.length == sizeof(BigUint64) &&
+        !extensions_.has_structured_replies) {
+      CO_RETURN_IF_ERROR(co_await answer_fence_request(header));
+      continue;
+    }
 
     const ReplyError error = validate_request(header, info_, extensions_);
     const bool is_valid = error == ReplyError::kNone;
@@ -251,6 +256,16 @@ Task<Status> Transmission::answer_claim(RequestHeader header) {
     co_return send_extension_error(header, status.error());
   }
   send_status(header, ReplyError::kNone);
+  co_return Status();
+}
+
+Task<Status> Transmission::answer_fence_request(RequestHeader header) {
+  co_await wait_for_streamed_read();
+  const Result<uint64_t> connection_id = device_.fence_predecessor(header.offset);
+  if (!connection_id) {
+    co_return send_extension_error(header, connection_id.error());
+  }
+  replies_.send_connection_id(header.cookie, *connection_id);
   co_return Status();
 }
 

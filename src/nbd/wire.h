@@ -141,6 +141,9 @@ enum class Command : uint16_t {
   // Unless the offset is kUnstableVersion, the reply waits for a stable version that differs from
   // it.
   kQueryVersion = 0x4344,
+  // An extension for BlockDevice::fence_predecessor(). The offset is `predecessor_id`, and the
+  // simple reply's payload is a BigUint64.
+  kFencePredecessor = 0x4345,
 };
 
 // The cookie of a reply that answers no request. See Extensions::has_liveness_reports.

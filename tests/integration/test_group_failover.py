@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness.client import Client
+from harness.client import BLOCK_SIZE, Client
 from harness.cluster import BINARY, MIB, run_caldera
 from harness.firewall import drop_matching_packets, drop_packets
 from harness.gateway_group import NBD_PORT, find_holder
@@ -159,3 +159,23 @@ def test_guest_leaves_a_holder_with_revoked_credentials(start_cluster):
                     "--force", "--yes")
 
         assert try_write(guest, 45) == "ok", "the guest does not fail over"
+
+
+def test_resumed_forwarder_does_not_repeat_a_write_to_a_shared_volume(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with run_routed_group(cluster) as route_to:
+        uri = attach_through_relay(cluster, "vm", "--force", "--shared")
+        other_guest = Client(uri)
+        route_to("gateway-1")
+        guest = Client(uri)
+        guest.write(0, b"a" * BLOCK_SIZE)
+        route_to("gateway-0")
+        cluster.pause_nodes("gateway-1")
+        guest.write(0, b"b" * BLOCK_SIZE)
+        guest.write(0, b"c" * BLOCK_SIZE)
+        cluster.resume_nodes("gateway-1")
+        time.sleep(2)
+
+        assert guest.read(0, 1) == b"c"
+        other_guest.write(0, b"d")
+        assert guest.read(0, 1) == b"d"

@@ -108,6 +108,29 @@ TEST_F(GroupFailoverTest, GuestLeavesAFrozenFirstAddress) {
   get_member(0).resume();
 }
 
+TEST_F(GroupFailoverTest, ResumedForwarderDoesNotRepeatAWriteToASharedVolume) {
+  const auto attachments =
+      run(management::attach_volumes(cluster->make_context(), {kVolume},
+                                     {.gateway = "group", .is_forced = true, .is_shared = true}));
+  volume_uri = nbd::parse_uri(attachments.value().front().uri).value();
+  nbd::Client& other_writer = connect_to_member(0);
+  nbd::Client& guest = connect_guest({1, 0});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  // It also holds back the reset with which the relay abandons its connection.
+  get_links().block_link(get_member(1).get_name(), get_member(0).get_name());
+  start_request(guest, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(100ms);
+  get_member(1).pause();
+  run_for(13s);
+  ASSERT_TRUE(write_block(guest, 0, 'c'));
+  get_links().heal();
+  run_for(30s);
+  get_member(1).resume();
+  run_for(5s);
+  EXPECT_EQ(read_block(guest, 0), make_block('c'));
+  EXPECT_TRUE(write_block(other_writer, 1, 'd'));
+}
+
 TEST_F(GroupFailoverTest, GuestLeavesAHolderThatIsCutFromTheCluster) {
   nbd::Client& guest = connect_guest({0, 1});
   ASSERT_TRUE(write_block(guest, 0, 'a'));

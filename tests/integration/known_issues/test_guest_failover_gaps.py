@@ -1,0 +1,55 @@
+"""Guests of a gateway group that hang or lose a write, although a member serves correctly."""
+
+import contextlib
+
+import pytest
+
+from harness.client import BLOCK_SIZE, Client
+from harness.firewall import drop_packets
+from harness.known_issue import check_promise, expect_failure
+from harness.scenarios import SMALL_CLUSTER, try_write
+from harness.waiting import wait_until
+from known_issues.test_guest_failover import needs_root, run_routed_group
+from promises import faults
+from test_delayed_commit import list_shard_followers
+from test_hypervisor_settings import attach_through_relay
+
+
+@needs_root
+@pytest.mark.parametrize("is_metadata_cut", [True, pytest.param(False, marks=expect_failure(
+    "a holder with a read lease answers probes and keeps the volume"))])
+def test_guest_leaves_a_holder_that_reaches_no_storage_node(start_cluster, is_metadata_cut):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with run_routed_group(cluster) as route_to, contextlib.ExitStack() as stack:
+        guest = Client(attach_through_relay(cluster, "vm"))
+        guest.write(0, b"data")
+        for role in ["storage"] + ["metadata"] * is_metadata_cut:
+            stack.enter_context(drop_packets(cluster, ["gateway-0"], cluster.get_node_names(role)))
+        route_to("gateway-1")
+
+        outcome = try_write(guest, 45)
+        check_promise(outcome == "ok", f"the write got {outcome}")
+
+
+@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=expect_failure(
+    "the relay resends an applied write, and the gateway applies it again"))])
+def test_move_does_not_apply_a_shared_write_twice(start_cluster, is_moved):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with run_routed_group(cluster):
+        uri = attach_through_relay(cluster, "vm", "--force", "--shared")
+        first, second = Client(uri), Client(uri)
+        first.write(0, b"a" * BLOCK_SIZE)
+        follower_names = list_shard_followers(cluster)
+        with faults.pause_nodes(cluster, follower_names):
+            cookie = first.begin_write(0, b"b" * 2 * BLOCK_SIZE)
+            assert not first.poll_reply(cookie, 1.5)
+            cluster.kill_nodes("storage-0")  # The late commit fails its verification.
+        wait_until(lambda: second.read(0, 1) == b"b", "the unanswered write is visible")
+        second.discard(0, BLOCK_SIZE)
+        if is_moved:
+            cluster.run("volume", "move", "vm", "--gateway", "gateway-1")
+        cluster.start_nodes("storage-0")
+        first.wait_for_reply(cookie)
+
+        data = second.read(0, 1)
+        check_promise(data == bytes(1), f"read {data} both before and after its discard")

@@ -193,6 +193,13 @@ class HostCluster {
     simulator.run_for(1s);
   }
 
+  proto::ReplicaReport load_report(size_t index, GroupId id = 1) {
+    Process& process = simulator.add_process("client");
+    auto& client = process.create<rpc::Client>(process.get_runtime());
+    const auto report = process.run(client.call(get_address(index), kGetHostReport, {}));
+    return report.value().body.replicas(static_cast<int>(id));
+  }
+
   // Corrupts every page but the superblocks.
   void corrupt_disk(size_t index) {
     for (uint64_t offset = 2 * kIoAlignment; offset < disks[index]->get_size();
@@ -497,8 +504,12 @@ TEST(RaftHost, LeaderMovesToANewMemberAndDiscardsItsReplica) {
   cluster.processes[old_leader]->restart();
   cluster.commit_commands(50);
   EXPECT_TRUE(cluster.get_node(old_leader).states[1].commands.empty());
-  cluster.processes[old_leader]->execute(
-      [&] { EXPECT_TRUE(cluster.find_group(old_leader)->get_status().members.empty()); });
+  // The disk keeps the hard state of group 1, and neither an entry nor a checkpoint of it.
+  EXPECT_EQ(cluster.get_node(old_leader).stored_groups, (std::vector<GroupId>{0, 1}));
+  const proto::ReplicaReport report = cluster.load_report(old_leader);
+  EXPECT_EQ(report.last_index(), 0);
+  EXPECT_EQ(report.configuration().members_size(), 0);
+  EXPECT_EQ(report.hard_state().removal_version(), target.version);
 
   cluster.reach_target(cluster.make_target(3, {0, 1, 2}));
   cluster.expect_convergence(old_leader);
@@ -628,11 +639,8 @@ TEST(RaftHost, ReportsNoConfirmedIndexAboveTheAppliedIndex) {
   HostCluster cluster(3);
   cluster.commit_commands(1);
   const size_t leader = cluster.wait_for_leader();
-  Process& process = cluster.simulator.add_process("client");
-  auto& client = process.create<rpc::Client>(process.get_runtime());
-  const auto report = process.run(client.call(cluster.get_address(leader), kGetHostReport, {}));
-  EXPECT_EQ(report.value().body.replicas(1).confirmed_index(),
-            cluster.find_group(leader)->get_applied_index());
+  const proto::ReplicaReport report = cluster.load_report(leader);
+  EXPECT_EQ(report.confirmed_index(), cluster.find_group(leader)->get_applied_index());
 }
 
 }  // namespace

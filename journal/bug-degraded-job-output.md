@@ -43,5 +43,5 @@ Destages, compactions, repairs and large writes had the same gap whenever a put 
 **Cost.** Each edit is sent twice. A job that takes over 1 s reads 4 KiB of each new fragment. A step rewrites the pages of one run, and makes a
 concurrent compaction of that run fail. Until an upgrade is finalized, a step is a whole range.
 
-**What remains.** A journaled write is not checked again while its commit waits. A commit has no token, and neither has an edit from or to a node of 0.2.0.
-A loss then needs four failures between the last check and the commit.
+**What remains.** An edit from or to a node of 0.2.0 has no token. A loss then needs four failures between the last check and the edit.
+A commit has none either, and is [verified afterwards](bug-delayed-commit.md).

@@ -18,5 +18,16 @@ The verification after a late commit is unchanged: its requests follow the commi
 A large write whose puts and commit together take over 1 s is verified after its commit.
 
 **What remains.** A loss between a node's last read and the edit is unnoticed until reconciliation. That is up to about 2 s,
-and for the slowest nodes up to the token's lifetime. In a simulation, four rollbacks during a verification with a link
-delay of 0.8 s lost data.
+and for the slowest nodes up to the token's lifetime. Four rollbacks in that time lose the job's data, as
+`JobRedundancyTest.KnownIssueOfARollbackAfterTheLastVerification` shows. That exceeds the fault model, and the newer disks still have the data.
+
+No protocol that frees a job's source can close this window. Some reply of each node is the last before the source is deleted, and a
+rollback after that reply is invisible to the deletion.
+
+**A failed attempt.** Every job [retained its sources](retained-sources.md), until the new chunk had been intact for 15 s. That only moved
+the window, and 5 of 13 cases of `SpaceTest` failed, among them those of repair and drains in a full cluster.
+
+| Time from the last check to the rollback | 0 s | 5 s | 16 s | 30 s |
+|---|---|---|---|---|
+| Read, without retention | `EIO` | `EIO` | `EIO` | `EIO` |
+| Read, with retention | Correct | Correct | Correct | `EIO` |

@@ -1,4 +1,6 @@
 // Faults between the time at which a job writes its chunks and the edit that references them.
+#include <gtest/gtest-spi.h>
+
 #include "management/attachments.h"
 #include "management/check.h"
 #include "management/flatten.h"
@@ -235,6 +237,21 @@ TEST_P(JobRedundancyTest, DestageDetectsARollbackDuringItsFirstVerification) {
 // The lifetime of the second token exceeds the duration of the verification.
 TEST_P(JobRedundancyTest, DestageDetectsARollbackDuringItsLastVerification) {
   test_rollback_during_verification(2);
+}
+
+// An expected failure: see "What remains" in journal/bug-slow-verification.md.
+TEST_P(JobRedundancyTest, KnownIssueOfARollbackAfterTheLastVerification) {
+  start_cluster(configuration);
+  run_for(10s);
+  ASSERT_TRUE(wait_for_reply(start_request(connect(volume_uri), nbd::Command::kWrite, 0,
+                                           kDataFragmentCount * kBlockSize, 'p')));
+  save_disks();
+  ASSERT_TRUE(cluster->run_until([&] { return get_counter("rpc.destage.busy") == 1; }, 30s));
+  ASSERT_EQ(get_counter("rpc.destage.ok"), 0);
+  restore_disks();
+  run_for(60s);
+  const size_t unreadable_count = check_cluster().unreadable_disks.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
 }
 
 TEST_P(JobRedundancyTest, FlatteningDiscardsChunksThatOldDisksLack) {

@@ -10,27 +10,36 @@ accepted earlier, but not yet made durable.
 
 **Fix.** A shard answers a commit once all but 3 of its responsive witnesses, and at least 4, have durably stored a position
 that includes it. The response to an open waits for the last commit to its map too, because a gateway resolves its unanswered
-commits from the opened map, and serves them. No format or message changes. The simulation no longer grants the witnesses a
+commits from the opened map, and serves them. No stored format changes. The simulation no longer grants the witnesses a
 second before it mounts old metadata disks.
 
-Models testing and reading this fix found four more faults.
+Models testing and reading this fix found five more faults.
 
 | Fault | Fix |
 |---|---|
 | An open waited for the last commit of any map, and a new leader for all earlier ones. | Each replica tracks the last commit of each map. The leader logs the witnessed position within 0.5 s, for its successors. |
 | A discard waited for 4 storage hosts. | If fewer witnesses are up, a commit without data waits only for those. |
 | A snapshot or another management change was acknowledged first, so a rollback undid it unnoticed. | It waits as a discard does. Waiting for 4 hosts kept a failed export or import from deleting its snapshot or volume in an outage. |
-| A leader that had started while the cluster group was down knew no storage node, so its commits waited. | It transfers its leadership after 0.5 s. |
+| In a partition all storage nodes soon counted as down, so a snapshot needed no witness. | A snapshot, rollback, resize, rename or change of protection waits for 4, as a write does. An export's temporary snapshot does not. |
+| A leader that had started while the cluster group was down knew no storage node, so its commits waited. | It asks the other replicas for the storage nodes. Those of 0.2.0 cannot answer, so it also transfers its leadership after 0.5 s. |
 
-**What remains.** A discard or a management change with no witness up, also in a partition, changes only the metadata disks, so nothing
-can show that all of them lost it. It waits while the cluster group still reports dead witnesses as up, and behind a write of its session that awaits them. Writes wait if
-every replica of their shard has restarted since the cluster group went down.
+**What remains.** With fewer than 4 witnesses up, also in a partition, a discard, a creation, a deletion, an attachment or a
+change of the cluster group is acknowledged although no confirmation must learn of it. If all metadata disks roll back before
+the storage nodes return, and the gateway stops too, the change vanishes unnoticed.
+
+No detection is possible. After such a run, every disk holds what it would hold after a power loss at the time of the copy, from which the
+cluster must start. The only fix is not to acknowledge. The first fix did that for discards, and an attempt did it for all management changes.
+That broke the promise that a discard needs only its shard, and an import or export that failed in an outage could not delete its volume or snapshot.
+
+Writes wait for the cluster group if it is down while all replicas of their shard restart at once.
 
 **Rejected.** Evidence in the appends is written before the commit. It cannot tell a lost commit from one that was never
 sent, so every power loss under load would halt the cluster.
 
 **Tests.** `RollbackWitnessesTest`, `RemoteShardWitnessesTest`, `test_unwitnessed_rollback.py` and `test_absent_witnesses.py`.
+`RollbackWitnessesTest.KnownIssueOfADiscardWithoutAnyWitness` shows what remains.
 
 **Cost.** Every write has a third serial disk write. In runs of 2 s on a loaded machine, the median at queue depth 1
 rose from 2.5 ms to between 5 and 7 ms. So does each management change. The open of a volume
 whose last write may be unwitnessed needs 4 storage hosts. After storage hosts fail, discards and commands wait until they count as down.
+With fewer than 4 hosts, a snapshot, rollback, resize, rename or change of protection is applied, but its command times out.

@@ -298,7 +298,11 @@ Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) 
 Task<Status> create_target_snapshot(Context context, Target target) {
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
-  co_return co_await create_batches(context, {Targets{std::move(target)}});
+  proto::CreateSnapshotsRequest request = make_create_request();
+  request.set_is_temporary(true);
+  const Targets targets{std::move(target)};
+  co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots,
+                                      std::move(request));
 }
 
 Task<Status> delete_target_snapshot(Context context, Target target) {

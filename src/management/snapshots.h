@@ -20,7 +20,7 @@ struct SnapshotInfo {
 // name in a volume group.
 Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names);
 
-// Both act on a resolved volume, whatever its name is by now.
+// For a temporary snapshot. Both act on a resolved volume, whatever its name is by now.
 Task<Status> create_target_snapshot(Context context, Target target);
 Task<Status> delete_target_snapshot(Context context, Target target);
 

@@ -14,6 +14,7 @@
 #include "metadata/recovery/state_transfer_service.h"
 #include "metadata/request_forwarding.h"
 #include "metadata/shard_server.h"
+#include "metadata/storage_node_exchange.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/history_methods.h"
 #include "rpc/server.h"
@@ -95,6 +96,8 @@ class MetadataNode {
     });
     server_.handle(methods::kGetClusterSummary,
                    [this](proto::Empty) { return get_cluster_summary(); });
+    server_.handle(methods::kGetKnownStorageNodes,
+                   [this](proto::Empty) { return list_known_storage_nodes(cluster_); });
     server_.handle(methods::kFormCluster, [this](proto::Empty) { return form_cluster(); });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
     log_info("metadata node started", {{"name", options_.name},
@@ -104,6 +107,8 @@ class MetadataNode {
     tasks.spawn(send_heartbeats());
     tasks.spawn(follow_format_version());
     tasks.spawn(follow_revocations());
+    tasks.spawn(load_storage_nodes_from_peers(
+        cluster_, [this] { return shard_server_->list_replica_addresses(); }));
     tasks.spawn(fence_earlier_generations(cluster_,
                                           std::bind_front(&MetadataNode::find_group, this),
                                           options_.cluster.requires_witnesses));

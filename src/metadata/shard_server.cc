@@ -28,29 +28,43 @@ constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetS
                                         methods::kListReferences.id, methods::kRenewSession.id,
                                         methods::kReportMissing.id};
 
-// The management changes, which a rollback of all metadata disks must not undo unnoticed.
-constexpr std::array kWitnessedMethods{methods::kAttach.id,
-                                       methods::kCloseRequests.id,
-                                       methods::kCreateSnapshots.id,
-                                       methods::kCreateSnapshotSet.id,
-                                       methods::kCreateVolumes.id,
-                                       methods::kDeleteSnapshots.id,
-                                       methods::kDeleteSnapshotSet.id,
-                                       methods::kDeleteVolumes.id,
-                                       methods::kDetach.id,
-                                       methods::kFlattenVolumes.id,
-                                       methods::kMoveAttachments.id,
-                                       methods::kProtectVolumes.id,
-                                       methods::kRenameVolumes.id,
-                                       methods::kResizeVolumes.id,
-                                       methods::kResolveSnapshots.id,
-                                       methods::kRollbackVolumes.id,
-                                       methods::kSetVolumeLimits.id};
+// If a rollback of all metadata disks undid one of these management changes unnoticed, a name would
+// refer to other data, or later requests could destroy data that the change preserves.
+constexpr std::array kDataChangeMethods{
+    methods::kCreateSnapshots.id, methods::kCreateSnapshotSet.id, methods::kProtectVolumes.id,
+    methods::kRenameVolumes.id,   methods::kResizeVolumes.id,     methods::kResolveSnapshots.id,
+    methods::kRollbackVolumes.id};
+
+// The other management changes. They must succeed without storage nodes.
+constexpr std::array kOtherChangeMethods{
+    methods::kAttach.id,          methods::kCloseRequests.id,     methods::kCreateVolumes.id,
+    methods::kDeleteSnapshots.id, methods::kDeleteSnapshotSet.id, methods::kDeleteVolumes.id,
+    methods::kDetach.id,          methods::kFlattenVolumes.id,    methods::kMoveAttachments.id,
+    methods::kSetVolumeLimits.id};
+
+// Returns std::nullopt unless `method_id` is a management change.
+template <typename Request>
+std::optional<WitnessRequirement> find_witness_requirement(uint16_t method_id,
+                                                           const Request& request) {
+  if constexpr (std::same_as<Request, proto::CreateSnapshotsRequest>) {
+    if (request.is_temporary()) {
+      return WitnessRequirement::kRunning;
+    }
+  }
+  if (std::ranges::count(kDataChangeMethods, method_id) != 0) {
+    return WitnessRequirement::kEnough;
+  }
+  if (std::ranges::count(kOtherChangeMethods, method_id) != 0) {
+    return WitnessRequirement::kRunning;
+  }
+  return std::nullopt;
+}
 
 template <typename Response>
-Task<Result<Response>> answer_when_witnessed(Shard& shard, Task<Result<Response>> change) {
+Task<Result<Response>> answer_when_witnessed(Shard& shard, Task<Result<Response>> change,
+                                             WitnessRequirement requirement) {
   CO_ASSIGN_OR_RETURN(Response response, co_await change);
-  CO_RETURN_IF_ERROR(co_await shard.wait_until_change_witnessed());
+  CO_RETURN_IF_ERROR(co_await shard.wait_until_change_witnessed(requirement));
   co_return response;
 }
 
@@ -105,6 +119,19 @@ raft::Group* ShardServer::find_group(ShardId shard) {
   return position == shards_.end() ? nullptr : &position->second->get_replica().get_group();
 }
 
+std::vector<Address> ShardServer::list_replica_addresses() {
+  std::vector<Address> addresses;
+  for (const auto& [id, shard] : shards_) {
+    const raft::GroupStatus status = shard->get_replica().get_group().get_status();
+    for (const raft::MemberStatus& member : status.members) {
+      if (std::ranges::count(addresses, member.address) == 0) {
+        addresses.push_back(member.address);
+      }
+    }
+  }
+  return addresses;
+}
+
 Result<proto::HistoryStatus> ShardServer::get_history_status(ShardId shard) {
   return shards_.at(shard)->get_history_status();
 }
@@ -137,10 +164,8 @@ void ShardServer::route_commit(const rpc::IncomingMessage& request, rpc::Respond
 template <typename Request, typename Response, typename Handler>
 void ShardServer::route_method(rpc::Method<Request, Response> method, Handler handler) {
   const bool is_inspection = std::ranges::count(kInspectionMethods, method.id) != 0;
-  const bool is_witnessed = std::ranges::count(kWitnessedMethods, method.id) != 0;
   server_.handle(
-      method,
-      [this, handler, is_inspection, is_witnessed](Request request) -> Task<Result<Response>> {
+      method, [this, method, handler, is_inspection](Request request) -> Task<Result<Response>> {
         const Result<Shard*> shard = get_open_shard(ShardId(request.shard()));
         if (!shard) {
           return reject_request<Response>(std::unexpected(shard.error()));
@@ -153,8 +178,10 @@ void ShardServer::route_method(rpc::Method<Request, Response> method, Handler ha
             return reject_request<Response>(std::unexpected(std::move(status).error()));
           }
         }
+        const auto requirement = find_witness_requirement(method.id, request);
         Task<Result<Response>> task = std::invoke(handler, **shard, std::move(request));
-        return is_witnessed ? answer_when_witnessed(**shard, std::move(task)) : std::move(task);
+        return requirement ? answer_when_witnessed(**shard, std::move(task), *requirement)
+                           : std::move(task);
       });
 }
 

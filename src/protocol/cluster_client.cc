@@ -197,6 +197,10 @@ Status ClusterClient::apply_group_layouts(const proto::ClusterView& view) {
 
 Status ClusterClient::apply_view(const proto::ClusterView& view) {
   runtime_.network.add_revocations(rpc::decode_revocations(view.revocations()));
+  if (view_count_ == 0) {  // Discards the result of adopt_storage_nodes().
+    cluster_uuid_.clear();
+    storage_nodes_.clear();
+  }
   if (!view.is_delta() && view.cluster_uuid() != cluster_uuid_ &&
       std::cmp_less(view.storage_nodes_size(), storage_nodes_.size())) {
     return make_error(ErrorCode::kConflict,
@@ -218,6 +222,18 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   if (!view.is_delta()) {
     storage_nodes_.clear();
   }
+  return add_storage_nodes(view);
+}
+
+Status ClusterClient::adopt_storage_nodes(const proto::ClusterView& view) {
+  if (view_count_ != 0 || !storage_nodes_.empty() || view.storage_nodes().empty()) {
+    return {};
+  }
+  cluster_uuid_ = view.cluster_uuid();
+  return add_storage_nodes(view);
+}
+
+Status ClusterClient::add_storage_nodes(const proto::ClusterView& view) {
   for (const proto::StorageNodeInfo& info : view.storage_nodes()) {
     ASSIGN_OR_RETURN(Address address, parse_address(info.address()));
     runtime_.network.prefetch_address(address);

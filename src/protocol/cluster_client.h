@@ -56,6 +56,10 @@ class ClusterClient {
   // newer format than this release.
   Task<Status> refresh_view(Instant deadline = Instant::max());
 
+  // Takes the cluster's identity and storage nodes from another process. The first view replaces
+  // them. Has no effect if any are known.
+  Status adopt_storage_nodes(const proto::ClusterView& view);
+
   // Resumes when the next view has been loaded or refused, or at `deadline`.
   WaitQueue::Awaiter wait_for_view(Instant deadline) { return view_changed_.wait_until(deadline); }
 
@@ -141,6 +145,7 @@ class ClusterClient {
   Task<Status> discover_node(NodeId node, Instant deadline);
   Status apply_group_layouts(const proto::ClusterView& view);
   Status apply_view(const proto::ClusterView& view);
+  Status add_storage_nodes(const proto::ClusterView& view);
   Task<> run_refresh_loop();
   Task<> keep_replicas_connected();
 

@@ -135,6 +135,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {721, "ReserveGeneration"},
     {722, "RenewGeneration"},
     {723, "FormCluster"},
+    {730, "GetKnownStorageNodes"},
 });
 
 constexpr auto kRulesById = [] {

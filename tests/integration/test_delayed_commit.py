@@ -3,6 +3,8 @@
 import shutil
 import time
 
+import pytest
+
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.scenarios import SMALL_CLUSTER, get_outcome
@@ -17,17 +19,18 @@ def list_shard_followers(cluster):
     return set(cluster.get_node_names("metadata")) - {leader_name}
 
 
-def test_write_waits_while_an_equally_damaged_write_replaces_it(start_cluster):
+@pytest.mark.parametrize("length", [BLOCK_SIZE, MIB])
+def test_write_waits_while_an_equally_damaged_write_replaces_it(start_cluster, length):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_volume("vm", MIB)
     client = Client(uri)
-    client.write(0, b"a" * BLOCK_SIZE)
+    client.write(0, b"a" * length)
     follower_names = list_shard_followers(cluster)
     cluster.pause_nodes(*follower_names)
     try:
         cookies = []
         for value in (b"b", b"c"):
-            cookies.append(client.begin_write(0, value * BLOCK_SIZE))
+            cookies.append(client.begin_write(0, value * length))
             assert not client.poll_reply(cookies[-1], 0.2)
         cluster.kill_nodes(*STORAGE_NAMES)
         time.sleep(1)

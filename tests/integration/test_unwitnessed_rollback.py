@@ -34,3 +34,13 @@ def test_rollback_of_the_last_write_is_detected_without_its_gateway(start_cluste
     cluster.start_nodes(*cluster.get_nodes())
 
     assert not can_read(uri, 20), "metadata without an acknowledged write serves the volume"
+
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
+def test_snapshot_waits_for_witnesses_that_count_as_down(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    with drop_packets(cluster, cluster.get_node_names("metadata"),
+                      cluster.get_node_names("storage")):
+        cluster.run("snapshot", "create", "vm@first", "--timeout", 10, expected_status=1)
+    cluster.run("snapshot", "create", "vm@second")

@@ -100,10 +100,9 @@ Task<Status> HistoryGuard::wait_until_witnessed(uint64_t position, WitnessRequir
 }
 
 // A new generation publishes nothing while it may be abandoned.
-Task<Status> HistoryGuard::wait_until_change_witnessed() {
+Task<Status> HistoryGuard::wait_until_change_witnessed(WitnessRequirement requirement) {
   const History& history = group_.get_history();
-  return wait_until_witnessed(history.is_reconciling() ? 0 : history.get_position(),
-                              WitnessRequirement::kRunning);
+  return wait_until_witnessed(history.is_reconciling() ? 0 : history.get_position(), requirement);
 }
 
 Task<Status> HistoryGuard::wait_for_position(std::shared_ptr<Publication> publication,
@@ -358,7 +357,7 @@ Task<> HistoryGuard::publish_positions() {
         tasks_.spawn(publish_position(node));
       }
     }
-    viewless_round_count_ += cluster_.get_view_count() == 0 && awaited_position_ != 0 ? 1 : 0;
+    viewless_round_count_ += witnesses_.empty() && awaited_position_ != 0 ? 1 : 0;
     update_publication_lag();
     co_await sleep_for(kPublishInterval);
   }
@@ -424,7 +423,7 @@ void HistoryGuard::update_publication_lag() {
                                     has_enough([&](NodeId node) { return is_node_up(node); }));
   // This process has started while the cluster group was down. Another replica may have a view.
   const bool lacks_view = group_.requires_witnesses && cluster_.get_view_count() == 0 &&
-                          viewless_round_count_ > kMaxAwaitedRoundCount;
+                          witnesses_.empty() && viewless_round_count_ > kMaxAwaitedRoundCount;
   if ((lacks_view || (status_.has_lagging_witnesses() && !has_enough(is_timely))) &&
       group_.id != ShardId() && leadership_transfer_.empty()) {
     leadership_transfer_.spawn(transfer_leadership());

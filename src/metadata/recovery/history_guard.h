@@ -62,9 +62,9 @@ class HistoryGuard {
   // includes. Fails with kUnavailable after a timeout, or when this object is destroyed.
   Task<Status> wait_until_witnessed(uint64_t position, WitnessRequirement requirement);
 
-  // The same for the current position, after a management command. That must work without storage
-  // nodes, so it waits only for the running witnesses, and during a recovery for none.
-  Task<Status> wait_until_change_witnessed();
+  // The same for the current position, after a management command. A recovery waits for no witness.
+  Task<Status> wait_until_change_witnessed(
+      WitnessRequirement requirement = WitnessRequirement::kRunning);
 
   // Returns the highest position that enough witnesses have stored in this term.
   uint64_t get_witnessed_position() const {

@@ -342,11 +342,11 @@ Task<> Shard::answer_commit(std::string result, WitnessRequirement requirement,
   body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
 }
 
-Task<Status> Shard::wait_until_change_witnessed() {
+Task<Status> Shard::wait_until_change_witnessed(WitnessRequirement requirement) {
   if (get_leader_term() == 0) {
     co_return make_leader_change_error(get_state().shard);
   }
-  co_return co_await leader_->get_history_guard().wait_until_change_witnessed();
+  co_return co_await leader_->get_history_guard().wait_until_change_witnessed(requirement);
 }
 
 Task<Status> Shard::wait_until_map_witnessed(MapId map) {
@@ -460,7 +460,7 @@ Task<Result<proto::ListReferencesResponse>> Shard::list_references(
 
 Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesRequest request) {
   // A new shard must have the cluster's format before its first volume is used.
-  if (cluster_.get_cluster_uuid().empty()) {
+  if (cluster_.get_view_count() == 0 || cluster_.get_cluster_uuid().empty()) {
     CO_RETURN_IF_ERROR(co_await cluster_.refresh_view());
   }
   CO_RETURN_IF_ERROR(co_await replica_.activate_format(cluster_.get_format_version()));

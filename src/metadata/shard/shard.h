@@ -33,7 +33,7 @@ class Shard final : public ShardView {
   Status check_serving(bool needs_current_history);
 
   // As HistoryGuard::wait_until_change_witnessed(). Its errors leave the outcome unknown.
-  Task<Status> wait_until_change_witnessed();
+  Task<Status> wait_until_change_witnessed(WitnessRequirement requirement);
 
   Result<proto::HistoryStatus> get_history_status();
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);

@@ -1,4 +1,6 @@
 // Rollbacks of the metadata that the running storage nodes have not heard of.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "management/recovery.h"
@@ -46,6 +48,32 @@ class RollbackWitnessesTest : public MetadataLossFixture {
     return current_images;
   }
 
+  // The same with a write of `length` bytes, whose fragments are on other nodes than the witnesses.
+  // Only the metadata nodes and the witnesses get old disks. Returns the current metadata disks.
+  Images lose_write_on_witness_disks(nbd::Client& client, uint32_t length) {
+    const std::vector<simulation::Node*> witnesses = list_witnesses();
+    for (const simulation::Node* node : witnesses) {
+      cluster->get_simulator().get_links().block_link(get_process(NodeRole::kGateway).get_name(),
+                                                      node->get_name());
+    }
+    EXPECT_TRUE(write_block(client, 0, 'a'));
+    run_for(3s);
+    const Images old_images = save_images();
+    Images witness_images;
+    for (const simulation::Node* node : witnesses) {
+      witness_images.push_back(node->disk->save_image());
+    }
+    EXPECT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, 0, length, 'b')));
+    Images current_images = save_images();
+    restart_nodes(NodeRole::kMetadata, old_images);
+    for (size_t index = 0; index < witnesses.size(); ++index) {
+      witnesses[index]->process.crash();
+      witnesses[index]->disk->restore_image(witness_images[index]);
+      witnesses[index]->process.restart();
+    }
+    return current_images;
+  }
+
   std::vector<simulation::Node*> list_witnesses() {
     ClusterClient& cluster_client = cluster->make_context().cluster;
     EXPECT_TRUE(run(cluster_client.refresh_view()));
@@ -77,6 +105,19 @@ class RollbackWitnessesTest : public MetadataLossFixture {
     restart_nodes(NodeRole::kMetadata, old_images);
     run_for(30s);
     expect_problem(Health::kUnavailable, "rolled back: storage node");
+  }
+
+  // The result tells whether `change` has succeeded, once it has ended.
+  template <typename T>
+  const std::optional<bool>& start_change(Task<Result<T>> change) {
+    auto& outcome = cluster->get_client().create<std::optional<bool>>();
+    cluster->get_client().spawn(store_result(check_success(std::move(change)), outcome));
+    return outcome;
+  }
+
+  template <typename T>
+  static Task<bool> check_success(Task<Result<T>> change) {
+    co_return (co_await change).has_value();
   }
 
   void restart_last_shard_leader() {
@@ -145,6 +186,50 @@ TEST_F(RollbackWitnessesTest, APowerLossAtTheAcknowledgementLeavesEvidenceOfASch
   expect_detected_rollback(old_images);
 }
 
+TEST_F(RollbackWitnessesTest, ChangesOfDataWaitForFourWitnesses) {
+  start_cluster();
+  const std::vector<std::string> names{"snapshot", "rollback", "resize", "rename", "protect"};
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), names, kMiB)));
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{"rollback", "base"}})));
+  const auto storage_nodes = cluster->get_nodes(NodeRole::kStorage);
+  for (simulation::Node* node : storage_nodes | std::views::drop(kMaxSilentWitnessCount)) {
+    node->process.crash();
+  }
+  run_for(10s);
+  const management::Context context = cluster->make_context();
+  const std::vector<const std::optional<bool>*> outcomes{
+      &start_change(management::create_snapshots(context, {{"snapshot", "first"}})),
+      &start_change(management::create_snapshot_of_all_volumes(context, "all")),
+      &start_change(management::roll_back_snapshot(context, {"rollback", "base"})),
+      &start_change(management::resize_volume(context, "resize", 2 * kMiB)),
+      &start_change(management::rename_volume(context, "rename", "renamed")),
+      &start_change(management::set_volumes_protected(context, {"protect"}, true))};
+  run_for(10s);
+  EXPECT_THAT(outcomes, testing::Each(testing::Pointee(std::nullopt)));
+  storage_nodes.back()->process.restart();
+  run_for(15s);
+  EXPECT_THAT(outcomes, testing::Each(testing::Pointee(std::optional(true))));
+}
+
+// An expected failure: see "What remains" in journal/bug-unwitnessed-commit.md.
+TEST_F(RollbackWitnessesTest, KnownIssueOfADiscardWithoutAnyWitness) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.crash();
+  }
+  run_for(10s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize)));
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata, old_images);
+  restart_nodes(NodeRole::kStorage);
+  run_for(30s);
+  const char value = read_block(connect(volume_uri), 0).front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 0), "'a'");
+}
+
 TEST_F(RollbackWitnessesTest, ADiscardNeedsOnlyTheRunningWitnesses) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);
@@ -180,37 +265,36 @@ TEST_F(RollbackWitnessesTest, AnIdleVolumeOpensWhileNoLeaderCanPublish) {
 
 TEST_F(RollbackWitnessesTest, AGatewayKeepsTheFragmentsOfALostCommitFromBeingDeleted) {
   GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount + 2});
-  const std::vector<simulation::Node*> witnesses = list_witnesses();
-  SimulatedLinks& links = cluster->get_simulator().get_links();
-  for (const simulation::Node* node : witnesses) {
-    links.block_link(get_process(NodeRole::kGateway).get_name(), node->get_name());
-  }
-  nbd::Client& client = connect(volume_uri);
-  ASSERT_TRUE(write_block(client, 0, 'a'));
-  run_for(3s);
-  const Images old_images = save_images();
-  Images witness_images;
-  for (const simulation::Node* node : witnesses) {
-    witness_images.push_back(node->disk->save_image());
-  }
-  // The old history lacks this chunk, and only the witnesses' disks are rolled back.
-  constexpr uint32_t kLength = 256 * kKiB;
-  ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWrite, 0, kLength, 'b')));
-  const Images current_images = save_images();
-  restart_nodes(NodeRole::kMetadata, old_images);
-  for (size_t index = 0; index < witnesses.size(); ++index) {
-    witnesses[index]->process.crash();
-    witnesses[index]->disk->restore_image(witness_images[index]);
-    witnesses[index]->process.restart();
-  }
+  // The old history lacks the chunk of this write.
+  const Images current_images = lose_write_on_witness_disks(connect(volume_uri), 256 * kKiB);
   run_for(60s);
   expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
 
-  links.heal();
+  cluster->get_simulator().get_links().heal();
   restart_nodes(NodeRole::kMetadata, current_images);
   run_for(30s);
   restart_nodes(NodeRole::kGateway);
   EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
+}
+
+TEST_F(RollbackWitnessesTest, AGatewayResumesOnTheSurvivingFragmentsOfALostCommit) {
+  simulation::ClusterConfiguration configuration{.metadata_node_count = kMetadataNodeCount};
+  configuration.storage_node_count = 2 * kWitnessCount + 2;
+  configuration.metadata.cluster.initial_format_version = kFormatVersion2;
+  GatewayFixture::start_cluster(configuration);
+  nbd::Client& client = connect(volume_uri);
+  const Images current_images = lose_write_on_witness_disks(client, kBlockSize);
+  const Reply& stalled = start_request(client, nbd::Command::kWrite, kBlockSize, kBlockSize, 'c');
+  run_for(30s);
+  EXPECT_FALSE(stalled);
+  expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
+
+  cluster->get_simulator().get_links().heal();
+  restart_nodes(NodeRole::kMetadata, current_images);
+  EXPECT_TRUE(wait_for_reply(stalled));
+  run_for(30s);
+  ASSERT_THAT(get_status().problems, testing::IsEmpty());
+  EXPECT_EQ(read_block(client, 0).front(), 'b');
 }
 
 TEST_F(RollbackWitnessesTest, ANewHolderDoesNotServeAnUnwitnessedCommit) {
@@ -338,19 +422,28 @@ TEST_F(RollbackWitnessesTest, AnIdleGatewayReportsTheLossOfItsSession) {
   expect_problem(Health::kUnavailable, "rolled back: gateway gateway-0");
 }
 
-using RemoteShardWitnessesTest = management::GrownClusterFixture;
-
-TEST_F(RemoteShardWitnessesTest, ALeaderThatStartedWithoutTheClusterGroupIsReplaced) {
-  nbd::Client& client = connect(start_cluster_with_remote_shard());
-  apply_to_nodes({0, 1, 2}, &Process::crash);
-  for (const size_t index : {3, 4, 3, 4}) {
-    apply_to_nodes({index}, &Process::crash);
-    apply_to_nodes({index}, &Process::restart);
-    for (int write_count = 0; write_count < 4; ++write_count) {
-      run_for(10s);
-      ASSERT_TRUE(write_block(client, 0, 'w'));
+class RemoteShardWitnessesTest : public management::GrownClusterFixture {
+ protected:
+  // Stops the cluster group, and writes after the restart of each of the metadata nodes `indexes`.
+  void write_through_restarts(nbd::Client& client, const Indexes& indexes) {
+    apply_to_nodes({0, 1, 2}, &Process::crash);
+    for (const size_t index : indexes) {
+      apply_to_nodes({index}, &Process::crash);
+      apply_to_nodes({index}, &Process::restart);
+      for (int write_count = 0; write_count < 4; ++write_count) {
+        run_for(10s);
+        ASSERT_TRUE(write_block(client, 0, 'w'));
+      }
     }
   }
+};
+
+TEST_F(RemoteShardWitnessesTest, WritesContinueThroughRestartsWithoutTheClusterGroup) {
+  write_through_restarts(connect(start_cluster_with_remote_shard()), {3, 4, 5, 3});
+}
+
+TEST_F(RemoteShardWitnessesTest, ALeaderThatStartedWithoutTheClusterGroupIsReplaced) {
+  write_through_restarts(connect(start_cluster_with_remote_shard()), {3, 4, 3, 4});
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ that includes it. The response to an open waits for the last commit to its map t
 commits from the opened map, and serves them. No stored format changes. The simulation no longer grants the witnesses a
 second before it mounts old metadata disks.
 
-Models testing and reading this fix found five more faults.
+Models testing and reading this fix found six more faults.
 
 | Fault | Fix |
 |---|---|
@@ -21,6 +21,7 @@ Models testing and reading this fix found five more faults.
 | A discard waited for 4 storage hosts. | If fewer witnesses are up, a commit without data waits only for those. |
 | A snapshot or another management change was acknowledged first, so a rollback undid it unnoticed. | It waits as a discard does. Waiting for 4 hosts kept a failed export or import from deleting its snapshot or volume in an outage. |
 | In a partition all storage nodes soon counted as down, so a snapshot needed no witness. | A snapshot, rollback, resize, rename or change of protection waits for 4, as a write does. An export's temporary snapshot does not. |
+| A change of the cluster group waited forever under a leader that was cut from the storage nodes, whose heartbeats other replicas forwarded. The simulation found it. | That leader transfers its leadership after 6 s, if a change waits. |
 | A leader that had started while the cluster group was down knew no storage node, so its commits waited. | It asks the other replicas for the storage nodes. Those of 0.2.0 cannot answer, so it also transfers its leadership after 0.5 s. |
 
 **What remains.** With fewer than 4 witnesses up, also in a partition, a discard, a creation, a deletion, an attachment or a

@@ -18,6 +18,8 @@ constexpr Duration kPublishInterval = 100ms;
 // Also bounds the delay of a change that notify_change() has not announced.
 constexpr Duration kWitnessSelectionInterval = 1s;
 constexpr uint64_t kMaxMissedRoundCount = 3s / kPublishInterval;
+// A new leader of the cluster group restarts the timeouts after which storage nodes count as down.
+constexpr uint64_t kMaxClusterGroupMissedRoundCount = 2 * kMaxMissedRoundCount;
 // Commits do not wait for a witness that has missed more rounds, if enough others answer.
 constexpr uint64_t kMaxAwaitedRoundCount = 500ms / kPublishInterval;
 // Bounds the responses that wait, because their senders repeat the requests.
@@ -424,8 +426,17 @@ void HistoryGuard::update_publication_lag() {
   // This process has started while the cluster group was down. Another replica may have a view.
   const bool lacks_view = group_.requires_witnesses && cluster_.get_view_count() == 0 &&
                           witnesses_.empty() && viewless_round_count_ > kMaxAwaitedRoundCount;
-  if ((lacks_view || (status_.has_lagging_witnesses() && !has_enough(is_timely))) &&
-      group_.id != ShardId() && leadership_transfer_.empty()) {
+  const bool delays_shard =
+      lacks_view || (status_.has_lagging_witnesses() && !has_enough(is_timely));
+  const bool delays_cluster_change =
+      status_.has_lagging_witnesses() &&
+      awaited_position_ >
+          publication_->positions[std::to_underlying(WitnessRequirement::kRunning)] &&
+      !has_enough([&](NodeId node) {
+        return missed_round_counts_[node] <= kMaxClusterGroupMissedRoundCount;
+      });
+  if ((group_.id == ShardId() ? delays_cluster_change : delays_shard) &&
+      leadership_transfer_.empty()) {
     leadership_transfer_.spawn(transfer_leadership());
   }
 }

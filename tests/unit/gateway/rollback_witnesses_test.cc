@@ -332,6 +332,17 @@ TEST_F(RollbackWitnessesTest, ALeaderThatCannotPublishIsReplaced) {
   expect_problem(Health::kUnavailable, "rolled back: storage node");
 }
 
+TEST_F(RollbackWitnessesTest, AClusterLeaderThatCannotPublishAChangeIsReplaced) {
+  start_cluster();
+  drop_claims(get_process(NodeRole::kMetadata).get_name());  // The preferred leader.
+  for (const char* name : {"hourly", "daily", "weekly"}) {
+    const auto& outcome = start_change(
+        management::set_schedule(cluster->make_context(), {.name = name, .keep_count = 1}));
+    run_for(30s);
+    ASSERT_EQ(outcome, true);
+  }
+}
+
 TEST_F(RollbackWitnessesTest, WritesWaitWhileNoLeaderCanPublish) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);

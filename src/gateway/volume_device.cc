@@ -30,9 +30,10 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
             .disk = open_volume_->activity.disk},
       connection_{.client = client,
                   .is_displaced = is_client_displaced(description.displaced_clients(), client)} {
-  if (open_volume_->arbiter.has_successor(client)) {
-    info_.description += open_volume_->volume.get_writing_client() ? nbd::kWriterSuccessorSuffix
-                                                                   : nbd::kSuccessorSuffix;
+  if (!connection_.is_displaced && open_volume_->arbiter.has_successor(client)) {
+    info_.description += open_volume_->volume.get_writing_client() == client
+                             ? nbd::kWriterSuccessorSuffix
+                             : nbd::kSuccessorSuffix;
   }
   open_volume_->activity.set_name(description.name());
   open_volume_->activity.volume = description.volume();

@@ -15,6 +15,9 @@ constexpr Duration kMaxTakeoverDelay = 500ms;
 constexpr Duration kMaxClaimRoundTripTime = 50ms;
 // The time for a client behind a proxy to send its first write on a new connection.
 constexpr Duration kMaxResendDelay = 2s;
+// A waiting guest's relay queries the version every few seconds. TCP notices a crash of its host
+// only after 15 minutes, because an unacknowledged reply suspends the keepalives.
+constexpr Duration kSuccessorTimeout = 60s;
 constexpr size_t kMaxConnectedClientCount = 256;
 
 Task<Status> record_connection(Volume& volume, ClientId client) {
@@ -119,11 +122,12 @@ bool WriterArbiter::has_connected_writer() const {
 }
 
 bool WriterArbiter::has_successor(ClientId client) const {
-  return client == volume_.get_writing_client().value_or(client) &&
-         std::ranges::any_of(connections_, [&](const Connection& connection) {
-           return connection.is_relayed_guest && !connection.is_displaced &&
-                  connection.client > client;
-         });
+  const Instant min_query_time = get_time() - kSuccessorTimeout;
+  return std::ranges::any_of(connections_, [&](const Connection& connection) {
+    return connection.is_relayed_guest && !connection.is_displaced && connection.client > client &&
+           connection.client != volume_.get_writing_client() &&
+           connection.query_time > min_query_time;
+  });
 }
 
 Instant WriterArbiter::get_last_write_time() const {

@@ -68,7 +68,7 @@ class WriterArbiter {
   // That includes a relay's guest, which may have been migrated and not have written since.
   bool has_connected_writer() const;
 
-  // Whether no other client is the writer, and a relay's guest that attached later is connected.
+  // Whether a relay's guest that attached later is connected and active, and is not the writer.
   bool has_successor(ClientId client) const;
 
   // Makes `connection` the writer. kFenced: its client has been displaced. kPermissionDenied: a

@@ -24,8 +24,8 @@ inline constexpr uint32_t kMaxStringLength = 4096;
 
 // Ends the description of an export that a gateway will not let write.
 inline constexpr const char* kDisplacedSuffix = " (displaced)";
-// Ends the description of an export while no other client is the writer, and a relay's guest with a
-// later URI is connected, as the destination of a migration is.
+// Ends the description of an export that may write, while a relay's guest with a later URI is
+// connected and has not written, as the destination of a migration is.
 inline constexpr const char* kSuccessorSuffix = " (has a successor)";
 // Replaces kSuccessorSuffix for the client that is the writer.
 inline constexpr const char* kWriterSuccessorSuffix = " (writer) (has a successor)";

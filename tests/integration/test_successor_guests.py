@@ -57,3 +57,18 @@ def test_resize_is_refused_while_a_destination_waits(start_cluster):
         cluster.run("guest", "resize", "--qmp", destination.qmp_path)
         assert "wrote" in destination.run_io("write -P 7 24M 4k")
     assert Client(cluster.attach("vm")).read(24 * MIB, 1) == b"\7"
+
+
+def test_resize_of_a_guest_that_has_not_written_is_refused_while_a_destination_waits(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    Client(cluster.create_attached_volume("vm", 16 * MIB)).write(0, b"on an earlier host")
+    with (run_qemu(cluster.attach("vm", "--format=qemu")) as source,
+          run_qemu(cluster.attach("vm", "--format=qemu") + " -incoming defer") as destination):
+        cluster.run("volume", "resize", "vm", "--size", 32 * MIB)
+        result = cluster.run("guest", "resize", "--qmp", source.qmp_path, expected_status=1)
+        assert "migration" in result.stderr
+        source.start_slow_migration(destination)
+        source.finish_migration(destination)
+
+        cluster.run("guest", "resize", "--qmp", destination.qmp_path)
+        assert "wrote" in destination.run_io("write -P 7 24M 4k")

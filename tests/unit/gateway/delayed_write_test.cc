@@ -272,6 +272,22 @@ TEST_F(RelayClaimTest, WriteBeforeTheLossOfTheShardLeaderRefusesTheClaim) {
   leader.resume();
 }
 
+TEST_F(RelayClaimTest, SilentRelayIsNoSuccessor) {
+  const auto has_successor = [&] {
+    return connect(source_uri).get_description().ends_with(nbd::kSuccessorSuffix);
+  };
+  run_for(2min);
+  EXPECT_TRUE(has_successor());
+  host->pause();  // Its connection stays open, as after a crash of its host.
+  run_for(50s);
+  EXPECT_TRUE(has_successor());
+  run_for(20s);
+  EXPECT_FALSE(has_successor());
+  host->resume();
+  run_for(1s);
+  EXPECT_TRUE(has_successor());
+}
+
 TEST_F(RelayClaimTest, WriteDuringAShortPauseOfTheRelayRefusesTheClaim) {
   host->pause();
   start_destination_write();

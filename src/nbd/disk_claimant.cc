@@ -38,13 +38,19 @@ bool DiskClaimant::record_write_request() {
   return true;
 }
 
-Task<Result<bool>> DiskClaimant::claim_disk() {
+void DiskClaimant::record_read_request() {
+  if (clock_) {
+    clock_->record_request();
+  }
+}
+
+Task<Result<bool>> DiskClaimant::claim_disk(bool is_writer) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await client_.ensure_connection());
     if (client_.is_displaced()) {
       co_return false;
     }
-    const Status status = co_await attempt_claim();
+    const Status status = co_await attempt_claim(is_writer);
     // A gateway of release 0.2.0 replies EINVAL, and takes the first write as the claim.
     if (status || has_error(status, ErrorCode::kInvalidArgument)) {
       co_return true;
@@ -97,14 +103,14 @@ Task<> DiskClaimant::store_versions() {
 }
 
 // The claim directly follows the reply to a query, so the gateway can bound its time in transit.
-Task<Status> DiskClaimant::attempt_claim() {
+Task<Status> DiskClaimant::attempt_claim(bool is_writer) {
   CO_ASSIGN_OR_RETURN(const VersionReply reply, co_await query_version(kUnstableVersion));
   const bool is_unchanged = reply.version == version_ && version_ != kUnstableVersion;
   // The write was issued for a gateway of release 0.2.0, which would have accepted it, and no
   // process can tell whether another one has followed.
   const bool is_unordered = is_poll_unsupported_ && reply.is_write_age_unknown != 0;
   const Duration request_age =
-      is_unchanged || is_unordered ? Duration() : get_time() - request_time_.value();
+      is_unchanged || is_unordered || is_writer ? Duration() : get_time() - request_time_.value();
   CO_RETURN_IF_ERROR(co_await call_once(client_, Command::kClaim, request_age / 1us, 0));
   co_return Status();
 }

@@ -21,16 +21,18 @@ class DiskClaimant {
 
   // Call when a write's header arrives, before claim_disk(). Returns whether it is the first.
   bool record_write_request();
+  void record_read_request();
 
   // Returns false if the client is displaced, or if another may have written while its first write
-  // was delayed. Fails like ReconnectingClient::call().
-  Task<Result<bool>> claim_disk();
+  // was delayed. Fails like ReconnectingClient::call(). If the guest `is_writer` through another
+  // connection, its own writes do not make the first one late.
+  Task<Result<bool>> claim_disk(bool is_writer);
 
  private:
   Instant get_earliest_request_time() const;
   Task<> poll_version();
   Task<> store_versions();
-  Task<Status> attempt_claim();
+  Task<Status> attempt_claim(bool is_writer);
   // kBusy: the query must be repeated.
   Task<Result<VersionReply>> query_version(uint64_t known_version);
 

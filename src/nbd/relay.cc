@@ -65,7 +65,12 @@ class Relay::RemoteDevice final : public BlockDevice {
 
   const DeviceInfo& get_info() const override { return info_; }
 
-  void start_read(Operation operation) override { tasks_.spawn(run_read(std::move(operation))); }
+  void start_read(Operation operation) override {
+    if (claimant_) {
+      claimant_->record_read_request();
+    }
+    tasks_.spawn(run_read(std::move(operation)));
+  }
 
   void start_write(Operation operation, Buffer data) override {
     tasks_.spawn(run_write(std::move(operation), std::move(data)));
@@ -118,7 +123,8 @@ class Relay::RemoteDevice final : public BlockDevice {
       if (open_term_ != relay_.writer_term_) {
         client_->replace_connection();
       }
-      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await claimant_->claim_disk());
+      const bool is_writer = !guest_.process.empty() && guest_ == relay_.writers_.current;
+      CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await claimant_->claim_disk(is_writer));
       if (is_accepted) {
         writer_term_ = ++relay_.writer_term_;
       }
@@ -214,7 +220,8 @@ Status Relay::check_connection(const RelayWriters::Guest& guest,
     return entry.first.export_name == guest.export_name;
   };
   if (client.is_writer_with_successor() && std::ranges::none_of(connected_guests_, has_export) &&
-      !guest.process.empty() && !writers_.open_guests.contains(guest)) {
+      !guest.process.empty() && !writers_.open_guests.contains(guest) &&
+      !older_processes_.contains(guest.process)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "a guest with later settings is running, and its first write would displace "
                       "this one: run 'caldera volume attach' again for this host");

@@ -83,6 +83,9 @@ class Relay {
   // first write that each may resend. Checks them once before it returns.
   void watch_inherited_guests(const GuestIdleCheck& is_idle);
 
+  // `process` predates this one, so it may be a guest of a 0.2.0 relay, which recorded none.
+  void record_older_process(std::string process) { older_processes_.insert(std::move(process)); }
+
  private:
   class RemoteDevice;
 
@@ -107,6 +110,7 @@ class Relay {
   RelayWritersStore store_writers_;
   // The open guests of an earlier process that have not reconnected, with their last idle times.
   std::map<RelayWriters::Guest, Instant> inherited_guests_;
+  std::set<std::string> older_processes_;
   std::multimap<RelayWriters::Guest, uint64_t> connected_guests_;  // With their disks' sizes.
   // A claim takes all units, and a write takes one.
   Semaphore write_lock_{UINT64_MAX};

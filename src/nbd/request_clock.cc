@@ -5,14 +5,18 @@
 namespace caldera::nbd {
 namespace {
 
+// Counted from the connection's first request, since a guest can be stopped during its handshake.
 constexpr Duration kMaxResendDelay = 2s;
 
 }  // namespace
 
-RequestClock::RequestClock(std::optional<Instant> idle_time)
-    : idle_time_(idle_time), resend_deadline_(get_time() + kMaxResendDelay) {
+RequestClock::RequestClock(std::optional<Instant> idle_time) : idle_time_(idle_time) {
   tick_times_.fill(get_time());
   ticker_.spawn(record_ticks());
+}
+
+void RequestClock::record_request() {
+  resend_deadline_ = std::min(resend_deadline_, get_time() + kMaxResendDelay);
 }
 
 Instant RequestClock::get_earliest_request_time() const {

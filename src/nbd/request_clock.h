@@ -17,13 +17,16 @@ class RequestClock {
   // is the last time at which the guest is known to have had no unanswered request.
   explicit RequestClock(std::optional<Instant> idle_time);
 
+  // Call when any request arrives. A guest resends all of its requests together.
+  void record_request();
+
   Instant get_earliest_request_time() const;
 
  private:
   Task<> record_ticks();
 
   std::optional<Instant> idle_time_;
-  Instant resend_deadline_;
+  Instant resend_deadline_ = Instant::max();
   // Oldest first. The event loop reads the input that a pause has delayed within two ticks.
   std::array<Instant, 3> tick_times_;
   TaskScope ticker_;

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "cli/files.h"
 #include "cli/guest/domain_resumer.h"
 #include "cli/guest/relay_writers.h"
 #include "cli/guest/unix_socket_query.h"
@@ -77,6 +78,9 @@ class RelayServer {
   Task<> serve_client(std::unique_ptr<Stream> stream) {
     const auto& socket = dynamic_cast<uring::SocketStream&>(*stream);
     const std::string process = identify_process(socket.get_peer_process_id());
+    if (lacks_guest_records_ && is_older_process(socket.get_peer_process_id())) {
+      nbd_relay_.record_older_process(process);
+    }
     const Status status = co_await nbd_relay_.serve_client(
         *stream, process, find_peer_socket(socket.get_inode_number()).value_or(0),
         [&] { domain_resumer_.record_connection(process); });
@@ -121,6 +125,7 @@ class RelayServer {
 
   const Relay& relay_;
   Network& network_;
+  bool lacks_guest_records_ = !is_present(relay_.get_writers_path());
   DomainResumer domain_resumer_{load_writers(relay_)};
   nbd::Relay nbd_relay_;
   TaskScope clients_;

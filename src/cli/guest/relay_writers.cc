@@ -98,6 +98,16 @@ std::string identify_process(pid_t pid) {
   return fmt::format("{} {} {}", pid, start_time, boot_id->substr(0, boot_id->find('\n')));
 }
 
+bool is_older_process(pid_t pid) {
+  const auto read_start_time = [](pid_t id) {
+    const std::string text = read_process_field(id, kStartTimeFieldNumber);
+    uint64_t start_time = UINT64_MAX;
+    std::from_chars(text.data(), text.data() + text.size(), start_time);
+    return start_time;
+  };
+  return read_start_time(pid) < read_start_time(getpid());
+}
+
 bool is_guest_idle(const std::string& process, uint32_t socket) {
   const std::string state = read_process_field(parse_process_id(process), kStateFieldNumber);
   return state != "T" && state != "t" && find_peer_socket(socket).has_value();

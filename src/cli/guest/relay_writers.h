@@ -10,6 +10,9 @@ namespace caldera::cli {
 // exist.
 std::string identify_process(pid_t pid);
 
+// Whether `pid` has started before the calling process.
+bool is_older_process(pid_t pid);
+
 // An nbd::GuestIdleCheck. A stopped process is not idle, because it may have a request.
 bool is_guest_idle(const std::string& process, uint32_t socket);
 

@@ -1,0 +1,7 @@
+# A guest that was stopped in its handshake resent a write as a new one
+
+- **Found by:** a model testing the order of relayed first writes.
+- **Symptom:** After a relay restart, a destination was stopped for 3 s before it read the reply to `GO`. Its resent write replaced the source's later one.
+- **Cause:** A write counted as resent only for 2 s after the handshake.
+- **Fix:** The 2 s start at the connection's first read or write. A client that reconnects without a request, unlike QEMU 7.2, can therefore get `EPERM` for a much later first write.
+- **Test:** `test_resent_write_of_a_guest_that_was_paused_in_its_handshake`.

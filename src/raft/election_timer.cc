@@ -54,6 +54,12 @@ void ElectionTimer::record_leader_contact(const LinkConditions& link, Duration e
   link_ = link;
   extension_ = extension;
   contact_time_ = std::max(contact_time_, now - link.one_way_duration);
+  // The link failed before the first unacknowledged message. A follower outside the fastest quorum
+  // sends that one about half an interval later.
+  if (link.one_way_duration >
+      options_.heartbeat_interval / 4 + kDelayFactor * (link.round_trip + link.scheduling_delay)) {
+    contact_time_ = now - link.one_way_duration - options_.heartbeat_interval / 2;
+  }
   deadline_ = now + options_.election_timeout + jitter_ + get_margin();
   is_following_ = true;
   was_postponed_ = false;

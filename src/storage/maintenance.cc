@@ -11,7 +11,8 @@ Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
       reconcile_options_(options.reconcile),
       scrubber_(store, cluster.get_runtime().random, options.scrub),
       sweeper_(store, cluster, options.sweep),
-      may_lack_fragments_(may_lack_fragments) {
+      may_lack_fragments_(may_lack_fragments),
+      may_overlook_shards_(may_lack_fragments) {
   store_.set_observers({
       .on_created = [this](const FragmentId& id) { sweeper_.track_new_fragment(id); },
       .on_damaged =
@@ -44,9 +45,16 @@ void Maintenance::track_shards() {
   for (size_t count = 0; count < shards.size(); ++count) {
     const ShardId shard = shards[(first_index + count) % shards.size()];
     reconcilers_.try_emplace(shard, store_, cluster_, shard, reconcile_options_, pass_slot_,
-                             may_lack_fragments_ || has_untracked_damage_);
+                             may_lack_fragments_ || may_overlook_shards_ || has_untracked_damage_);
   }
-  may_lack_fragments_ = false;  // Any further shard was created after the node started.
+  may_lack_fragments_ = false;
+}
+
+Task<> Maintenance::track_existing_shards() {
+  if (may_overlook_shards_ && co_await cluster_.refresh_view(Instant::max())) {
+    track_shards();
+    may_overlook_shards_ = has_foreign_view();  // Any further shard is newer than the registration.
+  }
 }
 
 bool Maintenance::has_foreign_view() const {

@@ -19,6 +19,10 @@ class Maintenance {
   // Starts to reconcile with the shards that are new in the cluster's view.
   void track_shards();
 
+  // Likewise, with a view that is newer than the registration. An earlier one may come from old
+  // metadata disks, and lack shards.
+  Task<> track_existing_shards();
+
   // Whether the view is that of a cluster that has formed on blank metadata disks.
   bool has_foreign_view() const;
 
@@ -38,6 +42,7 @@ class Maintenance {
   Sweeper sweeper_;
   // Whether a shard without a Reconciler may reference a fragment that the node has lost.
   bool may_lack_fragments_;
+  bool may_overlook_shards_;  // Until track_existing_shards() has finished.
   bool has_untracked_damage_ = false;
   Semaphore pass_slot_{1};
   std::map<ShardId, Reconciler> reconcilers_;

@@ -122,6 +122,7 @@ class ClusterMembership {
     *request.mutable_version() = get_node_version();
     TaskScope tasks;
     tasks.spawn(store_view_changes());
+    tasks.spawn(maintenance.track_existing_shards());
     // Replies to puts announce a substitution until the writers' views show it.
     const Instant announcement_end_time =
         registration.is_substitute() ? get_time() + kViewRefreshInterval : Instant::min();

@@ -30,6 +30,7 @@ struct MetadataState {
   std::set<FragmentId> missing;
   proto::NodeSpace reported_space;
   uint32_t shard_count = 2;
+  std::optional<uint32_t> shard_count_at_registration;  // Then replaces `shard_count`.
   std::set<uint32_t> listed_shards;
   Duration listing_delay{};
   std::optional<bool> is_old_copy;  // As of the first heartbeat that is reconciled.
@@ -89,6 +90,7 @@ class FakeMetadata {
   proto::RegisterStorageNodeResponse register_node(
       const proto::RegisterStorageNodeRequest& request) {
     EXPECT_EQ(request.address(), "node:7000");
+    state_.shard_count = state_.shard_count_at_registration.value_or(state_.shard_count);
     proto::RegisterStorageNodeResponse response;
     response.set_node(state_.node);
     response.set_format_version(kNewestFormatVersion);
@@ -430,6 +432,13 @@ TEST_F(StorageNodeTest, NewShardIsListedAfterARestartDespiteAnUnavailableShard) 
   restart_node();
   simulator.run_for(3s);
   EXPECT_EQ(state.listed_shards.size(), 19);
+}
+
+TEST_F(StorageNodeTest, ReconcilesWithAShardThatTheViewAtItsRegistrationLacked) {
+  state.shard_count_at_registration = 3;
+  restart_node();
+  simulator.run_for(30s);
+  EXPECT_TRUE(state.listed_shards.contains(3));
 }
 
 TEST_F(StorageNodeTest, ReportsDamageToAShardThatWasNotYetInItsView) {

@@ -1,5 +1,6 @@
 // Empties a replica that its group has removed, or whose history has never served.
 #include "base/log.h"
+#include "raft/generation.h"
 #include "raft/hosted_group.h"
 #include "raft/report_comparison.h"
 
@@ -62,6 +63,12 @@ void HostedGroup::abandon_provisional_formation() {
 }
 
 void HostedGroup::discard_if_removed(const MembershipTarget& target) {
+  // No message of the new generation reaches a former member, whose conflict would keep the other
+  // groups of this process from serving. Its log stays, as after a restart.
+  if (get_generation(target.version) > get_own_generation() &&
+      !replica_.get_state().conflict.empty()) {
+    replica_.accept_new_generation();
+  }
   if (!replica_.get_state().log.empty() &&
       (has_unrecorded_generation() || get_configuration().target_version() <= target.version)) {
     std::vector<std::string> addresses;

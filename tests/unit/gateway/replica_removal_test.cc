@@ -72,5 +72,35 @@ TEST_F(ReplicaRemovalTest, ShardThatARecoveryStartedEmptyElsewhereKeepsItsReplic
   EXPECT_EQ(get_discard_count(), 0);
 }
 
+TEST_F(ReplicaRemovalTest, HaltedReplicaOfAFormerMemberBlocksNoGroupAfterARecovery) {
+  const nbd::Uri uri = start_cluster_with_remote_shard();
+  SimulatedLinks& links = cluster->get_simulator().get_links();
+  links.partition({"metadata-3"}, {"metadata-4", "metadata-5", "metadata-6"});
+  execute(move_metadata_replicas, "metadata-3", "metadata-6");
+  execute(wait_until_groups_converged);
+  add_shard(3, {3});
+  run_for(3s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(connect(uri), 0, 'b'));
+  run_for(1s);
+  const Images current_images = save_images();
+  apply_to_nodes({3}, &Process::crash);
+  replace_metadata_disks({4, 5, 6}, old_images);
+  run_for(10s);
+  replace_metadata_disks({4, 5}, current_images);
+  apply_to_nodes({6}, &Process::restart);
+  run_for(10s);
+  const uint64_t halt_count = get_counter("log.raft_group_halted");
+  links.heal();
+  apply_to_nodes({3}, &Process::restart);
+  run_for(10s);
+  ASSERT_EQ(get_counter("log.raft_group_halted"), halt_count + 1);
+
+  force_quorum();
+  execute(wait_until_groups_converged);
+  EXPECT_EQ(read_block(open_volume("remote"), 0), make_block('b'));
+  EXPECT_EQ(get_discard_count(), 0);
+}
+
 }  // namespace
 }  // namespace caldera::management

@@ -26,9 +26,18 @@ Status create_missing_api_files(const std::filesystem::path& directory,
   return is_present(path) ? Status() : write_file(path, authority.certificate, kPrivateFileMode);
 }
 
-Role infer_role(std::string_view name) {
-  return parse_role(name.substr(0, name.find_last_not_of("-0123456789") + 1))
-      .value_or(Role::kAdmin);
+Result<Role> infer_role(std::string_view name) {
+  if (name == "client") {  // The administrator of `dev up`.
+    return Role::kAdmin;
+  }
+  const Result<Role> role = parse_role(name.substr(0, name.find_last_not_of("-0123456789") + 1));
+  if (!role) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "credential name {:?} implies no role: pass --role with admin, metadata, "
+                      "storage, gateway or worker",
+                      name);
+  }
+  return *role;
 }
 
 }  // namespace
@@ -58,8 +67,8 @@ Status create_credential_files(const std::filesystem::path& directory,
     if (is_present(path)) {
       return make_error(ErrorCode::kAlreadyExists, "{} already exists", path.string());
     }
-    ASSIGN_OR_RETURN(files[path], rpc::issue_credentials(authority, name,
-                                                         role.value_or(infer_role(name)), hosts));
+    ASSIGN_OR_RETURN(const Role issued_role, role ? Result<Role>(*role) : infer_role(name));
+    ASSIGN_OR_RETURN(files[path], rpc::issue_credentials(authority, name, issued_role, hosts));
   }
 
   RETURN_IF_ERROR(ensure_directory(directory));

@@ -22,7 +22,8 @@ inline constexpr std::array kTokenFileNames{"admin.token", "read-only.token"};
 // HTTPS clients accept the new certificates for `hosts`. The files that they need are created if
 // they are missing: authority.crt, admin.token and read-only.token.
 //
-// Without `role`, the names ROLE and ROLE-NUMBER get that role, and all others get Role::kAdmin.
+// Without `role`, the names ROLE and ROLE-NUMBER get that role, "client" gets Role::kAdmin, and
+// all others are invalid.
 Status create_credential_files(const std::filesystem::path& directory,
                                const std::vector<std::string>& names,
                                const std::vector<std::string>& hosts = {},

@@ -237,5 +237,5 @@ def test_paging_and_schemas(cluster: Cluster) -> None:
 
 def test_invalid_host_creates_no_credentials(scratch_directory: Path) -> None:
     result = run_caldera("credentials", "create", "node", "--dir", scratch_directory,
-                         "--hosts", "example.test,a b", expected_status=2)
+                         "--role=admin", "--hosts", "example.test,a b", expected_status=2)
     assert '"a b"' in result.stderr and not any(scratch_directory.iterdir())

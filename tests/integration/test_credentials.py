@@ -33,7 +33,7 @@ def list_accepting_nodes(cluster: Cluster, credentials: Path) -> list[str]:
 def test_refused_client_learns_the_cause(cluster: Cluster, scratch_directory: Path) -> None:
     directory = cluster.directory / "credentials"
     run_caldera("credentials", "create", "admin", "--dir", scratch_directory)
-    run_caldera("credentials", "create", "laptop", "--dir", directory)
+    run_caldera("credentials", "create", "laptop", "--role=admin", "--dir", directory)
     for refused, status in ((directory / "client.pem", 1), (directory / "gateway-0.pem", 1),
                             (directory / "authority.pem", 2), (scratch_directory / "admin.pem", 2),
                             ("laptop", 2)):
@@ -113,3 +113,9 @@ def test_restore_keeps_a_later_revocation(start_cluster) -> None:
 
     wait_until(lambda: not list_accepting_nodes(cluster, directory / "leaked.pem"),
                "every node refuses the credential")
+
+
+def test_name_without_a_role_gets_no_credentials(scratch_directory: Path) -> None:
+    result = run_caldera("credentials", "create", "gateway-0", "hv7", "--dir", scratch_directory,
+                         expected_status=2)
+    assert "--role" in result.stderr and not any(scratch_directory.iterdir())

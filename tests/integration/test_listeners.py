@@ -73,7 +73,7 @@ def check_nbd_listener(address: tuple[str, int], export_name: str) -> None:
 
 @pytest.mark.sanitized
 def test_every_listener_needs_credentials(cluster: Cluster, scratch_directory: Path) -> None:
-    run_caldera("credentials", "create", "--dir", scratch_directory, "foreign")
+    run_caldera("credentials", "create", "--dir", scratch_directory, "--role=admin", "foreign")
     cluster.run("volume", "create", "vm", "--size", "1M")
     extra_ports = {"metadata": {API_PORT}, "gateway": {NBD_PORT}}
     for name, node in cluster.get_nodes().items():

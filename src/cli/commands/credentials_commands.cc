@@ -129,7 +129,7 @@ void add_credentials_commands(Command& program) {
                 "The directory of the cluster's authority.pem, which is created if it is missing")
       .add_optional_text("--role", arguments.role,
                          "admin, metadata, storage, gateway or worker. The default is ROLE for the "
-                         "name ROLE-NUMBER, and otherwise admin")
+                         "name ROLE-NUMBER, and admin for the name client")
       .add_optional_text("--hosts", arguments.hosts,
                          "Comma-separated DNS names and IP addresses for HTTPS and NBD over TLS");
   group.add_command("list", "List the credentials that the running nodes use", run_list);

@@ -16,7 +16,8 @@ def run_extra_metadata_node(cluster: Cluster, name: str,
     known_host = cluster.get_nodes()[cluster.get_node_names("metadata")[-1]]["host"]
     host = f"{known_host.rpartition('.')[0]}.{100 + index}"
     if not (cluster.directory / f"credentials/{name}.pem").exists():
-        run_caldera("credentials", "create", name, "--dir", cluster.directory / "credentials")
+        run_caldera("credentials", "create", name, "--role=metadata",
+                    "--dir", cluster.directory / "credentials")
     config = {"name": name, "address": f"{host}:7400", "source_host": host, "data_dir": name,
               "credentials": f"credentials/{name}.pem",
               "metadata_addresses": [f"{known_host}:7400"]}

@@ -15,7 +15,7 @@ class ConfigTest : public DirectoryFixture {
  protected:
   void SetUp() override {
     DirectoryFixture::SetUp();
-    ASSERT_TRUE(create_credential_files(directory, {"node"}));
+    ASSERT_TRUE(create_credential_files(directory, {"node"}, {}, Role::kAdmin));
   }
 
   // Loads the keys of every role, with `overrides` added or replaced.
@@ -127,10 +127,10 @@ TEST_F(ConfigTest, CredentialsShareOneAuthorityAndAreNeverReplaced) {
   }
   const rpc::Credentials first = rpc::load_credentials(directory / "node.pem").value();
   for (const char* name : {"node", "authority", "../escape"}) {
-    EXPECT_FALSE(create_credential_files(directory, {"second", name}));
+    EXPECT_FALSE(create_credential_files(directory, {"second", name}, {}, Role::kAdmin));
     EXPECT_FALSE(is_present(directory / "second.pem"));
   }
-  ASSERT_TRUE(create_credential_files(directory, {"second"}));
+  ASSERT_TRUE(create_credential_files(directory, {"second"}, {}, Role::kAdmin));
   EXPECT_EQ(rpc::load_credentials(directory / "second.pem").value().authority_certificate,
             first.authority_certificate);
 }

@@ -49,15 +49,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Simulation
 
-These seeds fail at commit 769a0e2, and have not been analyzed. Any change redraws the schedules, so they replay only there.
-
-| Symptom | Seeds |
-|---|---|
-| Four fragments stay missing unreported; probably the delayed edit that is fixed | 5209283 |
-| A recovery stays unfinished | 5207550, 7016808 |
-
-In seed 7016808 a client keeps the identity of a cluster on blank disks. In 5207550 a shard never leaves `STATE_AWAITING_GROUPS`.
-
 The injector loses no metadata disk among substitutes outside the last round. No seed slices a request or restores a backup. Any
 `ENOSPC` on disks of up to 4 MiB is excused, and one unreadable map page or block of zeros excuses every `EIO`.
 

@@ -70,8 +70,9 @@ Server::Server(Runtime runtime, ServerOptions options)
   handle(kGetRevocations, [this](const proto::GetRevocationsRequest& /*request*/) {
     return get_revocations(state_->network);
   });
-  handle(RawMethod{kPing.id}, [](const IncomingMessage& /*request*/, Responder responder) {
-    responder.send_response({});
+  // The echo of a padded request tests large packets in both directions.
+  handle(RawMethod{kPing.id}, [](const IncomingMessage& request, Responder responder) {
+    responder.send_response({.body = request.body});
   });
   handle(kKeepAlive, [](const Received<proto::KeepAliveRequest>& /*request*/) {});
 }

@@ -76,9 +76,10 @@ def test_cluster_78_percent_full_takes_overwrites_during_and_after_a_pause(start
 
     def is_degraded() -> bool:
         """With 11 usable hosts, one late heartbeat makes the health unavailable."""
-        health = cluster.get_status()["health"]
-        assert health != "ok"
-        return health == "degraded"
+        status = cluster.get_status()
+        has_late_heartbeat = status["usable_host_count"] < 11
+        assert status["health"] == ("unavailable" if has_late_heartbeat else "degraded")
+        return not has_late_heartbeat
 
     wait_until(is_degraded, "health is degraded")
     cluster.resume_nodes(*paused_names)

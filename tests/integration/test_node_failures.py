@@ -6,6 +6,7 @@ import re
 import shutil
 import threading
 import time
+import warnings
 
 import pytest
 
@@ -277,7 +278,7 @@ def check_restart_traffic(cluster: Cluster) -> bool:
     logs = "".join(cluster.read_logs().values())
     down_names = set(re.findall(r"storage node is down: name=(\S+)", logs))
     if outage_seconds >= REPAIR_DELAY_SECONDS or down_names != {"storage-0"}:
-        print(f"no valid restart: {outage_seconds=}, {down_names=}")
+        warnings.warn(f"no valid restart: {outage_seconds=}, {down_names=}")
         cluster.stop_all()
         return False
     # The node holds about 25 MiB.
@@ -286,7 +287,7 @@ def check_restart_traffic(cluster: Cluster) -> bool:
 
 
 def test_restart_of_a_storage_node_moves_almost_nothing(start_cluster):
-    wait_until(lambda: check_restart_traffic(start_cluster()), "a restart precedes the repair")
+    assert any(check_restart_traffic(start_cluster()) for _ in range(2))
 
 
 def test_lost_storage_node_is_rebuilt_while_hundreds_of_volumes_are_busy(cluster, record_property):

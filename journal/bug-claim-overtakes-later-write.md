@@ -39,8 +39,13 @@ and rewrites its file 5 times.
 not detected. Clock rates that differ by over 0.1% shift the comparison by the excess.
 
 A valid first write is refused if it is issued while the relay is down or paused, and the source has also written in that time: nothing records
-their order. After a restart, the same holds for a guest that is stopped by a signal, or is in another network namespace. A libvirt domain keeps
-its socket when a request fails, so the write after `virsh resume` counts as new, unless the killed relay had received it.
+their order. After a restart, the same holds for a guest that is stopped by a signal, or is in another network namespace.
+
+A libvirt domain reconnects while an error pauses it, and then looks idle. After one restart of the relay, the write that follows `virsh resume` is
+refused. After a second one, it counts as new (`known_issues/test_libvirt_domain.py`).
+
+A claim within the 0.5 s displaces the source even if its guest has exited. The relay drops that guest's write, unless it has received `DISC`
+(`known_issues/test_delayed_claim.py`).
 
 **Tests.** `RelayClaimTest`, `DelayedWriteCompletesAMigrationIfTheSourceStaysStopped`, `test_delayed_writes.py`, `test_replaced_relay.py`,
 `test_migration_faults.py`.

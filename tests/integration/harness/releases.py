@@ -14,12 +14,12 @@ RELEASE_DIRECTORY = Path(os.environ.get("CALDERA_RELEASE_DIRECTORY",
 
 
 @contextlib.contextmanager
-def run_release(version: str, directory: Path) -> Iterator[Cluster]:
+def run_release(version: str, directory: Path, **options: object) -> Iterator[Cluster]:
     cluster = Cluster(directory, RELEASE_DIRECTORY / version / "caldera")
     if not cluster.binary.exists():
         pytest.skip(f"{cluster.binary} does not exist")
     try:
-        cluster.start_all(**DEFAULT_OPTIONS)
+        cluster.start_all(**DEFAULT_OPTIONS | options)
         yield cluster
     finally:
         cluster.stop_all()

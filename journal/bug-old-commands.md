@@ -1,12 +1,17 @@
-# Commands of 0.2.0 change a finalized cluster (open)
+# Commands of 0.2.0 changed a finalized cluster
 
-Found by a model testing upgrades. `node drain`, `volume create`, `volume rename` and `volume-group set` of 0.2.0 succeed
+Found by a model testing upgrades. `node drain`, `volume create`, `volume rename` and `volume-group set` of 0.2.0 succeeded
 at format version 3, with the checks of 0.2.0.
 
-**Cause.** Only `ClusterClient::apply_view` checks the format version, and these commands need no view. The server cannot
-refuse them, because neither the handshake nor a frame names the caller's release.
+**Cause.** Only `ClusterClient::apply_view` checked the format version, and these commands need no view. Neither the handshake
+nor a frame named the caller's release.
 
-**Options.** No fix has been tried. A refusal of requests without a request index would also fail a new command that
-overlaps the finalization. A new ALPN version would identify the caller, but `ForwardRequest` must then pass it on.
+**Fix.** A request's header carries its sender's newest format version, in the upper half of the lane. A metadata node refuses an
+administrator's method to a sender that does not support the cluster's format. Release 0.2.0 only tests that field for the two bulk
+lanes, so requests on those omit the version, and are not checked.
 
-**Test.** `test_old_command_fails_after_the_finalization` in `known_issues/test_old_commands.py`.
+A refusal of requests without a request index was rejected: it would also fail a new command that overlaps the finalization.
+
+**Test.** `test_old_commands.py`.
+
+Release 0.2.0 forwards no management request, so `ForwardRequest` needs no check.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/protobuf.h"
 #include "metadata/cluster/cluster_service.h"
 #include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/replica_supervisor.h"
@@ -17,6 +18,7 @@
 #include "metadata/storage_node_exchange.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/history_methods.h"
+#include "rpc/revocation_list.h"
 #include "rpc/server.h"
 
 namespace caldera {
@@ -65,7 +67,10 @@ class MetadataNode {
              .summarize_gateway_links =
                  [this](ShardId shard) { return shard_server_->summarize_gateway_links(shard); },
              .get_cluster_uuid = [this] { return cluster_machine_.get_state().cluster_uuid; }}),
-        server_(runtime) {}
+        server_(runtime, {.get_format_version = [this] {
+                  return std::max(cluster_machine_.get_format_version(),
+                                  cluster_.get_format_version());
+                }}) {}
 
   Task<Status> run(Disk& disk, Future<Status> termination) {
     TaskScope tasks;
@@ -109,6 +114,7 @@ class MetadataNode {
     tasks.spawn(follow_revocations());
     tasks.spawn(load_storage_nodes_from_peers(
         cluster_, [this] { return shard_server_->list_replica_addresses(); }));
+    tasks.spawn(store_revocations());
     tasks.spawn(fence_earlier_generations(cluster_,
                                           std::bind_front(&MetadataNode::find_group, this),
                                           options_.cluster.requires_witnesses));
@@ -129,6 +135,9 @@ class MetadataNode {
       };
     }
     CO_ASSIGN_OR_RETURN(host_, co_await raft::Host::open(runtime_, disk, server_, options_.raft));
+    CO_ASSIGN_OR_RETURN(const auto revocations, parse_message<rpc::proto::RevocationList>(
+                                                    to_bytes(host_->get_stored_revocations())));
+    runtime_.network.add_revocations(rpc::decode_revocations(revocations));
     CO_ASSIGN_OR_RETURN(
         cluster_group_,
         host_->open_group(kClusterGroupId, cluster_machine_,
@@ -186,6 +195,15 @@ class MetadataNode {
     while (true) {
       runtime_.network.add_revocations(cluster_machine_.get_state().revocations);
       co_await cluster_machine_.wait_for_change(Instant::max());
+    }
+  }
+
+  // A node outside the cluster group has no other copy when it starts without reaching that group.
+  Task<> store_revocations() {
+    while (true) {
+      co_await cluster_.wait_for_view(Instant::max());
+      host_->store_revocations(
+          rpc::encode_revocations(runtime_.network.get_revocations()).SerializeAsString());
     }
   }
 

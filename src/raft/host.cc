@@ -75,6 +75,12 @@ class SharedLogHost final : public Host {
     store_->raise_format_version(version);
   }
 
+  void store_revocations(std::string revocations) override {
+    store_->store_revocations(std::move(revocations));
+  }
+
+  const std::string& get_stored_revocations() const override { return store_->get_revocations(); }
+
   Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
 
  private:

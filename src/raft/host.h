@@ -62,6 +62,10 @@ class Host {
   // Soon raises the disk to `version`, which a process without replicas learns from no group.
   virtual void raise_format_version(FormatVersion version) = 0;
 
+  // Soon replaces the serialized revocations on the disk, if they differ. A blank disk has none.
+  virtual void store_revocations(std::string revocations) = 0;
+  virtual const std::string& get_stored_revocations() const = 0;
+
   // Resumes when the disk has failed or is full. The Host then acknowledges nothing more, and the
   // process must exit with this error.
   virtual Task<Error> wait_for_failure() = 0;

@@ -1,5 +1,6 @@
 #include "raft/store.h"
 
+#include "base/log.h"
 #include "raft/blob_io.h"
 #include "raft/write_record.h"
 
@@ -128,6 +129,13 @@ void Store::raise_format_version(FormatVersion version) {
   request_checkpoint();
 }
 
+void Store::store_revocations(std::string revocations) {
+  if (revocations != revocations_) {
+    revocations_ = std::move(revocations);
+    request_checkpoint();
+  }
+}
+
 Task<> Store::run_checkpoints() {
   const auto draw_rewrite_time = [&] {
     return get_time() + random_.draw_duration(kMaxRewriteInterval / 2, kMaxRewriteInterval);
@@ -162,6 +170,7 @@ Task<Status> Store::write_checkpoint(bool rewrites_all_blobs) {
 
   proto::CheckpointHeader header;
   header.set_version(kFormatVersion);
+  header.set_revocations(revocations_);
   for (auto& [id, capture] : captures) {
     proto::CheckpointHeader::Group& description = *header.add_groups();
     description.set_id(id);
@@ -182,6 +191,9 @@ Task<Status> Store::write_checkpoint(bool rewrites_all_blobs) {
   checkpoint.header = header.SerializeAsString();
   checkpoint.format_version = requested_format_version_;
   CO_RETURN_IF_ERROR(co_await log_->commit_checkpoint(std::move(checkpoint)));
+  if (std::exchange(durable_revocations_, header.revocations()) != header.revocations()) {
+    log_info("raft_revocations_stored");
+  }
 
   schedule_checkpoint();
   is_checkpoint_requested_ |= !rewrites_all_blobs && log_->needs_checkpoint();

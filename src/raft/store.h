@@ -82,6 +82,10 @@ class Store {
   // release does not support `version`.
   void raise_format_version(FormatVersion version);
 
+  // Starts a checkpoint that holds `revocations`, unless they are unchanged.
+  void store_revocations(std::string revocations);
+  const std::string& get_revocations() const { return revocations_; }
+
   // Ends all activity, so that clients can be destroyed.
   void stop() {
     tasks_.cancel_all();
@@ -136,6 +140,8 @@ class Store {
   wal::LogPosition next_checkpoint_position_ = 0;
   bool is_checkpoint_requested_ = false;
   FormatVersion requested_format_version_ = kFormatVersion1;
+  std::string revocations_;
+  std::string durable_revocations_;
   Callback report_durable_writes_{[this] { report_durable_writes(); }};
   WaitQueue checkpoint_requested_;
   TaskScope tasks_;

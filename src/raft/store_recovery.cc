@@ -104,6 +104,7 @@ Task<Status> Store::load_checkpoint() {
     co_return make_error(ErrorCode::kCorrupt, "the Raft checkpoint is malformed: blob_count={}",
                          checkpoint.blobs.size());
   }
+  durable_revocations_ = revocations_ = header.revocations();
   auto blobs = checkpoint.blobs.begin();
   for (const proto::CheckpointHeader::Group& description : header.groups()) {
     GroupRecord& group = groups_[description.id()];

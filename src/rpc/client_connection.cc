@@ -1,6 +1,7 @@
 #include "rpc/client_connection.h"
 
 #include "base/counters.h"
+#include "base/format_version.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "base/units.h"
@@ -290,7 +291,11 @@ FrameHeader ClientConnection::prepare_request(RawMethod method, uint64_t request
       stream_->require_peer_role(server_roles_);
     }
   }
-  return {.method_id = method.id, .request_id = request_id, .lane = lane_};
+  return {.method_id = method.id,
+          .request_id = request_id,
+          .lane = lane_,
+          .newest_format_version =
+              static_cast<uint16_t>(is_bulk_lane(lane_) ? 0 : kNewestFormatVersion)};
 }
 
 bool ClientConnection::can_write() const {

@@ -31,6 +31,9 @@ struct FrameHeader {
   uint32_t payload_size = 0;
   uint32_t body_checksum = 0;
   Lane lane = Lane::kForeground;  // Of a request.
+  // Of a request's sender. 0 up to release 0.2.0, and on the bulk lanes, because that release reads
+  // both fields as the lane.
+  uint16_t newest_format_version = 0;
 
   size_t get_content_size() const { return size_t{body_size} + payload_size; }
 };

@@ -10,7 +10,7 @@
 namespace caldera::rpc {
 
 // Each lane to a server has its own connection. The values are part of the wire format.
-enum class Lane : uint32_t {
+enum class Lane : uint16_t {
   kForeground,  // Small messages that a client's I/O waits for.
   kBulk,        // Transfers that no client's I/O waits for.
 

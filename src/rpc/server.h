@@ -7,6 +7,7 @@
 #include <memory>
 #include <type_traits>
 
+#include "base/format_version.h"
 #include "rpc/method.h"
 #include "rpc/responder.h"
 #include "runtime/runtime.h"
@@ -17,6 +18,10 @@ namespace caldera::rpc {
 struct ServerOptions {
   // Closes every connection until Network::are_revocations_loaded(). For a role without a disk.
   bool requires_revocations = false;
+
+  // Optional. Returns the cluster's version. A command that does not support it may call only the
+  // methods that are open to further roles.
+  std::function<FormatVersion()> get_format_version;
 
   size_t max_connection_count = 32768;
 

@@ -12,6 +12,18 @@ constexpr size_t kMaxExemptRequestSize = 4 * kKiB;
 const Counter kRequestsRejected("rpc_requests_rejected");
 const Counter kRequestsDenied("rpc_requests_denied");
 
+// A command of an earlier release lacks the safety checks that the cluster's format needs.
+Status check_caller_format(const FrameHeader& header, FormatVersion cluster_version) {
+  if (is_bulk_lane(header.lane) ||
+      cluster_version <= std::max<FormatVersion>(header.newest_format_version, kFormatVersion2)) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnsupported,
+                    "the cluster has format version {}, which the caller's release does not "
+                    "support: install a newer release",
+                    cluster_version);
+}
+
 }  // namespace
 
 void Responder::send_response(const OutgoingMessage& response) {
@@ -191,6 +203,11 @@ Result<ServedMethod*> ServerConnection::find_method(uint16_t method_id) {
   ServedMethod* const method = server_.methods[method_id].get();
   const Role role = responder_context_->caller_role;
   if ((method->caller_roles & to_role_set(role)) != 0) {
+    if (server_.options.get_format_version && method->caller_roles == kPrivilegedRoles &&
+        role != Role::kMetadata) {
+      RETURN_IF_ERROR(
+          check_caller_format(reader_.get_header(), server_.options.get_format_version()));
+    }
     return method;
   }
   kRequestsDenied.add();

@@ -9,6 +9,7 @@ import pytest
 from harness.api import ApiClient
 from harness.client import Client
 from harness.cluster import Cluster, run_caldera
+from harness.firewall import CAN_PARTITION, drop_packets
 from harness.load import create_populated_volume
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
 from harness.waiting import wait_until
@@ -119,3 +120,18 @@ def test_name_without_a_role_gets_no_credentials(scratch_directory: Path) -> Non
     result = run_caldera("credentials", "create", "gateway-0", "hv7", "--dir", scratch_directory,
                          expected_status=2)
     assert "--role" in result.stderr and not any(scratch_directory.iterdir())
+
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
+def test_restarted_metadata_node_refuses_a_revoked_credential(start_cluster) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 8})
+    directory = cluster.directory / "credentials"
+    cluster.run("credentials", "create", "leaked", "--role=admin", "--dir", directory)
+    cluster.run("credentials", "revoke", directory / "leaked.pem", "--force", "--yes")
+    log_path = cluster.directory / "logs/metadata-7.log"
+    wait_until(lambda: "raft_revocations_stored" in log_path.read_text(), "the disk has it")
+    with drop_packets(cluster, ["metadata-7"], cluster.get_node_names("metadata")[:7]):
+        cluster.kill_nodes("metadata-7")
+        cluster.start_nodes("metadata-7")
+
+        assert not list_accepting_nodes(cluster, directory / "leaked.pem")

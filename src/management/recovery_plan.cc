@@ -7,6 +7,7 @@
 #include "management/history_status.h"
 #include "management/json.h"
 #include "management/layout_planner.h"
+#include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/witnesses.h"
 #include "protocol/group_layout.h"
 #include "protocol/history_methods.h"
@@ -73,6 +74,40 @@ Status check_metadata_releases(const ReplicaSurvey& survey) {
                     kFormatVersion3, format_name_list(addresses));
 }
 
+// Returns an upper bound for the index of the last command that clients may have seen in `replica`.
+uint64_t estimate_served_index(const ReplicaReport& replica) {
+  if (replica.is_provisional() && raft::get_generation(replica.last_index()) != 0) {
+    return 0;  // Its own recovery is unfinished.
+  }
+  // Without a commit in the leader's term, a restarted replica has not applied its whole log.
+  const bool has_applied_log = !replica.leader_address().empty() &&
+                               !replica.term_starts().empty() &&
+                               replica.last_term() == replica.hard_state().term() &&
+                               replica.commit_index() >= replica.term_starts().rbegin()->index();
+  return has_applied_log ? replica.confirmed_index() : replica.last_index();
+}
+
+// Returns the replicas of a recovered shard that its `layout` omits, and that have changes after
+// `source_index`, which the recovery has given up. No leader overwrites them.
+ReplicaSurvey select_returned_replicas(const ReplicaSurvey& survey,
+                                       const proto::GroupLayout& layout, uint64_t source_index) {
+  ReplicaSurvey result;
+  for (const std::string& address : std::views::keys(survey.hosts)) {
+    const ReplicaReport* const replica = survey.find_replica(address, layout.id());
+    if (replica == nullptr || has_replica_at(layout, address) ||
+        raft::get_generation(replica->last_index()) >=
+            raft::get_generation(layout.layout_version())) {
+      continue;
+    }
+    if (estimate_served_index(*replica) > source_index) {
+      raft::proto::HostReport host;
+      *host.add_replicas() = *replica;
+      result.hosts.emplace(address, std::move(host));
+    }
+  }
+  return result;
+}
+
 class RecoveryPlanner {
  public:
   RecoveryPlanner(Context context, const MetadataBackup* backup, bool is_restore)
@@ -91,6 +126,7 @@ class RecoveryPlanner {
       CO_RETURN_IF_ERROR(co_await find_forgotten_shards());
     }
     CO_RETURN_IF_ERROR(plan_.backup == nullptr ? Status() : check_backup_origin());
+    CO_RETURN_IF_ERROR(co_await find_returned_replicas());
     plan_.request.set_generation(last_generation_ + 1);
     for (uint32_t id = 0; id < group_count_; ++id) {
       CO_RETURN_IF_ERROR(plan_group(id));
@@ -213,6 +249,55 @@ class RecoveryPlanner {
     co_return Status();
   }
 
+  // Continuing from them gives up the changes of a working shard. So they are used only if the
+  // command has no other purpose.
+  Task<Status> find_returned_replicas() {
+    bool has_other_purpose = false;
+    for (uint32_t id = 0; id < group_count_; ++id) {
+      CO_ASSIGN_OR_RETURN(const bool is_recovered, needs_recovery(id));
+      has_other_purpose |= is_recovered;
+    }
+    if (has_other_purpose) {
+      co_return Status();
+    }
+    for (ShardId shard(1); shard.value < group_count_; shard = shard + 1) {
+      if (histories_.at(shard.value).phase() != proto::RECOVERY_PHASE_SUSPENDED) {
+        continue;
+      }
+      const proto::GroupLayout& layout = layouts_.at(shard.value);
+      if (select_returned_replicas(survey_, layout, 0).hosts.empty()) {
+        continue;
+      }
+      CO_RETURN_IF_ERROR(check_metadata_releases(survey_));
+      CO_ASSIGN_OR_RETURN(const proto::RecoverySourceIndex source,
+                          co_await context_.cluster.call_shard(
+                              shard, methods::kGetRecoverySource, proto::GetRecoverySourceRequest(),
+                              {.deadline = get_time() + context_.query_timeout}));
+      if (ReplicaSurvey replicas = select_returned_replicas(survey_, layout, source.index());
+          source.has_index() && !replicas.hosts.empty()) {
+        CO_RETURN_IF_ERROR(check_single_history(replicas));
+        returned_replicas_[shard.value] = std::move(replicas);
+      }
+    }
+    co_return Status();
+  }
+
+  // The present members stay, so that the new generation fences them.
+  void plan_return(uint32_t id, std::vector<std::string>& members) {
+    const ReplicaSurvey& replicas = returned_replicas_.at(id);
+    const ReplicaReport* const newest = replicas.find_newest_replicas().at(id);
+    for (const std::string& address : std::views::keys(replicas.hosts)) {
+      members.push_back(address);
+      if (replicas.find_replica(address, id) == newest) {
+        plan_.groups.push_back({ShardId(id), RecoverySource::kReplica, address});
+      }
+    }
+    plan_.consequences.push_back(fmt::format(
+        "{} continues from the returned replica at {}, whose log ends at index {}. EVERY CHANGE "
+        "SINCE ITS EARLIER RECOVERY IS LOST.",
+        format_group(id), plan_.groups.back().address, newest->last_index()));
+  }
+
   bool is_in_backup(uint32_t id) const {
     return plan_.backup != nullptr && id < plan_.backup->pieces.size();
   }
@@ -272,8 +357,11 @@ class RecoveryPlanner {
                         "no metadata node with an undamaged disk answers: start them, on blank "
                         "disks if their own are lost");
     }
-    ASSIGN_OR_RETURN(const bool is_recovered, needs_recovery(id));
-    if (is_recovered) {
+    ASSIGN_OR_RETURN(bool is_recovered, needs_recovery(id));
+    if (returned_replicas_.contains(id)) {
+      is_recovered = true;
+      plan_return(id, members);
+    } else if (is_recovered) {
       RecoveredGroup& group = plan_.groups.emplace_back(choose_source(id, members));
       if (needs_position_limit(group)) {
         group.position_limit = witnessed_positions_[id];
@@ -394,6 +482,7 @@ class RecoveryPlanner {
   std::map<uint32_t, proto::GroupLayout> layouts_;
   std::map<uint32_t, uint64_t> witnessed_positions_;  // The highest ones.
   std::map<uint32_t, const ReplicaReport*> newest_replicas_;
+  std::map<uint32_t, ReplicaSurvey> returned_replicas_;
   std::map<uint32_t, proto::HistoryStatus> histories_;  // Of the groups that have a leader.
 };
 

@@ -24,9 +24,10 @@ namespace {
 
 // These neither show nor change a volume, so they work on a history that is
 // rolled back or unconfirmed. Shard::find_garbage() and renew_session() have their own checks.
+// ListReferences is not among them: a storage node concludes from it whether its disk is an old
+// copy.
 constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetShardStatistics.id,
-                                        methods::kListReferences.id, methods::kRenewSession.id,
-                                        methods::kReportMissing.id};
+                                        methods::kRenewSession.id, methods::kReportMissing.id};
 
 // If a rollback of all metadata disks undid one of these management changes unnoticed, a name would
 // refer to other data, or later requests could destroy data that the change preserves.
@@ -275,6 +276,8 @@ void ShardServer::register_management_methods() {
   route_query(methods::kListLinks, queries::list_links);
   route_command(methods::kRestorePins, commands::kRestorePins);
   route_command(methods::kSeverParents, commands::kSeverParents);
+  route_command(methods::kRestoreParents, commands::kRestoreParents);
+  route_query(methods::kGetRecoverySource, queries::get_recovery_source);
 }
 
 }  // namespace caldera

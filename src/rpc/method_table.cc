@@ -131,6 +131,8 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {706, "ListLinks"},
     {707, "RestorePins"},
     {708, "SeverParents"},
+    {709, "RestoreParents"},
+    {710, "GetRecoverySource"},
     {720, "GetClusterSummary"},
     {721, "ReserveGeneration"},
     {722, "RenewGeneration"},

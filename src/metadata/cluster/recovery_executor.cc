@@ -227,17 +227,27 @@ class Reconciliation {
     co_return Status();
   }
 
+  // Also reverts what an earlier recovery has concluded from other states of the shards.
   Task<Status> restore_missing_pins() {
     for (const auto& [clone, entry] : links_) {
       const auto& [shard, link] = entry;
-      if (pins_.contains(clone) || from_proto(link.parent()).is_severed()) {
+      const auto pin = pins_.find(clone);
+      const bool is_pinned = pin != pins_.end() && !pin->second.second.is_release_deferred();
+      const bool is_severed = from_proto(link.parent()).is_severed();
+      if (is_severed ? link.severed_parent_map() == 0 : is_pinned) {
         continue;
       }
       proto::ParentLinks request;
       *request.add_links() = link;
+      if (is_severed) {
+        request.mutable_links(0)->mutable_parent()->set_map(link.severed_parent_map());
+      }
       CO_ASSIGN_OR_RETURN(const auto lost, co_await call_group(ShardId(link.parent().shard()),
                                                                methods::kRestorePins, request));
-      if (!lost.links().empty()) {
+      if (is_severed && lost.links().empty()) {
+        log_info("the parent of a clone is restored", {{"shard", shard}, {"volume", clone}});
+        CO_RETURN_IF_ERROR(co_await call_group(shard, methods::kRestoreParents, request));
+      } else if (!is_severed && !lost.links().empty()) {
         log_error("the parent of a clone is lost", {{"shard", shard}, {"volume", clone}});
         CO_RETURN_IF_ERROR(co_await call_group(shard, methods::kSeverParents, lost));
       }
@@ -245,9 +255,10 @@ class Reconciliation {
     co_return Status();
   }
 
+  // The shards defer the releases until reclamation resumes.
   Task<Status> release_unused_pins() {
     for (const auto& [clone, entry] : pins_) {
-      if (!links_.contains(clone)) {
+      if (!links_.contains(clone) && !entry.second.is_release_deferred()) {
         proto::UnpinSnapshotsRequest request;
         request.add_clones(clone);
         CO_RETURN_IF_ERROR(co_await call_group(entry.first, methods::kUnpinSnapshots, request));

@@ -64,6 +64,9 @@ void History::apply_change(const proto::ChangeHistoryRequest& change) {
   if (change.has_phase_change() && phase_change.expected() == get_phase() && !is_outdated) {
     record_.set_phase(phase_change.next());
   }
+  if (!is_reclamation_suspended()) {
+    record_.clear_source_index();
+  }
   if (phase_change.records_suspension()) {
     record_.set_suspension_position(get_position());
   }

@@ -67,6 +67,14 @@ class History {
   // has given up the states that they identify.
   void start_generation(uint32_t generation);
 
+  // Returns HistoryRecord::source_index for the generation that the current command starts.
+  // Repeated recoveries from the shard's own replicas keep that of the first.
+  uint64_t get_source_index(bool is_restore) const {
+    return record_.has_source_index() && !is_restore ? record_.source_index()
+                                                     : previous_position_ - record_.offset();
+  }
+  void set_source_index(uint64_t index) { record_.set_source_index(index); }
+
  private:
   proto::HistoryRecord record_;
   uint64_t previous_position_ = 0;  // Valid while a command is applied.

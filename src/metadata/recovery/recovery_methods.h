@@ -28,5 +28,9 @@ inline constexpr rpc::Method<proto::ChangeHistoryRequest, proto::Empty> kChangeS
 inline constexpr rpc::Method<proto::ListLinksRequest, proto::ListLinksResponse> kListLinks{706};
 inline constexpr rpc::Method<proto::ParentLinks, proto::ParentLinks> kRestorePins{707};
 inline constexpr rpc::Method<proto::ParentLinks, proto::Empty> kSeverParents{708};
+// Release 0.2.0 lacks these.
+inline constexpr rpc::Method<proto::ParentLinks, proto::Empty> kRestoreParents{709};
+inline constexpr rpc::Method<proto::GetRecoverySourceRequest, proto::RecoverySourceIndex>
+    kGetRecoverySource{710};
 
 }  // namespace caldera::methods

@@ -13,9 +13,11 @@ constexpr Duration kTransferTimeout = 20s;
 // Commits wait while a page is serialized.
 constexpr size_t kPageSize = 256 * kKiB;
 
-std::string encode_first_command(ShardId group, proto::BeginRecoveryRequest recovery) {
-  if (group != ShardId()) {
+std::string encode_first_command(const proto::StartGenerationRequest& request) {
+  proto::BeginRecoveryRequest recovery = request.recovery();
+  if (request.group() != 0) {
     recovery.clear_groups();
+    recovery.set_is_restore(request.is_restore());
     return encode_command(commands::kStartGeneration.type, recovery);
   }
   proto::ClusterCommand command;
@@ -122,7 +124,7 @@ Task<Result<proto::Empty>> StateTransferService::start_generation(
     }
     transfers_.erase(request.transfer_id());
   }
-  start.command = encode_first_command(id, request.recovery());
+  start.command = encode_first_command(request);
   CO_RETURN_IF_ERROR(co_await group.start_generation(std::move(start)));
   if (id == ShardId()) {
     group.set_recorded_generation(generation);  // By its first command.

@@ -77,6 +77,7 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
                                          .release_count = record.release_count()});
   if (header.has_parent()) {
     map.parent = from_proto(header.parent());
+    map.severed_parent_map = MapId(record.severed_parent_map());
   }
   for (const proto::Measurement& measurement : record.measurements()) {
     map.measurements[Version(measurement.version())] = measurement;
@@ -208,9 +209,9 @@ Status restore_record(ShardState& state, std::string_view bytes) {
       restore_attachment(state, record.attachment());
       return {};
     case records::CheckpointRecord::kPin:
-      state.pins.insert(
-          VolumeId(record.pin().clone()),
-          {MapId(record.pin().map()), Version(record.pin().version()), record.pin().size_bytes()});
+      state.pins.insert(VolumeId(record.pin().clone()),
+                        {MapId(record.pin().map()), Version(record.pin().version()),
+                         record.pin().size_bytes(), record.pin().is_release_deferred()});
       return {};
     case records::CheckpointRecord::kResponse:
       state.responses.push_back(std::make_shared<CachedResponse>(record.response().request_id(),

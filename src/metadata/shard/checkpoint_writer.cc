@@ -63,6 +63,7 @@ CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
   *output.mutable_root() = make_map_root(map, Version(), map.tail.size());
   output.set_block_count(map.block_count);
   output.set_pin_owner(map.pin_owner.value);
+  output.set_severed_parent_map(map.severed_parent_map.value);
   output.set_holder(map.holder.value);
   output.set_release_count(map.release_count);
   output.set_chain_depth(map.chain_depth);
@@ -166,6 +167,7 @@ CheckpointRecord make_record(VolumeId clone, const PinState& pin) {
   output.set_map(pin.map.value);
   output.set_version(pin.version.value);
   output.set_size_bytes(pin.size_bytes);
+  output.set_is_release_deferred(pin.is_release_deferred);
   return record;
 }
 

@@ -29,6 +29,7 @@ Result<proto::Empty> start_generation(ShardState& state,
                                       const proto::BeginRecoveryRequest& request);
 Result<proto::ParentLinks> restore_pins(ShardState& state, const proto::ParentLinks& request);
 Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& request);
+Result<proto::Empty> restore_parents(ShardState& state, const proto::ParentLinks& request);
 
 // session_commands.cc
 Result<proto::OpenSessionResponse> open_session(ShardState& state,
@@ -178,6 +179,7 @@ inline constexpr Command kChangeHistory{50, change_history};
 inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2};
 inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
 inline constexpr Command kSeverParents{53, sever_parents, kFormatVersion2};
+inline constexpr Command kRestoreParents{54, restore_parents, kFormatVersion3};
 inline constexpr Command kRetainSources{60, retain_sources};
 inline constexpr Command kReleaseSources{61, release_sources};
 inline constexpr Command kCloseRequests{70, close_requests, kFormatVersion3};
@@ -225,6 +227,7 @@ inline constexpr std::tuple kAllCommands{
     kResizeRanges,
     kResizeVolumes,
     kResolveSnapshots,
+    kRestoreParents,
     kRestorePins,
     kRetainSources,
     kRetireNodes,

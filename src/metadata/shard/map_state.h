@@ -67,7 +67,8 @@ struct MapState {
   uint64_t block_count = 0;  // Entries lie below this block.
   uint64_t range_block_count = 0;
   std::optional<MapReference> parent;
-  VolumeId pin_owner;  // For a clone: the name of its pin on `parent`. Otherwise 0.
+  VolumeId pin_owner;        // For a clone: the name of its pin on `parent`. Otherwise 0.
+  MapId severed_parent_map;  // The former `parent->map` of a severed parent, if known. Otherwise 0.
   // An upper bound for the number of ancestors, once the flattenings in progress have ended. It
   // omits those from proto::shard_log::ResizeRanges.
   uint32_t chain_depth = 0;

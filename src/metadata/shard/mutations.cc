@@ -80,6 +80,7 @@ bool erase_pin(ShardState& state, VolumeId clone) {
 std::optional<MapId> release_parent(ShardState& state, MapState& map) {
   const std::optional<MapReference> parent = std::exchange(map.parent, std::nullopt);
   const VolumeId pin_owner = std::exchange(map.pin_owner, VolumeId());
+  map.severed_parent_map = MapId();
   if (!parent) {
     return std::nullopt;
   }

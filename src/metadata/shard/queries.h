@@ -37,6 +37,8 @@ Result<proto::FindSnapshotSetResponse> find_snapshot_set(
 Result<proto::ListLinksResponse> list_links(const ShardState& state,
                                             const proto::ListLinksRequest& request,
                                             size_t page_size);
+Result<proto::RecoverySourceIndex> get_recovery_source(
+    const ShardState& state, const proto::GetRecoverySourceRequest& request);
 
 // Calls `visit_item(key, value)`, which returns an item count, for the keys above `start_after`
 // until the counts reach `page_size`. Returns the last visited key, or 0 if no key is left.

@@ -28,8 +28,22 @@ bool try_restore_pin(ShardState& state, const proto::ParentLink& link) {
   if (const VolumeId clone(link.clone()); !state.pins.contains(clone)) {
     state.pins.insert(clone, {parent.map, parent.version, (*map)->block_count * kBlockSize});
     retain_version(state, parent.map, parent.version);
+  } else {
+    state.pins.get_mutable(clone).is_release_deferred = false;
   }
   return true;
+}
+
+void release_deferred_pins(ShardState& state) {
+  std::vector<VolumeId> clones;
+  for (const auto& [clone, pin] : state.pins) {
+    if (pin->is_release_deferred) {
+      clones.push_back(clone);
+    }
+  }
+  for (const VolumeId clone : clones) {
+    release_pin(state, clone);
+  }
 }
 
 // The cluster group may have lost their operations. One that it still has then fails to publish.
@@ -61,7 +75,11 @@ void skip_lost_versions(ShardState& state) {
 
 Result<proto::Empty> change_history(ShardState& state, const proto::ChangeHistoryRequest& request) {
   const bool was_reconciling = state.history.is_reconciling();
+  const bool was_suspended = state.history.is_reclamation_suspended();
   state.history.apply_change(request);
+  if (was_suspended && !state.history.is_reclamation_suspended()) {
+    release_deferred_pins(state);
+  }
   // The pins are restored by now, and no session has opened yet.
   if (was_reconciling && !state.history.is_reconciling() &&
       state.format_version >= kFormatVersion3) {
@@ -73,7 +91,9 @@ Result<proto::Empty> change_history(ShardState& state, const proto::ChangeHistor
 Result<proto::Empty> start_generation(ShardState& state,
                                       const proto::BeginRecoveryRequest& request) {
   state.format_version = std::max(state.format_version, kFormatVersion2);
+  const uint64_t source_index = state.history.get_source_index(request.is_restore());
   state.history.start_generation(request.generation());
+  state.history.set_source_index(source_index);
   while (!state.sessions.empty()) {
     proto::CloseSessionRequest close;
     close.set_session(state.sessions.begin()->first.value);
@@ -116,12 +136,28 @@ Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& 
     if (const MapState* const found = state.maps.find(MapId(link.map()));
         found != nullptr && found->parent) {
       MapState& map = modify_map(state, found->id);
+      if (state.format_version >= kFormatVersion3 && !map.parent.value().is_severed()) {
+        map.severed_parent_map = map.parent.value().map;
+      }
       map.parent.value().map = MapId();
       ++map.edit_count;
       clones.insert(map.pin_owner);
     }
   }
   detach_if(state, [&](VolumeId volume) { return clones.contains(volume); });
+  return proto::Empty();
+}
+
+Result<proto::Empty> restore_parents(ShardState& state, const proto::ParentLinks& request) {
+  for (const proto::ParentLink& link : request.links()) {
+    if (const MapState* const found = state.maps.find(MapId(link.map()));
+        found != nullptr && found->severed_parent_map != MapId()) {
+      MapState& map = modify_map(state, found->id);
+      map.parent.value().map = std::exchange(map.severed_parent_map, MapId());
+      map.measurements.clear();  // They omit the inherited blocks.
+      ++map.edit_count;
+    }
+  }
   return proto::Empty();
 }
 

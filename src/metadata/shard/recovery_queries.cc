@@ -6,8 +6,10 @@ Result<proto::ListLinksResponse> list_links(const ShardState& state,
                                             const proto::ListLinksRequest& request,
                                             size_t page_size) {
   proto::ListLinksResponse response;
-  const auto add_pin = [&](VolumeId clone, const PinState& /*pin*/) {
-    response.add_links()->set_clone(clone.value);
+  const auto add_pin = [&](VolumeId clone, const PinState& pin) {
+    proto::ParentLink& link = *response.add_links();
+    link.set_clone(clone.value);
+    link.set_is_release_deferred(pin.is_release_deferred);
     return 1;
   };
   const auto add_map = [&](MapId id, const MapState& map) {
@@ -16,6 +18,7 @@ Result<proto::ListLinksResponse> list_links(const ShardState& state,
       link.set_clone(map.pin_owner.value);
       link.set_map(id.value);
       *link.mutable_parent() = to_proto(*map.parent);
+      link.set_severed_parent_map(map.severed_parent_map.value);
     }
     return 1;
   };
@@ -25,6 +28,15 @@ Result<proto::ListLinksResponse> list_links(const ShardState& state,
           : visit_page(state.maps, MapId(request.start_after()), page_size, add_map));
   for (const NodeId node : state.retired_nodes) {
     response.add_retired_nodes(node.value);
+  }
+  return response;
+}
+
+Result<proto::RecoverySourceIndex> get_recovery_source(
+    const ShardState& state, const proto::GetRecoverySourceRequest& /*request*/) {
+  proto::RecoverySourceIndex response;
+  if (state.history.get_record().has_source_index()) {
+    response.set_index(state.history.get_record().source_index());
   }
   return response;
 }

@@ -88,6 +88,7 @@ struct PinState {
   MapId map;
   Version version;
   uint64_t size_bytes = 0;
+  bool is_release_deferred = false;  // Until reclamation resumes.
 };
 
 struct CachedResponse {

@@ -239,8 +239,15 @@ Result<proto::PinSnapshotsResponse> pin_snapshots(ShardState& state,
 
 Result<proto::Empty> unpin_snapshots(ShardState& state,
                                      const proto::UnpinSnapshotsRequest& request) {
+  // Another recovery may return the clone's shard to a state that needs the pin.
+  const bool defers_release =
+      state.format_version >= kFormatVersion3 && state.history.is_reclamation_suspended();
   for (const uint64_t clone : request.clones()) {
-    release_pin(state, VolumeId(clone));
+    if (defers_release && state.pins.contains(VolumeId(clone))) {
+      state.pins.get_mutable(VolumeId(clone)).is_release_deferred = true;
+    } else {
+      release_pin(state, VolumeId(clone));
+    }
   }
   return proto::Empty();
 }

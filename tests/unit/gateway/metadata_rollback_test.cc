@@ -1,4 +1,6 @@
 // All metadata nodes start on old or blank disks, and later on their current ones.
+#include "chunk/failure_domain_map.h"
+#include "management/attachments.h"
 #include "management/upgrade.h"
 #include "management/volumes.h"
 #include "protocol/cluster_management_methods.h"
@@ -46,6 +48,32 @@ TEST_P(DiskReturnTest, RollbackOfOneWriteIsReportedAndDeletesNothing) {
 
   expect_block_after_return(current_images, 'b');
   EXPECT_TRUE(wait_for_reply(stalled));
+}
+
+// The old disks reference fragments that have been deleted since.
+TEST_F(MetadataRollbackTest, OldDisksDoNotMakeStorageDisksUnconfirmed) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  const Images old_images = save_images();
+  ASSERT_TRUE(run(management::detach_volumes(cluster->make_context(), {kVolume})));
+  ASSERT_TRUE(run(management::delete_volumes(cluster->make_context(), {kVolume})));
+  run_for(60s);
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  restart_nodes(NodeRole::kStorage);
+  run_for(10s);
+  expect_problem(Health::kUnavailable, "was rolled back");
+  restart_nodes(NodeRole::kMetadata, current_images);
+  run_for(30s);
+
+  ClusterClient& client = cluster->make_context().cluster;
+  client.track_storage_nodes();
+  ASSERT_TRUE(run(client.refresh_view()));
+  ASSERT_FALSE(client.get_storage_nodes().empty());
+  for (const auto& [id, node] : client.get_storage_nodes()) {
+    EXPECT_FALSE(is_unconfirmed(node.info)) << node.info.name();
+  }
 }
 
 TEST_F(MetadataRollbackTest, OldDisksServeNothingUntilStorageNodesAnswer) {

@@ -127,6 +127,29 @@ TEST_F(RecoveryFencingTest, ForcedQuorumFailsIfTheGroupsHaveServedSinceItsPlan) 
   EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
 }
 
+// Only the cluster group's witnesses contradict the plan.
+TEST_F(RecoveryFencingTest, RecoveryThatOnlyTheClusterGroupGivesUpCanBeRepeated) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'b'));
+  run_for(1s);
+  apply_to_nodes({3, 4, 5, 6}, &Process::pause);
+  run_for(5s);
+  RecoveryPlan plan = execute(plan_forced_quorum, nullptr);
+  for (RecoveredGroup& group : std::span(plan.groups).subspan(1)) {
+    group.position_limit = UINT64_MAX;
+  }
+  apply_to_nodes({3, 4, 5, 6}, &Process::resume);
+  create_volume("later");
+
+  EXPECT_TRUE(
+      has_error(run(execute_recovery(cluster->make_context(), plan)), ErrorCode::kConflict));
+  run_for(60s);
+  restart_client();
+  force_quorum();
+  resume_and_expect_consistency();
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('b'));
+}
+
 TEST_F(RecoveryFencingTest, DuplicateResumptionDoesNotEndTheSuspensionOfALaterRecovery) {
   start_cluster();
   back_up();

@@ -1,0 +1,192 @@
+// A shard's own disks return after its recovery from a backup, and before reclamation resumes.
+#include "management/flatten.h"
+#include "protocol/volume_methods.h"
+#include "unit/gateway/grown_cluster_fixture.h"
+
+namespace caldera::management {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// kVolume is in shard 1, which keeps working. "remote" is in shard 2, which is lost.
+class SecondRecoveryTest : public GrownClusterFixture {
+ protected:
+  void create_clone_beside(const std::string& volume, const std::string& neighbor) {
+    execute(create_snapshots, {{volume, "image"}});
+    execute(clone_volumes_in_shard, {volume, "image"}, {"clone"}, {.neighbor = neighbor});
+  }
+
+  void recover_from_backup() {
+    run_for(5s);
+    execute(execute_recovery, execute(plan_forced_quorum, &backup));
+  }
+
+  void recover_on_blank_disks() {
+    run_for(1s);
+    own_images = save_images();
+    replace_metadata_disks(kShardNodes, make_blank_images());
+    recover_from_backup();
+  }
+
+  void recover_on_other_nodes() {
+    run_for(1s);
+    apply_to_nodes(kShardNodes, &Process::crash);
+    recover_from_backup();
+  }
+
+  void recover_on_own_disks() {
+    replace_metadata_disks(kShardNodes, own_images);
+    run_for(10s);
+    force_quorum();
+  }
+
+  // Leaves block 1 of "remote" at 'b' on the stopped nodes, and at 'c' in the recovered shard.
+  void diverge_on_other_nodes() {
+    const nbd::Uri uri = start_cluster_with_remote_shard();
+    back_up();
+    ASSERT_TRUE(write_block(connect(uri), 1, 'b'));
+    recover_on_other_nodes();
+    ASSERT_TRUE(write_block(open_volume("remote"), 1, 'c'));
+  }
+
+  // Leaves the clone in shard 2 as the only holder of a block 'a' of shard 1.
+  void create_clone_of_deleted_volume() {
+    ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+    create_clone_beside(kVolume, "remote");
+    execute(detach_volumes, {kVolume});
+    execute(delete_volumes, {kVolume});
+  }
+
+  size_t count_maps(ShardId shard) {
+    return run(cluster->make_context().cluster.call_shard(shard, methods::kListMaps,
+                                                          proto::ListMapsRequest()))
+        ->maps_size();
+  }
+
+  const Indexes kShardNodes{3, 4, 5};
+  Images own_images;
+};
+
+TEST_F(SecondRecoveryTest, SeveredCloneRegainsItsParent) {
+  const nbd::Uri uri = start_cluster_with_remote_shard();
+  back_up();
+  ASSERT_TRUE(write_block(connect(uri), 0, 'b'));
+  create_clone_beside("remote", kVolume);
+  recover_on_blank_disks();
+  nbd::Client& client = open_volume("clone");
+  ASSERT_EQ(read_block(client, 0), kIoError);
+  ASSERT_TRUE(write_block(client, 1, 'c'));
+
+  recover_on_own_disks();
+  EXPECT_EQ(read_block(client, 0), make_block('b'));
+  execute(delete_volumes, {"remote"});
+  resume_and_expect_consistency();
+  restart_nodes(NodeRole::kGateway);
+  nbd::Client& reopened = open_volume("clone");
+  EXPECT_EQ(read_block(reopened, 0), make_block('b'));
+  EXPECT_EQ(read_block(reopened, 1), make_block('c'));
+}
+
+TEST_F(SecondRecoveryTest, ReturnedCloneKeepsItsParent) {
+  start_cluster_with_remote_shard();
+  back_up();
+  create_clone_of_deleted_volume();
+  recover_on_blank_disks();
+
+  recover_on_own_disks();
+  resume_and_expect_consistency();
+  EXPECT_EQ(read_block(open_volume("clone"), 0), make_block('a'));
+}
+
+TEST_F(SecondRecoveryTest, CloneThatWasFlattenedBetweenTheRecoveriesKeepsItsParent) {
+  start_cluster_with_remote_shard();
+  create_clone_of_deleted_volume();
+  back_up();
+  recover_on_blank_disks();
+  execute(start_flattening, {"clone"});
+  execute(wait_until_flattened, {"clone"});
+  run_for(60s);
+
+  recover_on_own_disks();
+  resume_and_expect_consistency();
+  EXPECT_EQ(read_block(open_volume("clone"), 0), make_block('a'));
+}
+
+TEST_F(SecondRecoveryTest, ParentOfALostCloneIsReleasedWhenReclamationResumes) {
+  start_cluster_with_remote_shard();
+  back_up();
+  create_clone_of_deleted_volume();
+  recover_on_blank_disks();
+  run_for(60s);
+  EXPECT_EQ(count_maps(ShardId(1)), 1);
+
+  resume_and_expect_consistency();
+  EXPECT_EQ(count_maps(ShardId(1)), 0);
+}
+
+TEST_F(SecondRecoveryTest, ShardContinuesFromReturnedNodesOnce) {
+  diverge_on_other_nodes();
+  nbd::Client& fenced = open_volume("remote");
+  apply_to_nodes(kShardNodes, &Process::restart);
+  run_for(10s);
+  EXPECT_EQ(read_block(fenced, 1), make_block('c'));
+
+  EXPECT_THAT(force_quorum().consequences, Contains(HasSubstr("from the returned replica")));
+  EXPECT_FALSE(write_block(fenced, 1, 'x'));
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));
+  run_for(10s);
+  EXPECT_TRUE(force_quorum().groups.empty());
+  resume_and_expect_consistency();
+}
+
+TEST_F(SecondRecoveryTest, ShardContinuesFromOneReturnedNode) {
+  diverge_on_other_nodes();
+  apply_to_nodes({4}, &Process::restart);
+  run_for(10s);
+  force_quorum();
+  nbd::Client& client = open_volume("remote");
+  EXPECT_EQ(read_block(client, 1), make_block('b'));
+  ASSERT_TRUE(write_block(client, 1, 'd'));
+
+  apply_to_nodes({3, 5}, &Process::restart);
+  run_for(10s);
+  EXPECT_TRUE(force_quorum().groups.empty());
+  EXPECT_EQ(read_block(client, 1), make_block('d'));
+}
+
+TEST_F(SecondRecoveryTest, RecoveryOfAnotherGroupLeavesReturnedNodesUnused) {
+  diverge_on_other_nodes();
+  apply_to_nodes(kShardNodes, &Process::restart);
+  replace_metadata_disks({0, 1}, make_blank_images());
+  run_for(10s);
+  ASSERT_FALSE(force_quorum().groups.empty());
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('c'));
+
+  force_quorum();
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));
+}
+
+TEST_F(SecondRecoveryTest, NodesThatReturnAfterReclamationHasResumedAreIgnored) {
+  diverge_on_other_nodes();
+  execute(resume_reclamation);
+  back_up();
+  restore_group(ShardId(1));  // Suspends reclamation in both shards.
+  apply_to_nodes(kShardNodes, &Process::restart);
+  run_for(10s);
+  EXPECT_TRUE(force_quorum().groups.empty());
+}
+
+TEST_F(SecondRecoveryTest, ReturnedNodesWithDisksFromBeforeTheBackupAreIgnored) {
+  const nbd::Uri uri = start_cluster_with_remote_shard();
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(connect(uri), 1, 'b'));
+  back_up();
+  recover_on_other_nodes();
+  replace_metadata_disks(kShardNodes, old_images);
+  run_for(10s);
+  EXPECT_TRUE(force_quorum().groups.empty());
+}
+
+}  // namespace
+}  // namespace caldera::management

@@ -12,3 +12,4 @@ could pass against such a list.
 **Tests.** `MetadataRollbackTest.OldDisksDoNotMakeStorageDisksUnconfirmed` and `test_retention_after_rollback.py`.
 
 **Cost.** A storage node that starts while a shard is halted counts as reconciling until that shard serves, as with a shard without a leader.
+`dev up`, `node wait` and `cluster wait` accept such a node meanwhile. The first version of the fix lacked that, and `dev up` hung on a rollback.

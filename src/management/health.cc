@@ -87,10 +87,11 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
       continue;
     }
     if (node.is_reconciling) {
-      names_by_problem[{"These storage nodes count as down until they have compared their disks "
-                        "with every shard",
-                        "If this lasts, check their network to the metadata nodes"}]
-          .push_back(node.name);
+      names_by_problem
+          [{"These storage nodes count as down until they have compared their disks "
+            "with every shard",
+            "If this lasts while all shards serve, check their network to the metadata nodes"}]
+              .push_back(node.name);
       continue;
     }
     if (node.maintenance_end_time) {

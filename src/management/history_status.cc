@@ -109,6 +109,11 @@ Task<Result<HistoryStatus>> load_history_status(Context context, proto::GroupLay
 
 void assess_histories(const std::vector<HistoryStatus>& histories, ClusterStatus& status) {
   assess_states(histories, status);
+  status.has_unconfirmed_history =
+      std::ranges::none_of(histories, may_be_new_cluster) &&
+      !std::ranges::all_of(histories, [](const HistoryStatus& history) {
+        return history.state() == HistoryStatus::STATE_CURRENT;
+      });
   for (const HistoryStatus& history : histories) {
     assess_foreign_nodes(history, status);
     if (history.has_lagging_witnesses()) {

@@ -101,7 +101,8 @@ Status check_ready(const ClusterStatus& status,
   }
   std::multimap<std::string_view, std::string_view> running_addresses;  // By name.
   for (const NodeInfo& node : status.nodes) {
-    if (node.is_up) {
+    // A storage node cannot compare its disk with a shard that is not confirmed.
+    if (node.is_up || (node.is_reconciling && status.has_unconfirmed_history)) {
       running_addresses.emplace(node.name, node.rpc_address);
     }
   }

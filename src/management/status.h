@@ -41,9 +41,10 @@ struct ClusterStatus {
   uint64_t tail_entry_count = 0;
   uint64_t volume_count = 0;
   uint32_t shard_count = 0;
-  FormatVersion format_version = 0;    // The active one, or 0 if it is unknown.
-  bool is_metadata_available = false;  // Whether every group has a leader.
-  uint32_t usable_host_count = 0;      // Hosts with a storage node that is active and up.
+  FormatVersion format_version = 0;      // The active one, or 0 if it is unknown.
+  bool is_metadata_available = false;    // Whether every group has a leader.
+  bool has_unconfirmed_history = false;  // Whether a group has halted, or awaits its witnesses.
+  uint32_t usable_host_count = 0;        // Hosts with a storage node that is active and up.
 
   // How many more failures leave all data readable, writes possible, and the metadata available.
   uint32_t tolerated_data_failure_count = 0;

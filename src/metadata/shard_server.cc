@@ -22,12 +22,11 @@
 namespace caldera {
 namespace {
 
-// These neither show nor change a volume, so they work on a history that is
-// rolled back or unconfirmed. Shard::find_garbage() and renew_session() have their own checks.
-// ListReferences is not among them: a storage node concludes from it whether its disk is an old
-// copy.
+// These neither show nor change a volume, so they work on a history that is rolled back or
+// unconfirmed. Shard::find_garbage(), list_references() and renew_session() have their own checks.
 constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetShardStatistics.id,
-                                        methods::kRenewSession.id, methods::kReportMissing.id};
+                                        methods::kListReferences.id, methods::kRenewSession.id,
+                                        methods::kReportMissing.id};
 
 // If a rollback of all metadata disks undid one of these management changes unnoticed, a name would
 // refer to other data, or later requests could destroy data that the change preserves.

@@ -454,6 +454,9 @@ Task<Result<proto::ListReferencesResponse>> Shard::list_references(
   CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
   const Semaphore::Permit permit = co_await reference_scans_.acquire();
   co_await yield_to_loop();
+  // The node concludes from the list whether its disk is an old copy. A shard that has never had a
+  // volume may lack the storage nodes for a confirmation.
+  CO_RETURN_IF_ERROR(check_serving(/*needs_current_history=*/get_state().last_identifier != 0));
   co_return queries::list_references(get_state(), request,
                                      kScannedChunksPerItem * options_.page_size);
 }

@@ -442,6 +442,15 @@ void HistoryGuard::update_publication_lag() {
 }
 
 Task<> HistoryGuard::transfer_leadership() {
+  // Failed witnesses count as down at about this time, and no successor would reach them either.
+  if (status_.has_lagging_witnesses()) {
+    co_await sleep_for(kTransferInterval);
+    std::ignore = co_await cluster_.refresh_view(get_time() + kTransferInterval);
+    update_publication_lag();
+    if (!status_.has_lagging_witnesses()) {
+      co_return;
+    }
+  }
   raft::GroupStatus status = group_.replica.get_status();
   std::erase_if(status.members, [&](const raft::MemberStatus& member) {
     return member.address == status.leader || member.is_learner || !member.is_reachable;

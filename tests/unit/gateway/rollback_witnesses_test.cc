@@ -246,6 +246,23 @@ TEST_F(RollbackWitnessesTest, ADiscardNeedsOnlyTheRunningWitnesses) {
   EXPECT_EQ(read_block(connect(attach_volume(kVolume)), 0), make_block(0));
 }
 
+TEST_F(RollbackWitnessesTest, LeadershipStaysIfTheWitnessesHaveFailed) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  for (int phase = 0; phase < 10; ++phase) {
+    ASSERT_TRUE(write_block(client, 0, 'a'));
+    for (simulation::Node* node :
+         cluster->get_nodes(NodeRole::kStorage) | std::views::drop(kMaxSilentWitnessCount)) {
+      node->process.crash();
+    }
+    ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize)));
+    run_for(5s);
+    restart_nodes(NodeRole::kStorage);
+    run_for(20s + phase * 130ms);
+  }
+  EXPECT_EQ(get_counter("log.leadership_leaves_a_node_that_cannot_reach_its_witnesses"), 0);
+}
+
 TEST_F(RollbackWitnessesTest, AnIdleVolumeOpensWhileNoLeaderCanPublish) {
   GatewayFixture::start_cluster();
   ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"other"}, kMiB)));

@@ -13,3 +13,6 @@ A job with too few nodes stores the targets that have one.
 **Test.** `test_moved_disk_repair.py`.
 
 **Cost.** One more fragment is copied for each such chunk, and each repair chooses one more node.
+
+A model testing this fix showed that after two simultaneous failures, the second fragment went to a down node, which failed both.
+Such a fragment is now left to the next job (`test_moved_disk_double_failure.py`).

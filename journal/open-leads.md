@@ -45,6 +45,12 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A path between group members that drops only large packets may never replace the holder.
 - On a full cluster, compactions and destages may be unable to replace a late node (`move_fragments`).
 - A flattening that inherits a lost block may copy one step again every 2 s. That at depth 16 may fill the cluster.
+- After a gateway's restart during a cut, `safe-to-stop` approved for 17 s. A worker's links to storage nodes are not checked.
+- A guest in a frozen cgroup counts as idle. A restart of libvirtd just after a relay's may leave a domain paused.
+- `chain_depth` may stop being an upper bound after a partial flattening skips an ancestor that was flattened meanwhile.
+- Above about 600 nodes, leaders of the cluster group may replace each other before any counts failed storage nodes as down.
+- A second restart of a relay, before an idle guest of 0.2.0 has reconnected, may refuse that guest during a migration.
+- `ALeaderThatStartedWithoutTheClusterGroupIsReplaced` probably no longer needs the transfer that it is named for.
 - No tester has run over 128 GiB of real data in one volume.
 
 ## Simulation

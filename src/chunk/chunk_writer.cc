@@ -305,13 +305,16 @@ Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chun
   const FragmentMask targets =
       select_fragments([&](uint32_t index) { return !fragments[index].empty(); });
   FragmentMask omitted = 0;
+  bool has_working_node = false;
   for (FragmentMask unplaced = targets; const uint32_t index : list_fragments(targets)) {
     unplaced &= ~to_fragment_mask(index);
     const NodeId preferred = destination != NodeId() ? destination : chunk.placement[index];
     const Result<NodeId> node = nodes_.accepts_writes(preferred)
                                     ? Result<NodeId>(preferred)
                                     : upload.choose_replacement(index, unplaced);
-    if (node) {
+    // A node that counts as down must not fail the fragments that have a working one.
+    if (node && (!has_working_node || nodes_.accepts_writes(*node))) {
+      has_working_node |= nodes_.accepts_writes(*node);
       upload.redirect_fragment(index, *node);
       continue;
     }

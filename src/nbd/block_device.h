@@ -71,6 +71,9 @@ class BlockDevice {
     return make_error(ErrorCode::kUnsupported, "the device does not identify connections");
   }
 
+  // Called with the header of each standard request.
+  virtual void record_request() {}
+
   // Called with the header of a valid modification, before its payload is received.
   virtual void record_modification_request() {}
 

@@ -38,7 +38,7 @@ bool DiskClaimant::record_write_request() {
   return true;
 }
 
-void DiskClaimant::record_read_request() {
+void DiskClaimant::record_request() {
   if (clock_) {
     clock_->record_request();
   }

@@ -65,12 +65,13 @@ class Relay::RemoteDevice final : public BlockDevice {
 
   const DeviceInfo& get_info() const override { return info_; }
 
-  void start_read(Operation operation) override {
+  void record_request() override {
     if (claimant_) {
-      claimant_->record_read_request();
+      claimant_->record_request();
     }
-    tasks_.spawn(run_read(std::move(operation)));
   }
+
+  void start_read(Operation operation) override { tasks_.spawn(run_read(std::move(operation))); }
 
   void start_write(Operation operation, Buffer data) override {
     tasks_.spawn(run_write(std::move(operation), std::move(data)));

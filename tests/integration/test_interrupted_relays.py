@@ -106,3 +106,20 @@ def test_only_guest_writes_after_a_relay_pause_during_its_resize(start_cluster):
 
         outputs = [proxy.result(), guest.run_io("write 0 4k")]
         assert all("wrote" in output for output in outputs), outputs
+
+
+def test_destination_writes_long_after_its_reconnection(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source = Client(cluster.create_attached_volume("vm", MIB))
+    source.write(0, b"before")
+    with run_guest(attach_for_qemu(cluster)) as destination:
+        restart_relay(cluster)
+        os.write(destination.stdin.fileno(), b"map\n")
+        assert "at offset 0" in read_output(destination)
+        time.sleep(3)
+        source.write(0, b"last")
+        source.handle.shutdown()
+        time.sleep(2)
+
+        output = write_pattern(destination, 1)
+        assert "wrote" in output, output

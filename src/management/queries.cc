@@ -15,6 +15,7 @@ Task<Result<std::string>> query_through_follower(rpc::Client& rpc, std::vector<A
   for (size_t attempt = 0; get_time() + kPingTimeout < deadline; ++attempt) {
     const rpc::proto::Ping ping;
     std::vector<Task<Result<rpc::Received<rpc::proto::Ping>>>> pings;
+    pings.reserve(replicas.size());
     for (const Address& replica : replicas) {
       pings.push_back(rpc.call(replica, rpc::kPing, ping, {},
                                {.timeout = kPingTimeout, .lane = rpc::Lane::kControl}));

@@ -14,3 +14,18 @@ cores. No run had an error or a wrong read.
 
 The median falls by 7%. The last run waited 8 s for the host's CPUs, and the p99 varies too much to compare. The cost has not
 been attributed to single fixes.
+
+With witnessed writes and confirmed reads, by the same method:
+
+| Commit | Operations for each core-second | Write p50 / p99, ms | Read p50 / p99, ms |
+|---|---|---|---|
+| 769a0e2 (0.2.0) | 14,891 | 7.2 / 2,013 | 0.88 / 1,879 |
+| | 14,214 | 8.4 / 23 | 1.06 / 8.5 |
+| | 15,695 | 6.9 / 12 | 0.74 / 6.8 |
+| 9088b04 | 10,894 | 9.4 / 440 | 2.56 / 130 |
+| | 10,432 | 10.6 / 41 | 3.05 / 16 |
+| | 10,833 | 9.7 / 17 | 2.72 / 7.2 |
+
+The median falls by 27%. The second pair waited for the host's CPUs. For each operation, the metadata nodes take 23 µs instead of 9,
+and the storage nodes 37 instead of 28. Messages rise from 0.46 to 0.86, and durable disk writes from 0.13 to 0.21. An earlier
+version, 08749c3, cost only 16%, but had a read p50 of 6.1 ms.

@@ -11,7 +11,9 @@ tails, and writes of data wait as on a full cluster.
 
 **Test.** `SpaceTest.ReplacedDiskIsRebuiltInAFullClusterWithManySmallTails`.
 
-**Cost.** Such a cluster gives `ENOSPC` sooner, by the space that it could not keep anyway. Gateways do not know each other's sums.
+**Cost.** Such a cluster gives `ENOSPC` sooner, by the space that it could not keep anyway. Gateways do not know each other's sums,
+so the bug remains with several (`SmallTailsOfManyGatewaysLeaveTheReserveForRepair`). With 400 tails on 1, 2, 3 and 8 simulated gateways,
+0, 26, 292 and 270 chunks were degraded after a minute.
 
 **Open.** The chunk still takes 88 KiB (`test_small_tails_take_little_space`). These were compared on paper:
 

@@ -91,7 +91,8 @@ def test_dirty_bitmap_after_a_flattening_has_only_the_changes(cluster, flattened
     assert count_dirty_bytes(uri, "first") == BLOCK_SIZE
     cluster.run("volume", "flatten", "vm", "--wait")
 
-    assert count_dirty_bytes(uri, "first") == BLOCK_SIZE, "inherited blocks count as dirty"
+    for base in ("first", "between"):
+        assert count_dirty_bytes(uri, base) == BLOCK_SIZE, "inherited blocks count as dirty"
 
 
 def test_increment_follows_the_rename_of_its_base_volume(cluster, scratch_directory):

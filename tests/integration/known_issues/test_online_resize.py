@@ -73,11 +73,15 @@ def test_disk_with_an_offset_grows(cluster):
 
 
 @expect_failure("the destination keeps the size of its NBD handshake")
-def test_disk_grows_during_a_migration(cluster):
+@pytest.mark.parametrize("has_started", [True, False], ids=["running", "waiting"])
+def test_disk_grows_during_a_migration(cluster, has_started):
     with (run_qemu(cluster.attach("vm", "--format=qemu")) as source,
           run_qemu(cluster.attach("vm", "--format=qemu") + " -incoming defer") as destination):
-        source.start_slow_migration(destination)
+        if has_started:
+            source.start_slow_migration(destination)
         result = resize_guest(cluster, source)
+        if not has_started:
+            source.start_slow_migration(destination)
         source.finish_migration(destination)
 
         assert result.returncode == 0 or "migration" in result.stderr, result.stderr

@@ -82,7 +82,7 @@ class GrownClusterFixture : public DisasterRecoveryTest {
     node.process.crash();
     node.process.start([&node, options](Runtime runtime) {
       auto scope = std::make_unique<TaskScope>();
-      scope->spawn(expect_no_exit(run_metadata_node(runtime, *node.monitored_disk, options)));
+      scope->spawn(expect_no_exit(runtime, *node.monitored_disk, options));
       return scope;
     });
   }
@@ -93,8 +93,10 @@ class GrownClusterFixture : public DisasterRecoveryTest {
   FormatVersion initial_format_version = kNewestFormatVersion;  // Of start_small_cluster().
 
  private:
-  static Task<> expect_no_exit(Task<Status> node) {
-    const Status status = co_await node;
+  static Task<> expect_no_exit(Runtime runtime, Disk& disk, MetadataOptions options) {
+    // `runtime.network` would keep its revocations across a restart.
+    simulation::MonitoredNetwork network(runtime.network, {});
+    const Status status = co_await run_metadata_node({network, runtime.random}, disk, options);
     ADD_FAILURE() << (status ? "a metadata node exited" : status.error().message);
   }
 };

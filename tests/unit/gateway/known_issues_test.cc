@@ -2,7 +2,11 @@
 // expectation in EXPECT_NONFATAL_FAILURE fails, and a fix removes that wrapper.
 #include <gtest/gtest-spi.h>
 
+#include "management/credentials.h"
+#include "rpc/builtin_methods.h"
+#include "rpc/revocation_list.h"
 #include "unit/gateway/fault_fixture.h"
+#include "unit/gateway/grown_cluster_fixture.h"
 
 namespace caldera {
 namespace {
@@ -35,6 +39,77 @@ TEST_F(KnownIssueTest, FiveIntactReplicasHaveAQuorumAfterVacancies) {
 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered(client, nbd::Command::kWrite, 0, kBlockSize)),
                           "is_answered");
+}
+
+TEST_F(KnownIssueTest, HandshakeOutlastsAMetadataOutage) {
+  start_cluster({.metadata_node_count = 1});
+  const auto connect_during_outage = [&](Duration duration) {
+    Process& client = cluster->get_client();
+    auto& result = client.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
+    get_process(NodeRole::kMetadata).crash();
+    client.spawn(
+        store_result(nbd::Client::connect(client.get_runtime().network, volume_uri), result));
+    run_for(duration);
+    get_process(NodeRole::kMetadata).restart();
+    run_for(30s);
+    return result.value().has_value();
+  };
+  ASSERT_TRUE(connect_during_outage(4min));
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"unopened"}, kMiB)));
+  volume_uri = attach_volume("unopened");
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(connect_during_outage(6min)), "connect_during_outage");
+}
+
+using GrownClusterKnownIssueTest = management::GrownClusterFixture;
+
+TEST_F(GrownClusterKnownIssueTest, RestartedShardServesWithoutTheClusterGroup) {
+  nbd::Client& client = connect(start_cluster_with_remote_shard());
+  apply_to_nodes({0, 1, 2}, &Process::crash);
+  run_for(10s);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  apply_to_nodes({3, 4, 5}, &Process::crash);
+  apply_to_nodes({3, 4, 5}, &Process::restart);
+  const Reply& reply = start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.has_value()), "reply");
+  apply_to_nodes({0, 1, 2}, &Process::restart);
+  EXPECT_TRUE(wait_for_reply(reply));
+}
+
+Task<Result<Revocations>> load_revocations(management::Context context, Address address) {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context.cluster.get_rpc().call(address, rpc::kGetRevocations, {}, {},
+                                                              {.timeout = 5s}));
+  co_return rpc::decode_revocations(response.body);
+}
+
+TEST_F(GrownClusterKnownIssueTest, CompletedRevocationSurvivesAPowerLoss) {
+  start_small_cluster();
+  simulation::Node& node = cluster->get_node(NodeRole::kMetadata, 6);
+  const Revocations stored{.serial_numbers = {1}};
+  const Revocations recent{.serial_numbers = {2}};
+  const auto is_enforced = [&](const Revocations& revocations) {
+    const auto response = run(load_revocations(cluster->make_context(), get_address(6)));
+    return response.value().includes(revocations);
+  };
+  reconfigure_node(6, get_address(6), {get_address(0), get_address(1), get_address(2)});
+  run_for(10s);
+  execute(management::revoke_credentials, stored, /*is_forced=*/true);
+  run_for(30s);
+  node.disk->set_latency(10s, 10s);
+  execute(management::revoke_credentials, recent, /*is_forced=*/true);
+  ASSERT_TRUE(is_enforced(recent));
+  node.process.lose_power();
+  apply_to_nodes({0, 1, 2, 3, 4, 5}, &Process::crash);
+  node.disk->set_latency(1ms, 1ms);
+  node.process.restart();
+  run_for(30s);
+  restart_client();
+  ASSERT_TRUE(is_enforced(stored));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_enforced(recent)), "is_enforced");
 }
 
 }  // namespace

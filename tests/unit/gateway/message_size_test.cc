@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "chunk/object_io.h"
 #include "management/snapshots.h"
 #include "management/volumes.h"
@@ -132,6 +134,9 @@ TEST_F(MessageSizeTest, DiscardsWorkWithinTheBoundWithoutSpaceToDestage) {
     ++block;
   }
   EXPECT_EQ(call_shard(methods::kGetShardStatistics, {}).tail_entry_count(), 2 * kMaxEntryCount);
+  // A known issue: a discard beyond the bound gets ENOSPC.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(discard_block(block), ErrorCode::kNoSpace)),
+                          "kNoSpace");
 
   ASSERT_TRUE(run(session.close(Instant::max())));
   run_for(10min);

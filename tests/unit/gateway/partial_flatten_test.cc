@@ -1,5 +1,6 @@
 // Volumes that continue in a child map, after a narrowing or a rollback, and have older snapshots.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -151,6 +152,19 @@ TEST_F(PartialFlattenTest, NarrowedVolumeIsBilledForItsOwnBlocks) {
             expected);
   EXPECT_EQ(run(management::list_cluster_usage(cluster->make_context())).value().back().figures,
             expected);
+}
+
+// A known issue: the version in which a narrowing leaves its map counts as a deleted snapshot.
+TEST_F(PartialFlattenTest, UsageOfANarrowedVolumeListsNoDeletedSnapshot) {
+  write_blocks(0, 16, 'a');
+  create_snapshot("first");
+  write_blocks(16, 176, 'b');
+  wait_for_narrowing();
+  run_for(1min);
+
+  const auto rows = run(management::list_usage(cluster->make_context(), kVolume)).value();
+  const ptrdiff_t deleted_count = std::ranges::count_if(rows, &management::Usage::is_deleted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deleted_count, 0), "deleted_count");
 }
 
 TEST_F(PartialFlattenTest, CopiedBlocksAreBilledAfterAPartialFlattening) {

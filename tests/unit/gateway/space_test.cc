@@ -1,7 +1,9 @@
 // Clusters that are nearly full, with the production code and the default options of every role.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fault_fixture.h"
+#include "management/attachments.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
 #include "management/snapshots.h"
@@ -28,7 +30,7 @@ class SpaceTest : public FaultFixture {
   void start_nodes(uint32_t node_count, uint64_t disk_size, uint32_t large_disk_count = 0) {
     simulation::ClusterConfiguration configuration{.storage_node_count = node_count,
                                                    .rack_count = node_count,
-                                                   .gateway_count = 1,
+                                                   .gateway_count = gateway_count,
                                                    .disk = {.size = disk_size}};
     for (uint32_t index = node_count - large_disk_count; index < node_count; ++index) {
       configuration.storage_disk_sizes[index] = 4 * disk_size;
@@ -126,6 +128,7 @@ class SpaceTest : public FaultFixture {
                                        {.names = {"storage-0", "storage-1", "storage-2"}}));
   }
 
+  uint32_t gateway_count = 1;
   nbd::Client* client = nullptr;
   uint32_t fill_write_size = 0;
   uint64_t filled_size = 0;
@@ -205,6 +208,43 @@ TEST_F(SpaceTest, ReplacedDiskIsRebuiltInAFullClusterWithManySmallTails) {
   run_for(1min);
 
   EXPECT_EQ(get_status().degraded_chunk_count, 0);
+}
+
+// A known issue: each gateway counts on half of the space above the reserve for repair.
+TEST_F(SpaceTest, SmallTailsOfManyGatewaysLeaveTheReserveForRepair) {
+  constexpr uint64_t kDiskSize = 32 * kMiB;
+  gateway_count = 4;
+  start_nodes(14, kDiskSize);
+  for (uint32_t index = 0; index < 400; ++index) {
+    const std::string name = fmt::format("small-{}", index);
+    ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kMiB)));
+    const auto attachments = run(management::attach_volumes(
+        cluster->make_context(), {name},
+        {.gateway = get_process(NodeRole::kGateway, index % gateway_count).get_name()}));
+    ASSERT_TRUE(
+        write_block(connect(nbd::parse_uri(attachments.value().front().uri).value()), 0, 's'));
+  }
+  fill_until_refused();
+  cluster->get_node(NodeRole::kStorage, 0).swap_disk({{.size = kDiskSize}});
+  run_for(2min);
+
+  const uint64_t degraded_count = get_status().degraded_chunk_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(degraded_count, 0), "degraded_count");
+}
+
+// A known issue: late cleaning leaves about 2% free under a saturating load.
+TEST_F(SpaceTest, OutageDuringSaturatingOverwritesLeavesSpaceForWritesAndRepair) {
+  start_nodes(14, 32 * kMiB);
+  fill_usable_capacity(78);
+  expect_overwrites_to_succeed(filled_size / 6);
+  apply_to_nodes(3, &Process::crash);
+  auto& load = cluster->get_client().create<std::optional<Load>>();
+  cluster->get_client().spawn(store_result(run_load(filled_size, 90s), load));
+  run_for(100s);
+
+  const uint32_t tolerated_count = get_status().tolerated_data_failure_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(tolerated_count, 1), "tolerated_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(load && load->max_stall < 2s), "max_stall");
 }
 
 TEST_F(SpaceTest, AWorkingSetIsOverwrittenWithoutLimitOnElevenOfFourteenNodes) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "management/attachments.h"
 #include "management/volumes.h"
 #include "protocol/cluster_management_methods.h"
@@ -70,6 +72,23 @@ TEST_F(TakeoverTest, AMemberThatLostPowerIsReplacedWhenItsReadLeaseExpires) {
   get_member(0).lose_power();
   run_for(500ms);
   EXPECT_LT(measure_stall_ms(1), 600);
+}
+
+// A known issue: the shard waits for half a lease after its own stall.
+TEST_F(TakeoverTest, AShardStallDoesNotExtendAnExpiredReadLease) {
+  const uint64_t leader_change_count = get_counter("log.raft_leadership_changed");
+  get_member(0).lose_power();
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.pause();
+  }
+  run_for(1s);
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.resume();
+  }
+  const int64_t stall_ms = measure_stall_ms(1);
+  ASSERT_EQ(get_counter("log.raft_leadership_changed"), leader_change_count);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_ms, 250), "stall_ms");
 }
 
 TEST_F(TakeoverTest, APartitionedMemberServesNoStaleReadAfterAnotherOneRestarts) {

@@ -52,6 +52,16 @@ TEST_F(ShardVolumeTest, SnapshotCommandsNeitherScanNorMoveTheOtherSnapshots) {
   EXPECT_EQ(&*volume.snapshots.get<SnapshotsByName>().find(CountingName{"8191", comparison_count}),
             newest);
   EXPECT_LE(comparison_count, 28);
+
+  // This snapshot stays first in both indexes, so only a scan finds it under its new name.
+  const SnapshotState* const oldest = &volume.snapshots.front();
+  const_cast<SnapshotState*>(oldest)->name = "9999";
+  request.mutable_targets()->CopyFrom(make_targets_request(1, "9999").targets());
+  ASSERT_TRUE(apply_command(commands::kCreateSnapshots, request));
+  EXPECT_EQ(volume.snapshots.size(), 8192);
+  ASSERT_TRUE(apply_command(commands::kDeleteSnapshots, make_targets_request(1, "9999")));
+  EXPECT_EQ(&volume.snapshots.front(), oldest);
+  EXPECT_EQ(&volume.snapshots.back(), newest);
 }
 
 TEST_F(ShardVolumeTest, CreationIsIdempotentAndCannotFollowDeletion) {

@@ -1,4 +1,6 @@
 // How a drain ends when its node keeps the sources of data on substitute disks.
+#include <gtest/gtest-spi.h>
+
 #include "management/drain.h"
 #include "simulation/node_operations.h"
 #include "unit/simulation/retained_sources_fixture.h"
@@ -31,6 +33,15 @@ TEST_P(DrainWithSourcesTest, DrainFinishesWhenDisksAreConfirmed) {
   simulator.run_for(kUnconfirmedPeriod);
   EXPECT_EQ(run(list_drains).value().at(0).state, NodeState::kRetired);
   expect_intact("marker");
+}
+
+// A known issue: a drain does not move retained sources.
+TEST_P(DrainWithSourcesTest, DrainFinishesBeforeDisksAreConfirmed) {
+  simulator.run_for(2 * kProvisionalPeriod);
+  const DrainProgress drain = run(list_drains).value().at(0);
+  ASSERT_EQ(drain.fragment_count, 0);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drain.state, NodeState::kRetired), "drain.state");
 }
 
 TEST_P(DrainWithSourcesTest, DrainFinishesAfterOriginalDisksReturn) {

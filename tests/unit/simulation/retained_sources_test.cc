@@ -1,4 +1,6 @@
 // Data that is moved onto substitute disks survives the return of the original disks.
+#include <gtest/gtest-spi.h>
+
 #include "management/flatten.h"
 #include "management/snapshots.h"
 #include "management/upgrade.h"
@@ -152,6 +154,40 @@ TEST_P(StoredSourcesTest, WritesOfTwiceTheCapacityDisplaceOnlyTheirOwnSources) {
   }
   return_disks();
   expect_intact("a");
+}
+
+// A known issue: the sources of a compaction keep their space while the disks are unconfirmed.
+TEST_P(StoredSourcesTest, DiscardedSpaceIsWritableBeforeDisksAreConfirmed) {
+  constexpr uint32_t kExtentBlockCount = 16;
+  const Buffer data = simulator.get_random().draw_buffer(size_t{kBlockCount} * kBlockSize);
+  uint32_t volume_count = 0;
+  const auto fill_new_volumes = [&](uint32_t count) {
+    Result<Buffer> result;
+    for (; count > 0 && result; --count) {
+      const std::string name = fmt::format("filled-{}", volume_count);
+      if (!volumes.contains(name)) {
+        create_volume(name);
+      }
+      result = call_volume(name, nbd::Command::kWrite, 0, kBlockCount, data);
+      volume_count += result ? 1 : 0;
+    }
+    return result;
+  };
+  ASSERT_THAT(fill_new_volumes(10), is_success());
+  run_on_old_copies();
+  for (uint32_t index = 0; index < volume_count; ++index) {
+    for (uint32_t block = 0; block < kBlockCount; block += 4 * kExtentBlockCount) {
+      ASSERT_THAT(call_volume(fmt::format("filled-{}", index), nbd::Command::kTrim, block,
+                              3 * kExtentBlockCount),
+                  is_success());
+    }
+  }
+  simulator.run_for(1min);
+
+  const Result<Buffer> result = fill_new_volumes(5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result.has_value()), "result");
+  simulator.run_for(kUnconfirmedPeriod);
+  EXPECT_THAT(fill_new_volumes(15 - volume_count), is_success());
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, StoredSourcesTest, testing::Values(Substitution{false, 11, 6}));

@@ -1,9 +1,11 @@
 """The Prometheus metrics and their rules, `caldera top`, and the logs."""
 
+import itertools
 import json
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -67,17 +69,28 @@ def test_metrics_follow_requests_and_failures(cluster: Cluster) -> None:
 def test_top_ranks_volumes_and_names_a_paused_node(cluster: Cluster) -> None:
     busy, quiet, _idle = (Client(cluster.create_attached_volume(name, MIB))
                           for name in ("busy", "quiet", "idle"))
+    completion_times = []
 
     def send_requests() -> None:
         for _ in range(5):
             busy.write(0, b"x" * 8 * KIB)
         quiet.read(0, 4 * KIB)
+        completion_times.append(time.monotonic())
+
+    def load_report():
+        """A volume may be absent only if an interval can have passed without its requests."""
+        completion_times[:] = [time.monotonic()]
+        report = cluster.run_json("top", "--interval", 3, "--rows", 4)
+        table = cluster.run("top", "--interval", 1).stdout
+        is_complete = len(report["volumes"]) >= 2 and "busy" in table
+        has_stalled = any(end - start >= 1 for start, end in
+                          itertools.pairwise([*completion_times, time.monotonic()]))
+        assert is_complete or has_stalled, (report, table)
+        return is_complete and report
 
     cluster.pause_nodes("worker-0")
     with repeat_in_background(send_requests):
-        report = cluster.run_json("top", "--interval", 3, "--rows", 4)
-        table = cluster.run("top", "--interval", 1).stdout
-    assert "busy" in table, table
+        report = wait_until(load_report, "both volumes have requests in an interval")
 
     first, second = report["volumes"]
     assert (first["name"], second["name"]) == ("busy", "quiet")

@@ -44,6 +44,18 @@ void DiskClaimant::record_request() {
   }
 }
 
+void DiskClaimant::begin_read() {
+  if (clock_) {
+    clock_->begin_read();
+  }
+}
+
+void DiskClaimant::end_read() {
+  if (clock_) {
+    clock_->end_read();
+  }
+}
+
 Task<Result<bool>> DiskClaimant::claim_disk(bool is_writer) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await client_.ensure_connection());

@@ -85,8 +85,14 @@ class Relay::RemoteDevice final : public BlockDevice {
 
  private:
   Task<> run_read(Operation operation) {
+    if (claimant_) {
+      claimant_->begin_read();
+    }
     Result<Buffer> data =
         co_await client_->call(Command::kRead, operation.get_offset(), operation.get_length());
+    if (claimant_) {
+      claimant_->end_read();
+    }
     data ? operation.complete_read({&*data, 1}) : operation.fail(data.error());
   }
 

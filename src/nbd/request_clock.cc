@@ -7,6 +7,8 @@ namespace {
 
 // Counted from the connection's first request, since a guest can be stopped during its handshake.
 constexpr Duration kMaxResendDelay = 2s;
+// QEMU queues further requests until one of this many has a reply.
+constexpr size_t kMaxPendingRequestCount = 16;
 
 }  // namespace
 
@@ -16,7 +18,22 @@ RequestClock::RequestClock(std::optional<Instant> idle_time) : idle_time_(idle_t
 }
 
 void RequestClock::record_request() {
-  resend_deadline_ = std::min(resend_deadline_, get_time() + kMaxResendDelay);
+  if (pending_read_count_ < kMaxPendingRequestCount) {
+    resend_deadline_ = std::min(resend_deadline_, get_time() + kMaxResendDelay);
+  }
+}
+
+void RequestClock::begin_read() {
+  if (++pending_read_count_ == kMaxPendingRequestCount) {
+    idle_time_ = get_earliest_request_time();
+    resend_deadline_ = Instant::max();
+  }
+}
+
+void RequestClock::end_read() {
+  if (pending_read_count_-- == kMaxPendingRequestCount) {
+    resend_deadline_ = get_time() + kMaxResendDelay;
+  }
 }
 
 Instant RequestClock::get_earliest_request_time() const {

@@ -5,6 +5,7 @@ import os
 import select
 import shlex
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -12,12 +13,14 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
+from harness.firewall import CAN_PARTITION, drop_matching_packets
 from harness.scenarios import SMALL_CLUSTER, get_outcome, try_write
 from harness.waiting import wait_until
 from test_hypervisor_settings import attach_through_relay
 from test_relay_writers import read_output, restart_relay, run_guest, write_pattern
 
 MAX_QEMU_RECONNECT_SECONDS = 10
+MAX_QEMU_REQUEST_COUNT = 16
 UNSTABLE_VERSION = 2**64 - 1
 
 
@@ -160,6 +163,33 @@ def test_first_write_in_a_briefly_paused_relay_does_not_replace_a_later_one(star
         source.write(0, b"source")
 
     assert (get_outcome(destination, cookie, 20), source.read(0, 6)) == ("EPERM", b"source")
+
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="nftables needs root")
+@pytest.mark.parametrize("source_writes", [False, True])
+def test_first_write_that_qemu_queued_behind_reads(start_cluster, source_writes):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source = Client(cluster.create_attached_volume("vm", MIB))
+    source.write(0, b"before")
+    with socket.socket(fileno=os.dup(source.handle.aio_get_fd())) as source_socket:
+        (host, port), source_port = source_socket.getpeername(), source_socket.getsockname()[1]
+    with run_guest(attach_for_qemu(cluster)) as destination:
+        def run_command(command):
+            os.write(destination.stdin.fileno(), f"{command}\n".encode())
+            return read_output(destination)
+
+        with drop_matching_packets(f"ip daddr {host} tcp dport {port} tcp sport != {source_port}"):
+            for index in range(1, MAX_QEMU_REQUEST_COUNT + 1):
+                run_command(f"aio_read -q {index * BLOCK_SIZE} {BLOCK_SIZE}")
+            run_command(f"aio_write -q -P 1 0 {BLOCK_SIZE}")
+            time.sleep(3)
+            if source_writes:
+                source.write(0, b"source")
+            time.sleep(2)
+        is_refused = "not permitted" in run_command("aio_flush")
+
+    expected = b"source" if source_writes else b"\1" * 6
+    assert (is_refused, source.read(0, 6)) == (source_writes, expected)
 
 
 def test_guest_that_another_uri_displaced_gets_eperm_after_a_relay_restart(start_cluster):

@@ -1,0 +1,15 @@
+# A first write that waited in QEMU replaced a later one
+
+Found by a model testing the clients.
+
+**Symptom.** A migration's destination was cut from the gateway, and issued 16 reads and its first write. The resumed source wrote the
+block 3 s later. When the link returned, the older write replaced that one, and displaced the source. With 15 reads it was refused.
+
+**Cause.** QEMU sends at most 16 requests at once. The write reached the relay only after the first reply, and was dated by its arrival.
+
+**Fix.** From the arrival of a 16th pending read until 2 s after fewer are pending, `RequestClock` dates a write by that arrival.
+
+**Cost.** A client that keeps 16 reads pending while another one writes gets `EPERM` for its first write. A migration's destination
+starts to read only after the source has stopped.
+
+**Test.** `test_first_write_that_qemu_queued_behind_reads`.

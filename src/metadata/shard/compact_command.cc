@@ -84,14 +84,6 @@ Status plan_output(const ShardState& state, const RangeState& range,
   return {};
 }
 
-// Whether the edit retained a version that `map` has released since the scan.
-bool has_stale_assumptions(const MapState& map, const proto::EditAssumptions& assumptions) {
-  return (assumptions.was_writable() && !map.is_writable) ||
-         std::ranges::any_of(assumptions.snapshot_versions(), [&](uint64_t version) {
-           return !map.retained_versions.contains(Version(version));
-         });
-}
-
 void update_live_counts(RangeState& range, const proto::CompactRequest& request) {
   for (const proto::CompactRequest::LiveCount& count : request.live_counts()) {
     Chunk chunk = range.chunks.find(from_proto(count.chunk())).value();

@@ -13,6 +13,7 @@ struct DestagePlan {
   std::multimap<uint64_t, proto::PinnedSegment> pinned_segments;  // By range index.
   std::set<ObjectId> removed_chunks;
   std::map<ObjectId, uint64_t> moved_chunks;  // With their range indexes.
+  bool retains_released_version = false;
 };
 
 using TailPrefix = std::ranges::subrange<PagedQueue<MapEntry>::Iterator>;
@@ -119,6 +120,14 @@ Status plan_tail_chunks(const MapState& map, const proto::DestageRequest& reques
   return {};
 }
 
+// A destage retains its last version, also if no volume or snapshot shows that any more.
+bool retains_released_version(const MapState& map, const proto::DestageRequest& request) {
+  const auto& retained = map.retained_versions;
+  return has_stale_assumptions(map, request.assumptions()) ||
+         (!map.is_writable &&
+          retained.lower_bound(Version(request.last_version())) == retained.end());
+}
+
 // Counts the blocks that the zero entries in `entries` cover in each range of `plan`.
 std::map<uint64_t, uint64_t> count_zeroed_blocks(const MapState& map, TailPrefix entries,
                                                  const DestagePlan& plan) {
@@ -155,8 +164,10 @@ std::map<uint64_t, uint64_t> count_rewritten_blocks(const MapState& map, TailPre
   return counts;
 }
 
+// The overwrite counts of a later run bound its dead blocks. A first run has no such bound, so
+// `needs_scan` makes a compaction of its range due.
 void add_run(ShardState& state, MapState& map, uint64_t range_index, NewRun added,
-             uint64_t zeroed_block_count) {
+             uint64_t zeroed_block_count, bool needs_scan) {
   OverwriteCounts overwrites;
   if (map.ranges.contains(range_index)) {
     overwrites.zeroed_block_count = zeroed_block_count;
@@ -164,7 +175,7 @@ void add_run(ShardState& state, MapState& map, uint64_t range_index, NewRun adde
       overwrites.written_block_count += added.run.contains(chunk.version) ? chunk.block_count : 0;
     }
   } else {
-    map.ranges.insert(range_index, {.compacted_release_count = map.release_count});
+    map.ranges.insert(range_index, {.compacted_release_count = needs_scan ? 0 : map.release_count});
   }
   RangeState& range = map.ranges.get_mutable(range_index);
   range.runs.push_back({std::move(added.run), overwrites});
@@ -194,8 +205,10 @@ void apply_plan(ShardState& state, MapState& map, Version last_version, DestageP
       new_range_indexes.insert(range_index);
     }
   }
+  const bool needs_scan = state.format_version >= kFormatVersion3 && plan.retains_released_version;
   for (auto& [range_index, added] : plan.runs) {
-    add_run(state, map, range_index, std::move(added), zeroed_block_counts[range_index]);
+    add_run(state, map, range_index, std::move(added), zeroed_block_counts[range_index],
+            needs_scan);
   }
   if (!new_range_indexes.empty()) {
     std::map<uint64_t, uint64_t> rewritten_counts = count_rewritten_blocks(map, prefix);
@@ -224,7 +237,7 @@ Result<proto::Empty> destage_tail(ShardState& state, const proto::DestageRequest
   }
   RETURN_IF_ERROR(check_interval(*current, request));
   RETURN_IF_ERROR(check_assumptions(*current, request.assumptions()));
-  DestagePlan plan;
+  DestagePlan plan{.retains_released_version = retains_released_version(*current, request)};
   RETURN_IF_ERROR(plan_runs(state, *current, request, plan));
   RETURN_IF_ERROR(plan_tail_chunks(*current, request, plan));
 

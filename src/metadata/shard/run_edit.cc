@@ -1,5 +1,7 @@
 #include "metadata/shard/run_edit.h"
 
+#include <algorithm>
+
 namespace caldera {
 
 Result<NewRun> claim_run(ReferenceValidator& validator, const proto::Run& run,
@@ -47,6 +49,13 @@ Status check_assumptions(const MapState& map, const proto::EditAssumptions& assu
     }
   }
   return {};
+}
+
+bool has_stale_assumptions(const MapState& map, const proto::EditAssumptions& assumptions) {
+  return (assumptions.was_writable() && !map.is_writable) ||
+         std::ranges::any_of(assumptions.snapshot_versions(), [&](uint64_t version) {
+           return !map.retained_versions.contains(Version(version));
+         });
 }
 
 }  // namespace caldera

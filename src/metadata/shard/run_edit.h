@@ -22,4 +22,7 @@ Result<NewRun> claim_run(ReferenceValidator& validator, const proto::Run& run,
 // Fails with kConflict if `map` retains a version that the edit may have dropped entries of.
 Status check_assumptions(const MapState& map, const proto::EditAssumptions& assumptions);
 
+// Whether the edit retained a version that `map` has released since the scan.
+bool has_stale_assumptions(const MapState& map, const proto::EditAssumptions& assumptions);
+
 }  // namespace caldera

@@ -99,6 +99,28 @@ TEST_F(UsageTest, RollbackCyclesWithPartialOverwritesReturnToOneCopy) {
   EXPECT_EQ(read_contents(kVolume), "fgeaaaaa");
 }
 
+TEST_F(UsageTest, RollbackBeforeTheFirstDestageFreesTheLaterWrites) {
+  start_cluster();
+  create_clones({"clone"});
+  ASSERT_TRUE(run(management::create_snapshots(make_context(), {{"clone", "kept"}})));
+  write_range("clone", 0, kMiB, 'b');
+  ASSERT_TRUE(run(management::roll_back_snapshot(make_context(), {"clone", "kept"})));
+  expect_cluster_bytes(kMiB);
+  EXPECT_EQ(read_contents("clone"), "aaaaaaaa");
+}
+
+TEST_F(UsageTest, DeletionBeforeTheFirstDestageFreesTheLaterWrites) {
+  start_cluster();
+  create_clones({"first"});
+  write_range("first", 0, kEighth, 'b');
+  ASSERT_TRUE(run(management::create_snapshots(make_context(), {{"first", "kept"}})));
+  ASSERT_TRUE(run(management::clone_volume(make_context(), {"first", "kept"}, "second")));
+  write_range("first", kEighth, 7 * kEighth, 'c');
+  ASSERT_TRUE(run(management::delete_volumes(make_context(), {"first"})));
+  expect_cluster_bytes(kMiB + kEighth);
+  EXPECT_EQ(read_contents("second"), "baaaaaaa");
+}
+
 TEST_F(UsageTest, DiscardAfterARollbackFreesTheDeletedSnapshot) {
   start_cluster();
   roll_back_to_temporary_snapshot();

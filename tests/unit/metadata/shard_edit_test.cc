@@ -26,6 +26,17 @@ class ShardEditTest : public ShardMachineTest {
     EXPECT_EQ(get_map(writer).edit_count, edit_count);
   }
 
+  // Deletes the snapshot between the scan and the edit.
+  void destage_with_deleted_snapshot() {
+    commit_entries(writer, 1, {make_journal_entry(0, 0)});
+    create_snapshot(1, "daily");
+    commit_entries(writer, 2, {make_journal_entry(0, 0)});
+    auto request = make_destage_request(writer, 0, {make_chunk({writer.session, 3})});
+    request.mutable_assumptions()->add_snapshot_versions(1);
+    ASSERT_TRUE(apply_command(commands::kDeleteSnapshots, make_targets_request(1, "daily")));
+    ASSERT_TRUE(apply_command(commands::kDestage, request));
+  }
+
   const RangeState& get_range() const { return get_map(writer).ranges.get(0); }
 
   Writer writer = open_volume(1);
@@ -165,6 +176,22 @@ TEST_F(ShardEditTest, CompactionThatAssumedADeletedSnapshotLeavesTheRangeMarked)
   *request.add_input_runs() = request.output_run();
   ASSERT_TRUE(apply_command(commands::kCompact, request));
   EXPECT_FALSE(get_map(writer).has_released_versions(get_range()));
+}
+
+TEST_F(ShardEditTest, FirstDestageThatAssumedADeletedSnapshotMarksTheRange) {
+  activate_newest_format();
+  destage_with_deleted_snapshot();
+  EXPECT_TRUE(get_map(writer).has_released_versions(get_range()));
+}
+
+TEST_F(ShardEditTest, ActivationOfVersion3MarksTheRangesOfEarlierDestagesOnce) {
+  destage_with_deleted_snapshot();
+  EXPECT_FALSE(get_map(writer).has_released_versions(get_range()));
+  activate_newest_format();
+  EXPECT_TRUE(get_map(writer).has_released_versions(get_range()));
+  const uint64_t release_count = get_map(writer).release_count;
+  activate_newest_format();
+  EXPECT_EQ(get_map(writer).release_count, release_count);
 }
 
 TEST_F(ShardEditTest, DestageCountsZeroedBlocksWithinTheRange) {

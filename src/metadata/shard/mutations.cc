@@ -115,6 +115,37 @@ void begin_flattening(ShardState& state, MapState& map, std::optional<MapReferen
   retain_version(state, map.id, version);
 }
 
+// Whether `map` will inherit from `ancestor` within this shard, once full flattenings have ended.
+bool has_ancestor(const ShardState& state, const MapState& map, MapId ancestor) {
+  for (const MapState* child = &map;
+       child != nullptr && child->parent && child->parent->shard == state.shard &&
+       (!child->flattening || child->flattening->base);
+       child = state.maps.find(child->parent->map)) {
+    if (child->parent->map == ancestor) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Changes the depths of the descendants in this shard by the same amount.
+void set_chain_depth(ShardState& state, MapId map, uint32_t depth) {
+  const uint32_t previous_depth = std::exchange(modify_map(state, map).chain_depth, depth);
+  if (depth == previous_depth) {
+    return;
+  }
+  std::vector<MapId> descendants;
+  for (const auto& [id, other] : state.maps) {
+    if (has_ancestor(state, *other, map)) {
+      descendants.push_back(id);
+    }
+  }
+  for (const MapId id : descendants) {
+    uint32_t& descendant_depth = modify_map(state, id).chain_depth;
+    descendant_depth = depth + (std::max(descendant_depth, previous_depth) - previous_depth);
+  }
+}
+
 // Drops the map `next` if it is unused, and then each ancestor in this shard that only it retained.
 void drop_unused_maps(ShardState& state, std::optional<MapId> next) {
   while (next) {
@@ -271,6 +302,9 @@ void finish_flattening(ShardState& state, MapId map) {
   }
   const std::optional<MapId> former_parent = release_parent(state, modified);
   modify_map(state, map).parent = flattening.base;  // It takes over the retention.
+  if (flattening.base && former_parent != flattening.base->map) {
+    set_chain_depth(state, map, state.maps.get(flattening.base->map).chain_depth + 1);
+  }
   drop_unused_maps(state, former_parent);
 }
 

@@ -53,12 +53,16 @@ class PartialFlattenTest : public FaultFixture {
     snapshots.erase(name);
   }
 
+  void roll_back_to_snapshot(const std::string& name) {
+    ASSERT_TRUE(run(management::detach_volumes(cluster->make_context(), {kVolume})));
+    ASSERT_TRUE(run(management::roll_back_snapshot(cluster->make_context(), {kVolume, name})));
+    client = &connect(attach_volume(kVolume));
+    head = snapshots.at(name);
+  }
+
   void roll_back_to_temporary_snapshot() {
     create_snapshot("temporary");
-    ASSERT_TRUE(run(management::detach_volumes(cluster->make_context(), {kVolume})));
-    ASSERT_TRUE(
-        run(management::roll_back_snapshot(cluster->make_context(), {kVolume, "temporary"})));
-    client = &connect(attach_volume(kVolume));
+    roll_back_to_snapshot("temporary");
     delete_snapshot("temporary");
   }
 
@@ -196,6 +200,39 @@ TEST_F(PartialFlattenTest, OpenViewsKeepTheWritesAndDiscardsOfTheDeletedSnapshot
   EXPECT_LT(count_stored_blocks(), 40 + 18 + 44 + 8);
   EXPECT_EQ(read_contents(clone), head);
   EXPECT_EQ(list_changes("first", "second"), changes);
+  check_contents();
+}
+
+TEST_F(PartialFlattenTest, RollbackCyclesKeepTheChainDepthAndTheBase) {
+  write_blocks(0, 64, 'a');
+  create_snapshot("first");
+  write_blocks(0, 8, 'b');
+  for (int cycle = 0; cycle < 18; ++cycle) {
+    roll_back_to_temporary_snapshot();
+    write_blocks(0, 8, 'b');
+    run_for(30s);
+    ASSERT_EQ(get_volume_info().chain_depth, 1) << "cycle=" << cycle;
+  }
+  create_snapshot("second");
+  EXPECT_THAT(list_changes("first", "second"),
+              testing::ElementsAre(ChangedRange{0, 8 * kBlockSize, false}));
+  check_contents();
+}
+
+TEST_F(PartialFlattenTest, PartialFlatteningUpdatesTheChainDepthOfDescendants) {
+  write_blocks(0, 64, 'a');
+  create_snapshot("first");
+  for (const char* const name : {"s1", "s2", "s3", "s4"}) {
+    write_blocks(0, 8, name[1]);
+    create_snapshot(name);
+    roll_back_to_snapshot(name);
+  }
+  ASSERT_EQ(get_volume_info().chain_depth, 4);
+  delete_snapshot("s1");
+  delete_snapshot("s2");
+  run_for(1min);
+
+  EXPECT_EQ(get_volume_info().chain_depth, 3);
   check_contents();
 }
 

@@ -14,7 +14,7 @@ Clones of a deleted volume do the same. The options were reasoned; only the chos
 The [measurements](usage-accounting.md) give both sides. A stale count of inherited blocks is an upper
 bound, and flattening is always correct, so a wrong figure costs only a copy. A map that ends with its last
 version adds its own share of its parent. Without that, an empty map between two rollbacks would hide a
-full ancestor.
+full ancestor. A map whose oldest versions are hidden adds [a part of it](bug-deleted-grandparent.md).
 
 The first version judged each deleted snapshot alone. Two snapshots of a deleted volume that share most
 blocks then each seemed to free nothing, and both stayed. Children now share what

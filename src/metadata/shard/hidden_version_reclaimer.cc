@@ -16,6 +16,11 @@ constexpr Duration kQueryTimeout = 5s;
 // A flattening copies at most this many blocks for each one that it saves.
 constexpr uint64_t kMaxCopiedBlocksPerSavedBlock = 16;
 
+// Returns the share of its parent that a map needs for a copy of `copied_count` blocks.
+uint64_t get_required_share(uint64_t copied_count) {
+  return copied_count + divide_round_up(copied_count, kMaxCopiedBlocksPerSavedBlock);
+}
+
 // A copy takes space before it frees any. The copies of all shards get half of the free space.
 uint64_t get_copy_budget(const ClusterClient& cluster) {
   return measure_cluster_space(cluster.get_storage_nodes()).get_writable_bytes() / kBlockSize / 2;
@@ -188,6 +193,18 @@ std::optional<MapReference> HiddenVersionReclaimer::find_base(const MapState& ma
   return std::nullopt;
 }
 
+// Returns what flattening `map` would save once its versions before `next_version` are released, or
+// all of them if that is null.
+uint64_t HiddenVersionReclaimer::get_prefix_share(const MapState& map,
+                                                  const VersionUsage* next_version) const {
+  const uint64_t share = get_parent_share(map);
+  if (share == 0 || next_version == nullptr) {
+    return share;
+  }
+  const std::optional<uint64_t> count = find_copied_block_count(*next_version, find_base(map));
+  return count ? subtract_saturating(share, get_required_share(*count)) : 0;
+}
+
 // Uses `parents_` of the previous round, so that each round covers one more link of a chain.
 void HiddenVersionReclaimer::find_hidden_versions() {
   MeasurementScopes& scopes = scopes_.emplace();
@@ -233,11 +250,12 @@ void HiddenVersionReclaimer::add_hidden_versions(const MapState& map,
       child_count += versions[end].holder_count;
       has_shares &= versions[end].is_current;
     }
-    // If all versions are hidden, their children also keep the map's share of its parent.
-    const uint64_t block_count =
-        first == end ? 0
-                     : count_exclusive_blocks(versions, first, end) +
-                           (end - first == versions.size() ? get_parent_share(map) : 0);
+    // The children of the oldest versions also keep a part of the map's share of its parent.
+    const VersionUsage* const next_version = end == versions.size() ? nullptr : &versions[end];
+    const uint64_t block_count = first == end
+                                     ? 0
+                                     : count_exclusive_blocks(versions, first, end) +
+                                           (first == 0 ? get_prefix_share(map, next_version) : 0);
     for (const VersionUsage& usage : std::span(versions).first(end).subspan(first)) {
       HiddenVersion& item = *hidden_versions_.add_items();
       *item.mutable_reference() = to_proto(MapReference{state_.shard, map.id, usage.version});
@@ -250,7 +268,7 @@ void HiddenVersionReclaimer::add_hidden_versions(const MapState& map,
       }
     }
   }
-  if (scope.hidden_versions.size() > (scope.counts_lost_blocks ? 0 : 1)) {
+  if (scope.hidden_versions.size() > (scope.counts_lost_blocks || may_flatten(map) ? 0 : 1)) {
     MeasurementScope& stored = scopes_.value()[map.id];
     scope.base = stored.base;
     stored = std::move(scope);
@@ -264,8 +282,7 @@ bool HiddenVersionReclaimer::should_flatten(const MapState& map, uint64_t copied
     return find_lost_block_count(list_version_usage(map).front()) == 0U &&
            copied_count * get_hidden_parent(map).child_count() <= budget;
   }
-  return copied_count + divide_round_up(copied_count, kMaxCopiedBlocksPerSavedBlock) <=
-         get_parent_share(map);
+  return get_required_share(copied_count) <= get_parent_share(map);
 }
 
 // Several copies get this shard's part of the budget, and a single one may use all of it.

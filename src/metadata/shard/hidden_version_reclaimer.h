@@ -43,6 +43,7 @@ class HiddenVersionReclaimer {
   bool has_lost_parent(const MapState& map) const;
   bool may_flatten(const MapState& map) const;
   std::optional<MapReference> find_base(const MapState& map) const;
+  uint64_t get_prefix_share(const MapState& map, const VersionUsage* next_version) const;
   void find_hidden_versions();
   void add_hidden_versions(const MapState& map, const std::map<Version, uint32_t>& child_counts);
   bool should_flatten(const MapState& map, uint64_t copied_count, uint64_t budget) const;

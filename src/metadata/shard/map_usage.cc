@@ -77,10 +77,15 @@ std::vector<VersionUsage> list_version_usage(const MapState& map) {
 std::optional<uint64_t> find_copied_block_count(const MapState& map,
                                                 const std::optional<MapReference>& base) {
   const std::vector<VersionUsage> versions = list_version_usage(map);
-  if (versions.empty() || versions.front().measurement == nullptr) {
+  return versions.empty() ? std::nullopt : find_copied_block_count(versions.front(), base);
+}
+
+std::optional<uint64_t> find_copied_block_count(const VersionUsage& usage,
+                                                const std::optional<MapReference>& base) {
+  if (usage.measurement == nullptr) {
     return std::nullopt;
   }
-  const proto::Measurement& measured = *versions.front().measurement;
+  const proto::Measurement& measured = *usage.measurement;
   if (!base) {
     return measured.inherited_block_count();
   }
@@ -112,16 +117,17 @@ proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_c
     const bool is_hidden = scope.hidden_versions.contains(versions[index].version);
     const bool follows_hidden_versions = !is_hidden && hidden_count > 1;
     const Version base_version(get_older_version(versions, index, hidden_count + 1));
+    const bool needs_base = index == 0 || (!is_hidden && index == hidden_count);
     hidden_count = is_hidden ? hidden_count + 1 : 0;
     const bool is_missing =
         !versions[index].is_current ||
-        (index == 0 && scope.base && !find_copied_block_count(map, scope.base)) ||
+        (needs_base && scope.base && !find_copied_block_count(versions[index], scope.base)) ||
         (follows_hidden_versions &&
          !find_hidden_kept_block_count(versions[index], base_version, versions[index - 1].version));
     if ((scope.counts_lost_blocks && (is_hidden || index == 0)) ||
         (is_missing && std::cmp_less(job.measurements_size(), max_measurement_count))) {
       proto::Measurement& missing = *job.add_measurements();
-      if (index == 0 && scope.base) {
+      if (needs_base && scope.base) {
         *missing.mutable_base() = to_proto(*scope.base);
       }
       if (follows_hidden_versions) {

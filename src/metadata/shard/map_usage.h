@@ -29,7 +29,8 @@ struct MeasurementScope {
   // Applies to the hidden versions and the oldest one. Each job counts again, because a loss
   // changes no version.
   bool counts_lost_blocks = false;
-  std::optional<MapReference> base;  // That of a partial flattening, for the oldest version.
+  // That of a partial flattening, for the oldest version and the oldest one that is not hidden.
+  std::optional<MapReference> base;
 };
 
 using MeasurementScopes = std::map<MapId, MeasurementScope>;
@@ -40,6 +41,10 @@ std::vector<VersionUsage> list_version_usage(const MapState& map);
 // Returns an upper bound for the blocks that flattening `map` onto `base` copies, if one is known.
 // The oldest version inherits the most, and a later write only reduces that.
 std::optional<uint64_t> find_copied_block_count(const MapState& map,
+                                                const std::optional<MapReference>& base);
+
+// The same, once `usage` is the oldest version of its map.
+std::optional<uint64_t> find_copied_block_count(const VersionUsage& usage,
                                                 const std::optional<MapReference>& base);
 
 // Returns an upper bound for the blocks of `usage` that were written after `base_version`, and up

@@ -255,6 +255,25 @@ TEST_F(PartialFlattenTest, RequestedFlatteningReplacesAPartialOne) {
   check_contents();
 }
 
+TEST_F(PartialFlattenTest, DeletedGrandparentIsFreedBesideALargerBase) {
+  write_blocks(0, 72, 'a');
+  create_snapshot("first");
+  write_blocks(72, 32, 'b');
+  create_snapshot("grandparent");
+  roll_back_to_snapshot("grandparent");
+  write_blocks(200, 1, 'c');
+  create_snapshot("parent");
+  write_blocks(72, 32, 0);
+  create_snapshot("kept");
+  roll_back_to_snapshot("parent");
+  delete_snapshot("grandparent");
+  delete_snapshot("parent");
+  write_blocks(72, 32, 0);
+
+  EXPECT_LT(count_stored_blocks(), 72 + 16);
+  check_contents();
+}
+
 TEST_F(PartialFlattenTest, RandomHistoryKeepsAllContents) {
   SeededRandom& random = cluster->get_simulator().get_random();
   for (int round = 0; round < 60; ++round) {

@@ -179,6 +179,24 @@ TEST_F(UsageTest, DataThatOnlyTwoDeletedSnapshotsHoldIsFreed) {
   EXPECT_EQ(read_contents("second"), "a" + std::string(7, 0));
 }
 
+TEST_F(UsageTest, DeletedGrandparentIsFreedOnceTheClonesNoLongerShareIt) {
+  start_cluster();
+  create_clones({"first"});
+  ASSERT_TRUE(run(management::create_snapshots(make_context(), {{"first", "copy"}})));
+  ASSERT_TRUE(run(management::clone_volume(make_context(), {"first", "copy"}, "second")));
+  ASSERT_TRUE(run(management::delete_snapshots(make_context(), {{"first", "copy"}})));
+  ASSERT_TRUE(run(management::delete_volumes(make_context(), {kVolume})));
+  write_range("first", 0, kEighth, 0);
+  write_range("second", 7 * kEighth, kEighth, 0);
+  expect_cluster_bytes(kMiB);
+
+  write_range("first", 0, 7 * kEighth, 0);
+  write_range("second", kEighth, 7 * kEighth, 0);
+  expect_cluster_bytes(2 * kEighth);
+  EXPECT_EQ(read_contents("first"), std::string(7, 0) + "a");
+  EXPECT_EQ(read_contents("second"), "a" + std::string(7, 0));
+}
+
 TEST_F(UsageTest, CloneHasTheSameFiguresInEveryListing) {
   start_cluster();
   create_clones({"clone"});

@@ -11,6 +11,15 @@ namespace {
 // Bounds the map entries that one request compares, and so the delay of other volumes' requests.
 constexpr uint64_t kMaxComparedBlockCount = 32768;
 
+Task<Result<std::vector<ComparedExtent>>> compare_snapshots(MapView& base, MapView& target,
+                                                            uint64_t first_block,
+                                                            uint64_t end_block) {
+  // Only views from the same side of a flattening agree on the writes that they share.
+  CO_RETURN_IF_ERROR(co_await base.observe_flattening());
+  CO_RETURN_IF_ERROR(co_await target.observe_flattening());
+  co_return co_await compare_views(&base, target, first_block, end_block);
+}
+
 }  // namespace
 
 Task<Result<DirtyBitmap>> DirtyBitmap::open(const Volume& volume, std::string base_snapshot) {
@@ -43,13 +52,14 @@ Task<Result<std::vector<nbd::DirtyExtent>>> DirtyBitmap::get_extents(uint64_t of
   const uint64_t first_block = offset / kBlockSize;
   const uint64_t end_block =
       std::min(first_block + kMaxComparedBlockCount, divide_round_up(offset + length, kBlockSize));
-  // Only views from the same side of a flattening agree on the writes that they share.
-  CO_RETURN_IF_ERROR(co_await base_->observe_flattening());
-  CO_RETURN_IF_ERROR(co_await target_->observe_flattening());
-  CO_ASSIGN_OR_RETURN(const auto compared,
-                      co_await compare_views(base_.get(), *target_, first_block, end_block));
+  const auto compared = co_await compare_snapshots(*base_, *target_, first_block, end_block);
+  // The base has been deleted, so any block may differ from it.
+  if (has_error(compared, ErrorCode::kNotFound)) {
+    co_return std::vector<nbd::DirtyExtent>{{.length = length, .is_dirty = true}};
+  }
+  CO_RETURN_IF_ERROR(compared);
   std::vector<nbd::DirtyExtent> extents;
-  for (const ComparedExtent& extent : compared) {
+  for (const ComparedExtent& extent : *compared) {
     const uint64_t start = std::max(offset, extent.first_block * kBlockSize);
     extents.push_back({extent.end_block * kBlockSize - start, extent.is_changed});
   }

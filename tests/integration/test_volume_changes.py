@@ -95,6 +95,28 @@ def test_dirty_bitmap_after_a_flattening_has_only_the_changes(cluster, flattened
         assert count_dirty_bytes(uri, base) == BLOCK_SIZE, "inherited blocks count as dirty"
 
 
+def test_block_status_reports_dirty_blocks_after_the_deletion_of_the_base(cluster):
+    client = Client(cluster.create_attached_volume("vm", 16 * MIB))
+    client.write(0, b"a" * 8 * MIB)
+    cluster.run("snapshot", "create", "vm@target")
+    cluster.run("volume", "detach", "vm", "--force")
+    # The base gets a map of its own, which its deletion drops.
+    cluster.run("snapshot", "rollback", "vm@target", "--yes")
+    cluster.run("snapshot", "create", "vm@base")
+    cluster.run("snapshot", "rollback", "vm@target", "--yes")
+    handle, replies = nbd.NBD(), {}
+    handle.add_meta_context("base:allocation")
+    handle.add_meta_context("qemu:dirty-bitmap:base")
+    handle.connect_uri(cluster.attach("vm@target"))
+    cluster.run("snapshot", "delete", "vm@base", "--yes")
+
+    handle.block_status(16 * MIB, 0,
+                        lambda name, _offset, entries, _error: replies.update({name: entries}))
+
+    assert replies == {"base:allocation": [8 * MIB, 0, 8 * MIB, nbd.STATE_HOLE | nbd.STATE_ZERO],
+                       "qemu:dirty-bitmap:base": [16 * MIB, 1]}
+
+
 def test_increment_follows_the_rename_of_its_base_volume(cluster, scratch_directory):
     create_template(cluster)
     cluster.run("backup", "create", "template@base", scratch_directory / "base")

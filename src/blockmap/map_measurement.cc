@@ -2,6 +2,7 @@
 
 #include "blockmap/map_difference.h"
 #include "blockmap/map_view.h"
+#include "blockmap/scan_steps.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
@@ -9,9 +10,6 @@ namespace {
 
 constexpr size_t kMapCacheSize = 32 * kMiB;
 constexpr Duration kStepTimeout = 30s;
-
-// Bounds the map entries in memory.
-constexpr uint64_t kStepBlockCount = kGiB / kBlockSize;
 
 // Compaction never raises an entry's version past a retained one, so the intervals between retained
 // versions identify when a block was written.
@@ -85,13 +83,14 @@ Task<Result<proto::Measurement>> measure_version(MapContext& context, ShardId sh
   if (result.has_base()) {
     CO_ASSIGN_OR_RETURN(base, co_await MapView::load_snapshot(context, from_proto(result.base())));
   }
-  for (uint64_t block = 0; block < job.map_block_count(); block += kStepBlockCount) {
-    const BlockInterval blocks{block, std::min(block + kStepBlockCount, job.map_block_count())};
+  const std::vector<BlockInterval> steps = co_await plan_scan_steps(
+      context.io.cluster, shard, source.map, job.map_block_count(), get_time() + kStepTimeout);
+  for (const BlockInterval blocks : steps) {
     const auto status = co_await run_until_deadline(
         measure_interval(*view, base.get(), blocks, result), get_time() + kStepTimeout);
     if (!status) {
       co_return make_error(ErrorCode::kUnavailable, "the lookup of block {} in map {}.{} timed out",
-                           block, shard, source.map);
+                           blocks.first_block, shard, source.map);
     }
     CO_RETURN_IF_ERROR(*status);
     co_await yield_to_loop();

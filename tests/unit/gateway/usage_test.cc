@@ -4,6 +4,7 @@
 
 #include "management/attachments.h"
 #include "management/snapshots.h"
+#include "management/volumes.h"
 #include "protocol/volume_methods.h"
 #include "unit/gateway/gateway_fixture.h"
 
@@ -225,6 +226,21 @@ TEST_F(UsageTest, MeasurementsSurviveARestartOfTheMetadataWithoutAWorker) {
     node->process.restart();
   }
   expect_cluster_bytes(kMiB);
+}
+
+// Each step of a measurement takes virtual time.
+TEST_F(UsageTest, SparseVolumeOfTheMaximumSizeHasCurrentFigures) {
+  constexpr uint64_t kSnapshotCount = 8;
+  start_cluster();
+  ASSERT_TRUE(run(management::resize_volume(make_context(), kVolume, 1024 * kTiB)));
+  for (uint64_t index = 1; index <= kSnapshotCount; ++index) {
+    write_range(kVolume, index * 100 * kTiB - kMiB / 2, kMiB, 'b');
+    ASSERT_TRUE(
+        run(management::create_snapshots(make_context(), {{kVolume, fmt::format("s{}", index)}})));
+  }
+  expect_cluster_bytes((1 + kSnapshotCount) * kMiB);
+  write_range(kVolume, kMiB, kMiB, 'c');
+  expect_cluster_bytes((2 + kSnapshotCount) * kMiB);
 }
 
 TEST_F(UsageTest, FormatVersion1MeasuresWithoutRecording) {

@@ -29,7 +29,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
-- Deleting a dirty bitmap's base may give `EIO`.
 - A relay in another PID namespace than QEMU identifies no process, so it may store no displacement.
 - Pinned segments, held snapshots and runs can outgrow a message.
 
@@ -47,7 +46,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A flattening that inherits a lost block may copy one step again every 2 s. That at depth 16 may fill the cluster.
 - After a gateway's restart during a cut, `safe-to-stop` approved for 17 s. A worker's links to storage nodes are not checked.
 - A guest in a frozen cgroup counts as idle. A restart of libvirtd just after a relay's may leave a domain paused.
-- `chain_depth` may stop being an upper bound after a partial flattening skips an ancestor that was flattened meanwhile.
+- A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - Above about 600 nodes, leaders of the cluster group may replace each other before any counts failed storage nodes as down.
 - A second restart of a relay, before an idle guest of 0.2.0 has reconnected, may refuse that guest during a migration.
 - `ALeaderThatStartedWithoutTheClusterGroupIsReplaced` probably no longer needs the transfer that it is named for.

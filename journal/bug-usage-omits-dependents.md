@@ -8,4 +8,4 @@ Found by a model testing volume management (volumes 11).
 
 **Test.** `test_usage_of_one_volume_names_the_dependents`.
 
-**Cost.** The command needs all shards if the volume has clones.
+**Cost.** The command needs [the shards of the clones](bug-usage-needs-every-shard.md).

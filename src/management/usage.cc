@@ -1,6 +1,8 @@
 #include "management/usage.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "blockmap/map_measurement.h"
 #include "management/targets.h"
@@ -41,9 +43,12 @@ class UsageListing {
       if (map.has_parent() && !map.rows().empty()) {
         const Usage row = make_usage(shard, map, *map.rows().rbegin());
         dependents_[from_proto(map.parent())].insert(row.volume.value_or(row.name));
+        pin_owners_.insert(map.pin_owner());
       }
     }
   }
+
+  bool has_pin_owner(uint64_t pin_owner) const { return pin_owners_.contains(pin_owner); }
 
   std::vector<Usage> take_rows() {
     for (const auto& [parent, names] : dependents_) {
@@ -81,6 +86,7 @@ class UsageListing {
   std::vector<Usage> rows_;
   std::map<MapReference, size_t> indexes_;  // Of the oldest row of each version.
   std::map<MapReference, std::set<std::string>> dependents_;
+  HashSet<uint64_t> pin_owners_;  // Of the maps in `dependents_`.
 };
 
 // If `request` has parents, adds only the dependents.
@@ -92,6 +98,48 @@ Task<Status> load_shard_usage(Context context, ShardId shard, UsageListing& list
   CO_RETURN_IF_ERROR(co_await read_pages(context, shard, methods::kListUsage, request, add_page));
   request.set_lists_maps_without_volume(true);
   co_return co_await read_pages(context, shard, methods::kListUsage, request, add_page);
+}
+
+// Adds the dependents of the maps in `page`, which lists one volume of `volume_shard`. A pin does
+// not name the shard of its clone, so all are asked, until the clone of each pin is found.
+Task<Status> load_dependents(Context context, ShardId volume_shard,
+                             const proto::ListUsageResponse& page, UsageListing& listing) {
+  proto::ListUsageRequest request;
+  for (const proto::MapUsage& map : page.maps()) {
+    if (map.may_have_children()) {
+      *request.add_parents() = to_proto(MapReference{volume_shard, MapId(map.map()), Version()});
+    }
+  }
+  if (request.parents().empty()) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(co_await load_shard_usage(context, volume_shard, listing, request));
+  const auto is_complete = [&] {
+    return std::ranges::all_of(page.pin_owners(),
+                               [&](uint64_t owner) { return listing.has_pin_owner(owner); });
+  };
+  if (is_complete()) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  std::map<ShardId, std::optional<Status>> statuses;
+  TaskScope calls;
+  for (const ShardId shard : context.cluster.get_shards()) {
+    if (shard != volume_shard) {
+      calls.spawn(
+          store_result(load_shard_usage(context, shard, listing, request), statuses[shard]));
+    }
+  }
+  while (!calls.empty()) {
+    co_await calls.wait_for_next();
+    if (is_complete()) {
+      co_return Status();
+    }
+  }
+  for (const auto& [shard, status] : statuses) {
+    CO_RETURN_IF_ERROR(status.value());
+  }
+  co_return Status();
 }
 
 // Returns the shard of `volume` and its current figures.
@@ -125,17 +173,7 @@ Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume)
   const auto& [volume_shard, page] = measurement;
   UsageListing listing;
   listing.add_page(volume_shard, page);
-  proto::ListUsageRequest request;
-  for (const proto::MapUsage& map : page.maps()) {
-    if (map.may_have_children()) {
-      *request.add_parents() = to_proto(MapReference{volume_shard, MapId(map.map()), Version()});
-    }
-  }
-  if (!request.parents().empty()) {
-    const Context step = steps.renew_deadline();
-    CO_RETURN_IF_ERROR(co_await run_for_each_shard(
-        step, [&](ShardId shard) { return load_shard_usage(step, shard, listing, request); }));
-  }
+  CO_RETURN_IF_ERROR(co_await load_dependents(steps.renew_deadline(), volume_shard, page, listing));
   co_return listing.take_rows();
 }
 

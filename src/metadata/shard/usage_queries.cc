@@ -91,6 +91,7 @@ proto::MapUsage describe_map(const MeasuredMap& measured, const VolumeState* vol
   result.set_map(map.id.value);
   if (map.parent) {
     *result.mutable_parent() = to_proto(*map.parent);
+    result.set_pin_owner(map.pin_owner.value);
   }
   std::map<Version, std::vector<proto::MapUsage::Row>> rows_by_version;
   const auto add_row = [&](Version version, uint64_t size_bytes) -> proto::MapUsage::Row& {
@@ -154,11 +155,19 @@ Result<proto::ListUsageResponse> list_one_volume(const ShardState& state,
     }
   }
   proto::ListUsageResponse response;
-  for (const auto& [id, measured] : list_measured_maps(state, *volume, updated_maps)) {
+  const std::map<MapId, MeasuredMap> maps = list_measured_maps(state, *volume, updated_maps);
+  for (const auto& [id, measured] : maps) {
     const MapState& map = *measured.state;
     proto::MapUsage& usage = *response.add_maps() = describe_map(measured, volume);
     usage.set_may_have_children(is_retained_by_child(map, *volume));
     *usage.mutable_job() = make_measure_job(map, page_size);
+  }
+  if (std::ranges::any_of(response.maps(), &proto::MapUsage::may_have_children)) {
+    for (const auto& [clone, pin] : state.pins) {
+      if (maps.contains(pin->map)) {
+        response.add_pin_owners(clone.value);
+      }
+    }
   }
   return response;
 }

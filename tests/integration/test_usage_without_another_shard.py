@@ -2,11 +2,8 @@
 
 import pytest
 
-from harness.known_issue import check_promise, expect_failure
 
-
-@pytest.mark.parametrize("has_clone", [
-    False, pytest.param(True, marks=expect_failure("it asks every shard for dependents"))])
+@pytest.mark.parametrize("has_clone", [False, True])
 def test_usage_needs_only_the_shard_of_the_volume(start_cluster, has_clone):
     cluster = start_cluster(metadata_nodes=11, shards=1, storage_nodes=11)
     cluster.run("volume", "create", "vm", "--size", "1M")
@@ -19,4 +16,4 @@ def test_usage_needs_only_the_shard_of_the_volume(start_cluster, has_clone):
 
     result = cluster.run("volume", "usage", "vm", "--timeout", 10, expected_status=None)
 
-    check_promise(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr

@@ -5,8 +5,11 @@
 
 namespace caldera::simulation {
 
-MessageInterceptor::MessageInterceptor(Cluster& cluster, Handler handler)
-    : links_(cluster.get_simulator().get_links()), handler_(std::move(handler)) {
+MessageInterceptor::MessageInterceptor(Cluster& cluster, Handler handler,
+                                       bool includes_metadata_peers)
+    : links_(cluster.get_simulator().get_links()),
+      handler_(std::move(handler)),
+      includes_metadata_peers_(includes_metadata_peers) {
   for (const Node& node : cluster.get_nodes()) {
     if (node.disk != nullptr) {
       (node.role == NodeRole::kMetadata ? metadata_hosts_ : storage_hosts_).insert(node.get_name());
@@ -21,7 +24,7 @@ MessageInterceptor::~MessageInterceptor() { links_.set_output_filter({}); }
 void MessageInterceptor::split_frames(const Connection& connection, size_t side, Buffer bytes) {
   if (!storage_hosts_.contains(connection->get_host(1)) &&
       (!metadata_hosts_.contains(connection->get_host(1)) ||
-       metadata_hosts_.contains(connection->get_host(0)))) {
+       (!includes_metadata_peers_ && metadata_hosts_.contains(connection->get_host(0))))) {
     connection->write(side, std::move(bytes));
     return;
   }

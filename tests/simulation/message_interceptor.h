@@ -20,12 +20,13 @@ struct InterceptedMessage {
 };
 
 // Passes each RPC message to a handler, which may delay and reorder them, until it is destroyed.
-// The messages between metadata nodes, and the responses to earlier requests, are not intercepted.
+// The responses to earlier requests are not intercepted, and the messages between metadata nodes
+// only if `includes_metadata_peers`.
 class MessageInterceptor {
  public:
   using Handler = std::function<void(InterceptedMessage)>;
 
-  MessageInterceptor(Cluster& cluster, Handler handler);
+  MessageInterceptor(Cluster& cluster, Handler handler, bool includes_metadata_peers = false);
   MessageInterceptor(const MessageInterceptor&) = delete;
   MessageInterceptor& operator=(const MessageInterceptor&) = delete;
   ~MessageInterceptor();
@@ -38,6 +39,7 @@ class MessageInterceptor {
 
   SimulatedLinks& links_;
   Handler handler_;
+  bool includes_metadata_peers_;
   std::set<std::string> metadata_hosts_;
   std::set<std::string> storage_hosts_;
   std::map<std::pair<Connection, uint64_t>, uint16_t> method_ids_;  // By request identifier.

@@ -8,6 +8,7 @@
 #include "management/snapshots.h"
 #include "management/volumes.h"
 #include "metadata/recovery/witnesses.h"
+#include "metadata/storage_node_exchange.h"
 #include "protocol/history_methods.h"
 #include "protocol/shard_methods.h"
 #include "simulation/message_interceptor.h"
@@ -416,6 +417,24 @@ TEST_F(RollbackWitnessesTest, FixedWitnessesThatWereDownDoNotConfirmAHistory) {
   expect_problem(Health::kUnavailable, "was rolled back");
 }
 
+// An expected failure: see "What remains" in journal/bug-uninformed-witnesses.md.
+TEST_F(RollbackWitnessesTest, KnownIssueOfAWriteWhoseWitnessesStartLast) {
+  GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
+  nbd::Client& client = connect(volume_uri);
+  const std::vector<Process*> uninformed_processes = stop_witnesses(kWitnessCount);
+  run_for(15s);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+
+  stop_witnesses(kWitnessCount);
+  restart_nodes(NodeRole::kGateway);
+  restart_nodes(NodeRole::kMetadata, old_images);
+  std::ranges::for_each(uninformed_processes, &Process::restart);
+  run_for(30s);
+  const char value = read_block(connect(volume_uri), 0).front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 'b'), "'\\0'");
+}
+
 TEST_F(RollbackWitnessesTest, AColdStartNeedsOnlyFourFixedWitnesses) {
   GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
   stop_witnesses(kWitnessCount - kMinInformedWitnessCount);
@@ -471,7 +490,18 @@ TEST_F(RemoteShardWitnessesTest, WritesContinueThroughRestartsWithoutTheClusterG
 }
 
 TEST_F(RemoteShardWitnessesTest, ALeaderThatStartedWithoutTheClusterGroupIsReplaced) {
-  write_through_restarts(connect(start_cluster_with_remote_shard()), {3, 4, 3, 4});
+  nbd::Client& client = connect(start_cluster_with_remote_shard());
+  // Replicas of release 0.2.0 do not report the storage nodes either.
+  const simulation::MessageInterceptor interceptor(
+      *cluster,
+      [](const simulation::InterceptedMessage& message) {
+        if (message.method_id != methods::kGetKnownStorageNodes.id) {
+          message.deliver();
+        }
+      },
+      /*includes_metadata_peers=*/true);
+  write_through_restarts(client, {3, 4, 3, 4});
+  EXPECT_GT(get_counter("log.leadership_leaves_a_node_that_cannot_reach_its_witnesses"), 0);
 }
 
 }  // namespace

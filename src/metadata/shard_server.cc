@@ -8,9 +8,11 @@
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/history_methods.h"
 #include "protocol/holder_methods.h"
 #include "protocol/idempotency_methods.h"
 #include "protocol/job_methods.h"
+#include "protocol/request_id.h"
 #include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/sources.h"
@@ -32,15 +34,15 @@ constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetS
 // refer to other data, or later requests could destroy data that the change preserves.
 constexpr std::array kDataChangeMethods{
     methods::kCreateSnapshots.id, methods::kCreateSnapshotSet.id, methods::kProtectVolumes.id,
-    methods::kRenameVolumes.id,   methods::kResizeVolumes.id,     methods::kResolveSnapshots.id,
-    methods::kRollbackVolumes.id};
+    methods::kResizeVolumes.id,   methods::kRollbackVolumes.id,   methods::kWaitForWitnesses.id};
 
-// The other management changes. They must succeed without storage nodes.
+// The other management changes. They must succeed without storage nodes, or are steps of the
+// cluster group: see protocol/unwitnessed_changes.h.
 constexpr std::array kOtherChangeMethods{
     methods::kAttach.id,          methods::kCloseRequests.id,     methods::kCreateVolumes.id,
     methods::kDeleteSnapshots.id, methods::kDeleteSnapshotSet.id, methods::kDeleteVolumes.id,
     methods::kDetach.id,          methods::kFlattenVolumes.id,    methods::kMoveAttachments.id,
-    methods::kSetVolumeLimits.id};
+    methods::kRenameVolumes.id,   methods::kResolveSnapshots.id,  methods::kSetVolumeLimits.id};
 
 // Returns std::nullopt unless `method_id` is a management change.
 template <typename Request>
@@ -48,6 +50,11 @@ std::optional<WitnessRequirement> find_witness_requirement(uint16_t method_id,
                                                            const Request& request) {
   if constexpr (std::same_as<Request, proto::CreateSnapshotsRequest>) {
     if (request.is_temporary()) {
+      return WitnessRequirement::kRunning;
+    }
+  }
+  if constexpr (std::same_as<Request, proto::CreateSnapshotSetRequest>) {
+    if (request.has_run()) {
       return WitnessRequirement::kRunning;
     }
   }
@@ -64,8 +71,22 @@ template <typename Response>
 Task<Result<Response>> answer_when_witnessed(Shard& shard, Task<Result<Response>> change,
                                              WitnessRequirement requirement) {
   CO_ASSIGN_OR_RETURN(Response response, co_await change);
+  [[maybe_unused]] const uint64_t position = shard.get_state().history.get_position();
   CO_RETURN_IF_ERROR(co_await shard.wait_until_change_witnessed(requirement));
+  if constexpr (requires { response.unwitnessed_position(); }) {
+    response.set_unwitnessed_position(shard.is_change_witnessed(position) ? 0 : position);
+  }
   co_return response;
+}
+
+Result<proto::Empty> check_change_included(const ShardState& state,
+                                           const proto::UnwitnessedChange& change) {
+  if (!state.history.includes_position(change.position())) {
+    return make_error(kRequestExpired,
+                      "the outcome is unknown: shard {} was rolled back, and lacks position {}",
+                      state.shard, change.position());
+  }
+  return proto::Empty();
 }
 
 template <typename Response>
@@ -272,6 +293,7 @@ void ShardServer::register_management_methods() {
   route_query(methods::kListMaps, queries::list_maps);
   route_command(methods::kRetireNodes, commands::kRetireNodes);
   route_command(methods::kChangeShardHistory, commands::kChangeHistory);
+  route_query(methods::kWaitForWitnesses, check_change_included);
   route_query(methods::kListLinks, queries::list_links);
   route_command(methods::kRestorePins, commands::kRestorePins);
   route_command(methods::kSeverParents, commands::kSeverParents);

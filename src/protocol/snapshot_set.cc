@@ -48,6 +48,7 @@ Task<Status> SnapshotSet::snapshot_shard(ShardId shard) {
   CO_RETURN_IF_ERROR(response);
   progress_.created_count += response->created_count();
   progress_.existing_count += response->existing_count();
+  add_unwitnessed_change(progress_.unwitnessed_changes, shard, response->unwitnessed_position());
   progress_.update_time = get_time();
   co_return co_await snapshot_each_group(list_omitted_groups(shard, request, *response));
 }

@@ -7,6 +7,7 @@
 #include "protocol/cluster_client.h"
 #include "protocol/snapshot_set.pb.h"
 #include "protocol/spanning_groups.h"
+#include "protocol/unwitnessed_changes.h"
 #include "runtime/semaphore.h"
 
 namespace caldera {
@@ -17,6 +18,7 @@ struct SnapshotSetProgress {
   uint64_t failed_count = 0;    // The volumes of the groups that have failed.
   std::vector<Error> errors;    // One for each of those groups.
   Instant update_time;
+  UnwitnessedChanges unwitnessed_changes;  // A schedule's run waits for them at its end.
 };
 
 // Each shard takes its volumes in one command, except for those of the separate groups. Each of

@@ -117,6 +117,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {581, "RecordUsage", kWorker},
     {582, "ListHiddenVersions"},
     {583, "ProtectVolumes"},
+    {590, "WaitForWitnesses"},
 
     {600, "PollJob", kWorker},
     {601, "ListFlattenJobs", kWorker},

@@ -18,8 +18,10 @@
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/idempotency_methods.h"
+#include "protocol/request_id.h"
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/storage_methods.h"
+#include "protocol/unwitnessed_changes.h"
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
 #include "rpc/revocation_list.h"
@@ -122,6 +124,20 @@ Task<Result<proto::Empty>> propose_with_assumed_nodes(ClusterContext context,
     CO_RETURN_IF_ERROR(state.nodes.check_assumed_nodes(request.assumed_nodes(), request.names()));
   }
   co_return co_await propose(std::move(request));
+}
+
+// Fails with kBusy at `deadline`.
+Task<Status> wait_until_operation_witnessed(ClusterContext context, std::string request_id,
+                                            Instant deadline) {
+  const Status status = co_await wait_until_changes_witnessed(
+      context.cluster, context.get_state().directory.list_unwitnessed_changes(request_id),
+      {.deadline = deadline});
+  if (status || has_error(status, kRequestExpired)) {
+    co_return status;
+  }
+  co_return make_error(
+      ErrorCode::kBusy,
+      "the operation is applied, and waits for the storage nodes: see 'caldera status'");
 }
 
 }  // namespace
@@ -622,6 +638,7 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
   while (true) {
     if (const auto* const outcome = context_.get_state().directory.find_outcome(request_id)) {
       CO_RETURN_IF_ERROR(from_item_status(*outcome));
+      CO_RETURN_IF_ERROR(co_await wait_until_operation_witnessed(context_, request_id, deadline));
       co_return proto::Empty();
     }
     CO_RETURN_IF_ERROR(get_monitor());

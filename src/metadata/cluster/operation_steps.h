@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/cluster/cluster_context.h"
+#include "protocol/unwitnessed_changes.h"
 
 namespace caldera {
 
@@ -12,6 +13,7 @@ namespace caldera {
 struct Refusals {
   std::vector<uint64_t> volumes;
   proto::ItemStatus first_status;
+  UnwitnessedChanges unwitnessed_changes;  // Of all shards that were called.
 
   void add_status(uint64_t volume, const proto::ItemStatus& status) {
     if (status.error_code() == 0) {
@@ -47,6 +49,7 @@ Task<Result<Refusals>> call_shards(ClusterClient& cluster, const proto::VolumeOp
   auto response = responses.begin();
   for (const auto& [shard, indexes] : indexes_by_shard) {
     CO_ASSIGN_OR_RETURN(const proto::BatchResponse batch, std::move(*response++));
+    add_unwitnessed_change(refusals.unwitnessed_changes, shard, batch.unwitnessed_position());
     for (int position = 0; position < batch.statuses_size(); ++position) {
       refusals.add_status(operation.locations(indexes.at(position)).volume(),
                           batch.statuses(position));
@@ -72,6 +75,12 @@ inline Task<Status> finish_operation(const ClusterContext& context,
   finish.set_request_id(operation.request().request_id());
   *finish.mutable_outcome() = refusals.first_status;
   finish.mutable_unchanged_volumes()->Add(refusals.volumes.begin(), refusals.volumes.end());
+  // Creations and deletions must succeed without storage nodes. A schedule's run waits at its end.
+  if (const proto::ChangeVolumesRequest& request = operation.request();
+      request.has_rename() || (request.has_snapshot() && request.snapshot().schedule() == 0)) {
+    finish.mutable_unwitnessed_changes()->Add(refusals.unwitnessed_changes.begin(),
+                                              refusals.unwitnessed_changes.end());
+  }
   return propose_cluster_command(context.group, std::move(command));
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/staggered_calls.h"
 #include "protocol/trash_name.h"
+#include "protocol/unwitnessed_changes.h"
 
 namespace caldera {
 namespace {
@@ -51,6 +52,8 @@ class RunAttempt {
       tasks.push_back(snapshot_groups());
     }
     CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));
+    CO_RETURN_IF_ERROR(
+        co_await wait_until_changes_witnessed(context_.cluster, progress_.unwitnessed_changes));
     const std::string name = format_snapshot_name(schedule_);
     if (progress_.created_count != 0) {
       log_info("scheduled snapshots taken",
@@ -92,6 +95,8 @@ class RunAttempt {
       CO_ASSIGN_OR_RETURN(const auto page, co_await context_.cluster.call_shard(
                                                shard, methods::kDeleteSnapshotSet, deletion));
       deletion.set_start_after(page.next_start_after());
+      // This position also includes the snapshots of the volume groups.
+      add_unwitnessed_change(progress_.unwitnessed_changes, shard, page.unwitnessed_position());
       progress_.update_time = get_time();
     } while (deletion.start_after() != 0);
     co_return Status();

@@ -97,6 +97,12 @@ const proto::ItemStatus* VolumeDirectory::find_outcome(const std::string& reques
   return outcome == nullptr ? nullptr : &outcome->status();
 }
 
+std::vector<proto::UnwitnessedChange> VolumeDirectory::list_unwitnessed_changes(
+    const std::string& request_id) const {
+  const auto& changes = outcomes_.find(request_id)->unwitnessed_changes();
+  return {changes.begin(), changes.end()};
+}
+
 bool VolumeDirectory::may_have_accepted_request(const std::string& prefix) const {
   const auto operation = operations_.lower_bound(prefix);
   return get_request_index(prefix) <= evicted_request_index_ ||
@@ -267,6 +273,8 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
   }
   add_outcome(command.request_id(),
               operation.has_abort_reason() ? operation.abort_reason() : command.outcome());
+  *outcomes_.find_mutable(command.request_id())->mutable_unwitnessed_changes() =
+      command.unwitnessed_changes();
 }
 
 // Repeating an operation of an old state could delete a volume whose shard refused that at the

@@ -64,6 +64,10 @@ class VolumeDirectory {
   // Returns nullptr unless the request has ended.
   const proto::ItemStatus* find_outcome(const std::string& request_id) const;
 
+  // Returns the changes that the response to `request_id`, which has ended, must wait for.
+  std::vector<proto::UnwitnessedChange> list_unwitnessed_changes(
+      const std::string& request_id) const;
+
   // Whether a request with `prefix` has begun, or its outcome may be evicted. Scans all outcomes.
   bool may_have_accepted_request(const std::string& prefix) const;
 

@@ -66,6 +66,12 @@ class HistoryGuard {
   Task<Status> wait_until_change_witnessed(
       WitnessRequirement requirement = WitnessRequirement::kRunning);
 
+  // Whether a management command at `position` needs no wait for WitnessRequirement::kEnough.
+  bool is_change_witnessed(uint64_t position) const {
+    return !group_.requires_witnesses || group_.get_history().is_reconciling() ||
+           position <= get_witnessed_position();
+  }
+
   // Returns the highest position that enough witnesses have stored in this term.
   uint64_t get_witnessed_position() const {
     return publication_->positions[std::to_underlying(WitnessRequirement::kEnough)];

@@ -349,6 +349,10 @@ Task<Status> Shard::wait_until_change_witnessed(WitnessRequirement requirement) 
   co_return co_await leader_->get_history_guard().wait_until_change_witnessed(requirement);
 }
 
+bool Shard::is_change_witnessed(uint64_t position) {
+  return get_leader_term() != 0 && leader_->get_history_guard().is_change_witnessed(position);
+}
+
 Task<Status> Shard::wait_until_map_witnessed(MapId map) {
   for (const WitnessRequirement requirement :
        {WitnessRequirement::kEnough, WitnessRequirement::kRunning}) {

@@ -34,6 +34,7 @@ class Shard final : public ShardView {
 
   // As HistoryGuard::wait_until_change_witnessed(). Its errors leave the outcome unknown.
   Task<Status> wait_until_change_witnessed(WitnessRequirement requirement);
+  bool is_change_witnessed(uint64_t position);
 
   Result<proto::HistoryStatus> get_history_status();
   Task<Result<proto::RenewSessionResponse>> renew_session(proto::RenewSessionRequest request);

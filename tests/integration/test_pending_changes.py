@@ -1,11 +1,10 @@
-"""Changes that wait for 4 witnesses, and block those that need no storage node."""
+"""Changes that wait for 4 witnesses must not block those that need no storage node."""
 
 import time
 
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 
 
@@ -15,10 +14,8 @@ def kill_storage_nodes(cluster, remaining_count):
 
 
 @pytest.mark.parametrize("change", [
-    pytest.param(["snapshot", "create", "first@backup", "second@backup"], id="group_snapshot",
-                 marks=expect_failure("the unfinished operation locks the names")),
-    pytest.param(["volume", "rename", "first", "renamed"], id="rename",
-                 marks=expect_failure("the unfinished operation locks the names"))])
+    pytest.param(["snapshot", "create", "first@backup", "second@backup"], id="group_snapshot"),
+    pytest.param(["volume", "rename", "first", "renamed"], id="rename")])
 def test_detach_after_a_change_has_timed_out(start_cluster, change):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "first", "--size", MIB)
@@ -30,21 +27,19 @@ def test_detach_after_a_change_has_timed_out(start_cluster, change):
     cluster.run("volume-group", "set", "vm", "first", "second")
     cluster.attach("first")
     kill_storage_nodes(cluster, 3)
-    cluster.run(*change, "--timeout", 3, expected_status=None)
+    assert cluster.run(*change, "--timeout", 3, expected_status=None).returncode != 0
 
     results = [cluster.run("volume", "detach", name, "--force", "--timeout", 10,
                            expected_status=None) for name in ("first", "renamed")]
-    check_promise(any(result.returncode == 0 for result in results), results[0].stderr)
+    assert any(result.returncode == 0 for result in results), results[0].stderr
 
 
-@pytest.mark.parametrize("remaining_count", [pytest.param(3, marks=expect_failure(
-    "each run applies its snapshots, but is abandoned before it deletes the expired ones"))])
-def test_schedule_expires_snapshots_in_a_storage_outage(start_cluster, remaining_count):
+def test_schedule_expires_snapshots_in_a_storage_outage(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
-    kill_storage_nodes(cluster, remaining_count)
+    kill_storage_nodes(cluster, 3)
     cluster.run("schedule", "set", "frequent", "--every", "2s", "--keep", 2)
     time.sleep(13)
 
     snapshot_count = len(cluster.run_json("snapshot", "list", "vm"))
-    check_promise(snapshot_count <= 3, f"{snapshot_count} snapshots exist with --keep 2")
+    assert snapshot_count <= 3, f"{snapshot_count} snapshots exist with --keep 2"

@@ -49,7 +49,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - Above about 600 nodes, leaders of the cluster group may replace each other before any counts failed storage nodes as down.
 - A second restart of a relay, before an idle guest of 0.2.0 has reconnected, may refuse that guest during a migration.
-- `ALeaderThatStartedWithoutTheClusterGroupIsReplaced` probably no longer needs the transfer that it is named for.
 - No tester has run over 128 GiB of real data in one volume.
 
 ## Simulation

@@ -18,6 +18,15 @@ Task<Status> propose_history_change(ShardReplica* replica, proto::ChangeHistoryR
   co_return Status();
 }
 
+// Succeeds when the witnesses have stored a new position, which they refuse if a later generation
+// has replaced this one.
+Task<Status> confirm_history(ShardReplica& replica, HistoryGuard& guard) {
+  CO_RETURN_IF_ERROR(guard.check_current());
+  CO_RETURN_IF_ERROR(co_await propose_history_change(&replica, {}));
+  co_return co_await guard.wait_until_witnessed(replica.get_state().history.get_position(),
+                                                WitnessRequirement::kEnough);
+}
+
 // After a return to release 0.1.0, only the replicas that wrote no checkpoint still know the
 // clients. So a leader replicates its own, before any command that depends on them.
 Task<> replicate_clients(ShardReplica& replica) {
@@ -165,6 +174,13 @@ Task<> ShardLeader::run_unpin_loop() {
       if (std::cmp_less(requests[parent_shard].clones_size(), options_.page_size)) {
         requests[parent_shard].add_clones(clone.value);
       }
+    }
+    if (requests.empty() || cluster_.get_view_count() == 0) {
+      continue;
+    }
+    // A recovery or a rollback may have undone the deletion or the flattening of these clones.
+    if (!co_await confirm_history(replica_, history_guard_)) {
+      continue;
     }
     TaskScope calls;
     for (auto& [parent_shard, request] : requests) {

@@ -6,6 +6,7 @@
 
 #include "blockmap/map_view.h"
 #include "management/map_walker.h"
+#include "management/missing_parents.h"
 #include "management/targets.h"
 #include "protocol/shard_methods.h"
 
@@ -53,7 +54,9 @@ class LossCheck {
     for (const ShardId shard : shards) {
       CO_RETURN_IF_ERROR(co_await find_suspect_maps(shard));
     }
-    if (suspect_maps_.empty()) {
+    CO_ASSIGN_OR_RETURN(maps_with_missing_parent_,
+                        co_await find_maps_with_missing_parent(context_));
+    if (suspect_maps_.empty() && maps_with_missing_parent_.empty()) {
       co_return Status();
     }
     std::vector<Disk> disks;
@@ -141,9 +144,9 @@ class LossCheck {
     co_return Status();
   }
 
-  // Whether `map` or one of its ancestors has a suspect object.
-  Task<Result<bool>> inherits_suspect_map(std::optional<MapKey> map) {
-    for (; map && !suspect_maps_.contains(*map); map = parents_.at(*map)) {
+  // Whether `map` or one of its ancestors is in `maps`.
+  Task<Result<bool>> inherits_from_any(std::optional<MapKey> map, const std::set<MapKey>& maps) {
+    for (; map && !maps.contains(*map); map = parents_.at(*map)) {
       if (parents_.contains(*map)) {
         continue;
       }
@@ -153,8 +156,9 @@ class LossCheck {
           const proto::MapHeader header,
           co_await call_shard(context_, map->first, methods::kLoadMapHeader, request));
       const MapReference parent = from_proto(header.parent());
-      parents_[*map] =
-          header.has_parent() ? std::optional(MapKey(parent.shard, parent.map)) : std::nullopt;
+      parents_[*map] = header.has_parent() && !parent.is_severed()
+                           ? std::optional(MapKey(parent.shard, parent.map))
+                           : std::nullopt;
     }
     co_return map.has_value();
   }
@@ -192,8 +196,16 @@ class LossCheck {
   }
 
   Task<Status> scan_disk(const Disk& disk, UnreadableDisk& result) {
-    CO_ASSIGN_OR_RETURN(const bool is_affected,
-                        co_await inherits_suspect_map(MapKey(disk.map.shard, disk.map.map)));
+    const MapKey map(disk.map.shard, disk.map.map);
+    if (!maps_with_missing_parent_.empty()) {
+      CO_ASSIGN_OR_RETURN(const bool lacks_ancestor,
+                          co_await inherits_from_any(map, maps_with_missing_parent_));
+      if (lacks_ancestor) {
+        co_return make_error(ErrorCode::kDataLost,
+                             "a version that it inherits from does not exist");
+      }
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_affected, co_await inherits_from_any(map, suspect_maps_));
     if (!is_affected) {
       co_return Status();
     }
@@ -296,6 +308,7 @@ class LossCheck {
   BlockFetcher fetcher_{io_.reader};
   HashSet<std::pair<ShardId, ObjectId>> suspect_objects_;
   std::set<MapKey> suspect_maps_;
+  std::set<MapKey> maps_with_missing_parent_;
   std::map<MapKey, std::optional<MapKey>> parents_;
   std::map<ReadKey, std::vector<bool>> unreadable_blocks_;  // Snapshots and clones share objects.
 };

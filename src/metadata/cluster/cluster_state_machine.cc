@@ -75,6 +75,13 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                           volume.set_name_index(entry.second.name_index);
                           *volume.mutable_location() = to_proto(entry.second);
                         }) ||
+           take_records(lost_members_, kRecordsPerPiece,
+                        [&](const auto& entry) {
+                          Piece::Volume& volume = *piece.add_lost_members();
+                          volume.mutable_location()->set_volume(entry.first.value);
+                          volume.set_group(entry.second.name);
+                          volume.set_group_index(entry.second.request_index);
+                        }) ||
            take_records(operations_, 1,
                         [&](const auto& entry) { *piece.add_operations() = entry.second; }) ||
            take_records(outcomes_, kRecordsPerPiece,
@@ -90,6 +97,8 @@ class ClusterCheckpoint final : public raft::Checkpoint {
   RemainingRecords<std::map<ServiceKey, proto::ServiceHeartbeatRequest>> services_{
       state_->nodes.get_services()};
   RemainingRecords<std::map<std::string, VolumeLocation>> volumes_{state_->directory.get_volumes()};
+  RemainingRecords<std::map<VolumeId, GroupMembership>> lost_members_{
+      state_->directory.get_lost_members()};
   RemainingRecords<std::map<std::string, proto::VolumeOperation>> operations_{
       state_->directory.get_operations()};
   RemainingRecords<std::deque<Piece::Outcome>> outcomes_{state_->directory.get_outcomes()};

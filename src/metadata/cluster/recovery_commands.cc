@@ -65,7 +65,8 @@ Status reconcile_cluster(ClusterState& state, const proto::ReconcileCluster& com
                       command.generation());
   }
   for (const proto::ReconcileCluster::Volume& volume : command.volumes()) {
-    state.directory.correct_volume(volume.name(), from_proto(volume.location()));
+    state.directory.correct_volume(volume.name(), from_proto(volume.location()),
+                                   state.format_version);
   }
   for (const uint32_t node : command.retired_nodes()) {
     state.nodes.resume_retirement(NodeId(node));

@@ -278,12 +278,17 @@ class Reconciliation {
       }
       locations[name] = {id, shard};
     }
+    // A volume keeps its group only if the removal of its old name precedes the new one.
+    std::vector<std::pair<std::string, VolumeLocation>> changes;
     for (const auto& [name, location] : context_.get_state().directory.get_volumes()) {
-      if (locations[name].volume == location.volume) {
+      if (locations.contains(name) && locations.at(name).volume == location.volume) {
         locations.erase(name);
+      } else {
+        changes.emplace_back(name, VolumeLocation());
       }
     }
-    for (const auto& [name, location] : locations) {
+    changes.insert(changes.end(), locations.begin(), locations.end());
+    for (const auto& [name, location] : changes) {
       proto::ReconcileCluster::Volume& volume = *corrections_.add_volumes();
       volume.set_name(name);
       *volume.mutable_location() = to_proto(location);

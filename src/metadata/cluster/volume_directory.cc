@@ -294,13 +294,18 @@ void VolumeDirectory::start_generation(VolumeId last_volume) {
   last_volume_ = last_volume;
 }
 
-void VolumeDirectory::correct_volume(const std::string& name, VolumeLocation location) {
+void VolumeDirectory::correct_volume(const std::string& name, VolumeLocation location,
+                                     FormatVersion version) {
   CALDERA_ASSERT(locked_names_.empty());
   if (volumes_.contains(name)) {
+    if (version >= kFormatVersion3 && groups_.contains(name)) {
+      lost_members_[volumes_.at(name).volume] = get_group(name);
+    }
     remove_volume(name);
   }
   if (location.volume != VolumeId()) {
-    add_volume(name, location);
+    const auto member = lost_members_.extract(location.volume);
+    add_volume(name, location, member ? member.mapped() : GroupMembership());
   }
 }
 
@@ -358,6 +363,9 @@ void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) 
     VolumeLocation location = from_proto(volume.location());
     location.name_index = volume.name_index();
     add_volume(volume.name(), location, {volume.group(), volume.group_index()});
+  }
+  for (const auto& member : piece.lost_members()) {
+    lost_members_[VolumeId(member.location().volume())] = {member.group(), member.group_index()};
   }
   for (const proto::VolumeOperation& operation : piece.operations()) {
     add_operation(operation);

@@ -103,7 +103,11 @@ class VolumeDirectory {
   void start_generation(VolumeId last_volume);
 
   // Makes `name` refer to `location`, or removes it if that has volume 0. No name may be locked.
-  void correct_volume(const std::string& name, VolumeLocation location);
+  // From format version 3 on, a volume that this has removed returns to its group.
+  void correct_volume(const std::string& name, VolumeLocation location, FormatVersion version);
+
+  // The volumes that correct_volume() has removed from a group, until that group is set again.
+  const std::map<VolumeId, GroupMembership>& get_lost_members() const { return lost_members_; }
 
   void save_header(proto::ClusterCheckpointPiece::Header& header) const;
   void restore_piece(const proto::ClusterCheckpointPiece& piece);
@@ -122,6 +126,7 @@ class VolumeDirectory {
   std::map<std::string, VolumeLocation> volumes_;
   std::map<std::string, GroupMembership> groups_;               // By volume name.
   std::map<std::string, std::set<std::string>> group_members_;  // The inverse of `groups_`.
+  std::map<VolumeId, GroupMembership> lost_members_;
   std::map<std::string, proto::VolumeOperation> operations_;
   FifoTable<Outcome, &Outcome::request_id, kMaxOutcomeCount> outcomes_;
   uint64_t evicted_request_index_ = 0;  // The highest of the evicted outcomes.

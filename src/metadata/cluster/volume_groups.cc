@@ -39,6 +39,8 @@ Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request,
   for (const std::string& name : members) {
     leave_group(name);
   }
+  std::erase_if(lost_members_,
+                [&](const auto& entry) { return entry.second.name == request.name(); });
   for (const std::string& name : request.volumes()) {
     join_group(name, {request.name(), request_index});
   }

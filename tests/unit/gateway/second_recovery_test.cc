@@ -1,5 +1,9 @@
 // A shard's own disks return after its recovery from a backup, and before reclamation resumes.
+#include <gtest/gtest-spi.h>
+
 #include "management/flatten.h"
+#include "management/volume_groups.h"
+#include "metadata/recovery/recovery_methods.h"
 #include "protocol/volume_methods.h"
 #include "unit/gateway/grown_cluster_fixture.h"
 
@@ -8,6 +12,7 @@ namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
+using testing::UnorderedElementsAre;
 
 // kVolume is in shard 1, which keeps working. "remote" is in shard 2, which is lost.
 class SecondRecoveryTest : public GrownClusterFixture {
@@ -56,6 +61,43 @@ class SecondRecoveryTest : public GrownClusterFixture {
     create_clone_beside(kVolume, "remote");
     execute(detach_volumes, {kVolume});
     execute(delete_volumes, {kVolume});
+  }
+
+  // Applies `stop` to the nodes of shard 2 while the unpin of the deleted clone is pending.
+  void restore_deleted_clone(void (Process::*stop)()) {
+    start_cluster_with_remote_shard();
+    create_clone_of_deleted_volume();
+    back_up();
+    execute(delete_volumes, {"clone"});
+    apply_to_nodes(kShardNodes, stop);
+    recover_from_backup();
+    execute(resume_reclamation);
+    run_for(10s);
+    ASSERT_EQ(count_maps(ShardId(1)), 1);
+  }
+
+  // Sends an unpin for a clone that exists.
+  void release_parent_of_clone() {
+    start_cluster_with_remote_shard();
+    create_clone_of_deleted_volume();
+    ASSERT_THAT(execute(check_cluster, {}).problems, testing::IsEmpty());
+    ClusterClient& client = cluster->make_context().cluster;
+    proto::UnpinSnapshotsRequest request;
+    request.add_clones(
+        run(client.call_shard(ShardId(2), methods::kListLinks, {}))->links(0).clone());
+    ASSERT_TRUE(run(client.call_shard(ShardId(1), methods::kUnpinSnapshots, request)));
+    run_for(10s);
+    ASSERT_EQ(count_maps(ShardId(1)), 0);
+  }
+
+  void lose_group_member() {
+    start_small_cluster();
+    add_shard(2, kShardNodes);
+    back_up();
+    create_volume("remote");
+    execute(set_volume_group, {"vm", {kVolume, "remote"}});
+    recover_on_blank_disks();
+    ASSERT_THAT(execute(list_volume_groups).at(0).volumes, UnorderedElementsAre(kVolume));
   }
 
   size_t count_maps(ShardId shard) {
@@ -186,6 +228,59 @@ TEST_F(SecondRecoveryTest, ReturnedNodesWithDisksFromBeforeTheBackupAreIgnored) 
   replace_metadata_disks(kShardNodes, old_images);
   run_for(10s);
   EXPECT_TRUE(force_quorum().groups.empty());
+}
+
+TEST_F(SecondRecoveryTest, RestartedFormerMembersReleaseNoParent) {
+  restore_deleted_clone(&Process::crash);
+  apply_to_nodes(kShardNodes, &Process::restart);
+  run_for(60s);
+  EXPECT_EQ(count_maps(ShardId(1)), 1);
+  EXPECT_EQ(read_block(open_volume("clone"), 0), make_block('a'));
+}
+
+TEST_F(SecondRecoveryTest, ResumedFormerMembersReleaseNoParent) {
+  restore_deleted_clone(&Process::pause);
+  apply_to_nodes(kShardNodes, &Process::resume);
+  run_for(60s);
+  EXPECT_EQ(count_maps(ShardId(1)), 1);
+  EXPECT_EQ(read_block(open_volume("clone"), 0), make_block('a'));
+}
+
+TEST_F(SecondRecoveryTest, CheckReportsAMissingParent) {
+  release_parent_of_clone();
+  EXPECT_THAT(execute(check_cluster, {}).problems,
+              Contains(HasSubstr("'clone' may have unreadable blocks")));
+}
+
+TEST_F(SecondRecoveryTest, KnownIssueOfStatusWithAMissingParent) {
+  release_parent_of_clone();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status().health, Health::kOk), "health");
+}
+
+TEST_F(SecondRecoveryTest, ReturnedVolumeRejoinsItsGroup) {
+  lose_group_member();
+  back_up();
+  restore_group(ShardId());  // Loads the directory from a checkpoint.
+  recover_on_own_disks();
+  EXPECT_THAT(execute(list_volume_groups).at(0).volumes, UnorderedElementsAre(kVolume, "remote"));
+}
+
+TEST_F(SecondRecoveryTest, ReturnedVolumeStaysOutOfAReplacedGroup) {
+  lose_group_member();
+  execute(set_volume_group, {"vm", {kVolume}});
+  recover_on_own_disks();
+  EXPECT_THAT(execute(list_volume_groups).at(0).volumes, UnorderedElementsAre(kVolume));
+}
+
+TEST_F(SecondRecoveryTest, VolumeKeepsItsGroupWhenARenameIsLost) {
+  start_cluster_with_remote_shard();
+  execute(set_volume_group, {"vm", {kVolume, "remote"}});
+  back_up();
+  for (const std::string new_name : {"a", "z"}) {  // Before and after the old name.
+    execute(rename_volume, "remote", new_name);
+    restore_group(ShardId(2));
+    EXPECT_THAT(execute(list_volume_groups).at(0).volumes, UnorderedElementsAre(kVolume, "remote"));
+  }
 }
 
 }  // namespace

@@ -2,7 +2,8 @@
 """Shows that the simulation's checks can fail.
 
 Inserts one bug at a time into a copy of the sources in build/seeded-bugs, and runs seeds until one
-fails. Exits with status 1 if a bug is not detected, or if its source text no longer exists.
+fails that passes without the bug. Exits with status 1 if a bug is not detected, or if its source
+text no longer exists.
 """
 
 import argparse
@@ -15,7 +16,11 @@ from typing import NamedTuple
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 COPY = REPOSITORY / "build" / "seeded-bugs"
+EXECUTABLE = COPY / "build/release/cluster_simulation"
+BASELINE_EXECUTABLE = COPY / "baseline_simulation"
 SEEDS_PER_BATCH = 50
+# Unlike a compiler flag, this keeps the ccache entries of the other files valid.
+DISABLE_WARNINGS = '#pragma clang diagnostic ignored "-Weverything"\n'
 
 
 class Bug(NamedTuple):
@@ -25,6 +30,7 @@ class Bug(NamedTuple):
     faulty_text: str
 
 
+# Entries with the same name are inserted together, and must have different paths.
 BUGS = [
     Bug("acknowledge-on-10-fragments", "gateway/append_attempt.cc",
         "durable_fragments_ |= 1U << fragment_index;",
@@ -39,8 +45,11 @@ BUGS = [
         "CO_RETURN_IF_ERROR(co_await space_.get_disk().sync());", ""),
     Bug("no-epoch-check", "metadata/shard/commit_command.cc",
         "map.epoch != commit.epoch || map.holder != request.get_header().session", "false"),
-    Bug("no-lease-check", "gateway/volume.cc",
+    # No seed stops a clock, so either the lease or the confirmation prevents a stale read.
+    Bug("no-read-fencing", "gateway/volume.cc",
         " && lease_->session->get_session().has_lease()", ""),
+    Bug("no-read-fencing", "gateway/epoch_confirmation.cc",
+        "number_ = lease_->session->request_confirmation();", ""),
     Bug("delete-above-watermark", "metadata/shard/shard_state.cc",
         "!references.find_object(fragment) &&\n         is_past_watermark(fragment.object)",
         "!references.find_object(fragment)"),
@@ -85,37 +94,52 @@ def copy_sources():
         shutil.copytree(REPOSITORY / name, COPY / name, copy_function=shutil.copy)
     for name in ("CMakeLists.txt", "CMakePresets.json"):
         shutil.copy(REPOSITORY / name, COPY)
-    run_cmake("--preset", "release", "-DCMAKE_CXX_FLAGS=-w")
+    run_cmake("--preset", "release")
 
 
 def run_cmake(*arguments):
     subprocess.run(["cmake", *arguments], cwd=COPY, check=True, stdout=subprocess.DEVNULL)
 
 
-def find_failure(seed_count, job_count):
-    """Returns the failure count and the first failure of the first failing batch, or None."""
+def build_simulation(job_count):
     run_cmake("--build", "--preset", "release", f"-j{job_count}", "--target", "cluster_simulation")
+
+
+def run_seeds(executable, first_seed, last_seed, job_count):
+    """Returns the output line of each seed that fails, by seed."""
+    output = subprocess.run(
+        [executable, f"--seeds={first_seed}-{last_seed}", f"--jobs={job_count}"],
+        capture_output=True, text=True, check=False).stdout
+    return {int(line.split()[1]): line for line in output.splitlines() if line.startswith("seed ")}
+
+
+def find_failure(seed_count, job_count):
+    """Describes the first batch with failures that BASELINE_EXECUTABLE lacks, or returns None."""
+    build_simulation(job_count)
     for first_seed in range(1, seed_count + 1, SEEDS_PER_BATCH):
         last_seed = first_seed + SEEDS_PER_BATCH - 1
-        output = subprocess.run(
-            [COPY / "build/release/cluster_simulation", f"--seeds={first_seed}-{last_seed}",
-             f"--jobs={job_count}"], capture_output=True, text=True, check=False).stdout
-        if failures := [line for line in output.splitlines() if line.startswith("seed ")]:
+        failures = [line for seed, line in
+                    run_seeds(EXECUTABLE, first_seed, last_seed, job_count).items()
+                    if not run_seeds(BASELINE_EXECUTABLE, seed, seed, 1)]
+        if failures:
             return f"{len(failures)} of {last_seed} seeds failed, such as {failures[0]:.160}"
     return None
 
 
-def check_bug(bug, seed_count, job_count):
-    """Returns whether one of the first `seed_count` seeds detects `bug`."""
-    path = COPY / "src" / bug.path
-    source = path.read_text()
-    if source.count(bug.correct_text) != 1:
-        print(f"{bug.name}: {bug.correct_text!r} must occur exactly once in src/{bug.path}")
-        return False
-    path.write_text(source.replace(bug.correct_text, bug.faulty_text))
+def check_bug(name, seed_count, job_count):
+    """Returns whether one of the first `seed_count` seeds detects the bug `name`."""
+    entries = {COPY / "src" / bug.path: bug for bug in BUGS if bug.name == name}
+    sources = {path: path.read_text() for path in entries}
+    for path, bug in entries.items():
+        if sources[path].count(bug.correct_text) != 1:
+            print(f"{name}: {bug.correct_text!r} must occur exactly once in src/{bug.path}")
+            return False
+    for path, bug in entries.items():
+        path.write_text(DISABLE_WARNINGS + sources[path].replace(bug.correct_text, bug.faulty_text))
     failure = find_failure(seed_count, job_count)
-    path.write_text(source)
-    print(f"{bug.name}: {failure or 'NOT DETECTED'}", flush=True)
+    for path, source in sources.items():
+        path.write_text(source)
+    print(f"{name}: {failure or 'NOT DETECTED'}", flush=True)
     return failure is not None
 
 
@@ -128,8 +152,10 @@ def main():
     if unknown_names := set(arguments.names) - {bug.name for bug in BUGS}:
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
     copy_sources()
-    results = [check_bug(bug, arguments.seed_count, arguments.jobs)
-               for bug in BUGS if bug.name in arguments.names or not arguments.names]
+    build_simulation(arguments.jobs)
+    shutil.copy(EXECUTABLE, BASELINE_EXECUTABLE)
+    results = [check_bug(name, arguments.seed_count, arguments.jobs)
+               for name in arguments.names or dict.fromkeys(bug.name for bug in BUGS)]
     return 0 if all(results) else 1
 
 

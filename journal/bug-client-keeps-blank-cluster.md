@@ -1,9 +1,18 @@
-# A client stays with a larger cluster on blank disks
+# A client stayed with a larger cluster on blank disks
 
 - **Found by:** seed 7016808 of the simulation, at commit 769a0e2.
 - **Symptom:** After `force-quorum`, the client and two gateways refused every view of the recovered cluster.
-- **Cause:** A client follows the view of another cluster only if that has at least as many storage nodes. Repeated blank
+- **Cause:** A client followed the view of another cluster only if that had at least as many storage nodes. Repeated blank
   storage disks gave a cluster on blank metadata disks 14, and the real one had 12.
-- **Not fixed:** A formation now [needs an operator's request](bug-blank-cluster.md), and a restart of the client ends it. Following
-  any cluster with 11 nodes would also end it, but weakens the guard. A client could instead remember the clusters that it has left.
-- **Test:** None.
+- **Fix:** A view says whether its cluster has ever had a volume. A client leaves a cluster that has not for one that has,
+  whatever their sizes.
+- **Rejected:** Following any cluster with 11 nodes weakens the guard. Remembering earlier clusters does not help a client
+  that started on the blank one.
+- **Tests:** `BlankClusterTest.ClientsReturnFromALargerClusterWithoutVolumes` fails without the fix.
+  `ClientsRefuseASmallerClusterWithoutVolumes` checks that the guard remains.
+- **Cost:** One field of the view, which earlier releases ignore.
+
+## What remains
+
+If an operator [forms](bug-blank-cluster.md) the larger cluster and also creates a volume in it, a client cannot tell which
+cluster is the real one, and stays until it restarts. `BlankClusterTest.KnownIssueOfALargerClusterWithVolumes` shows it.

@@ -111,9 +111,10 @@ Task<Result<GroupClient*>> ClusterClient::find_shard(ShardId shard, Instant dead
   if (!shards_.contains(shard)) {
     CO_RETURN_IF_ERROR(co_await refresh_view(deadline));
   }
-  // A cluster without storage nodes may have formed on blank disks, in place of the real one.
+  // Old or blank metadata disks may lack the shard. A leader of release 0.2.0 reveals blank disks
+  // only by a view without storage nodes.
   const auto is_uncertain = [this] {
-    return options_.tracks_storage_nodes && storage_nodes_.empty();
+    return options_.tracks_storage_nodes && (is_view_unconfirmed_ || storage_nodes_.empty());
   };
   while (!shards_.contains(shard) && is_uncertain() && get_time() < deadline) {
     co_await wait_for_view(deadline);
@@ -201,7 +202,9 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
     cluster_uuid_.clear();
     storage_nodes_.clear();
   }
-  if (!view.is_delta() && view.cluster_uuid() != cluster_uuid_ &&
+  // A cluster on blank disks may have registered more storage disks than the one with the volumes.
+  const bool replaces_unused_cluster = is_cluster_unused_ && !view.is_unused();
+  if (!view.is_delta() && view.cluster_uuid() != cluster_uuid_ && !replaces_unused_cluster &&
       std::cmp_less(view.storage_nodes_size(), storage_nodes_.size())) {
     return make_error(ErrorCode::kConflict,
                       "the metadata nodes have formed a new cluster: see 'caldera status'");
@@ -211,6 +214,8 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
     RETURN_IF_ERROR(check_format_supported(view.format_version(), "the cluster"));
     format_version_ = std::max(view.format_version(), kFormatVersion1);
   }
+  is_cluster_unused_ = view.is_unused();
+  is_view_unconfirmed_ = view.is_unconfirmed();
   if (view.live_bytes() != 0) {
     live_bytes_ = view.live_bytes();
   }

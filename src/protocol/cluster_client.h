@@ -156,6 +156,8 @@ class ClusterClient {
   std::map<ShardId, GroupClient> shards_;
   std::vector<proto::GroupLayout> group_layouts_;
   std::string cluster_uuid_;
+  bool is_cluster_unused_ = false;    // See ClusterView::is_unused.
+  bool is_view_unconfirmed_ = false;  // See ClusterView::is_unconfirmed.
   FormatVersion format_version_ = kFormatVersion1;
   Status view_status_;  // Of the last attempt to load a view.
   HashMap<NodeId, StorageNode> storage_nodes_;

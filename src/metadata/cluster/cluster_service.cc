@@ -366,6 +366,8 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
   view.set_format_version(context_.get_state().format_version);
   monitor->fill_view(request, view);
   view.set_live_bytes(live_bytes_);
+  view.set_is_unused(!context_.machine.has_had_volume());
+  view.set_is_unconfirmed(!history_->check_current());
   co_return view;
 }
 

@@ -1,5 +1,8 @@
 // A cluster that forms on blank disks must not answer for, halt or replace the real one.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/history_methods.h"
+#include "simulation/nbd_requests.h"
 #include "unit/gateway/grown_cluster_fixture.h"
 
 namespace caldera::management {
@@ -16,6 +19,44 @@ class BlankClusterTest : public GrownClusterFixture {
     }
   }
 
+  // The gateways keep running. A replaced disk gives the second cluster one more storage node.
+  void form_larger_cluster() {
+    const size_t node_count = cluster->get_configuration().storage_node_count;
+    metadata_images = save_images();
+    storage_images = save_images(NodeRole::kStorage);
+    start_on_blank_disks(node_count);
+    run_for(10s);
+    restart_nodes(NodeRole::kStorage, make_blank_images(1));
+    run_for(10s);
+    ASSERT_GT(cluster->make_context().cluster.get_storage_nodes().size(), node_count);
+  }
+
+  void restore_first_cluster() {
+    restart_nodes(NodeRole::kMetadata, metadata_images);
+    restart_nodes(NodeRole::kStorage, storage_images);
+    run_for(20s);
+  }
+
+  std::string get_client_cluster_uuid() {
+    return cluster->make_context().cluster.get_cluster_uuid();
+  }
+
+  // Restarts the gateways, whose handshake for `uri` must wait for the return of `current_images`.
+  void expect_handshake_after_return(const nbd::Uri& uri, const Images& current_images) {
+    restart_nodes(NodeRole::kGateway);
+    run_for(2s);
+    Process& process = cluster->get_client();
+    auto& stream = process.create<std::optional<Result<std::unique_ptr<Stream>>>>();
+    process.spawn(store_result(
+        simulation::connect_for_block_status(process.get_runtime().network, uri), stream));
+    run_for(2s);
+    ASSERT_FALSE(stream) << (*stream ? "connected" : stream->error().message);
+    restart_nodes(NodeRole::kMetadata, current_images);
+    ASSERT_TRUE(cluster->run_until([&] { return stream.has_value(); }, 60s));
+    EXPECT_TRUE(*stream) << stream->error().message;
+    EXPECT_EQ(read_block(connect(uri), 0), make_block('r'));
+  }
+
   void expect_no_answer() {
     restart_client();
     Context context = cluster->make_context();
@@ -23,6 +64,9 @@ class BlankClusterTest : public GrownClusterFixture {
     EXPECT_FALSE(has_error(run(delete_volumes(context, {kVolume})), ErrorCode::kNotFound));
     EXPECT_FALSE(try_back_up());
   }
+
+  Images metadata_images;  // Of the cluster before form_larger_cluster().
+  Images storage_images;
 };
 
 TEST_F(BlankClusterTest, FirstNodesOfAGrownClusterCatchUpAfterFormingAnotherOne) {
@@ -97,6 +141,59 @@ TEST_F(BlankClusterTest, ItStopsAnsweringWhenTheStorageNodesOfTheRealClusterStar
   restart_nodes(NodeRole::kStorage);
   run_for(5s);
   expect_no_answer();
+}
+
+TEST_F(BlankClusterTest, RestartedGatewayWaitsForAShardThatBlankDisksLack) {
+  const nbd::Uri uri = start_cluster_with_remote_shard();
+  const Images current_images = save_images();
+  start_on_blank_disks(1);
+  run_for(5s);
+  restart_nodes(NodeRole::kStorage);
+  expect_handshake_after_return(uri, current_images);
+}
+
+TEST_F(BlankClusterTest, RestartedGatewayWaitsForAShardThatOldDisksLack) {
+  start_small_cluster();
+  const Images old_images = save_images();
+  add_shard(2, {3, 4, 5});
+  create_volume("remote");
+  const nbd::Uri uri = attach_volume("remote");
+  ASSERT_TRUE(write_block(connect(uri), 0, 'r'));
+  const Images current_images = save_images();
+  restart_nodes(NodeRole::kMetadata, old_images);
+  expect_handshake_after_return(uri, current_images);
+}
+
+TEST_F(BlankClusterTest, ClientsReturnFromALargerClusterWithoutVolumes) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  const std::string first_uuid = get_client_cluster_uuid();
+  ASSERT_NO_FATAL_FAILURE(form_larger_cluster());
+  restore_first_cluster();
+
+  ASSERT_EQ(get_client_cluster_uuid(), first_uuid);
+  nbd::Client& client = connect(volume_uri);
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+  EXPECT_TRUE(write_block(client, 0, 'b'));
+}
+
+TEST_F(BlankClusterTest, ClientsRefuseASmallerClusterWithoutVolumes) {
+  start_cluster();
+  const std::string first_uuid = get_client_cluster_uuid();
+  start_on_blank_disks(kFragmentCount);
+  run_for(10s);
+  EXPECT_EQ(get_client_cluster_uuid(), first_uuid);
+}
+
+// An expected failure: see "What remains" in journal/bug-client-keeps-blank-cluster.md.
+TEST_F(BlankClusterTest, KnownIssueOfALargerClusterWithVolumes) {
+  start_cluster();
+  const std::string first_uuid = get_client_cluster_uuid();
+  ASSERT_NO_FATAL_FAILURE(form_larger_cluster());
+  create_volume("second");
+  run_for(2s);
+  restore_first_cluster();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_client_cluster_uuid(), first_uuid), "first_uuid");
 }
 
 }  // namespace

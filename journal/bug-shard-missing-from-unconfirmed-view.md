@@ -8,5 +8,6 @@
 - **Fix:** A view says whether the cluster group is unconfirmed. A gateway's call to a shard that such a view lacks waits.
 - **Rejected:** Asking for the group's history status. Gateways may not call that method, which the simulation would not have shown.
 - **Tests:** `BlankClusterTest.RestartedGatewayWaitsForAShardThatBlankDisksLack` and `...OldDisksLack` fail without the fix.
+  The seed passes with it, and its log is unchanged up to the refusal.
 - **Cost:** One field of the view, which a leader of release 0.2.0 does not set. While the cluster group is unconfirmed, a
   handshake with a wrong shard number also waits.

@@ -122,6 +122,16 @@ These remain open. Replay each seed at the commit of its run.
 | 5200273 | The final read stalls without 3 storage nodes and 1 metadata node. | Not analyzed. |
 | 5207550 | Three forced quorums leave the recovery unfinished. | Not analyzed. |
 
+## Large runs for 0.3.0
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| Not recorded | 9,300,001 to 9,300,400 | 0 |
+| e91353b | 9,310,001 to 9,313,000 | 0 |
+| 6145953 | 1 to 1,250 | 207, 410 and 834: the cluster group's leader was cut from the storage nodes. 511ddd7 targets that, and has a scripted test. |
+| e660660 | About 2,700 from 9,400,001, of a run of 10,000 that was stopped for lack of time | 9400914: [a refused export](bug-shard-missing-from-unconfirmed-view.md) |
+| e660660 and cd68fd5, each with that fix | 1 to 1,250 | 0 |
+
 ## Wrong faults
 
 - An "old disk" that was copied from a substitute metadata disk. It is a fork, and the group rightly halts.

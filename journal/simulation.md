@@ -141,6 +141,27 @@ reads its blocks.
 | Assume that an unanswered commit was applied | 1 of 200 |
 | An old disk's vote | 1 of 500 |
 
+## Seeded bugs in 0.3.0
+
+An earlier run covered the first 18 of the 24 bugs, and detected 17. Its only failure without the lease check was seed 410,
+which also failed on unchanged code. The script now replays each failing seed without the bug. A read is also
+[confirmed with the shard](bug-stopped-clock.md), so `no-read-fencing` removes both protections. No seed stops a clock, so only
+`StoppedClockTest` needs the confirmation alone.
+
+| Bug at e660660 | Failing seeds |
+|---|---|
+| No orphan sweep | 50 of 50 |
+| Flatten the newest version; keep the parent | 15 and 7 of 50 |
+| Load a released version\* | 1 of 100 |
+| No read fencing | 1 of 250 |
+| Assume that an unanswered commit was applied\* | 1 of 400 |
+| A node is up before it has reconciled | **0 of 650**, when the run was stopped |
+
+\* With the fix of [seed 9400914](bug-shard-missing-from-unconfirmed-view.md).
+
+The fault for the last bug cuts a storage node only from its shard's leader. Followers now forward requests, which
+probably lets that node reconcile at once.
+
 ## Cost
 
 2,500 seeds took 930 s of CPU in the release build, 0.37 s each. The profile is flat: the largest

@@ -19,6 +19,13 @@ Task<Result<Buffer>> call_once(ReconnectingClient& client, Command command, uint
 
 }  // namespace
 
+Task<uint64_t> query_current_version(ReconnectingClient& client) {
+  const Result<Buffer> reply =
+      co_await call_once(client, Command::kQueryVersion, kUnstableVersion, sizeof(VersionReply));
+  co_return reply ? load_record<VersionReply>(reply->get_bytes()).version.value()
+                  : kUnstableVersion;
+}
+
 DiskClaimant::DiskClaimant(ReconnectingClient& client, uint64_t stored_version,
                            std::optional<Instant> idle_time, VersionStore store_version)
     : client_(client),

@@ -5,6 +5,9 @@
 
 namespace caldera::nbd {
 
+// Returns kUnstableVersion if the disk has no stable version, or if the query fails.
+Task<uint64_t> query_current_version(ReconnectingClient& client);
+
 // Makes a client the writer of a gateway's disk, unless another has written since this client's
 // first write was issued. Until that write, it keeps a query for the disk's next version open. A
 // version that is unchanged at the claim shows without a clock that nobody has written. Otherwise
@@ -13,9 +16,8 @@ class DiskClaimant {
  public:
   using VersionStore = std::function<void(uint64_t version)>;
 
-  // `client` must outlive this object. If the guest has reconnected after a restart of the relay,
-  // `stored_version` is the earlier process's last argument of `store_version`, and `idle_time` is
-  // that of RequestClock.
+  // `client` must outlive this object. The writes of `stored_version` precede the guest's first
+  // write. `idle_time` is that of RequestClock.
   DiskClaimant(ReconnectingClient& client, uint64_t stored_version,
                std::optional<Instant> idle_time, VersionStore store_version);
 

@@ -16,7 +16,7 @@ constexpr Duration kNoSpaceRetryDelay = 1s;
 class Relay::RemoteDevice final : public BlockDevice {
  public:
   RemoteDevice(Relay& relay, RelayWriters::Guest guest, uint32_t socket,
-               std::unique_ptr<ReconnectingClient> client)
+               std::unique_ptr<ReconnectingClient> client, uint64_t version)
       : relay_(relay),
         guest_(std::move(guest)),
         client_(std::move(client)),
@@ -24,15 +24,15 @@ class Relay::RemoteDevice final : public BlockDevice {
               .is_read_only = client_->has_flag(kExportReadOnly),
               .allows_multiple_connections = client_->has_flag(kExportCanMultiConn)},
         open_term_(relay.writer_term_),
-        state_{.is_connected = true,
+        state_{.version = version,
+               .is_connected = true,
                .idle_socket = socket,
                .needs_claim = !info_.allows_multiple_connections} {
-    registration_ = relay_.connected_guests_.emplace(guest_, info_.size_bytes);
+    registration_ =
+        relay_.connected_guests_.emplace(guest_, GuestConnection{info_.size_bytes, socket});
     tasks_.spawn(client_->maintain_connection());  // A detach then needs --force.
+    relay_.replace_lost_socket(guest_);
     const std::optional<Instant> idle_time = relay_.take_idle_time(guest_);
-    if (idle_time) {
-      state_.version = relay_.writers_.open_guests[guest_].version;
-    }
     relay_.store_guest(guest_, state_);
     if (!info_.allows_multiple_connections) {
       claimant_.emplace(*client_, state_.version, idle_time, [this](uint64_t version) {
@@ -44,10 +44,12 @@ class Relay::RemoteDevice final : public BlockDevice {
 
   ~RemoteDevice() override {
     relay_.connected_guests_.erase(registration_);
-    if (relay_.connected_guests_.contains(guest_)) {
-      return;
-    }
-    if (has_disconnected_) {
+    if (relay_.connected_guests_.contains(guest_) || relay_.lost_sockets_.contains(guest_)) {
+      const auto entry = relay_.writers_.open_guests.find(guest_);
+      if (entry != relay_.writers_.open_guests.end()) {
+        relay_.store_guest(guest_, entry->second);
+      }
+    } else if (has_disconnected_) {
       relay_.remove_guest(guest_);
     } else {
       relay_.store_guest(guest_, {.version = state_.version, .needs_claim = state_.needs_claim});
@@ -206,22 +208,30 @@ Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string proces
                          "run 'caldera volume attach' again for this host");
   }
   CO_RETURN_IF_ERROR(check_connection(new_guest, *client));
+  // The record has a version before the guest can issue a write. A recorded guest may resend an
+  // older write, so it keeps its version.
+  uint64_t version = kUnstableVersion;
+  if (writers_.open_guests.contains(new_guest)) {
+    version = writers_.open_guests.at(new_guest).version;
+  } else if (!process.empty() && !client->has_flag(kExportCanMultiConn)) {
+    version = co_await query_current_version(*client);
+  }
   if (export_name.empty() && !process.empty()) {
     writers_.default_export_guests.insert(new_guest);
     std::ignore = try_store_writers();
   }
   on_open();
-  co_return std::make_unique<RemoteDevice>(*this, new_guest, socket, std::move(client));
+  co_return std::make_unique<RemoteDevice>(*this, new_guest, socket, std::move(client), version);
 }
 
 Status Relay::check_connection(const RelayWriters::Guest& guest,
                                const ReconnectingClient& client) const {
   const auto connection = connected_guests_.find(guest);
   if (client.has_successor() && connection != connected_guests_.end() &&
-      connection->second < client.get_size()) {
+      connection->second.size_bytes < client.get_size()) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the destination of a migration is connected, and would keep size {}",
-                      connection->second);
+                      connection->second.size_bytes);
   }
   const auto has_export = [&](const auto& entry) {
     return entry.first.export_name == guest.export_name;
@@ -263,21 +273,26 @@ const RelayWriters::Guest* Relay::find_default_export_guest(const std::string& p
 }
 
 void Relay::watch_inherited_guests(const GuestIdleCheck& is_idle) {
+  is_idle_ = is_idle;
   for (const auto& [guest, state] : writers_.open_guests) {
+    for (const uint32_t socket : state.sockets) {
+      lost_sockets_.emplace(guest, socket);
+    }
     // The resent writes of the relay's own writer overtake no other client's.
     if (guest != writers_.current) {
       inherited_guests_.emplace(guest, Instant());
-      guest_watchers_.spawn(watch_guest(guest, state.idle_socket, is_idle));
+      guest_watchers_.spawn(watch_guest(guest, state));
     }
   }
 }
 
 // A guest that fails one check is not checked again: after a pause, it holds its socket for a
 // moment although it has a request.
-Task<> Relay::watch_guest(RelayWriters::Guest guest, uint32_t socket, GuestIdleCheck is_idle) {
-  while (socket != 0 && inherited_guests_.contains(guest)) {
+Task<> Relay::watch_guest(RelayWriters::Guest guest, RelayWriters::OpenGuest state) {
+  const auto is_socket_idle = [&](uint32_t socket) { return is_idle_(guest.process, socket); };
+  while (state.idle_socket != 0 && inherited_guests_.contains(guest)) {
     const Instant check_time = get_time();
-    if (!is_idle(guest.process, socket)) {
+    if (!std::ranges::all_of(state.sockets, is_socket_idle)) {
       co_return;
     }
     inherited_guests_[guest] = check_time;
@@ -285,16 +300,36 @@ Task<> Relay::watch_guest(RelayWriters::Guest guest, uint32_t socket, GuestIdleC
   }
 }
 
+void Relay::replace_lost_socket(const RelayWriters::Guest& guest) {
+  const auto [first, last] = lost_sockets_.equal_range(guest);
+  const auto closed_entry = std::find_if(
+      first, last, [&](const auto& entry) { return !is_idle_(guest.process, entry.second); });
+  if (closed_entry != last) {
+    lost_sockets_.erase(closed_entry);
+  }
+}
+
 std::optional<Instant> Relay::take_idle_time(const RelayWriters::Guest& guest) {
+  if (lost_sockets_.contains(guest) && inherited_guests_.contains(guest)) {
+    return inherited_guests_.at(guest);  // The write may be resent on the next connection.
+  }
   const auto entry = inherited_guests_.extract(guest);
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
-void Relay::store_guest(const RelayWriters::Guest& guest, const RelayWriters::OpenGuest& state) {
-  if (!guest.process.empty()) {
-    writers_.open_guests[guest] = state;
-    std::ignore = try_store_writers();
+void Relay::store_guest(const RelayWriters::Guest& guest, RelayWriters::OpenGuest state) {
+  if (guest.process.empty()) {
+    return;
   }
+  state.sockets.clear();
+  for (auto [entry, last] = connected_guests_.equal_range(guest); entry != last; ++entry) {
+    state.sockets.push_back(entry->second.socket);
+  }
+  for (auto [entry, last] = lost_sockets_.equal_range(guest); entry != last; ++entry) {
+    state.sockets.push_back(entry->second);
+  }
+  writers_.open_guests[guest] = std::move(state);
+  std::ignore = try_store_writers();
 }
 
 // After DISC, the next connection of the process is a new client, and resends nothing.

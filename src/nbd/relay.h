@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "nbd/block_device.h"
 #include "nbd/uri.h"
@@ -40,6 +41,8 @@ struct RelayWriters {
     // The guest's end of its connection. 0 if it is unknown or closed, or after a write request.
     uint32_t idle_socket = 0;
     bool needs_claim = false;  // False for a shared attachment and for a snapshot.
+    // The guest's ends of all its connections, including the lost ones. An online resize has two.
+    std::vector<uint32_t> sockets;
   };
 
   Guest current;
@@ -89,6 +92,11 @@ class Relay {
  private:
   class RemoteDevice;
 
+  struct GuestConnection {
+    uint64_t size_bytes = 0;
+    uint32_t socket = 0;
+  };
+
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process, uint32_t socket,
                                                          std::function<void()> on_open,
                                                          std::string export_name);
@@ -97,10 +105,13 @@ class Relay {
   Task<> record_claim(RelayWriters::Guest guest, bool is_accepted);
   // Returns the default export guest of `process`, or null if it has none that is still open.
   const RelayWriters::Guest* find_default_export_guest(const std::string& process) const;
-  Task<> watch_guest(RelayWriters::Guest guest, uint32_t socket, GuestIdleCheck is_idle);
+  Task<> watch_guest(RelayWriters::Guest guest, RelayWriters::OpenGuest state);
+  // Counts a new connection as the replacement of a lost one whose socket `guest` has closed.
+  void replace_lost_socket(const RelayWriters::Guest& guest);
   // Returns the last known idle time of `guest` if it may resend a first write.
   std::optional<Instant> take_idle_time(const RelayWriters::Guest& guest);
-  void store_guest(const RelayWriters::Guest& guest, const RelayWriters::OpenGuest& state);
+  // Replaces `state.sockets` with the current ones.
+  void store_guest(const RelayWriters::Guest& guest, RelayWriters::OpenGuest state);
   void remove_guest(const RelayWriters::Guest& guest);
   Status try_store_writers();
 
@@ -110,8 +121,11 @@ class Relay {
   RelayWritersStore store_writers_;
   // The open guests of an earlier process that have not reconnected, with their last idle times.
   std::map<RelayWriters::Guest, Instant> inherited_guests_;
+  // The guests' ends of the connections to an earlier process that they have not replaced.
+  std::multimap<RelayWriters::Guest, uint32_t> lost_sockets_;
+  GuestIdleCheck is_idle_;
   std::set<std::string> older_processes_;
-  std::multimap<RelayWriters::Guest, uint64_t> connected_guests_;  // With their disks' sizes.
+  std::multimap<RelayWriters::Guest, GuestConnection> connected_guests_;
   // A claim takes all units, and a write takes one.
   Semaphore write_lock_{UINT64_MAX};
   uint64_t writer_term_ = 0;  // Increases with each accepted claim.

@@ -71,7 +71,8 @@ Json encode_open_guests(const OpenGuests& guests) {
         .update({{"version", state.version},
                  {"is_connected", state.is_connected},
                  {"idle_socket", state.idle_socket},
-                 {"needs_claim", state.needs_claim}});
+                 {"needs_claim", state.needs_claim},
+                 {"sockets", state.sockets}});
   }
   return array;
 }
@@ -82,7 +83,8 @@ OpenGuests decode_open_guests(const Json& array) {
     guests[decode_guest(guest)] = {.version = guest.at("version"),
                                    .is_connected = guest.at("is_connected"),
                                    .idle_socket = guest.at("idle_socket"),
-                                   .needs_claim = guest.at("needs_claim")};
+                                   .needs_claim = guest.at("needs_claim"),
+                                   .sockets = guest.at("sockets").get<std::vector<uint32_t>>()};
   }
   return guests;
 }

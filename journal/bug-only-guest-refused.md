@@ -7,6 +7,6 @@
   relay could not show that nobody had written since.
 - **Fix:** The relay stores a new guest's version before its reply to `GO`. A further connection keeps the recorded version.
 - **Test:** `test_only_guest_writes_after_an_early_relay_kill`.
-- **Cost:** One round trip in a guest's first handshake.
-- **What remains:** A gateway has no version while another client writes or its read lease has expired. The
+- **Cost:** One round trip in a guest's first handshake, and up to 3 s while the gateway's read lease is expired.
+- **What remains:** A gateway has no version while another client writes or its read lease stays expired. The
   [200 ms](bug-guests-of-restarted-relay.md) then still apply.

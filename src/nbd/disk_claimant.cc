@@ -8,6 +8,7 @@ constexpr Duration kClaimRetryDelay = 20ms;
 constexpr Duration kPollRetryDelay = 100ms;
 constexpr Duration kUnsupportedPollInterval = 1s;
 constexpr Duration kStoreInterval = 200ms;
+constexpr Duration kVersionQueryTimeout = 3s;  // For the renewal of a gateway's read lease.
 
 Task<Result<Buffer>> call_once(ReconnectingClient& client, Command command, uint64_t offset,
                                uint32_t length) {
@@ -20,10 +21,18 @@ Task<Result<Buffer>> call_once(ReconnectingClient& client, Command command, uint
 }  // namespace
 
 Task<uint64_t> query_current_version(ReconnectingClient& client) {
-  const Result<Buffer> reply =
-      co_await call_once(client, Command::kQueryVersion, kUnstableVersion, sizeof(VersionReply));
-  co_return reply ? load_record<VersionReply>(reply->get_bytes()).version.value()
-                  : kUnstableVersion;
+  const Instant deadline = get_time() + kVersionQueryTimeout;
+  while (true) {
+    const std::optional<Result<Buffer>> reply = co_await client.attempt_call(
+        Command::kQueryVersion, kUnstableVersion, sizeof(VersionReply));
+    if (reply && *reply) {
+      co_return load_record<VersionReply>((*reply)->get_bytes()).version.value();
+    }
+    if (!reply || !has_error(*reply, ErrorCode::kBusy) || get_time() >= deadline) {
+      co_return kUnstableVersion;
+    }
+    co_await sleep_for(kPollRetryDelay);
+  }
 }
 
 DiskClaimant::DiskClaimant(ReconnectingClient& client, uint64_t stored_version,

@@ -1,5 +1,7 @@
 #include "cli/guest/relay_control.h"
 
+#include <sys/socket.h>
+
 #include <csignal>
 #include <thread>
 
@@ -7,6 +9,7 @@
 #include "cli/files.h"
 #include "cli/guest/host.h"
 #include "cli/guest/relay_writers.h"
+#include "cli/pid_file.h"
 
 namespace caldera::cli {
 namespace {
@@ -22,6 +25,17 @@ bool uses_systemd() {
          is_present("/lib/systemd/system/caldera-relay@.service");
 }
 
+// The socket of a killed relay accepts connections until the kernel has released its io_uring.
+// Both process identifiers are 0 for a relay in another PID namespace.
+bool is_relay_listening(const Relay& relay) {
+  const Result<FileDescriptor> socket = connect_unix_socket(relay.get_socket_path(), kStartTimeout);
+  ucred listener{};
+  socklen_t size = sizeof(listener);
+  return socket &&
+         getsockopt(socket->get_value(), SOL_SOCKET, SO_PEERCRED, &listener, &size) == 0 &&
+         listener.pid == find_pid_file_holder(relay.get_pid_path()).value_or(0);
+}
+
 Status start_relay(const Relay& relay) {
   std::optional<ProcessHandle> process = ProcessHandle::find_by_pid_file(relay.get_pid_path());
   if (process && process->is_terminating() && process->wait_for_exit(kStartTimeout)) {
@@ -35,7 +49,7 @@ Status start_relay(const Relay& relay) {
         process, ProcessHandle::spawn({program, "relay", "run", relay.name}, relay.get_log_path()));
   }
   for (Duration elapsed{}; elapsed < kStartTimeout; elapsed += kPollInterval) {
-    if (connect_unix_socket(relay.get_socket_path(), kStartTimeout)) {
+    if (is_relay_listening(relay)) {
       return {};
     }
     if (process && process->wait_for_exit({})) {

@@ -17,9 +17,6 @@ because it may have several connections.
 
 **What remains.** A relay or a holder of release 0.2.0 keeps its behaviour. A guest that reconnects after a relay restart has lost its own connection.
 
-A write can also apply twice: it is visible but unanswered, another connection overwrites it, the holder changes, and the relay resends it.
-The relay cannot decide this by reading the range, because other data there may precede or follow the write. Failing each
-such write would give guests errors in every failover. A fix needs the shard to record the requests of each connection with their commits, which
-is not built. `known_issues/test_guest_failover_gaps.py` shows it.
+A resent write could also [apply twice](bug-shared-write-applied-twice.md).
 
 **Tests.** `GroupFailoverTest.ResumedForwarderDoesNotRepeatAWriteToASharedVolume`, `test_resumed_forwarder_does_not_repeat_a_write_to_a_shared_volume`.

@@ -10,6 +10,7 @@
 #include "gateway/attachment_lease.h"
 #include "gateway/block_locks.h"
 #include "nbd/operation.h"
+#include "protocol/write_records.h"
 #include "runtime/future.h"
 
 namespace caldera {
@@ -31,6 +32,8 @@ struct BlockWrite : ListHook {
   bool is_copy = false;  // Of a committed write that has lost fragments.
   // For a copy: an overlapping write has been submitted, so no further commit may include the copy.
   bool is_superseded = false;
+  // Of the requests whose bytes it has. Empty if none has a sender.
+  std::vector<WriteId> ids;
 
   // The current submission.
   std::shared_ptr<AttachmentLease> lease;
@@ -38,6 +41,7 @@ struct BlockWrite : ListHook {
   Version last_version;                           // The maximum until it is sent in a commit.
   std::unique_ptr<Location> unverified_location;  // Set if that commit has ended late.
   Duration store_duration{};                      // Of `unverified_location`.
+  std::vector<WriteRecord> records;  // That its commit has for `ids`.
 
   VolumeWriter* writer = nullptr;
   std::list<BlockWrite>::iterator position;  // In the list of `writer`.

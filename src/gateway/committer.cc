@@ -23,6 +23,29 @@ constexpr uint64_t kMaxCommitsInFlight = 3;
 constexpr size_t kMaxCommitSize = 2 * kMiB;
 constexpr size_t kMaxGroupHeaderSize = 512;  // The identifiers, and a placement or a chunk.
 
+// Sets BlockWrite::records for a commit of `group` that follows `version`, and returns them all.
+std::vector<WriteRecord> assign_write_records(WriteGroup& group, Version version) {
+  std::vector<WriteRecord> records;
+  if (std::ranges::all_of(group.writes, [](const BlockWrite& write) { return write.ids.empty(); })) {
+    return records;
+  }
+  group.visit_entries([&](MapEntry entry, BlockWrite& write, uint32_t block_index) {
+    if (block_index != 0) {
+      return;
+    }
+    entry.version = version = version + write.entry_count;
+    entry.block_count = write.block_count;
+    entry.checksum = 0;
+    write.records.clear();
+    for (const WriteId id : write.ids) {
+      if (id.sender != 0) {
+        records.push_back(write.records.emplace_back(id, entry));
+      }
+    }
+  });
+  return records;
+}
+
 // Assigns versions to the writes, and returns the request that commits them.
 std::string build_request(const Session& session, std::span<WriteGroup> groups) {
   CommitBuilder builder(session.get_shard(), session.get_id());
@@ -34,7 +57,7 @@ std::string build_request(const Session& session, std::span<WriteGroup> groups) 
                      .base_version = lease.sent_version,
                      .segment_sequence = group.segment ? group.segment->id.sequence : 0},
                     group.segment ? group.segment->placement.get() : nullptr,
-                    group.chunk ? std::span(&group.chunk->chunk, 1) : std::span<Chunk>());
+                    group.chunk ? std::span(&group.chunk->chunk, 1) : std::span<Chunk>(), assign_write_records(group, lease.sent_version), lease.attachment);
     group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t /*block_index*/) {
       builder.add_entry({.first_block = entry.first_block,
                          .block_count = entry.block_count,
@@ -122,6 +145,9 @@ void Committer::send_waiting_commits() {
         group->finish_writes(Outcome::kNotApplied);
       } else {
         size += kMaxGroupHeaderSize + group->entry_count * sizeof(CommitEntry);
+        for (const BlockWrite& write : group->writes) {
+          size += write.ids.size() * sizeof(WriteRecord);
+        }
         groups.push_back(std::move(*group));
       }
     }

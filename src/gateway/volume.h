@@ -52,6 +52,9 @@ class Volume {
   VolumeReader::Context& get_read_context() const { return context_->reads; }
   ShardId get_shard() const { return export_name_.shard; }
 
+  // The shard's table as of the first open. The VolumeWriter adds this object's commits.
+  WriteRecordTable& get_write_records() { return write_records_; }
+
   // Whether no other process has ever served the attachment. It may be false in error.
   bool is_first_holder() const { return is_first_holder_; }
 
@@ -115,6 +118,7 @@ class Volume {
 
   proto::OpenAttachmentResponse description_;
   RateLimiter limiter_;
+  WriteRecordTable write_records_;
   bool is_first_holder_ = false;
   Instant inherited_write_time_ = Instant::max();
   bool is_inherited_write_time_unknown_ = false;

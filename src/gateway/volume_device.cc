@@ -93,6 +93,19 @@ Result<uint64_t> VolumeDevice::fence_predecessor(uint64_t predecessor_id) {
   return connection_.id;
 }
 
+// An identifier is random, because a recovery of the metadata can repeat epochs.
+Result<uint64_t> VolumeDevice::register_sender(uint64_t sender_id) {
+  if (!info_.allows_multiple_connections) {
+    return BlockDevice::register_sender(sender_id);
+  }
+  Random& random = open_volume_->volume.get_map_context().io.cluster.get_runtime().random;
+  sender_id_ = sender_id;
+  while (sender_id_ == 0) {
+    random.generate_secret(std::as_writable_bytes(std::span(&sender_id_, 1)));
+  }
+  return sender_id_;
+}
+
 void VolumeDevice::record_modification_request() {
   if (!connection_.has_written) {
     open_volume_->arbiter.record_first_request(connection_.client);
@@ -124,7 +137,7 @@ Buffer VolumeDevice::allocate_payload(uint32_t size) {
 void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
   if (may_write()) {
     open_volume_->arbiter.record_write();
-    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), std::move(operation),
+    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), sender_id_, std::move(operation),
                                      std::move(data));
   } else {
     tasks_.spawn(elect_writer_and_write(std::move(operation), std::move(data)));

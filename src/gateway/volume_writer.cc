@@ -34,6 +34,12 @@ bool have_common_block(BlockInterval left, BlockInterval right) {
   return left.first_block < right.end_block && right.first_block < left.end_block;
 }
 
+void set_write_id(BlockWrite& write, WriteId id) {
+  if (id.sender != 0) {
+    write.ids = {id};
+  }
+}
+
 }  // namespace
 
 void WriteGroup::finish_writes(Outcome outcome) {
@@ -43,17 +49,19 @@ void WriteGroup::finish_writes(Outcome outcome) {
       [&](BlockWrite* write) { write->writer->finish_submission(*write, outcome); });
 }
 
-void VolumeWriter::start_write(uint64_t writer_term, nbd::Operation operation, Buffer data) {
+void VolumeWriter::start_write(uint64_t writer_term, uint64_t sender_id, nbd::Operation operation, Buffer data) {
   CALDERA_ASSERT(writer_term >= writer_term_);
   if (std::exchange(writer_term_, writer_term) != writer_term) {
     open_patch_groups_.clear();
   }
+  const WriteId id{sender_id, operation.get_cookie()};
   if (operation.get_offset() % kBlockSize != 0 || operation.get_length() % kBlockSize != 0) {
-    tasks_.spawn(write_unaligned(std::move(operation), std::move(data)));
+    tasks_.spawn(write_unaligned(id, std::move(operation), std::move(data)));
     return;
   }
   BlockWrite& write = create_write(operation.get_offset(), operation.get_length(), std::move(data));
   write.operation = std::move(operation);
+  set_write_id(write, id);
   lock_and_submit(write);
 }
 
@@ -72,6 +80,7 @@ void VolumeWriter::record_submission(BlockWrite& write) {
 
 void VolumeWriter::finish_submission(BlockWrite& write, Outcome outcome) {
   if (outcome == Outcome::kApplied && !write.unverified_location) {
+    add_write_records(write);
     complete_write(write, {});
   } else {
     tasks_.spawn(submit_after_waiting(write, outcome));
@@ -96,6 +105,8 @@ BlockWrite& VolumeWriter::create_write(uint64_t offset, uint64_t length, Buffer 
   write.block_count = length / kBlockSize;
   write.data = std::move(data);
   write.is_copy = write.is_superseded = false;
+  write.ids.clear();
+  write.records.clear();
   write.last_version = {};
   write.writer = this;
   write.position = writes_.begin();
@@ -111,7 +122,7 @@ void VolumeWriter::lock_and_submit(BlockWrite& write) {
 void VolumeWriter::submit_write(BlockWrite& write) {
   write.lease = volume_.get_lease();
   if (!write.lease || write.lease->is_ended || (write.lock && !write.lock->is_granted()) ||
-      !volume_.get_write_path().try_submit(write)) {
+      is_duplicate(write) || !volume_.get_write_path().try_submit(write)) {
     tasks_.spawn(submit_after_waiting(write, Outcome::kNotApplied));
   }
 }
@@ -140,7 +151,11 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
   }
   const std::unique_ptr<Location> location = std::move(write.unverified_location);
   if (previous_outcome == Outcome::kApplied) {
+    add_write_records(write);
     co_return location ? co_await verify_or_rewrite(write, *location) : Status();
+  }
+  if (is_duplicate(write)) {
+    co_return co_await verify_duplicate(write);
   }
   if (write.is_superseded) {
     co_return make_error(ErrorCode::kBusy, "a later write overlaps the copy of block {}",
@@ -163,11 +178,58 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
   co_return std::nullopt;
 }
 
+// The parts of a request have no common block.
+std::vector<MapEntry> VolumeWriter::find_applied_entries(WriteId id, BlockInterval blocks) const {
+  std::vector<MapEntry> entries = volume_.get_write_records().find_entries(id);
+  std::erase_if(entries, [blocks](const MapEntry& entry) {
+    return entry.first_block < blocks.first_block || entry.get_end_block() > blocks.end_block;
+  });
+  return entries;
+}
+
+bool VolumeWriter::is_duplicate(const BlockWrite& write) const {
+  return !write.ids.empty() && !write.is_copy && std::ranges::none_of(write.ids, [&](WriteId id) {
+    return find_applied_entries(id, get_blocks(write)).empty();
+  });
+}
+
+void VolumeWriter::add_write_records(const BlockWrite& write) {
+  for (const WriteRecord& record : write.records) {
+    volume_.get_write_records().add_record(record);
+  }
+}
+
+// The original may be unanswered because it has lost fragments.
+Task<Status> VolumeWriter::verify_duplicate(BlockWrite& write) {
+  if (write.data.empty()) {
+    co_return Status();
+  }
+  write.store_duration = {};
+  for (const WriteId id : write.ids) {
+    for (const MapEntry& entry : find_applied_entries(id, get_blocks(write))) {
+      auto locations = co_await volume_.find_locations(entry.first_block, entry.get_end_block());
+      if (!locations) {
+        co_return make_error(ErrorCode::kUnavailable, "a committed write was not verified: {}", locations.error());
+      }
+      const auto written = std::ranges::find_if(*locations, [&](const Location& location) {
+        return entry.kind != EntryKind::kZero && references_write(location, {.entry = entry});
+      });
+      // Only this object's commits are buffered, and it has verified them unless a rewrite failed.
+      if (written != locations->end() && (written->data.empty() || failed_rewrite_count_ > 0)) {
+        written->entry = entry;
+        write.last_version = entry.version;
+        CO_RETURN_IF_ERROR(co_await verify_or_rewrite(write, *written));
+      }
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> VolumeWriter::verify_or_rewrite(const BlockWrite& write, const Location& written) {
   const uint64_t failure_count = failed_rewrite_count_;
   const Duration timeout =
       write.is_copy ? kCopyVerificationTimeout : kVerificationTimeout + 2 * write.store_duration;
-  if (co_await has_all_fragments(volume_.get_map_context().io.cluster, written, timeout)) {
+  if (written.data.empty() && co_await has_all_fragments(volume_.get_map_context().io.cluster, written, timeout)) {
     co_return Status();
   }
   Status status;
@@ -206,7 +268,7 @@ Task<Status> VolumeWriter::rewrite_visible_blocks(const BlockWrite& write,
   starting_rewrites_.push_back(rewrite);
   CO_ASSIGN_OR_RETURN(
       const LocationList locations,
-      co_await volume_.find_locations(write.first_block, write.first_block + write.block_count));
+      co_await volume_.find_locations(written.entry.first_block, written.entry.get_end_block()));
   rewrite.unlink();
   Status status;
   std::vector<Future<Status>> copy_results;
@@ -241,6 +303,7 @@ Future<Status> VolumeWriter::submit_copy(const BlockWrite& write, BlockInterval 
       blocks.first_block * kBlockSize, length,
       write.data.get_slice((blocks.first_block - write.first_block) * kBlockSize, length));
   copy.is_copy = true;
+  copy.ids = write.ids;
   ++copy_count_;
   const Future<Status> result = copy.result.emplace();
   kRewrittenBlocks.add(copy.block_count);
@@ -268,7 +331,7 @@ void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
   write_completed_.notify_all();
 }
 
-Task<> VolumeWriter::write_unaligned(nbd::Operation operation, Buffer data) {
+Task<> VolumeWriter::write_unaligned(WriteId id, nbd::Operation operation, Buffer data) {
   const uint64_t offset = operation.get_offset();
   // A partial first block, whole blocks, and a partial last block.
   boost::container::static_vector<Future<Status>, 3> parts;
@@ -281,10 +344,11 @@ Task<> VolumeWriter::write_unaligned(nbd::Operation operation, Buffer data) {
     Buffer slice = data.empty() ? Buffer() : data.get_slice(position - offset, size);
     if (is_partial) {
       parts.push_back(
-          start_patch(block, {block_offset, static_cast<uint32_t>(size), std::move(slice)}));
+          start_patch(block, {block_offset, static_cast<uint32_t>(size), std::move(slice), id}));
     } else {
       BlockWrite& write = create_write(position, size, std::move(slice));
       write.result = parts.emplace_back();
+      set_write_id(write, id);
       lock_and_submit(write);
     }
     position += size;
@@ -327,6 +391,9 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
   }
   const Buffer data = Buffer::copy_from(old_data->front().get_bytes());
   for (const Patch& patch : group->patches) {
+    if (!find_applied_entries(patch.id, {block, block + 1}).empty()) {
+      continue;
+    }
     const MutableByteSpan destination = data.get_bytes().subspan(patch.offset, patch.length);
     if (patch.data.empty()) {
       std::ranges::fill(destination, std::byte{0});
@@ -338,6 +405,9 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
       std::ranges::all_of(data.get_bytes(), [](std::byte value) { return value == std::byte{0}; });
   BlockWrite& write = create_write(block * kBlockSize, kBlockSize, is_zero ? Buffer() : data);
   write.result = group->result;
+  if (std::ranges::any_of(group->patches, [](const Patch& patch) { return patch.id.sender != 0; })) {
+    std::ranges::transform(group->patches, std::back_inserter(write.ids), &Patch::id);
+  }
   submit_write(write);
   std::ignore = co_await group->result.wait();  // Until then, `lock` covers the write.
 }

@@ -18,8 +18,9 @@ class VolumeWriter {
 
   // Writes `data` to the range of `operation`, or zeros if `data` is empty. `writer_term` is the
   // current WriterArbiter::get_term(). The operation fails with kUnavailable if the volume was
-  // fenced while the outcome was unknown, or after a part was applied.
-  void start_write(uint64_t writer_term, nbd::Operation operation, Buffer data);
+  // fenced while the outcome was unknown, or after a part was applied. Unless `sender_id` is 0, it omits
+  // the parts that an earlier copy of the request has applied, which must have a lower term.
+  void start_write(uint64_t writer_term, uint64_t sender_id, nbd::Operation operation, Buffer data);
 
   // Begins a submission of `write`.
   void record_submission(BlockWrite& write);
@@ -36,6 +37,7 @@ class VolumeWriter {
     uint32_t offset;
     uint32_t length;
     Buffer data;  // Empty for zeros.
+    WriteId id;
   };
 
   // The patches of one block that share a read-modify-write.
@@ -66,12 +68,16 @@ class VolumeWriter {
   Task<> submit_after_waiting(BlockWrite& write, BlockWrite::Outcome previous_outcome);
   Task<std::optional<Status>> resolve_or_submit(BlockWrite& write,
                                                 BlockWrite::Outcome previous_outcome);
+  std::vector<MapEntry> find_applied_entries(WriteId id, BlockInterval blocks) const;
+  bool is_duplicate(const BlockWrite& write) const;
+  void add_write_records(const BlockWrite& write);
+  Task<Status> verify_duplicate(BlockWrite& write);
   Task<Status> verify_or_rewrite(const BlockWrite& write, const Location& written);
   Task<Status> rewrite_visible_blocks(const BlockWrite& write, const Location& written);
   Future<Status> submit_copy(const BlockWrite& write, BlockInterval blocks);
   void complete_write(BlockWrite& write, const Status& status);
 
-  Task<> write_unaligned(nbd::Operation operation, Buffer data);
+  Task<> write_unaligned(WriteId id, nbd::Operation operation, Buffer data);
   Future<Status> start_patch(uint64_t block, Patch patch);
   Task<> run_patches(uint64_t block, std::shared_ptr<PatchGroup> group);
 

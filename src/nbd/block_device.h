@@ -71,6 +71,12 @@ class BlockDevice {
     return make_error(ErrorCode::kUnsupported, "the device does not identify connections");
   }
 
+  // Declares that the cookie of each modification on this connection is part of a WriteId, which
+  // applies only once. Returns its sender: `sender_id`, or a new identifier if that is 0.
+  virtual Result<uint64_t> register_sender(uint64_t /*sender_id*/) {
+    return make_error(ErrorCode::kUnsupported, "the device does not identify modifications");
+  }
+
   // Called with the header of each standard request.
   virtual void record_request() {}
 

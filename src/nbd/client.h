@@ -14,6 +14,8 @@ namespace caldera::nbd {
 // The Error::detail of an export that the server has refused with ERR_POLICY.
 inline constexpr std::string_view kRefusedByPolicy = "ERR_POLICY";
 
+inline constexpr uint64_t kMinExplicitCookie = uint64_t{1} << 63;
+
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.
 class Client {
  public:
@@ -46,8 +48,8 @@ class Client {
 
   // Sends a request, with `data` for a write, and returns the data of a read. Error replies become
   // kPermissionDenied, kNoSpace, kInvalidArgument, kBusy or kIo. Once the connection has failed,
-  // the error is kUnavailable.
-  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
+  // the error is kUnavailable. An `explicit_cookie` must be unique, and at least kMinExplicitCookie.
+  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {}, std::optional<uint64_t> explicit_cookie = {});
 
   Progress get_progress() const;
   bool has_failed() const { return failure_.has_value(); }

@@ -46,6 +46,7 @@ class Operation {
 
   bool empty() const { return request_ == nullptr; }
   bool is_read() const;
+  uint64_t get_cookie() const;
 
   // The range in bytes. It lies within the device, is not empty, and has any alignment.
   uint64_t get_offset() const { return offset_; }

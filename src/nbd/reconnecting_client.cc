@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "base/write_id.h"
 #include "nbd/client_negotiation.h"
 #include "runtime/backoff.h"
 
@@ -39,6 +40,17 @@ Task<> send_probe(std::shared_ptr<Client> connection) {
   std::ignore = co_await connection->call(Command::kFlush, 0, 0);
 }
 
+// Sends `id`, and replaces it with the reply. Release 0.2.0 lacks these commands.
+Task<Status> exchange_identifier(Client& client, Command command, uint64_t& id) {
+  const Result<Buffer> reply = co_await client.call(command, id, sizeof(BigUint64));
+  if (reply) {
+    id = load_record<BigUint64>(reply->get_bytes());
+  } else if (!has_error(reply, ErrorCode::kInvalidArgument)) {
+    co_return std::unexpected(reply.error());
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Result<Buffer> to_retry_result(Result<Buffer> result) {
@@ -74,22 +86,38 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
 Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, uint32_t length,
                                               Buffer data) {
   Modification modification{.offset = offset, .end = offset + length};
-  const ScopeExit notify_successors([&] { modification_ended_.notify_all(); });
+  std::optional<uint64_t> cookie;
+  const ScopeExit end_modification([&] {
+    if (cookie) {
+      free_slots_.push_back(WriteId{.cookie = *cookie}.get_slot());
+    }
+    modification_ended_.notify_all();
+  });
   if (is_modification(command)) {
     modifications_.push_back(modification);
     while (overlaps_earlier_modification(modification)) {
       co_await modification_ended_.wait();
     }
+    cookie = allocate_cookie();
   }
   for (bool may_be_applied = false;; may_be_applied = is_modification(command)) {
     // A request that is never sent must not count as possibly applied.
     if (connection_ && connection_->has_failed()) {
       drop_connection({ErrorCode::kUnavailable, "the connection failed while it was idle"});
     }
-    if (auto result = co_await attempt_call(command, offset, length, data)) {
+    if (auto result = co_await attempt_call(command, offset, length, data, cookie)) {
       co_return may_be_applied ? to_retry_result(*std::move(result)) : *std::move(result);
     }
   }
+}
+
+uint64_t ReconnectingClient::allocate_cookie() {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(slot_count_++ % WriteId::kSlotCount);
+  }
+  const uint64_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  return kMinExplicitCookie + ++last_sequence_ * WriteId::kSlotCount + slot;
 }
 
 bool ReconnectingClient::overlaps_earlier_modification(const Modification& modification) const {
@@ -120,12 +148,12 @@ void ReconnectingClient::replace_connection() {
 
 Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command command,
                                                                      uint64_t offset,
-                                                                     uint32_t length, Buffer data) {
+                                                                     uint32_t length, Buffer data, std::optional<uint64_t> cookie) {
   if (!connection_) {
     CO_RETURN_IF_ERROR(co_await ensure_connection());
   }
   const std::shared_ptr<Client> connection = connection_;
-  Result<Buffer> result = co_await connection->call(command, offset, length, std::move(data));
+  Result<Buffer> result = co_await connection->call(command, offset, length, std::move(data), cookie);
   if (!has_error(result, ErrorCode::kUnavailable)) {
     co_return result;
   }
@@ -188,13 +216,8 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
   if ((flags & kExportCanMultiConn) == 0 || (flags & kExportReadOnly) != 0) {
     co_return client;
   }
-  const Result<Buffer> reply =
-      co_await client->call(Command::kFencePredecessor, connection_id_, sizeof(BigUint64));
-  if (reply) {
-    connection_id_ = load_record<BigUint64>(reply->get_bytes());
-  } else if (!has_error(reply, ErrorCode::kInvalidArgument)) {  // Release 0.2.0 lacks the command.
-    co_return std::unexpected(reply.error());
-  }
+  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kFencePredecessor, connection_id_));
+  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kRegisterSender, sender_id_));
   co_return client;
 }
 

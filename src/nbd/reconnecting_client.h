@@ -18,7 +18,7 @@ Result<Buffer> to_retry_result(Result<Buffer> result);
 // unanswered requests. The server must acknowledge only durable writes, and must fence a connection
 // once a newer one has written or, on a shared disk, has named it, as a gateway does. Overlapping
 // modifications are sent one at a time, because resending several could reverse an order that a
-// reader has already seen.
+// reader has already seen. On a shared disk, the server recognizes a resent one by its WriteId.
 class ReconnectingClient {
  public:
   // Fails with kPermissionDenied if the server has revoked the export, and otherwise retries until
@@ -42,7 +42,7 @@ class ReconnectingClient {
 
   // Like call(), but returns nullopt if the connection fails before the reply.
   Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
-                                                   uint32_t length, Buffer data = {});
+                                                   uint32_t length, Buffer data = {}, std::optional<uint64_t> cookie = {});
 
   // Reconnects if there is no connection. Fails like connect().
   Task<Status> ensure_connection();
@@ -61,6 +61,7 @@ class ReconnectingClient {
 
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
 
+  uint64_t allocate_cookie();
   bool overlaps_earlier_modification(const Modification& modification) const;
   Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
   Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream);
@@ -78,6 +79,10 @@ class ReconnectingClient {
   std::shared_ptr<Client> connection_;  // Null while disconnected.
   IntrusiveList<Modification> modifications_;  // The unanswered ones, oldest first.
   WaitQueue modification_ended_;
+  uint64_t sender_id_ = 0;  // See WriteId.
+  uint64_t last_sequence_ = 0;
+  uint64_t slot_count_ = 0;
+  std::vector<uint64_t> free_slots_;
   Semaphore connect_lock_{1};
   Instant connect_deadline_;
   Instant next_attempt_time_;

@@ -182,6 +182,8 @@ void Operation::mark_as_paced() { request_->is_paced = true; }
 
 bool Operation::is_read() const { return request_->command == Command::kRead; }
 
+uint64_t Operation::get_cookie() const { return request_->cookie; }
+
 void Operation::complete(const Status& status) {
   CALDERA_ASSERT(!empty() && (request_->command != Command::kRead || !status));
   finish(status ? nullptr : &status.error());

@@ -138,9 +138,9 @@ Task<Status> Transmission::receive_requests() {
       CO_RETURN_IF_ERROR(co_await answer_claim(header));
       continue;
     }
-    if (command == Command::kFencePredecessor && header.length == sizeof(BigUint64) &&
+    if ((command == Command::kFencePredecessor || command == Command::kRegisterSender) && header.length == sizeof(BigUint64) &&
         !extensions_.has_structured_replies) {
-      CO_RETURN_IF_ERROR(co_await answer_fence_request(header));
+      CO_RETURN_IF_ERROR(co_await answer_identifier_request(header));
       continue;
     }
 
@@ -260,13 +260,13 @@ Task<Status> Transmission::answer_claim(RequestHeader header) {
   co_return Status();
 }
 
-Task<Status> Transmission::answer_fence_request(RequestHeader header) {
+Task<Status> Transmission::answer_identifier_request(RequestHeader header) {
   co_await wait_for_streamed_read();
-  const Result<uint64_t> connection_id = device_.fence_predecessor(header.offset);
-  if (!connection_id) {
-    co_return send_extension_error(header, connection_id.error());
+  const Result<uint64_t> id = header.get_command() == Command::kFencePredecessor ? device_.fence_predecessor(header.offset) : device_.register_sender(header.offset);
+  if (!id) {
+    co_return send_extension_error(header, id.error());
   }
-  replies_.send_connection_id(header.cookie, *connection_id);
+  replies_.send_connection_id(header.cookie, *id);
   co_return Status();
 }
 

@@ -45,7 +45,7 @@ class Transmission {
   // Makes an open version query answer without a further change of the version.
   void expire_version_query();
   Task<Status> answer_claim(RequestHeader header);
-  Task<Status> answer_fence_request(RequestHeader header);
+  Task<Status> answer_identifier_request(RequestHeader header);
   // Fails instead if `error` requires a reconnection.
   Status send_extension_error(const RequestHeader& header, const Error& error);
   Task<Status> verify_client_liveness(LivenessCheck check);

@@ -144,6 +144,9 @@ enum class Command : uint16_t {
   // An extension for BlockDevice::fence_predecessor(). The offset is `predecessor_id`, and the
   // simple reply's payload is a BigUint64.
   kFencePredecessor = 0x4345,
+  // An extension for BlockDevice::register_sender(). The offset is `sender_id`, and the simple
+  // reply's payload is a BigUint64.
+  kRegisterSender = 0x4346,
 };
 
 // The cookie of a reply that answers no request. See Extensions::has_liveness_reports.

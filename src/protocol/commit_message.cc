@@ -45,14 +45,18 @@ CommitBuilder::CommitBuilder(ShardId shard, SessionId session)
 }
 
 void CommitBuilder::add_map(MapCommitHeader header, const Placement* placement,
-                            std::span<const Chunk> chunks) {
-  if (chunks.empty()) {
+                            std::span<const Chunk> chunks, std::span<const WriteRecord> write_records, AttachmentId attachment) {
+  if (chunks.empty() && write_records.empty()) {
     add_encoded_map(header, placement, {});
     return;
   }
   proto::MapCommit message;
   for (const Chunk& chunk : chunks) {
     *message.add_chunks() = to_proto(chunk);
+  }
+  if (!write_records.empty()) {
+    message.set_write_records(encode_records(write_records));
+    message.set_attachment(attachment.value);
   }
   add_encoded_map(header, placement, message.SerializeAsString());
 }

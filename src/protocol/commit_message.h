@@ -11,6 +11,7 @@
 #include "base/format_version.h"
 #include "protocol/map_types.h"
 #include "protocol/shard.pb.h"
+#include "protocol/write_records.h"
 
 namespace caldera {
 
@@ -55,9 +56,10 @@ class CommitBuilder {
   CommitBuilder(ShardId shard, SessionId session);
 
   // `placement` is that of the segment, or null. `chunks` are new, and each is within one range.
+  // `write_records` are for the table of `attachment`.
   void add_map(MapCommitHeader header, const Placement* placement = nullptr,
-               std::span<const Chunk> chunks = {});
-  // `chunks` is a serialized proto::MapCommit without other fields.
+               std::span<const Chunk> chunks = {}, std::span<const WriteRecord> write_records = {}, AttachmentId attachment = {});
+  // `chunks` is a serialized proto::MapCommit with only those last three arguments.
   void add_encoded_map(MapCommitHeader header, const Placement* placement, std::string_view chunks);
 
   // Adds `entry` to the last map.

@@ -256,6 +256,9 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
   }
   proto::OpenAttachmentResponse response = describe_lease(state, state.attachments.get(id));
   response.set_is_first_lease(is_first_lease);
+  if (!request.is_resume()) {
+    response.set_write_records(state.attachments.get(id).write_records.encode_all_records());
+  }
   return response;
 }
 

@@ -181,6 +181,7 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
                                 .holder_address = record.holder_address(),
                                 .destination_address = record.destination_address(),
                                 .clients = decode_clients(record.clients())});
+  state.attachments.get_mutable(id).write_records.add_encoded_records(record.write_records());
   if (record.is_held()) {
     state.current_leases.emplace(record.session(), id);
   }

@@ -157,6 +157,7 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_holder_address(attachment.holder_address);
   output.set_destination_address(attachment.destination_address);
   *output.mutable_clients() = encode_clients(attachment.clients);
+  output.set_write_records(attachment.write_records.encode_all_records());
   return record;
 }
 

@@ -60,6 +60,10 @@ class TailAppender {
     for (const NewChunk& added : chunks_) {
       add_chunk(state_, map_, ObjectOwner::kTailChunks, added.chunk);
     }
+    if (!write_records_.empty() && state_.format_version >= kFormatVersion3 &&
+        state_.current_leases.contains({request_.get_header().session, attachment_})) {
+      state_.attachments.get_mutable(attachment_).write_records.add_encoded_records(write_records_);
+    }
   }
 
  private:
@@ -74,6 +78,8 @@ class TailAppender {
       ASSIGN_OR_RETURN(Chunk chunk, validator_.claim_chunk(message));
       chunks_.push_back({.chunk = std::move(chunk)});
     }
+    write_records_ = list.write_records();
+    attachment_ = AttachmentId(list.attachment());
     return {};
   }
 
@@ -145,6 +151,8 @@ class TailAppender {
   ReferenceValidator validator_;
   ObjectId segment_id_;
   std::vector<NewChunk> chunks_;
+  std::string write_records_;
+  AttachmentId attachment_;
   uint32_t segment_block_count_ = 0;
   Version segment_last_version_;
   TailSegment* segment_ = nullptr;

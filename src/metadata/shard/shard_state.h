@@ -19,6 +19,7 @@
 #include "protocol/export_name.h"
 #include "protocol/shard.pb.h"
 #include "protocol/volume.pb.h"
+#include "protocol/write_records.h"
 
 namespace caldera {
 
@@ -63,6 +64,7 @@ struct AttachmentState {
   std::string holder_address;       // Where the other members of a gateway group reach the holder.
   std::string destination_address;  // The member that a move has reserved the next lease for.
   AttachmentClients clients;
+  WriteRecordTable write_records;  // From format version 3 on.
 };
 
 struct LeaseId {

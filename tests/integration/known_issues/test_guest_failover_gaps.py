@@ -31,12 +31,14 @@ def test_guest_leaves_a_holder_that_reaches_no_storage_node(start_cluster, is_me
         check_promise(outcome == "ok", f"the write got {outcome}")
 
 
-@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=expect_failure(
-    "the relay resends an applied write, and the gateway applies it again"))])
-def test_move_does_not_apply_a_shared_write_twice(start_cluster, is_moved):
+@pytest.mark.parametrize("is_moved, has_relay", [
+    (False, True), (True, True), pytest.param(True, False, marks=expect_failure(
+        "a write that a direct client resends is indistinguishable from a new one"))])
+def test_move_does_not_apply_a_shared_write_twice(start_cluster, is_moved, has_relay):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
     with run_routed_group(cluster):
-        uri = attach_through_relay(cluster, "vm", "--force", "--shared")
+        arguments = ("vm", "--force", "--shared")
+        uri = attach_through_relay(cluster, *arguments) if has_relay else cluster.attach(*arguments)
         first, second = Client(uri), Client(uri)
         first.write(0, b"a" * BLOCK_SIZE)
         follower_names = list_shard_followers(cluster)
@@ -49,7 +51,12 @@ def test_move_does_not_apply_a_shared_write_twice(start_cluster, is_moved):
         if is_moved:
             cluster.run("volume", "move", "vm", "--gateway", "gateway-1")
         cluster.start_nodes("storage-0")
-        first.wait_for_reply(cookie)
+        if has_relay:
+            first.wait_for_reply(cookie)
+        else:  # As QEMU does with reconnect-delay.
+            first, second = Client(uri), Client(uri)
+            first.write(0, b"b" * 2 * BLOCK_SIZE)
+        assert second.read(BLOCK_SIZE, 1) == b"b"
 
         data = second.read(0, 1)
         check_promise(data == bytes(1), f"read {data} both before and after its discard")

@@ -32,10 +32,12 @@ class GroupNetwork final : public ResolvingNetwork {
 
 class GroupFailoverTest : public GatewayFixture {
  protected:
-  void SetUp() override {
-    start_cluster({.gateway_count = 3, .gateway = {.group = {"group", "client:10809"}}});
+  void SetUp() override { start_group(14, /*is_shared=*/false); }
+
+  void start_group(uint32_t storage_node_count, bool is_shared) {
+    start_cluster({.storage_node_count = storage_node_count, .gateway_count = 3, .gateway = {.group = {"group", "client:10809"}}});
     const auto attachments = run(management::attach_volumes(
-        cluster->make_context(), {kVolume}, {.gateway = "group", .is_forced = true}));
+        cluster->make_context(), {kVolume}, {.gateway = "group", .is_forced = true, .is_shared = is_shared}));
     volume_uri = nbd::parse_uri(attachments.value().front().uri).value();
     hypervisor = &cluster->get_simulator().add_process("hypervisor");
     hypervisor->spawn(run_relay());
@@ -261,6 +263,101 @@ TEST_F(GroupFailoverTest, MoveAppliesToAnIdleForwardedGuest) {
   EXPECT_EQ(read_block(connect_to_member(0), 0), make_block('a'));
   EXPECT_EQ(get_holder(), get_member(2).get_name());
 }
+
+// The parameters are the offset and the length of a write. Each write covers the last bytes of block 0.
+class ResentWriteTest : public GroupFailoverTest, public testing::WithParamInterface<std::pair<uint32_t, uint32_t>> {
+ protected:
+  static constexpr uint32_t kOverwriteLength = 512;
+
+  void SetUp() override {
+    start_group(kFragmentCount, /*is_shared=*/true);
+    other_client = &connect_to_member(0);
+    expected_data.replace(GetParam().first, GetParam().second, GetParam().second, 'a');
+  }
+
+  const Reply& start_write(nbd::Client& guest) {
+    const Reply& reply = start_request(guest, nbd::Command::kWrite, GetParam().first, GetParam().second, 'a');
+    run_for(500ms);
+    return reply;
+  }
+
+  // Applies a write whose reply member `index` cannot deliver, and overwrites a part of it.
+  const Reply& overwrite_unanswered_write(size_t index) {
+    nbd::Client& guest = connect_guest({index, 2});
+    get_links().block_link(get_member(index).get_name(), hypervisor->get_name());
+    const Reply& reply = start_write(guest);
+    EXPECT_TRUE(has_expected_data(*other_client));
+    const uint32_t offset = kBlockSize - kOverwriteLength;
+    EXPECT_TRUE(wait_for_reply(start_request(*other_client, nbd::Command::kWrite, offset, kOverwriteLength, 'b')));
+    expected_data.replace(offset, kOverwriteLength, kOverwriteLength, 'b');
+    EXPECT_FALSE(reply);
+    return reply;
+  }
+
+  bool has_expected_data(nbd::Client& client) {
+    const Result<Buffer>& data = wait_for_reply(start_request(client, nbd::Command::kRead, 0, expected_data.size()));
+    return data && to_string_view(data->get_bytes()) == expected_data;
+  }
+
+  nbd::Client* other_client = nullptr;
+  std::string expected_data = std::string(256 * kKiB, 0);
+};
+
+TEST_P(ResentWriteTest, AppliesOnceAfterAMove) {
+  const Reply& reply = overwrite_unanswered_write(0);
+  ASSERT_TRUE(run(management::move_volumes(cluster->make_context(), {kVolume}, get_member(2).get_name())));
+  ASSERT_TRUE(wait_for_reply(reply));
+  EXPECT_TRUE(has_expected_data(connect_to_member(2)));
+}
+
+TEST_P(ResentWriteTest, AppliesOnceAfterACrashOfTheHolderAndTheShard) {
+  const Reply& reply = overwrite_unanswered_write(0);
+  get_member(0).crash();
+  apply_to_metadata_nodes(&Process::crash);
+  apply_to_metadata_nodes(&Process::restart);
+  ASSERT_TRUE(wait_for_reply(reply));
+  EXPECT_TRUE(has_expected_data(connect_to_member(2)));
+}
+
+TEST_P(ResentWriteTest, AppliesOnceAfterACrashOfTheForwarder) {
+  const Reply& reply = overwrite_unanswered_write(1);
+  get_member(1).crash();
+  ASSERT_TRUE(wait_for_reply(reply));
+  EXPECT_TRUE(has_expected_data(*other_client));
+}
+
+TEST_P(ResentWriteTest, AppliesIfOnlyAnEarlierWriteOfItsSlotWasApplied) {
+  nbd::Client& guest = connect_guest({0, 2});
+  ASSERT_TRUE(wait_for_reply(start_request(guest, nbd::Command::kWrite, GetParam().first, GetParam().second, 'c')));
+  get_member(0).lose_power();
+  ASSERT_TRUE(wait_for_reply(start_write(guest)));
+  EXPECT_TRUE(has_expected_data(guest));
+}
+
+TEST_P(ResentWriteTest, IsStoredAgainIfItsOriginalLostFourFragments) {
+  nbd::Client& guest = connect_guest({0, 2});
+  run_for(3s);
+  std::vector<SimulatedDisk::Image> old_images;
+  old_images.reserve(kParityFragmentCount + 1);
+  for (size_t index = 0; index <= kParityFragmentCount; ++index) {
+    old_images.push_back(cluster->get_node(NodeRole::kStorage, index).disk->save_image());
+  }
+  get_links().block_link(get_member(0).get_name(), hypervisor->get_name());
+  const Reply& reply = start_write(guest);
+  ASSERT_TRUE(has_expected_data(*other_client));
+  get_member(0).crash();
+  for (size_t index = 0; index < old_images.size(); ++index) {
+    const simulation::Node& node = cluster->get_node(NodeRole::kStorage, index);
+    node.process.crash();
+    node.disk->restore_image(old_images[index]);
+    node.process.restart();
+  }
+  ASSERT_TRUE(wait_for_reply(reply));
+  get_member(2).crash();
+  EXPECT_TRUE(has_expected_data(connect_to_member(1)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ranges, ResentWriteTest, testing::Values(std::pair(0, 3 * kBlockSize), std::pair(0, 256 * kKiB), std::pair(1024, 3072), std::pair(1024, 3 * kBlockSize)));
 
 }  // namespace
 }  // namespace caldera

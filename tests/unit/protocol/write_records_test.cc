@@ -1,0 +1,36 @@
+#include "protocol/write_records.h"
+
+#include <gtest/gtest.h>
+
+namespace caldera {
+namespace {
+
+TEST(WriteRecordTableTest, ARequestReplacesOnlyEarlierRequestsOfItsSenderAndSlot) {
+  const WriteId later_id{1, WriteId::kSlotCount + 5};
+  WriteRecordTable table;
+  for (const WriteId id : {WriteId{1, 5}, WriteId{1, 6}, WriteId{2, 5}, later_id, later_id}) {
+    table.add_record({.id = id});
+  }
+  EXPECT_TRUE(table.find_entries({1, 5}).empty());
+  EXPECT_EQ(table.find_entries({1, 6}).size(), 1);
+  EXPECT_EQ(table.find_entries({2, 5}).size(), 1);
+  table.add_record({.id = {1, 5}});
+  EXPECT_EQ(table.find_entries(later_id).size(), 2);
+}
+
+TEST(WriteRecordTableTest, AnEncodedCopyDropsTheSameOldestRecord) {
+  WriteRecordTable table;
+  for (uint64_t sender = WriteRecordTable::kMaxRecordCount; sender > 0; --sender) {
+    table.add_record({.id = {sender, 0}});
+  }
+  WriteRecordTable copy;
+  copy.add_encoded_records(table.encode_all_records());
+  table.add_record({.id = {1, 1}});
+  copy.add_record({.id = {1, 1}});
+  EXPECT_TRUE(table.find_entries({WriteRecordTable::kMaxRecordCount, 0}).empty());
+  EXPECT_EQ(table.find_entries({WriteRecordTable::kMaxRecordCount - 1, 0}).size(), 1);
+  EXPECT_TRUE(table.encode_all_records() == copy.encode_all_records());
+}
+
+}  // namespace
+}  // namespace caldera

@@ -4,7 +4,8 @@
 
 namespace caldera {
 
-// Identifies a modification of a shared disk in all copies that its client sends, on any connection.
+// Identifies a modification of a shared disk in all copies that its client sends, on any
+// connection.
 struct WriteId {
   static constexpr uint64_t kSlotCount = 65536;
 

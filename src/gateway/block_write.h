@@ -41,7 +41,7 @@ struct BlockWrite : ListHook {
   Version last_version;                           // The maximum until it is sent in a commit.
   std::unique_ptr<Location> unverified_location;  // Set if that commit has ended late.
   Duration store_duration{};                      // Of `unverified_location`.
-  std::vector<WriteRecord> records;  // That its commit has for `ids`.
+  std::vector<WriteRecord> records;               // That its commit has for `ids`.
 
   VolumeWriter* writer = nullptr;
   std::list<BlockWrite>::iterator position;  // In the list of `writer`.

@@ -26,7 +26,8 @@ constexpr size_t kMaxGroupHeaderSize = 512;  // The identifiers, and a placement
 // Sets BlockWrite::records for a commit of `group` that follows `version`, and returns them all.
 std::vector<WriteRecord> assign_write_records(WriteGroup& group, Version version) {
   std::vector<WriteRecord> records;
-  if (std::ranges::all_of(group.writes, [](const BlockWrite& write) { return write.ids.empty(); })) {
+  if (std::ranges::all_of(group.writes,
+                          [](const BlockWrite& write) { return write.ids.empty(); })) {
     return records;
   }
   group.visit_entries([&](MapEntry entry, BlockWrite& write, uint32_t block_index) {
@@ -57,7 +58,8 @@ std::string build_request(const Session& session, std::span<WriteGroup> groups) 
                      .base_version = lease.sent_version,
                      .segment_sequence = group.segment ? group.segment->id.sequence : 0},
                     group.segment ? group.segment->placement.get() : nullptr,
-                    group.chunk ? std::span(&group.chunk->chunk, 1) : std::span<Chunk>(), assign_write_records(group, lease.sent_version), lease.attachment);
+                    group.chunk ? std::span(&group.chunk->chunk, 1) : std::span<Chunk>(),
+                    assign_write_records(group, lease.sent_version), lease.attachment);
     group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t /*block_index*/) {
       builder.add_entry({.first_block = entry.first_block,
                          .block_count = entry.block_count,

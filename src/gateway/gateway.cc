@@ -20,6 +20,8 @@ constexpr Duration kAbandonedOpenPollInterval = 1s;
 constexpr Duration kQuiescenceTimeout = 100ms;
 constexpr Duration kOverloadedQuiescenceTimeout = 1s;
 constexpr Duration kMigrationRetryDelay = 2s;
+constexpr Duration kIsolationCheckInterval = 1s;
+constexpr Duration kMinStalledRequestAge = 3s;
 
 const Counter kMigrations("volume_migrations");
 
@@ -29,6 +31,11 @@ uint64_t estimate_total_load(const nbd::DiskState& disk) {
   return (disk.reads.get_count() + disk.writes.get_count() + disk.discards.get_count()) *
              kRequestCost +
          disk.reads.get_byte_count() + 2 * disk.writes.get_byte_count();
+}
+
+bool has_stalled_request(const nbd::DiskState& disk) {
+  return std::max(disk.reads.get_oldest_operation_age(get_time()),
+                  disk.writes.get_oldest_operation_age(get_time())) >= kMinStalledRequestAge;
 }
 
 }  // namespace
@@ -85,6 +92,7 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
 Task<> Gateway::stop() {
   is_stopped_ = true;
   balancer_task_.cancel_all();
+  isolation_monitor_.cancel_all();
   connections_.cancel_all();
   co_await sessions_.shut_down(get_time() + kStopTimeout);
 }
@@ -92,8 +100,8 @@ Task<> Gateway::stop() {
 Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,
                                  std::shared_ptr<ThreadGroup::Assignment> assignment) {
   if (!options_.group.name.empty() &&
-      co_await forward_to_holder(client_network_, cluster_, options_, *stream, handshake,
-                                 std::bind_front(&Gateway::open_device, this))) {
+      co_await forward_to_holder(client_network_, cluster_, storage_probe_, options_, *stream,
+                                 handshake, std::bind_front(&Gateway::open_device, this))) {
     co_return;
   }
   auto negotiated = co_await nbd::finish_handshake(*stream, std::move(handshake),
@@ -165,6 +173,9 @@ Task<> Gateway::run_volume(std::shared_ptr<OpenVolume> open_volume) {
   if (thread_.group.get_thread_count() > 1 && balancer_task_.empty()) {
     balancer_task_.spawn(balance_load());
   }
+  if (!options_.group.name.empty() && isolation_monitor_.empty()) {
+    isolation_monitor_.spawn(monitor_storage_isolation());
+  }
   const auto is_in_use = [&] {
     return open_volume.use_count() > 1 || !open_volume->writer.is_idle() ||
            open_volume->arbiter.has_unrecorded_clients();
@@ -187,6 +198,29 @@ Task<> Gateway::run_volume(std::shared_ptr<OpenVolume> open_volume) {
     co_await yield_to_loop();  // Sends the last replies.
     for (ClientConnection& connection : open_volume->connections) {
       connection.abort(lease.error());
+    }
+  }
+}
+
+// The relay of an isolated volume reconnects, and so reaches another member, which may take over.
+Task<> Gateway::monitor_storage_isolation() {
+  TaskScope reports;
+  while (!volumes_.empty()) {
+    co_await sleep_for(kIsolationCheckInterval);
+    reports.cancel_all();
+    bool is_isolated = false;
+    if (!io_.nodes.get_failure_detector().get_probed_nodes().empty() &&
+        std::ranges::any_of(volumes_, [](const auto& entry) {
+          return has_stalled_request(*entry.second.lock()->activity.disk);
+        })) {
+      is_isolated = co_await storage_probe_.measure_storage_isolation();
+    }
+    for (const auto& [key, reference] : volumes_) {
+      OpenVolume& volume = *reference.lock();
+      volume.is_storage_isolated = is_isolated && has_stalled_request(*volume.activity.disk);
+      if (volume.is_storage_isolated) {
+        reports.spawn(report_storage_isolation(cluster_, options_, key));
+      }
     }
   }
 }

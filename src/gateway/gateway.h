@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "gateway/storage_access_probe.h"
 #include "gateway/volume_device.h"
 
 namespace caldera {
@@ -43,6 +44,7 @@ class Gateway {
   Task<> run_new_volume(std::shared_ptr<OpenVolume> open_volume);
   Task<> run_volume(std::shared_ptr<OpenVolume> open_volume);
 
+  Task<> monitor_storage_isolation();
   Task<> balance_load();
   void resize_caches();
   Task<bool> try_migrate_volume(std::shared_ptr<OpenVolume>& open_volume);
@@ -52,6 +54,7 @@ class Gateway {
   GatewayOptions options_;
   GatewayThreadOptions thread_;
   ClusterClient cluster_;
+  StorageAccessProbe storage_probe_{cluster_};
   ObjectIo io_;
   MapContext maps_;
   SessionTable sessions_;
@@ -64,6 +67,7 @@ class Gateway {
   TaskScope volume_tasks_;
   TaskScope connections_;
   TaskScope balancer_task_;
+  TaskScope isolation_monitor_;
 };
 
 }  // namespace caldera

@@ -15,6 +15,9 @@ constexpr Backoff kConnectBackoff{5ms, 200ms};
 constexpr Duration kHolderPollInterval = 1s;
 // Less than the shortest timeout of a relay for the reply to GO.
 constexpr Duration kUnreachableHolderTimeout = 10s;
+// Longer than a holder's last report can outlive a fault, so the end of a fault of all members
+// moves nothing.
+constexpr Duration kIsolatedHolderTimeout = 10s;
 
 // Returns the address of the other member that holds `export_name`, which is empty if it is
 // unknown. If none does, this member has taken the attachment over, or its secret is not current.
@@ -36,9 +39,9 @@ Task<> wait_for_holder_change(nbd::DeviceOpener& open_device, const std::string&
 template <typename Response>
 Task<Result<Response>> send_holder_request(ClusterClient& cluster, const GatewayOptions& options,
                                            rpc::Method<proto::HolderRequest, Response> method,
-                                           std::string export_name, std::string holder) {
+                                           std::string export_name, std::string holder,
+                                           proto::HolderRequest request = {}) {
   CO_ASSIGN_OR_RETURN(const ExportName name, parse_export_name(export_name));
-  proto::HolderRequest request;
   request.set_holder_address(std::move(holder));
   request.set_client(name.client.value);
   proto::OpenAttachmentRequest& sender = *request.mutable_sender();
@@ -51,16 +54,28 @@ Task<Result<Response>> send_holder_request(ClusterClient& cluster, const Gateway
 
 // A holder whose host has failed does not close its connections. An open would also show that, but
 // it can take the volume from a running holder. It is the only query that release 0.2.0 answers.
-Task<> wait_for_holder_failure(ClusterClient& cluster, const GatewayOptions& options,
-                               nbd::DeviceOpener& open_device, const std::string& export_name,
-                               std::string holder) {
+// This also replaces a holder that reaches too few storage nodes, while this member reaches enough.
+Task<> wait_for_holder_failure(ClusterClient& cluster, StorageAccessProbe& probe,
+                               const GatewayOptions& options, nbd::DeviceOpener& open_device,
+                               const std::string& export_name, std::string holder) {
+  Instant replacement_time = Instant::max();
   for (bool is_serving = true; is_serving;) {
     co_await sleep_for(kHolderPollInterval);
+    bool is_holder_isolated = false;
     if (const auto response = co_await send_holder_request(cluster, options, methods::kCheckHolder,
                                                            export_name, holder)) {
       is_serving = response->is_serving();
+      is_holder_isolated = is_serving && response->is_storage_isolated();
     } else {
       is_serving = co_await find_holder(open_device, export_name) == holder;
+    }
+    if (!is_holder_isolated || co_await probe.measure_storage_isolation()) {
+      replacement_time = Instant::max();
+    } else if (get_time() < replacement_time) {
+      replacement_time = std::min(replacement_time, get_time() + kIsolatedHolderTimeout);
+    } else if (co_await send_holder_request(cluster, options, methods::kReplaceHolder, export_name,
+                                            holder)) {
+      log_warning("holder without storage access replaced", {{"holder", holder}});
     }
   }
 }
@@ -99,7 +114,7 @@ Task<> run_until_holder_change(Task<> task, Task<> holder_change) {
 
 }  // namespace
 
-Task<bool> forward_to_holder(Network& network, ClusterClient& cluster,
+Task<bool> forward_to_holder(Network& network, ClusterClient& cluster, StorageAccessProbe& probe,
                              const GatewayOptions& options, Stream& client,
                              const nbd::Handshake& handshake, nbd::DeviceOpener open_device) {
   std::optional<std::string> previous_holder;
@@ -122,9 +137,9 @@ Task<bool> forward_to_holder(Network& network, ClusterClient& cluster,
         wait_for_holder_change(open_device, handshake.export_name, *holder));
     if (server && *server) {
       log_info("NBD connection forwarded", {{"peer", client.get_peer_name()}, {"holder", *holder}});
-      co_await run_until_holder_change(
-          nbd::relay_streams(client, **server),
-          wait_for_holder_failure(cluster, options, open_device, handshake.export_name, *holder));
+      co_await run_until_holder_change(nbd::relay_streams(client, **server),
+                                       wait_for_holder_failure(cluster, probe, options, open_device,
+                                                               handshake.export_name, *holder));
       log_verification_failure(*holder, (*server)->peek_input());
       co_return true;
     }
@@ -145,6 +160,15 @@ Task<bool> forward_to_holder(Network& network, ClusterClient& cluster,
     }
   }
   co_return true;
+}
+
+Task<> report_storage_isolation(ClusterClient& cluster, const GatewayOptions& options,
+                                std::string export_name) {
+  proto::HolderRequest request;
+  request.set_reports_storage_isolation(true);
+  std::ignore =
+      co_await send_holder_request(cluster, options, methods::kCheckHolder, std::move(export_name),
+                                   options.group.member_address, std::move(request));
 }
 
 }  // namespace caldera

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/options.h"
+#include "gateway/storage_access_probe.h"
 #include "nbd/server.h"
 #include "protocol/cluster_client.h"
 
@@ -11,8 +12,13 @@ namespace caldera {
 // to that member. Returns true when `client` is to be closed: the relayed connection has ended, or
 // the holder is unreachable. Returns false, with `client` untouched, if this member is to answer
 // it.
-Task<bool> forward_to_holder(Network& network, ClusterClient& cluster,
+Task<bool> forward_to_holder(Network& network, ClusterClient& cluster, StorageAccessProbe& probe,
                              const GatewayOptions& options, Stream& client,
                              const nbd::Handshake& handshake, nbd::DeviceOpener open_device);
+
+// Lets a member that forwards a connection of `export_name` to this one take over, if it reaches
+// the storage nodes.
+Task<> report_storage_isolation(ClusterClient& cluster, const GatewayOptions& options,
+                                std::string export_name);
 
 }  // namespace caldera

@@ -18,6 +18,15 @@ constexpr size_t kMinFailureCount = 2;
 
 }  // namespace
 
+Task<Status> ping_storage_node(ClusterClient& cluster, Address address, Duration timeout) {
+  proto::CheckReachabilityRequest request;
+  request.set_padding(std::string(kReachabilityPaddingSize, '\0'));
+  const auto reply = co_await cluster.get_rpc().call(
+      address, rpc::RawMethod{rpc::kPing.id}, request.SerializeAsString(), {},
+      {.timeout = timeout, .lane = rpc::Lane::kControl});
+  co_return reply ? Status() : std::unexpected(reply.error());
+}
+
 StorageLinkMonitor::StorageLinkMonitor(ClusterClient& cluster, const FailureDetector& detector)
     : cluster_(cluster), detector_(detector) {
   tasks_.spawn(probe_nodes_in_turn());
@@ -63,14 +72,11 @@ void StorageLinkMonitor::start_probe(NodeId node) {
 }
 
 Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
-  proto::CheckReachabilityRequest request;
-  request.set_padding(std::string(kReachabilityPaddingSize, '\0'));
   const Instant start_time = get_time();
   for (size_t failure_count = 1; is_node_up(node); ++failure_count) {
     const uint64_t view_count = cluster_.get_view_count();
-    const auto reply = co_await cluster_.get_rpc().call(
-        cluster_.find_storage_node(node)->address, rpc::RawMethod{rpc::kPing.id},
-        request.SerializeAsString(), {}, {.timeout = kProbeTimeout, .lane = rpc::Lane::kControl});
+    const Status reply = co_await ping_storage_node(
+        cluster_, cluster_.find_storage_node(node)->address, kProbeTimeout);
     if (reply) {
       break;
     }

@@ -7,6 +7,9 @@
 
 namespace caldera {
 
+// Sends a ping that needs full-size packets.
+Task<Status> ping_storage_node(ClusterClient& cluster, Address address, Duration timeout);
+
 // Finds the storage nodes that are up in the view, but do not answer this gateway. It pings all
 // nodes in turn, and the suspects of `detector` at once. A ping needs no disk and shares no
 // connection with data, so a busy node passes.

@@ -206,7 +206,8 @@ Task<Status> Volume::open_lease() {
     // From here on, only this object changes the writing client: a resume fails after another
     // holder.
     is_first_holder_ = opened.description.is_first_lease();
-    write_records_.add_encoded_records(std::exchange(*opened.description.mutable_write_records(), {}));
+    write_records_.add_encoded_records(
+        std::exchange(*opened.description.mutable_write_records(), {}));
     if (opened.description.has_writing_client()) {
       writing_client_ = ClientId(opened.description.writing_client());
     }

@@ -137,8 +137,8 @@ Buffer VolumeDevice::allocate_payload(uint32_t size) {
 void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
   if (may_write()) {
     open_volume_->arbiter.record_write();
-    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), sender_id_, std::move(operation),
-                                     std::move(data));
+    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), sender_id_,
+                                     std::move(operation), std::move(data));
   } else {
     tasks_.spawn(elect_writer_and_write(std::move(operation), std::move(data)));
   }

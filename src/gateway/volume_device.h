@@ -25,6 +25,7 @@ struct OpenVolume {
   WriterArbiter arbiter;
   VolumeWriter writer;
   VolumeActivity activity;
+  bool is_storage_isolated = false;  // See Gateway::monitor_storage_isolation().
 
   std::shared_ptr<ThreadGroup::Assignment> assignment;
   IntrusiveList<ClientConnection> connections;  // Those that can migrate.
@@ -54,7 +55,9 @@ class VolumeDevice final : public nbd::BlockDevice {
   void record_modification_request() override;
   void record_acknowledgement(Instant arrival_time) override;
   nbd::LivenessCheck get_liveness_check() const override;
-  bool is_isolated() const override { return open_volume_->volume.is_isolated(); }
+  bool is_isolated() const override {
+    return open_volume_->volume.is_isolated() || open_volume_->is_storage_isolated;
+  }
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
   void start_read(nbd::Operation operation) override { reader_.start_read(std::move(operation)); }

@@ -49,7 +49,8 @@ void WriteGroup::finish_writes(Outcome outcome) {
       [&](BlockWrite* write) { write->writer->finish_submission(*write, outcome); });
 }
 
-void VolumeWriter::start_write(uint64_t writer_term, uint64_t sender_id, nbd::Operation operation, Buffer data) {
+void VolumeWriter::start_write(uint64_t writer_term, uint64_t sender_id, nbd::Operation operation,
+                               Buffer data) {
   CALDERA_ASSERT(writer_term >= writer_term_);
   if (std::exchange(writer_term_, writer_term) != writer_term) {
     open_patch_groups_.clear();
@@ -209,7 +210,8 @@ Task<Status> VolumeWriter::verify_duplicate(BlockWrite& write) {
     for (const MapEntry& entry : find_applied_entries(id, get_blocks(write))) {
       auto locations = co_await volume_.find_locations(entry.first_block, entry.get_end_block());
       if (!locations) {
-        co_return make_error(ErrorCode::kUnavailable, "a committed write was not verified: {}", locations.error());
+        co_return make_error(ErrorCode::kUnavailable, "a committed write was not verified: {}",
+                             locations.error());
       }
       const auto written = std::ranges::find_if(*locations, [&](const Location& location) {
         return entry.kind != EntryKind::kZero && references_write(location, {.entry = entry});
@@ -229,7 +231,8 @@ Task<Status> VolumeWriter::verify_or_rewrite(const BlockWrite& write, const Loca
   const uint64_t failure_count = failed_rewrite_count_;
   const Duration timeout =
       write.is_copy ? kCopyVerificationTimeout : kVerificationTimeout + 2 * write.store_duration;
-  if (written.data.empty() && co_await has_all_fragments(volume_.get_map_context().io.cluster, written, timeout)) {
+  if (written.data.empty() &&
+      co_await has_all_fragments(volume_.get_map_context().io.cluster, written, timeout)) {
     co_return Status();
   }
   Status status;
@@ -405,7 +408,8 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
       std::ranges::all_of(data.get_bytes(), [](std::byte value) { return value == std::byte{0}; });
   BlockWrite& write = create_write(block * kBlockSize, kBlockSize, is_zero ? Buffer() : data);
   write.result = group->result;
-  if (std::ranges::any_of(group->patches, [](const Patch& patch) { return patch.id.sender != 0; })) {
+  if (std::ranges::any_of(group->patches,
+                          [](const Patch& patch) { return patch.id.sender != 0; })) {
     std::ranges::transform(group->patches, std::back_inserter(write.ids), &Patch::id);
   }
   submit_write(write);

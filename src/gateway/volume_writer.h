@@ -18,8 +18,8 @@ class VolumeWriter {
 
   // Writes `data` to the range of `operation`, or zeros if `data` is empty. `writer_term` is the
   // current WriterArbiter::get_term(). The operation fails with kUnavailable if the volume was
-  // fenced while the outcome was unknown, or after a part was applied. Unless `sender_id` is 0, it omits
-  // the parts that an earlier copy of the request has applied, which must have a lower term.
+  // fenced while the outcome was unknown, or after a part was applied. Unless `sender_id` is 0, it
+  // omits the parts that an earlier copy of the request has applied, which must have a lower term.
   void start_write(uint64_t writer_term, uint64_t sender_id, nbd::Operation operation, Buffer data);
 
   // Begins a submission of `write`.

@@ -106,14 +106,16 @@ Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std:
   receiver_.spawn(run_receiver());
 }
 
-Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t length, Buffer data, std::optional<uint64_t> explicit_cookie) {
+Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t length, Buffer data,
+                                  std::optional<uint64_t> explicit_cookie) {
   if (failure_) {
     co_return std::unexpected(*failure_);
   }
   const uint64_t cookie = explicit_cookie.value_or(next_cookie_++);
   Call call;
   const bool has_reply_payload = command == Command::kRead || command == Command::kQueryVersion ||
-                                 command == Command::kFencePredecessor || command == Command::kRegisterSender;
+                                 command == Command::kFencePredecessor ||
+                                 command == Command::kRegisterSender;
   sent_requests_[cookie] = {&call, has_reply_payload ? length : 0};
   const ScopeExit forget_call([&] {
     if (!call.result) {

@@ -48,8 +48,10 @@ class Client {
 
   // Sends a request, with `data` for a write, and returns the data of a read. Error replies become
   // kPermissionDenied, kNoSpace, kInvalidArgument, kBusy or kIo. Once the connection has failed,
-  // the error is kUnavailable. An `explicit_cookie` must be unique, and at least kMinExplicitCookie.
-  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {}, std::optional<uint64_t> explicit_cookie = {});
+  // the error is kUnavailable. An `explicit_cookie` must be unique, and at least
+  // kMinExplicitCookie.
+  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {},
+                            std::optional<uint64_t> explicit_cookie = {});
 
   Progress get_progress() const;
   bool has_failed() const { return failure_.has_value(); }

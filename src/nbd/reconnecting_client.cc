@@ -146,14 +146,15 @@ void ReconnectingClient::replace_connection() {
   }
 }
 
-Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command command,
-                                                                     uint64_t offset,
-                                                                     uint32_t length, Buffer data, std::optional<uint64_t> cookie) {
+Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(
+    Command command, uint64_t offset, uint32_t length, Buffer data,
+    std::optional<uint64_t> cookie) {
   if (!connection_) {
     CO_RETURN_IF_ERROR(co_await ensure_connection());
   }
   const std::shared_ptr<Client> connection = connection_;
-  Result<Buffer> result = co_await connection->call(command, offset, length, std::move(data), cookie);
+  Result<Buffer> result =
+      co_await connection->call(command, offset, length, std::move(data), cookie);
   if (!has_error(result, ErrorCode::kUnavailable)) {
     co_return result;
   }
@@ -216,7 +217,8 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
   if ((flags & kExportCanMultiConn) == 0 || (flags & kExportReadOnly) != 0) {
     co_return client;
   }
-  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kFencePredecessor, connection_id_));
+  CO_RETURN_IF_ERROR(
+      co_await exchange_identifier(*client, Command::kFencePredecessor, connection_id_));
   CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kRegisterSender, sender_id_));
   co_return client;
 }

@@ -42,7 +42,8 @@ class ReconnectingClient {
 
   // Like call(), but returns nullopt if the connection fails before the reply.
   Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
-                                                   uint32_t length, Buffer data = {}, std::optional<uint64_t> cookie = {});
+                                                   uint32_t length, Buffer data = {},
+                                                   std::optional<uint64_t> cookie = {});
 
   // Reconnects if there is no connection. Fails like connect().
   Task<Status> ensure_connection();

@@ -138,8 +138,8 @@ Task<Status> Transmission::receive_requests() {
       CO_RETURN_IF_ERROR(co_await answer_claim(header));
       continue;
     }
-    if ((command == Command::kFencePredecessor || command == Command::kRegisterSender) && header.length == sizeof(BigUint64) &&
-        !extensions_.has_structured_replies) {
+    if ((command == Command::kFencePredecessor || command == Command::kRegisterSender) &&
+        header.length == sizeof(BigUint64) && !extensions_.has_structured_replies) {
       CO_RETURN_IF_ERROR(co_await answer_identifier_request(header));
       continue;
     }
@@ -262,7 +262,9 @@ Task<Status> Transmission::answer_claim(RequestHeader header) {
 
 Task<Status> Transmission::answer_identifier_request(RequestHeader header) {
   co_await wait_for_streamed_read();
-  const Result<uint64_t> id = header.get_command() == Command::kFencePredecessor ? device_.fence_predecessor(header.offset) : device_.register_sender(header.offset);
+  const Result<uint64_t> id = header.get_command() == Command::kFencePredecessor
+                                  ? device_.fence_predecessor(header.offset)
+                                  : device_.register_sender(header.offset);
   if (!id) {
     co_return send_extension_error(header, id.error());
   }

@@ -45,7 +45,8 @@ CommitBuilder::CommitBuilder(ShardId shard, SessionId session)
 }
 
 void CommitBuilder::add_map(MapCommitHeader header, const Placement* placement,
-                            std::span<const Chunk> chunks, std::span<const WriteRecord> write_records, AttachmentId attachment) {
+                            std::span<const Chunk> chunks,
+                            std::span<const WriteRecord> write_records, AttachmentId attachment) {
   if (chunks.empty() && write_records.empty()) {
     add_encoded_map(header, placement, {});
     return;

@@ -58,7 +58,8 @@ class CommitBuilder {
   // `placement` is that of the segment, or null. `chunks` are new, and each is within one range.
   // `write_records` are for the table of `attachment`.
   void add_map(MapCommitHeader header, const Placement* placement = nullptr,
-               std::span<const Chunk> chunks = {}, std::span<const WriteRecord> write_records = {}, AttachmentId attachment = {});
+               std::span<const Chunk> chunks = {}, std::span<const WriteRecord> write_records = {},
+               AttachmentId attachment = {});
   // `chunks` is a serialized proto::MapCommit with only those last three arguments.
   void add_encoded_map(MapCommitHeader header, const Placement* placement, std::string_view chunks);
 

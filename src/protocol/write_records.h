@@ -1,5 +1,5 @@
-// Lets any holder of a shared attachment recognize a resent write that has been applied. Applying it
-// again could replace another connection's later write.
+// Lets any holder of a shared attachment recognize a resent write that has been applied. Applying
+// it again could replace another connection's later write.
 #pragma once
 
 #include <map>

@@ -125,7 +125,9 @@ Task<> LeaseTracker::run_timeout_loop() {
     next_tick_time_ = get_time() + options_.maintenance_interval;
     co_await sleep_until(next_tick_time_);
     detect_pause();
-    std::erase_if(resume_deadlines_, [](const auto& entry) { return entry.second <= get_time(); });
+    const auto is_expired = [](const auto& entry) { return entry.second <= get_time(); };
+    std::erase_if(resume_deadlines_, is_expired);
+    std::erase_if(isolation_expiries_, is_expired);
     const ShardState& state = replica_.get_state();
     std::erase_if(sessions_,
                   [&](const auto& entry) { return !state.sessions.contains(entry.first); });

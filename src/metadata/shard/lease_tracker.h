@@ -59,6 +59,11 @@ class LeaseTracker {
   // The destination has one lease duration from the first call to open the attachment.
   bool try_redirect(LeaseId lease);
 
+  // Returns when the last HolderRequest::reports_storage_isolation for `lease` expires.
+  Instant& get_isolation_expiry(LeaseId lease) {
+    return isolation_expiries_.try_emplace(lease, Instant::min()).first->second;
+  }
+
  private:
   struct SessionTimers {
     Instant lease_start_time = Instant::min();
@@ -94,6 +99,7 @@ class LeaseTracker {
   std::multimap<Instant, SessionLease> expiry_times_;
   std::map<LeaseId, Instant> redirect_deadlines_;
   std::map<LeaseId, Instant> resume_deadlines_;
+  std::map<LeaseId, Instant> isolation_expiries_;
   WaitQueue lease_revoked_;
   TaskScope tasks_;
 };

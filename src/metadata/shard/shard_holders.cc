@@ -7,6 +7,8 @@ namespace {
 
 // A holder that has committed within this time has a client that reaches it.
 constexpr Duration kMinIdleDurationOfReplacedHolder = 8s;
+// Longer than the interval between a holder's reports.
+constexpr Duration kIsolationReportLifetime = 6s;
 
 std::unexpected<Error> make_redirect(const proto::OpenAttachmentRequest& request,
                                      const std::string& member_address) {
@@ -96,6 +98,14 @@ Task<Result<proto::CheckHolderResponse>> Shard::check_holder(proto::HolderReques
     response.set_is_serving(
         attachment != nullptr && get_state().sessions.contains(attachment->session) &&
         get_time() < leader->get_leases().get_takeover_time(attachment->session));
+    if (attachment != nullptr) {
+      Instant& expiry = leader->get_leases().get_isolation_expiry(
+          {AttachmentId(request.sender().attachment()), attachment->epoch});
+      if (request.reports_storage_isolation()) {
+        expiry = get_time() + kIsolationReportLifetime;
+      }
+      response.set_is_storage_isolated(get_time() < expiry);
+    }
     if (response.is_serving() || is_state_current) {
       co_return response;
     }

@@ -16,12 +16,14 @@ from test_hypervisor_settings import attach_through_relay
 
 
 @needs_root
-@pytest.mark.parametrize("is_metadata_cut", [True, pytest.param(False, marks=expect_failure(
-    "a holder with a read lease answers probes and keeps the volume"))])
-def test_guest_leaves_a_holder_that_reaches_no_storage_node(start_cluster, is_metadata_cut):
+@pytest.mark.parametrize("is_metadata_cut, has_relay", [
+    (True, True), (False, True), pytest.param(False, False, marks=expect_failure(
+        "only a member that forwards a connection replaces the holder"))])
+def test_guest_leaves_a_holder_that_reaches_no_storage_node(start_cluster, is_metadata_cut,
+                                                            has_relay):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
     with run_routed_group(cluster) as route_to, contextlib.ExitStack() as stack:
-        guest = Client(attach_through_relay(cluster, "vm"))
+        guest = Client(attach_through_relay(cluster, "vm") if has_relay else cluster.attach("vm"))
         guest.write(0, b"data")
         for role in ["storage"] + ["metadata"] * is_metadata_cut:
             stack.enter_context(drop_packets(cluster, ["gateway-0"], cluster.get_node_names(role)))

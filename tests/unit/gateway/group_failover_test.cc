@@ -35,9 +35,12 @@ class GroupFailoverTest : public GatewayFixture {
   void SetUp() override { start_group(14, /*is_shared=*/false); }
 
   void start_group(uint32_t storage_node_count, bool is_shared) {
-    start_cluster({.storage_node_count = storage_node_count, .gateway_count = 3, .gateway = {.group = {"group", "client:10809"}}});
+    start_cluster({.storage_node_count = storage_node_count,
+                   .gateway_count = 3,
+                   .gateway = {.group = {"group", "client:10809"}}});
     const auto attachments = run(management::attach_volumes(
-        cluster->make_context(), {kVolume}, {.gateway = "group", .is_forced = true, .is_shared = is_shared}));
+        cluster->make_context(), {kVolume},
+        {.gateway = "group", .is_forced = true, .is_shared = is_shared}));
     volume_uri = nbd::parse_uri(attachments.value().front().uri).value();
     hypervisor = &cluster->get_simulator().add_process("hypervisor");
     hypervisor->spawn(run_relay());
@@ -72,6 +75,13 @@ class GroupFailoverTest : public GatewayFixture {
       if (&node.process != &get_member(index)) {
         get_links().partition({get_member(index).get_name()}, {node.get_name()});
       }
+    }
+  }
+
+  void cut_from_storage(size_t index, size_t node_count) {
+    for (size_t node_index = 0; node_index < node_count; ++node_index) {
+      get_links().partition({get_member(index).get_name()},
+                            {get_process(NodeRole::kStorage, node_index).get_name()});
     }
   }
 
@@ -157,6 +167,61 @@ TEST_F(GroupFailoverTest, GuestPassesASecondMemberThatIsCutFromTheCluster) {
   cut_from_cluster(0);
   cut_from_cluster(1);
   EXPECT_TRUE(is_write_acknowledged(guest, 'b', 30s));
+}
+
+TEST_F(GroupFailoverTest, WriteLeavesAHolderThatReachesTenStorageNodes) {
+  nbd::Client& guest = connect_guest({0, 1});
+  ASSERT_TRUE(write_block(guest, 0, 'a'));
+  cut_from_storage(0, 4);
+  ASSERT_TRUE(is_write_acknowledged(guest, 'b', 32s));
+  ASSERT_TRUE(write_block(guest, 0, 'c'));
+  get_links().heal();
+  run_for(30s);
+  EXPECT_EQ(read_block(guest, 0), make_block('c'));
+  EXPECT_EQ(get_holder(), get_member(1).get_name());
+}
+
+TEST_F(GroupFailoverTest, ReadPassesASecondMemberThatReachesNoStorageNode) {
+  nbd::Client& guest = connect_guest({0, 1, 2});
+  ASSERT_TRUE(wait_for_reply(start_request(guest, nbd::Command::kWrite, 0, 256 * kKiB, 'a')));
+  cut_from_storage(0, 14);
+  cut_from_storage(1, 14);
+  const Reply& read = start_request(guest, nbd::Command::kRead, 0, kBlockSize);
+  run_for(55s);
+  ASSERT_TRUE(read && *read);
+  EXPECT_EQ(get_holder(), get_member(2).get_name());
+}
+
+TEST_F(GroupFailoverTest, HolderStaysWhileNoMemberReachesTheStorageNodes) {
+  nbd::Client& reader = connect_to_member(0);
+  nbd::Client& writer = connect_to_member(1);
+  for (const Duration duration : {9s, 22s, 63s}) {
+    ASSERT_TRUE(write_block(writer, 0, 'a'));
+    cut_from_storage(0, 14);
+    cut_from_storage(1, 4);
+    const Reply& write = start_request(writer, nbd::Command::kWrite, 0, kBlockSize, 'b');
+    run_for(duration);
+    get_links().heal();
+    ASSERT_TRUE(wait_for_reply(write));
+    run_for(15s);
+    ASSERT_EQ(read_block(reader, 0), make_block('b'));
+  }
+}
+
+TEST_F(GroupFailoverTest, HolderStaysWhileStorageNodesArePaused) {
+  nbd::Client& reader = connect_to_member(0);
+  nbd::Client& writer = connect_to_member(1);
+  ASSERT_TRUE(write_block(writer, 0, 'a'));
+  for (const size_t index : {0, 1, 2, 3}) {
+    get_process(NodeRole::kStorage, index).pause();
+  }
+  const Reply& write = start_request(writer, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(1min);
+  for (const size_t index : {0, 1, 2, 3}) {
+    get_process(NodeRole::kStorage, index).resume();
+  }
+  ASSERT_TRUE(wait_for_reply(write));
+  EXPECT_EQ(read_block(reader, 0), make_block('b'));
 }
 
 TEST_F(GroupFailoverTest, GuestWaitsThroughAMetadataOutage) {
@@ -264,8 +329,10 @@ TEST_F(GroupFailoverTest, MoveAppliesToAnIdleForwardedGuest) {
   EXPECT_EQ(get_holder(), get_member(2).get_name());
 }
 
-// The parameters are the offset and the length of a write. Each write covers the last bytes of block 0.
-class ResentWriteTest : public GroupFailoverTest, public testing::WithParamInterface<std::pair<uint32_t, uint32_t>> {
+// The parameters are the offset and the length of a write. Each write covers the last bytes of
+// block 0.
+class ResentWriteTest : public GroupFailoverTest,
+                        public testing::WithParamInterface<std::pair<uint32_t, uint32_t>> {
  protected:
   static constexpr uint32_t kOverwriteLength = 512;
 
@@ -276,7 +343,8 @@ class ResentWriteTest : public GroupFailoverTest, public testing::WithParamInter
   }
 
   const Reply& start_write(nbd::Client& guest) {
-    const Reply& reply = start_request(guest, nbd::Command::kWrite, GetParam().first, GetParam().second, 'a');
+    const Reply& reply =
+        start_request(guest, nbd::Command::kWrite, GetParam().first, GetParam().second, 'a');
     run_for(500ms);
     return reply;
   }
@@ -288,14 +356,16 @@ class ResentWriteTest : public GroupFailoverTest, public testing::WithParamInter
     const Reply& reply = start_write(guest);
     EXPECT_TRUE(has_expected_data(*other_client));
     const uint32_t offset = kBlockSize - kOverwriteLength;
-    EXPECT_TRUE(wait_for_reply(start_request(*other_client, nbd::Command::kWrite, offset, kOverwriteLength, 'b')));
+    EXPECT_TRUE(wait_for_reply(
+        start_request(*other_client, nbd::Command::kWrite, offset, kOverwriteLength, 'b')));
     expected_data.replace(offset, kOverwriteLength, kOverwriteLength, 'b');
     EXPECT_FALSE(reply);
     return reply;
   }
 
   bool has_expected_data(nbd::Client& client) {
-    const Result<Buffer>& data = wait_for_reply(start_request(client, nbd::Command::kRead, 0, expected_data.size()));
+    const Result<Buffer>& data =
+        wait_for_reply(start_request(client, nbd::Command::kRead, 0, expected_data.size()));
     return data && to_string_view(data->get_bytes()) == expected_data;
   }
 
@@ -305,7 +375,8 @@ class ResentWriteTest : public GroupFailoverTest, public testing::WithParamInter
 
 TEST_P(ResentWriteTest, AppliesOnceAfterAMove) {
   const Reply& reply = overwrite_unanswered_write(0);
-  ASSERT_TRUE(run(management::move_volumes(cluster->make_context(), {kVolume}, get_member(2).get_name())));
+  ASSERT_TRUE(
+      run(management::move_volumes(cluster->make_context(), {kVolume}, get_member(2).get_name())));
   ASSERT_TRUE(wait_for_reply(reply));
   EXPECT_TRUE(has_expected_data(connect_to_member(2)));
 }
@@ -328,7 +399,8 @@ TEST_P(ResentWriteTest, AppliesOnceAfterACrashOfTheForwarder) {
 
 TEST_P(ResentWriteTest, AppliesIfOnlyAnEarlierWriteOfItsSlotWasApplied) {
   nbd::Client& guest = connect_guest({0, 2});
-  ASSERT_TRUE(wait_for_reply(start_request(guest, nbd::Command::kWrite, GetParam().first, GetParam().second, 'c')));
+  ASSERT_TRUE(wait_for_reply(
+      start_request(guest, nbd::Command::kWrite, GetParam().first, GetParam().second, 'c')));
   get_member(0).lose_power();
   ASSERT_TRUE(wait_for_reply(start_write(guest)));
   EXPECT_TRUE(has_expected_data(guest));
@@ -357,7 +429,9 @@ TEST_P(ResentWriteTest, IsStoredAgainIfItsOriginalLostFourFragments) {
   EXPECT_TRUE(has_expected_data(connect_to_member(1)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Ranges, ResentWriteTest, testing::Values(std::pair(0, 3 * kBlockSize), std::pair(0, 256 * kKiB), std::pair(1024, 3072), std::pair(1024, 3 * kBlockSize)));
+INSTANTIATE_TEST_SUITE_P(Ranges, ResentWriteTest,
+                         testing::Values(std::pair(0, 3 * kBlockSize), std::pair(0, 256 * kKiB),
+                                         std::pair(1024, 3072), std::pair(1024, 3 * kBlockSize)));
 
 }  // namespace
 }  // namespace caldera

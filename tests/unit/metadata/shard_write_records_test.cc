@@ -1,4 +1,4 @@
-#include "unit/metadata/shard_test_support.h"
+#include "shard_test_support.h"
 
 namespace caldera::shard_test {
 namespace {
@@ -23,7 +23,7 @@ TEST_F(ShardMachineTest, WriteRecordsNeedFormatVersion3AndSurviveACheckpoint) {
   ASSERT_EQ(get_map(writer).version, writer.version + 2);
 
   ShardStateMachine restored(kShard);
-  ASSERT_TRUE(restore_pieces(restored, read_pieces(*machine.create_checkpoint())));
+  ASSERT_TRUE(restore_pieces(restored, read_pieces(*machine.capture_checkpoint())));
   const AttachmentState& attachment = restored.get_state().attachments.get(writer.lease.attachment);
   EXPECT_EQ(attachment.write_records.encode_all_records(),
             to_string_view(get_record_bytes(expected_record)));

@@ -424,6 +424,10 @@ TEST_P(ResentWriteTest, IsStoredAgainIfItsOriginalLostFourFragments) {
     node.disk->restore_image(old_images[index]);
     node.process.restart();
   }
+  if (GetParam().first % kBlockSize != 0) {  // The request lacks the rest of its partial block.
+    EXPECT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kIo));
+    return;
+  }
   ASSERT_TRUE(wait_for_reply(reply));
   get_member(2).crash();
   EXPECT_TRUE(has_expected_data(connect_to_member(1)));

@@ -319,6 +319,7 @@ void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
   write.data = {};
   write.lease = nullptr;
   write.lock.reset();
+  write.unverified_location = nullptr;
   write.min_used_bytes.reset();
   copy_count_ -= write.is_copy ? 1 : 0;
   if (write.completion) {

@@ -218,7 +218,24 @@ class MetadataNode {
                                             options_.cluster.heartbeat_interval);
   }
 
+  // A confirmed leader may have superseded a later generation whose recovery has not finished.
+  bool is_of_replaced_generation(const proto::AnnounceLeaderRequest& request) const {
+    const auto is_later = [&](uint64_t index) {
+      return request.has_generation() && raft::get_generation(index) > request.generation();
+    };
+    const History& history = cluster_machine_.get_state().history;
+    const auto& layouts = cluster_.get_group_layouts();
+    if (!request.is_unconfirmed()) {
+      return is_later(history.get_position()) && !history.is_reconciling();
+    }
+    return is_later(history.get_position()) ||
+           (!layouts.empty() && is_later(layouts.front().layout_version()));
+  }
+
   Task<Result<proto::Empty>> record_leader(proto::AnnounceLeaderRequest request) {
+    if (is_of_replaced_generation(request)) {
+      co_return proto::Empty();
+    }
     CO_ASSIGN_OR_RETURN(const Address leader, parse_address(request.leader_address()));
     cluster_.get_cluster_group().set_presumed_leader(leader);
     cluster_group_->abandon_provisional_formation();  // The sender's group lacks this node.

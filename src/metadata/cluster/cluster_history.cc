@@ -77,6 +77,19 @@ Status ClusterHistory::check_current() const {
   return check_established();
 }
 
+Status ClusterHistory::check_not_replaced() const {
+  ClusterClient& cluster = context_.cluster;
+  const uint32_t generation = raft::get_generation(context_.group.get_term());
+  if (check_not_rolled_back() || cluster.get_group_layouts().empty() ||
+      raft::get_generation(cluster.get_group_layouts().front().layout_version()) <= generation) {
+    return {};
+  }
+  return std::unexpected(
+      Error{ErrorCode::kNotLeader,
+            fmt::format("a recovery has replaced generation {} of the cluster group", generation),
+            format_address(cluster.get_cluster_group().get_presumed_leader())});
+}
+
 // Fails if this cluster may have formed on blank disks in place of another one.
 Status ClusterHistory::check_established() const {
   const auto foreign_count =

@@ -19,6 +19,11 @@ class ClusterHistory {
 
   // Fails with kOverloaded unless this state may answer for the cluster.
   Status check_current() const;
+  Status check_not_rolled_back() const { return guard_.check_not_rolled_back(); }
+
+  // Fails with kNotLeader, which names a replica of the later generation, if the group has halted
+  // and this process has a view of such a generation.
+  Status check_not_replaced() const;
 
   Task<Status> wait_until_change_witnessed() { return guard_.wait_until_change_witnessed(); }
 

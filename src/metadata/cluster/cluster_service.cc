@@ -260,12 +260,17 @@ Task<> ClusterService::lead_term() {
 
   TaskScope tasks;
   tasks.spawn(run_background_work());
-  tasks.spawn(execute_recoveries(context_));
-  tasks.spawn(announce_leadership(context_));
+  tasks.spawn(execute_recoveries(context_, *history_));
+  // `status` and a recovery must also find a leader that has halted.
+  TaskScope announcements;
+  announcements.spawn(announce_leadership(context_, *history_));
   while (true) {
     co_await sleep_for(context_.options.liveness_interval);
     monitor_->advance_time();
     view_reload_count_ = 0;
+    if (!history_->check_not_rolled_back()) {
+      tasks.cancel_all();
+    }
   }
 }
 
@@ -325,6 +330,7 @@ Result<MembershipMonitor*> ClusterService::get_monitor() {
   if (!context_.group.is_leader() || !monitor_ || monitor_term_ != context_.group.get_term()) {
     return std::unexpected(context_.group.make_not_leader_error());
   }
+  RETURN_IF_ERROR(history_->check_not_replaced());
   const uint64_t change_count = context_.machine.get_membership_change_count();
   if (std::exchange(synchronized_change_count_, change_count) != change_count) {
     monitor_->synchronize_registry(context_.get_state().nodes);

@@ -6,16 +6,19 @@
 namespace caldera {
 namespace {
 
-Task<> send_announcement(const ClusterContext& context, Address node, Address leader) {
+Task<> send_announcement(const ClusterContext& context, const ClusterHistory& history, Address node,
+                         Address leader) {
   proto::AnnounceLeaderRequest request;
   request.set_leader_address(format_address(leader));
+  request.set_generation(raft::get_generation(context.group.get_term()));
+  request.set_is_unconfirmed(!history.check_current());
   std::ignore = co_await context.cluster.get_rpc().call(node, methods::kAnnounceLeader, request, {},
                                                         {.timeout = context.options.node_timeout});
 }
 
 }  // namespace
 
-Task<> announce_leadership(ClusterContext context) {
+Task<> announce_leadership(ClusterContext context, const ClusterHistory& history) {
   TaskScope announcements;
   while (true) {
     const ClusterState& state = context.get_state();
@@ -24,7 +27,7 @@ Task<> announce_leadership(ClusterContext context) {
       if (leader && service.role() == proto::ServiceHeartbeatRequest::ROLE_METADATA &&
           !has_replica_at(state.cluster_group, service.raft_address())) {
         if (const Result<Address> node = parse_address(service.raft_address())) {
-          announcements.spawn(send_announcement(context, *node, *leader));
+          announcements.spawn(send_announcement(context, history, *node, *leader));
         }
       }
     }

@@ -33,8 +33,9 @@ class Reconciliation {
     corrections_.set_generation(context.get_state().generation);
   }
 
-  Task<Status> run() {
+  Task<Status> run(const ClusterHistory& history) {
     CO_RETURN_IF_ERROR(co_await load_own_view());
+    CO_RETURN_IF_ERROR(history.check_current());
     CO_RETURN_IF_ERROR(co_await change_shard_phases(proto::RECOVERY_PHASE_NONE));
     CO_RETURN_IF_ERROR(co_await check_groups_replicated());
     if (const size_t count = context_.get_state().directory.get_operations().size()) {
@@ -329,13 +330,13 @@ class Reconciliation {
 
 }  // namespace
 
-Task<> execute_recoveries(ClusterContext context) {
+Task<> execute_recoveries(ClusterContext context, const ClusterHistory& history) {
   while (true) {
     while (!context.get_state().history.is_reconciling()) {
       co_await context.machine.wait_for_change();
     }
     Reconciliation reconciliation(context);
-    if (const Status status = co_await reconciliation.run(); !status) {
+    if (const Status status = co_await reconciliation.run(history); !status) {
       log_warning("metadata reconciliation will be retried", {{"error", status.error()}});
       co_await sleep_for(kRetryDelay);
     }

@@ -189,6 +189,7 @@ Task<> HistoryGuard::guard_history() {
       co_await sleep_for(kRetryInterval);
     }
     tasks_.spawn(record_member_changes(std::move(members)));
+    tasks_.spawn(detect_later_generation());
     co_await publish_positions();
   }
 }
@@ -211,6 +212,26 @@ Task<> HistoryGuard::record_member_changes(std::vector<Address> members) {
       co_await start_timeline(false);
     }
     co_await sleep_for(kWitnessSelectionInterval);
+  }
+}
+
+// An idle group whose members were paused or unreachable during a recovery sends no claim.
+Task<> HistoryGuard::detect_later_generation() {
+  std::set<NodeId> confirming_nodes;
+  TaskScope queries;
+  while (check_current()) {
+    co_await sleep_for(kWitnessSelectionInterval);
+    const auto& layouts = cluster_.get_group_layouts();
+    if (group_.id.value >= layouts.size() ||
+        raft::get_generation(layouts[group_.id.value].layout_version()) <=
+            raft::get_generation(group_.replica.get_term())) {
+      continue;
+    }
+    for (const NodeId node : select_witnesses(group_.id, cluster_.get_storage_nodes())) {
+      if (called_nodes_.insert(node).second) {
+        queries.spawn(query_witness(node, confirming_nodes));
+      }
+    }
   }
 }
 

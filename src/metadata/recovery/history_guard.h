@@ -116,6 +116,7 @@ class HistoryGuard {
   Task<> guard_history();
   Task<> start_timeline(bool needs_confirmation);
   Task<> record_member_changes(std::vector<Address> members);
+  Task<> detect_later_generation();
   Task<> commit_change(proto::ChangeHistoryRequest change);
   Task<> set_needs_confirmation(bool needs_confirmation);
   Task<> halt_if_rolled_back(NodeId node, uint64_t known_position);

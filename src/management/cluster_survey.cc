@@ -65,6 +65,7 @@ class ClusterSurveyor {
     if (!co_await cluster.refresh_view(get_time() + context_.query_timeout)) {
       co_return;
     }
+    survey_.has_view = true;
     view_.set_cluster_uuid(cluster.get_cluster_uuid());
     view_.mutable_layouts()->Add(cluster.get_group_layouts().begin(),
                                  cluster.get_group_layouts().end());
@@ -166,12 +167,17 @@ class ClusterSurveyor {
     }
   }
 
+  bool is_abandoned(const proto::GroupLayout& layout) const {
+    return precedes_backup_generation(backup_, layout.id(), layout.layout_version());
+  }
+
   Status merge_summary(const ClusterSummary& summary, bool has_current_layouts) {
     if (is_foreign(summary)) {
       return {};
     }
     for (const proto::GroupLayout& layout : summary.layouts()) {
-      if (has_current_layouts || !survey_.layouts.contains(layout.id())) {
+      if ((has_current_layouts && !is_abandoned(layout)) ||
+          !survey_.layouts.contains(layout.id())) {
         survey_.layouts[layout.id()] = layout;
       }
     }
@@ -224,6 +230,12 @@ class ClusterSurveyor {
 Task<Result<ClusterSurvey>> survey_cluster(Context context, const MetadataBackup* backup) {
   ClusterSurveyor surveyor(context, backup);
   co_return co_await surveyor.run();
+}
+
+bool precedes_backup_generation(const MetadataBackup* backup, uint32_t group, uint64_t index) {
+  return backup != nullptr && std::cmp_less(group, backup->manifest.groups_size()) &&
+         raft::get_generation(index) <
+             raft::get_generation(backup->manifest.groups(static_cast<int>(group)).position());
 }
 
 std::unexpected<Error> make_foreign_backup_error(const std::string& backup_uuid) {

@@ -10,6 +10,7 @@ struct ClusterSurvey {
   std::string cluster_uuid;
   // Whether a metadata node holds this cluster, or has seen it on a storage disk.
   bool is_uuid_confirmed = false;
+  bool has_view = false;  // Whether a cluster group has a leader, with which nodes can register.
   std::map<uint32_t, proto::GroupLayout> layouts;  // By group.
   HashMap<NodeId, StorageNode> storage_nodes;
   uint32_t last_generation = 0;  // The highest one that any node has reserved, started or recorded.
@@ -20,6 +21,10 @@ struct ClusterSurvey {
 // Describes the cluster of `backup`, or if that is null, of the newest replica of the cluster
 // group. Fails with kConflict if the nodes belong to another cluster than `backup`.
 Task<Result<ClusterSurvey>> survey_cluster(Context context, const MetadataBackup* backup);
+
+// Whether `index`, a log index or a layout version of `group`, is from before a recovery that
+// `backup` includes. False if `backup` is null.
+bool precedes_backup_generation(const MetadataBackup* backup, uint32_t group, uint64_t index);
 
 std::unexpected<Error> make_foreign_backup_error(const std::string& backup_uuid);
 

@@ -189,7 +189,21 @@ bool LayoutPlanner::move_one_replica() {
   return best_move.first != nullptr;
 }
 
+void LayoutPlanner::remove_surplus_replicas() {
+  const size_t voter_count = std::max<size_t>(kFullVoterCount, groups_.front().size());
+  for (Voters& voters : groups_) {
+    while (voters.size() > voter_count) {
+      const std::map<std::string, size_t> counts = count_replicas();
+      voters.erase(std::ranges::max_element(voters, {}, [&](const std::string& voter) {
+        const MetadataNode& node = nodes_.at(voter);
+        return std::tuple(!node.is_up, count_in_rack(voters, node.rack), counts.at(voter));
+      }));
+    }
+  }
+}
+
 void LayoutPlanner::balance_replicas() {
+  remove_surplus_replicas();
   while (move_one_replica()) {
   }
 }

@@ -47,7 +47,8 @@ class LayoutPlanner {
   // Adds voters to each group that has fewer than `voter_count`.
   Status grow_groups(uint32_t voter_count);
 
-  // Moves replicas from the nodes with the most to those with the fewest.
+  // Moves replicas from the nodes with the most to those with the fewest. A shard that a recovery
+  // has enlarged keeps kFullVoterCount, or as many as the cluster group has if these are more.
   void balance_replicas();
 
   // Evens out the number of preferred leaders on each host.
@@ -65,6 +66,7 @@ class LayoutPlanner {
                                   size_t rack_limit,
                                   const std::string& excluded_address = "") const;
   Status fill_group(size_t group, size_t voter_count);
+  void remove_surplus_replicas();
   bool move_one_replica();
   bool move_one_leader();
 

@@ -194,6 +194,9 @@ std::map<uint32_t, GroupCondition> assess_groups(const ReplicaSurvey& survey) {
       continue;
     }
     for (const ReplicaReport& replica : host->replicas()) {
+      if (replica.hard_state().removal_version() != 0) {
+        continue;
+      }
       add_if_empty(replica.group(),
                    host->disk_damage().empty() ? &GroupCondition::blank : &GroupCondition::damaged,
                    address);

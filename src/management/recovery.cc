@@ -60,6 +60,7 @@ Task<Status> start_generation(Context context, const RecoveryPlan& plan,
                               const RecoveredGroup& group, Address node) {
   proto::StartGenerationRequest request;
   request.set_group(group.id.value);
+  request.set_newest_format_version(kNewestFormatVersion);
   if (group.source == RecoverySource::kBackup) {
     CO_RETURN_IF_ERROR(
         co_await upload_state(context, node, plan.backup->pieces.at(group.id.value), request));
@@ -131,8 +132,26 @@ Task<Result<bool>> is_reconciling(Context context, uint32_t generation = 0) {
   co_return history.phase() == proto::RECOVERY_PHASE_RECONCILING;
 }
 
+// A shard may find its witnesses only through the recovered cluster group.
+Task<Status> check_omitted_shards(Context context, const RecoveryPlan& plan) {
+  const HistorySurvey::States states = co_await context.cluster.get_history_survey().load_states();
+  for (ShardId shard(1); shard.value < states.size(); shard = shard + 1) {
+    if (states[shard.value] == proto::HistoryStatus::STATE_ROLLED_BACK &&
+        std::ranges::count(plan.groups, shard, &RecoveredGroup::id) == 0) {
+      co_return make_error(
+          ErrorCode::kConflict,
+          "the recovery is unfinished, because shard {} was rolled back too: start "
+          "its nodes on their current disks, or repeat this command to give up "
+          "its later changes",
+          shard);
+    }
+  }
+  co_return Status();
+}
+
 // Until the new leader has reached them, the replicas of the earlier generation may still answer.
-Task<Status> wait_until_reconciled(Context context, uint32_t generation) {
+Task<Status> wait_until_reconciled(Context context, const RecoveryPlan& plan) {
+  const uint32_t generation = plan.request.generation();
   const auto is_renewed = [&](const proto::GroupLayout& layout) {
     return raft::get_generation(layout.layout_version()) >= generation;
   };
@@ -143,6 +162,7 @@ Task<Status> wait_until_reconciled(Context context, uint32_t generation) {
       if (!is_unfinished) {
         co_return Status();
       }
+      CO_RETURN_IF_ERROR(co_await check_omitted_shards(context, plan));
       if (context.cluster.get_format_version() < kNewestFormatVersion) {
         CO_RETURN_IF_ERROR(co_await check_node_releases(context));
       }
@@ -166,7 +186,7 @@ Task<Status> recover_groups(Context context, const RecoveryPlan& plan, Future<St
     CO_RETURN_IF_ERROR(co_await context.cluster.get_cluster_group().call(
         methods::kBeginRecovery, plan.request, context.get_retry_options()));
   }
-  co_return co_await wait_until_reconciled(context, plan.request.generation());
+  co_return co_await wait_until_reconciled(context, plan);
 }
 
 Task<> store_outcome(Task<Status> task, Future<Status>& outcome) {

@@ -19,6 +19,7 @@ namespace {
 using raft::proto::ReplicaReport;
 
 constexpr Duration kMaxQueryTimeout = 10s;
+constexpr Duration kRegistrationDelay = 5s;
 
 std::string format_group(uint32_t id) {
   return id == 0 ? "The cluster group" : fmt::format("Shard {}", id);
@@ -55,6 +56,17 @@ Status check_single_history(const ReplicaSurvey& survey) {
                     "start them again. A history that was rolled back serves nothing, so the one "
                     "to keep normally has the highest index",
                     descriptions.rbegin()->second);
+}
+
+// Such a node runs, and may have the newest replicas.
+Status check_no_refusal(const ReplicaSurvey& survey) {
+  for (const auto& [address, host] : survey.hosts) {
+    if (has_error(host, ErrorCode::kPermissionDenied) || has_error(host, ErrorCode::kUnsupported)) {
+      return make_error(host.error().code, "metadata node {} refuses this client: {}", address,
+                        host.error().message);
+    }
+  }
+  return {};
 }
 
 // Release 0.2.0 would give the map versions of the lost states to new data.
@@ -119,6 +131,7 @@ class RecoveryPlanner {
   Task<Result<RecoveryPlan>> make_plan() {
     CO_ASSIGN_OR_RETURN(ClusterSurvey survey, co_await survey_cluster(context_, plan_.backup));
     read_survey(std::move(survey));
+    CO_RETURN_IF_ERROR(check_no_refusal(survey_));
     CO_RETURN_IF_ERROR(is_restore_ ? Status() : check_single_history(survey_));
     CO_RETURN_IF_ERROR(co_await query_leaders_and_witnesses());
     CO_ASSIGN_OR_RETURN(const bool replaces_cluster_group, needs_recovery(0));
@@ -146,11 +159,15 @@ class RecoveryPlanner {
   void read_survey(ClusterSurvey survey) {
     cluster_uuid_ = std::move(survey.cluster_uuid);
     is_uuid_confirmed_ = survey.is_uuid_confirmed;
+    has_view_ = survey.has_view;
     storage_nodes_ = std::move(survey.storage_nodes);
     layouts_ = std::move(survey.layouts);
     last_generation_ = survey.last_generation;
     survey_ = std::move(survey.replicas);
     newest_replicas_ = survey_.find_newest_replicas();
+    std::erase_if(newest_replicas_, [this](const auto& entry) {
+      return precedes_backup_generation(plan_.backup, entry.first, entry.second->last_index());
+    });
     for (const auto& [id, layout] : layouts_) {
       group_count_ = std::max(group_count_, id + 1);
     }
@@ -304,6 +321,8 @@ class RecoveryPlanner {
 
   bool is_restored(uint32_t id) const { return is_restore_ && is_in_backup(id); }
 
+  bool is_located(uint32_t id) const { return !layouts_.at(id).replica_addresses().empty(); }
+
   bool is_usable(const std::string& address) const {
     const auto host = survey_.hosts.find(address);
     return host != survey_.hosts.end() && host->second;
@@ -377,6 +396,14 @@ class RecoveryPlanner {
                           "restart the nodes of the cluster group with this release",
                           id);
       }
+      if (group.source == RecoverySource::kNone && !is_located(id) && !has_view_ &&
+          !newest_replicas_.contains(0)) {
+        return make_error(ErrorCode::kConflict,
+                          "no node says where shard {} is: add its nodes to metadata_addresses, or "
+                          "start every node that the metadata nodes list there, so that its nodes "
+                          "can register",
+                          id);
+      }
       plan_.consequences.push_back(describe_loss(group, members));
       if (std::ranges::count(members, group.address) == 0) {
         members.push_back(group.address);
@@ -424,6 +451,12 @@ class RecoveryPlanner {
 
   std::string describe_loss(const RecoveredGroup& group, std::vector<std::string> members) const {
     const uint32_t id = group.id.value;
+    if (group.source == RecoverySource::kNone && !is_located(id) && !has_view_) {
+      return fmt::format(
+          "{} has no backup, and no node says where it is. Unless you add one of its nodes to "
+          "metadata_addresses, ALL ITS VOLUMES ARE LOST.",
+          format_group(id));
+    }
     if (group.source == RecoverySource::kNone) {
       return fmt::format("{} has no running replica and no backup. ALL ITS VOLUMES ARE LOST.",
                          format_group(id));
@@ -472,6 +505,7 @@ class RecoveryPlanner {
   RecoveryPlan plan_;
   std::string cluster_uuid_;
   bool is_uuid_confirmed_ = false;
+  bool has_view_ = false;
   std::set<NodeId> own_witnesses_;
   std::set<NodeId> foreign_witnesses_;  // Their disks belong to another cluster.
   HashMap<NodeId, StorageNode> storage_nodes_;
@@ -486,16 +520,27 @@ class RecoveryPlanner {
   std::map<uint32_t, proto::HistoryStatus> histories_;  // Of the groups that have a leader.
 };
 
+// A cluster group on blank disks may have formed just now, and not know a shard's nodes yet.
+Task<Result<RecoveryPlan>> plan_recovery(Context context, const MetadataBackup* backup,
+                                         bool is_restore) {
+  RecoveryPlanner planner(context, backup, is_restore);
+  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await planner.make_plan());
+  if (std::ranges::count(plan.groups, RecoverySource::kNone, &RecoveredGroup::source) == 0) {
+    co_return plan;
+  }
+  co_await sleep_for(kRegistrationDelay);
+  RecoveryPlanner later_planner(context, backup, is_restore);
+  co_return co_await later_planner.make_plan();
+}
+
 }  // namespace
 
 Task<Result<RecoveryPlan>> plan_forced_quorum(Context context, const MetadataBackup* backup) {
-  RecoveryPlanner planner(context, backup, false);
-  co_return co_await planner.make_plan();
+  return plan_recovery(context, backup, false);
 }
 
 Task<Result<RecoveryPlan>> plan_metadata_restore(Context context, const MetadataBackup* backup) {
-  RecoveryPlanner planner(context, backup, true);
-  co_return co_await planner.make_plan();
+  return plan_recovery(context, backup, true);
 }
 
 }  // namespace caldera::management

@@ -116,6 +116,22 @@ def test_restore_keeps_a_later_revocation(start_cluster) -> None:
                "every node refuses the credential")
 
 
+def test_revoked_credential_cannot_recover_through_blank_nodes(start_cluster) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER)
+    directory, backup = cluster.directory / "credentials", cluster.directory / "metadata.backup"
+    cluster.run("metadata", "backup", backup)
+    cluster.run("credentials", "create", "former", "--role=admin", "--dir", directory)
+    cluster.run("credentials", "revoke", directory / "former.pem", "--force", "--yes")
+    wait_until(lambda: not list_accepting_nodes(cluster, directory / "former.pem"),
+               "every node refuses the credential")
+    cluster.kill_nodes("metadata-2")
+    restart_on_blank_disks(cluster, "metadata-0", "metadata-1")
+    cluster.start_nodes("metadata-2")
+
+    assert "have been revoked" in get_refusal(
+        cluster, directory / "former.pem", f"metadata force-quorum --backup {backup} --dry-run")
+
+
 def test_name_without_a_role_gets_no_credentials(scratch_directory: Path) -> None:
     result = run_caldera("credentials", "create", "gateway-0", "hv7", "--dir", scratch_directory,
                          expected_status=2)

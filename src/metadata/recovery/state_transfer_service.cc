@@ -90,6 +90,13 @@ Task<Result<proto::Empty>> StateTransferService::renew_generation(ShardId id, ui
 
 Task<Result<proto::Empty>> StateTransferService::start_generation(
     proto::StartGenerationRequest request) {
+  // Release 0.2.0 takes the replicas that refuse it for lost, and a blank node knows no format.
+  if (request.newest_format_version() < kFormatVersion3) {
+    co_return make_error(ErrorCode::kUnsupported,
+                         "a recovery needs a command that supports format version {}: install a "
+                         "newer release",
+                         kFormatVersion3);
+  }
   const ShardId id(request.group());
   const uint32_t generation = request.recovery().generation();
   const uint32_t reserved_generation = groups_.find_group(ShardId())->get_reserved_generation();

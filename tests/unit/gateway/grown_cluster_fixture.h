@@ -33,11 +33,12 @@ class GrownClusterFixture : public DisasterRecoveryTest {
     return uri;
   }
 
-  void add_shard(uint32_t id, const Indexes& indexes) {
+  // A higher `layout_version` moves an existing shard.
+  void add_shard(uint32_t id, const Indexes& indexes, uint64_t layout_version = 1) {
     proto::SetGroupLayoutsRequest request;
     proto::GroupLayout& layout = *request.add_groups();
     layout.set_id(id);
-    layout.set_layout_version(1);
+    layout.set_layout_version(layout_version);
     for (const std::string& address : format_addresses(indexes)) {
       layout.add_replica_addresses(address);
     }

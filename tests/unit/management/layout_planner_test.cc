@@ -55,6 +55,15 @@ TEST(LayoutPlannerTest, RebalanceKeepsReplicasInDistinctRacks) {
   EXPECT_THAT(racks, SizeIs(7));
 }
 
+TEST(LayoutPlannerTest, RebalanceRemovesTheSurplusReplicasOfASecondRecovery) {
+  std::vector<MetadataNode> nodes = make_nodes(14, 7);
+  nodes.back().is_up = false;
+  LayoutPlanner planner(nodes, {make_names("n", 7), make_names("n", 14)});
+  planner.balance_replicas();
+  EXPECT_THAT(planner.get_groups().back(),
+              testing::UnorderedElementsAre("n6", "n7", "n8", "n9", "n10", "n11", "n12"));
+}
+
 TEST(LayoutPlannerTest, NamesTheRuleThatAReplacementBreaks) {
   const auto replace_first_node = [](int voter_count, const MetadataNode& replacement) {
     std::vector<MetadataNode> nodes = make_nodes(voter_count, 3);

@@ -1,0 +1,12 @@
+# A recovery waited for a rolled-back shard that it had omitted
+
+Found by a model testing the recovery commands.
+
+**Symptom.** With a blank cluster group and a shard on old disks, `force-quorum --backup` waited until its timeout, 1 hour by default.
+
+**Cause.** The shard learns of its witnesses, and so of its rollback, only from the recovered cluster group.
+
+**Fix.** The command then fails at once, and names the shard and both choices. It does not recover the shard unasked, because the operator has
+not confirmed that loss.
+
+**Tests.** `ARollbackThatThePlanCouldNotSeeEndsTheCommand`.

@@ -1,0 +1,16 @@
+# A recovery emptied a running shard that it could not locate
+
+Found by a model testing the recovery commands.
+
+**Symptom.** A shard and its nodes were added after the backup. The cluster group lost its disks, and one of its nodes stayed down.
+`force-quorum --backup` said that the shard had no running replica, and started it empty.
+
+**Cause.** Such nodes are found only through the cluster that forms on the blank disks, and that needs all listed nodes.
+
+**Fix.** Without that cluster, the command refuses, and says how to make the nodes known. A plan that empties a shard is made again after
+5 s, in case its nodes were about to register. No test forces that race.
+
+**What remains.** Beside an old replica of the cluster group no blank cluster forms, so a refusal could be permanent. The plan then says that
+the shard's location is unknown, and how to supply it.
+
+**Tests.** `test_shard_that_cannot_be_located_is_not_emptied`.

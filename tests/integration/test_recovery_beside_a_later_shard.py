@@ -1,0 +1,32 @@
+"""A recovery of the cluster group from a backup that predates a shard and all of its nodes."""
+
+from harness.client import Client
+from harness.cluster import MIB
+from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
+from harness.waiting import wait_until
+from test_second_recovery import run_shard_nodes
+
+
+def test_shard_that_cannot_be_located_is_not_emptied(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    backup_path = cluster.directory / "metadata.backup"
+    command = ["metadata", "force-quorum", "--backup", backup_path]
+    cluster.run("volume", "create", "first", "--size", MIB)
+    cluster.run("metadata", "backup", backup_path)
+    with run_shard_nodes(cluster):
+        wait_until(lambda: len(cluster.run_json("metadata", "list")) == 6, "the nodes register")
+        cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+        cluster.run("volume", "create", "vm", "--size", MIB, "--for-gateway", "gateway-1")
+        uri = cluster.attach("vm")
+        Client(uri).write(0, b"later")
+        cluster.kill_nodes("metadata-2")
+        (cluster.directory / "metadata-2/disk").unlink()
+        restart_on_blank_disks(cluster, "metadata-0", "metadata-1")
+
+        refusal = cluster.run(*command, "--yes", expected_status=1)
+
+        assert "no node says where shard 2 is" in refusal.stderr
+        cluster.start_nodes("metadata-2")
+        wait_until(lambda: cluster.run(*command, "--yes", expected_status=None).returncode == 0,
+                   "the command finds the shard")
+        assert Client(uri).read(0, 5) == b"later"

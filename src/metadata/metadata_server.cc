@@ -13,6 +13,7 @@
 #include "metadata/recovery/generation_fence.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/state_transfer_service.h"
+#include "metadata/recovery/witness_probe.h"
 #include "metadata/request_forwarding.h"
 #include "metadata/shard_server.h"
 #include "metadata/storage_node_exchange.h"
@@ -103,6 +104,9 @@ class MetadataNode {
                    [this](proto::Empty) { return get_cluster_summary(); });
     server_.handle(methods::kGetKnownStorageNodes,
                    [this](proto::Empty) { return list_known_storage_nodes(cluster_); });
+    server_.handle(methods::kProbeWitnesses, [this](proto::GetHistoryStatusRequest request) {
+      return probe_witnesses(cluster_, ShardId(request.shard()));
+    });
     server_.handle(methods::kFormCluster, [this](proto::Empty) { return form_cluster(); });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
     log_info("metadata node started", {{"name", options_.name},

@@ -139,6 +139,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {722, "RenewGeneration"},
     {723, "FormCluster"},
     {730, "GetKnownStorageNodes"},
+    {731, "ProbeWitnesses"},
 });
 
 constexpr auto kRulesById = [] {

@@ -1,6 +1,7 @@
 #include "metadata/cluster/replica_supervisor.h"
 
 #include "base/log.h"
+#include "metadata/recovery/witness_probe.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
 
@@ -140,7 +141,10 @@ Task<> ReplicaSupervisor::place_leader(raft::Group& group, ShardId id,
   const Instant start_time = preferred_leader_times_.try_emplace(id, get_time()).first->second;
   if (get_time() - start_time >= leader_return_delay_) {
     preferred_leader_times_.erase(id);
-    if (co_await group.transfer_leadership(preferred_leader)) {
+    if (!co_await may_reach_witnesses(cluster_, id, preferred_leader)) {
+      log_warning("preferred leader cannot reach the witnesses",
+                  {{"group", id}, {"address", preferred_leader}});
+    } else if (co_await group.transfer_leadership(preferred_leader)) {
       log_info("leadership returned", {{"group", id}, {"leader", preferred_leader}});
     }
   }

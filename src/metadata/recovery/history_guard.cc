@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "metadata/recovery/witness_probe.h"
 #include "metadata/recovery/witnesses.h"
 #include "protocol/history_methods.h"
 
@@ -321,12 +322,8 @@ bool HistoryGuard::update_awaited_witnesses(const std::set<NodeId>& confirming_n
 
 Task<> HistoryGuard::query_witness(NodeId node, std::set<NodeId>& confirming_nodes) {
   const ScopeExit end_call([&] { called_nodes_.erase(node); });
-  proto::ClaimHistoryRequest request;
-  request.mutable_claim()->set_cluster_uuid(cluster_.get_cluster_uuid());
-  request.mutable_claim()->set_group(group_.id.value);
-  const auto response = co_await cluster_.call_node(node, methods::kClaimHistory, request, {},
-                                                    {.lane = rpc::Lane::kBulk});
-  if (response && make_claim(node, response->body.known_position())) {
+  const Result<uint64_t> position = co_await load_witnessed_position(cluster_, group_.id, node);
+  if (position && make_claim(node, *position)) {
     confirming_nodes.insert(node);
   }
 }
@@ -479,9 +476,11 @@ Task<> HistoryGuard::transfer_leadership() {
   if (!status.members.empty()) {
     const Address& successor =
         status.members[cluster_.get_runtime().random.draw_below(status.members.size())].address;
-    log_warning("leadership leaves a node that cannot reach its witnesses",
-                {{"group", group_.id}, {"successor", successor}});
-    std::ignore = co_await group_.replica.transfer_leadership(successor);
+    if (co_await may_reach_witnesses(cluster_, group_.id, successor)) {
+      log_warning("leadership leaves a node that cannot reach its witnesses",
+                  {{"group", group_.id}, {"successor", successor}});
+      std::ignore = co_await group_.replica.transfer_leadership(successor);
+    }
   }
   co_await sleep_for(kTransferInterval);
 }

@@ -361,6 +361,37 @@ TEST_F(RollbackWitnessesTest, AClusterLeaderThatCannotPublishAChangeIsReplaced) 
   }
 }
 
+TEST_F(RollbackWitnessesTest, LeadershipReturnsOnlyToANodeThatCanPublish) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  drop_claims(get_process(NodeRole::kMetadata, 1).get_name());  // The preferred leader.
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(write_block(client, 0, 'a'));
+    run_for(40s);
+  }
+  EXPECT_EQ(get_counter("log.leadership_leaves_a_node_that_cannot_reach_its_witnesses"), 1);
+
+  const auto return_count = get_counter("log.leadership_returned");
+  interceptor.reset();
+  run_for(40s);
+  EXPECT_EQ(get_counter("log.leadership_returned"), return_count + 1);
+}
+
+TEST_F(RollbackWitnessesTest, AClusterLeaderStaysUntilFailedWitnessesCountAsDown) {
+  simulation::ClusterConfiguration configuration;
+  configuration.metadata.cluster.node_timeout = 9s;  // That of over 1,100 nodes.
+  GatewayFixture::start_cluster(configuration);
+  for (simulation::Node* node :
+       cluster->get_nodes(NodeRole::kStorage) | std::views::drop(kMaxSilentWitnessCount)) {
+    node->process.crash();
+  }
+  const auto& outcome = start_change(
+      management::set_schedule(cluster->make_context(), {.name = "daily", .keep_count = 1}));
+  run_for(30s);
+  EXPECT_EQ(outcome, true);
+  EXPECT_EQ(get_counter("log.leadership_leaves_a_node_that_cannot_reach_its_witnesses"), 0);
+}
+
 TEST_F(RollbackWitnessesTest, WritesWaitWhileNoLeaderCanPublish) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);

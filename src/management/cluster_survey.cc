@@ -92,6 +92,7 @@ class ClusterSurveyor {
         node, methods::kGetClusterSummary, {}, {}, {.timeout = context_.query_timeout});
     if (!has_error(response, ErrorCode::kUnsupported)) {
       CO_RETURN_IF_ERROR(response);
+      survey_.has_unidentified_replica |= response->body.cluster_uuid().empty();
       add_addresses(summaries_[address] = std::move(response->body));
     }
     co_return Status();

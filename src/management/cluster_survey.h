@@ -11,6 +11,7 @@ struct ClusterSurvey {
   // Whether a metadata node holds this cluster, or has seen it on a storage disk.
   bool is_uuid_confirmed = false;
   bool has_view = false;  // Whether a cluster group has a leader, with which nodes can register.
+  bool has_unidentified_replica = false;  // Of the cluster group, with entries but no applied UUID.
   std::map<uint32_t, proto::GroupLayout> layouts;  // By group.
   HashMap<NodeId, StorageNode> storage_nodes;
   uint32_t last_generation = 0;  // The highest one that any node has reserved, started or recorded.

@@ -12,6 +12,7 @@
 #include "protocol/group_layout.h"
 #include "protocol/history_methods.h"
 #include "raft/generation.h"
+#include "rpc/error_details.h"
 
 namespace caldera::management {
 namespace {
@@ -61,8 +62,10 @@ Status check_single_history(const ReplicaSurvey& survey) {
 // Such a node runs, and may have the newest replicas.
 Status check_no_refusal(const ReplicaSurvey& survey) {
   for (const auto& [address, host] : survey.hosts) {
-    if (has_error(host, ErrorCode::kPermissionDenied) || has_error(host, ErrorCode::kUnsupported)) {
-      return make_error(host.error().code, "metadata node {} refuses this client: {}", address,
+    if (has_error(host, ErrorCode::kPermissionDenied) || has_error(host, ErrorCode::kUnsupported) ||
+        (!host && (host.error().detail == rpc::kRejectedCredentialsDetail ||
+                   host.error().detail == rpc::kIncompatibleReleaseDetail))) {
+      return make_error(ErrorCode::kConflict, "metadata node {} refuses this client: {}", address,
                         host.error().message);
     }
   }
@@ -151,6 +154,8 @@ class RecoveryPlanner {
     co_return std::move(plan_);
   }
 
+  bool has_unidentified_replica() const { return has_unidentified_replica_; }
+
  private:
   void observe_index(uint64_t index) {
     last_generation_ = std::max(last_generation_, raft::get_generation(index));
@@ -160,6 +165,7 @@ class RecoveryPlanner {
     cluster_uuid_ = std::move(survey.cluster_uuid);
     is_uuid_confirmed_ = survey.is_uuid_confirmed;
     has_view_ = survey.has_view;
+    has_unidentified_replica_ = survey.has_unidentified_replica;
     storage_nodes_ = std::move(survey.storage_nodes);
     layouts_ = std::move(survey.layouts);
     last_generation_ = survey.last_generation;
@@ -506,6 +512,7 @@ class RecoveryPlanner {
   std::string cluster_uuid_;
   bool is_uuid_confirmed_ = false;
   bool has_view_ = false;
+  bool has_unidentified_replica_ = false;
   std::set<NodeId> own_witnesses_;
   std::set<NodeId> foreign_witnesses_;  // Their disks belong to another cluster.
   HashMap<NodeId, StorageNode> storage_nodes_;
@@ -520,12 +527,13 @@ class RecoveryPlanner {
   std::map<uint32_t, proto::HistoryStatus> histories_;  // Of the groups that have a leader.
 };
 
-// A cluster group on blank disks may have formed just now, and not know a shard's nodes yet.
+// A cluster group on blank disks may be forming, and still lack its identity or a shard's nodes.
 Task<Result<RecoveryPlan>> plan_recovery(Context context, const MetadataBackup* backup,
                                          bool is_restore) {
   RecoveryPlanner planner(context, backup, is_restore);
   CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await planner.make_plan());
-  if (std::ranges::count(plan.groups, RecoverySource::kNone, &RecoveredGroup::source) == 0) {
+  if (std::ranges::count(plan.groups, RecoverySource::kNone, &RecoveredGroup::source) == 0 &&
+      (backup == nullptr || !planner.has_unidentified_replica())) {
     co_return plan;
   }
   co_await sleep_for(kRegistrationDelay);

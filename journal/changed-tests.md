@@ -17,6 +17,6 @@ A model that wrote none of these changes compared each test with its predecessor
 | `test_retention_after_rollback.py` gives a drain 60 s. It and `test_second_recovery.py` have no control without the trigger. | Both are new. The bug delayed the drain by 7 days, and a test that must pass needs no control. |
 | The health during a pause, and the traffic of a restart | Stricter than their [first versions](bug-timing-dependent-tests.md), with the original limits. |
 | The fixtures of `JobAdoptionTest`, `ConcurrentFlattenTest` and `FifoCacheTest` | No assertion changed. |
-| `test_top_ranks_volumes_and_names_a_paused_node` repeats an incomplete sample if its load has stalled. | As strict without a stall, and the accepted sample must pass every earlier assertion. Slightly weaker with one: a gap of 1 s during either command excuses a volume's absence from the 3 s sample, which implies a gap of 1.5 s in that sample. Absence from the 1 s table implies only 0.5 s, so load can still fail the test. |
+| `test_top_ranks_volumes_and_names_a_paused_node` repeats an incomplete sample if its load has stalled. | As strict without a stall, and the accepted sample must pass every earlier assertion. Slightly weaker with one: a gap of 1 s during either command excuses a volume's absence from the 3 s sample, which implies a gap of 1.5 s in that sample. Absence from the 1 s table implies only 0.5 s, so load could still fail the test. As the reader proposed, each command is now checked against half of its own interval. |
 
 The three removed tests of CPU time and block status each passed once more, unchanged. They stay removed because they measure speed.

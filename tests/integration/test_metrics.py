@@ -77,20 +77,22 @@ def test_top_ranks_volumes_and_names_a_paused_node(cluster: Cluster) -> None:
         quiet.read(0, 4 * KIB)
         completion_times.append(time.monotonic())
 
-    def load_report():
-        """A volume may be absent only if an interval can have passed without its requests."""
+    def load_sample(run, interval, is_complete):
+        """A volume may be absent only if the interval can have passed without its requests."""
         completion_times[:] = [time.monotonic()]
-        report = cluster.run_json("top", "--interval", 3, "--rows", 4)
-        table = cluster.run("top", "--interval", 1).stdout
-        is_complete = len(report["volumes"]) >= 2 and "busy" in table
-        has_stalled = any(end - start >= 1 for start, end in
+        sample = run("top", "--interval", interval, "--rows", 4)
+        has_stalled = any(end - start >= interval / 2 for start, end in
                           itertools.pairwise([*completion_times, time.monotonic()]))
-        assert is_complete or has_stalled, (report, table)
-        return is_complete and report
+        assert is_complete(sample) or has_stalled, sample
+        return is_complete(sample) and sample
 
     cluster.pause_nodes("worker-0")
     with repeat_in_background(send_requests):
-        report = wait_until(load_report, "both volumes have requests in an interval")
+        report = wait_until(
+            lambda: load_sample(cluster.run_json, 3, lambda sample: len(sample["volumes"]) >= 2),
+            "both volumes have requests in an interval")
+        wait_until(lambda: load_sample(cluster.run, 1, lambda sample: "busy" in sample.stdout),
+                   "the table lists the busy volume")
 
     first, second = report["volumes"]
     assert (first["name"], second["name"]) == ("busy", "quiet")

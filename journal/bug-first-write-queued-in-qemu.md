@@ -9,7 +9,11 @@ block 3 s later. When the link returned, the older write replaced that one, and 
 
 **Fix.** From the arrival of a 16th pending read until 2 s after fewer are pending, `RequestClock` dates a write by that arrival.
 
+**A failed attempt.** A model testing the fix found two faults in its first version. It counted only started reads, of which fewer than 16 fit
+if they are large. It also carried the date from one burst of reads to the next for 2 s, which refused a valid writer. The clock now counts
+headers, and carries the date only if the queue refills within 100 ms of a reply.
+
 **Cost.** A client that keeps 16 reads pending while another one writes gets `EPERM` for its first write. A migration's destination
 starts to read only after the source has stopped.
 
-**Test.** `test_first_write_that_qemu_queued_behind_reads`.
+**Tests.** `test_first_write_that_qemu_queued_behind_reads`, `RequestClockTest`.

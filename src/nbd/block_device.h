@@ -77,8 +77,9 @@ class BlockDevice {
     return make_error(ErrorCode::kUnsupported, "the device does not identify modifications");
   }
 
-  // Called with the header of each standard request.
-  virtual void record_request() {}
+  // Called with the header of each standard request. `pending_count` requests are unanswered,
+  // including this one unless it is a modification.
+  virtual void record_request(size_t /*pending_count*/) {}
 
   // Called with the header of a valid modification, before its payload is received.
   virtual void record_modification_request() {}

@@ -54,21 +54,15 @@ bool DiskClaimant::record_write_request() {
   return true;
 }
 
-void DiskClaimant::record_request() {
+void DiskClaimant::record_request(size_t pending_count) {
   if (clock_) {
-    clock_->record_request();
+    clock_->record_request(pending_count);
   }
 }
 
-void DiskClaimant::begin_read() {
+void DiskClaimant::record_reply() {
   if (clock_) {
-    clock_->begin_read();
-  }
-}
-
-void DiskClaimant::end_read() {
-  if (clock_) {
-    clock_->end_read();
+    clock_->record_reply();
   }
 }
 

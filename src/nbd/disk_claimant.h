@@ -23,9 +23,10 @@ class DiskClaimant {
 
   // Call when a write's header arrives, before claim_disk(). Returns whether it is the first.
   bool record_write_request();
-  void record_request();  // Of any kind.
-  void begin_read();
-  void end_read();
+
+  // See RequestClock.
+  void record_request(size_t pending_count);
+  void record_reply();
 
   // Returns false if the client is displaced, or if another may have written while its first write
   // was delayed. Fails like ReconnectingClient::call(). If the guest `is_writer` through another

@@ -67,9 +67,9 @@ class Relay::RemoteDevice final : public BlockDevice {
 
   const DeviceInfo& get_info() const override { return info_; }
 
-  void record_request() override {
+  void record_request(size_t pending_count) override {
     if (claimant_) {
-      claimant_->record_request();
+      claimant_->record_request(pending_count);
     }
   }
 
@@ -87,13 +87,10 @@ class Relay::RemoteDevice final : public BlockDevice {
 
  private:
   Task<> run_read(Operation operation) {
-    if (claimant_) {
-      claimant_->begin_read();
-    }
     Result<Buffer> data =
         co_await client_->call(Command::kRead, operation.get_offset(), operation.get_length());
     if (claimant_) {
-      claimant_->end_read();
+      claimant_->record_reply();
     }
     data ? operation.complete_read({&*data, 1}) : operation.fail(data.error());
   }

@@ -166,10 +166,11 @@ def test_first_write_in_a_briefly_paused_relay_does_not_replace_a_later_one(star
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="nftables needs root")
-@pytest.mark.parametrize("source_writes", [False, True])
-def test_first_write_that_qemu_queued_behind_reads(start_cluster, source_writes):
+@pytest.mark.parametrize("source_writes, read_size",
+                         [(False, BLOCK_SIZE), (True, BLOCK_SIZE), (True, 2 * MIB)])
+def test_first_write_that_qemu_queued_behind_reads(start_cluster, source_writes, read_size):
     cluster = start_cluster(**SMALL_CLUSTER)
-    source = Client(cluster.create_attached_volume("vm", MIB))
+    source = Client(cluster.create_attached_volume("vm", 64 * MIB))
     source.write(0, b"before")
     with socket.socket(fileno=os.dup(source.handle.aio_get_fd())) as source_socket:
         (host, port), source_port = source_socket.getpeername(), source_socket.getsockname()[1]
@@ -180,7 +181,7 @@ def test_first_write_that_qemu_queued_behind_reads(start_cluster, source_writes)
 
         with drop_matching_packets(f"ip daddr {host} tcp dport {port} tcp sport != {source_port}"):
             for index in range(1, MAX_QEMU_REQUEST_COUNT + 1):
-                run_command(f"aio_read -q {index * BLOCK_SIZE} {BLOCK_SIZE}")
+                run_command(f"aio_read -q {index * read_size} {read_size}")
             run_command(f"aio_write -q -P 1 0 {BLOCK_SIZE}")
             time.sleep(3)
             if source_writes:

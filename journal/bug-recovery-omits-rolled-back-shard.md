@@ -9,4 +9,7 @@ Found by a model testing the recovery commands.
 **Fix.** The command then fails at once, and names the shard and both choices. It does not recover the shard unasked, because the operator has
 not confirmed that loss.
 
+**What remains.** An immediate repetition failed in 15 of 17 runs, because the recovered groups had advanced beyond its plan. One run
+needed five.
+
 **Tests.** `ARollbackThatThePlanCouldNotSeeEndsTheCommand`.

@@ -6,8 +6,9 @@ Found by a model testing the recovery commands.
 
 **Cause.** No command made a group smaller.
 
-**Fix.** A rebalance removes the replicas above 7: first those that are down, then those in the most used rack and on the most used node.
+**Fix.** A rebalance gives a shard with an even number of replicas, or over 7, the size of the cluster group. It removes first those that
+are down, then those in the most used rack and on the most used node.
 
-**What remains.** Two sets of 3 stay a group of 6, since nothing records that the operator expects fewer.
+**What remains.** An enlarged group of 5 or 7 stays, since the cluster group may be the one that a recovery has made smaller.
 
 **Tests.** `RebalanceRemovesTheSurplusReplicasOfASecondRecovery`.

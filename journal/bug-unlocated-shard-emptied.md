@@ -13,6 +13,8 @@ Found by a model testing the recovery commands.
 The new test showed a second race in 4 of 6 runs. A blank cluster that was just forming had no UUID yet, so its cluster group counted as
 the backup's and as working, and the recovery never finished. Such a plan is also made again.
 
+**Cost.** If that shard and a listed host are really lost, the operator must first remove the host from `metadata_addresses`.
+
 **What remains.** Beside an old replica of the cluster group no blank cluster forms, so a refusal could be permanent. The plan then says that
 the shard's location is unknown, and how to supply it.
 

@@ -190,9 +190,10 @@ bool LayoutPlanner::move_one_replica() {
 }
 
 void LayoutPlanner::remove_surplus_replicas() {
-  const size_t voter_count = std::max<size_t>(kFullVoterCount, groups_.front().size());
+  const size_t voter_count = std::max<size_t>(3, groups_.front().size());
   for (Voters& voters : groups_) {
-    while (voters.size() > voter_count) {
+    const bool is_enlarged = voters.size() > kFullVoterCount || voters.size() % 2 == 0;
+    while (is_enlarged && voters.size() > voter_count) {
       const std::map<std::string, size_t> counts = count_replicas();
       voters.erase(std::ranges::max_element(voters, {}, [&](const std::string& voter) {
         const MetadataNode& node = nodes_.at(voter);

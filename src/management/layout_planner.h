@@ -48,7 +48,7 @@ class LayoutPlanner {
   Status grow_groups(uint32_t voter_count);
 
   // Moves replicas from the nodes with the most to those with the fewest. A shard that a recovery
-  // has enlarged keeps kFullVoterCount, or as many as the cluster group has if these are more.
+  // has enlarged to an even count, or above kFullVoterCount, gets the size of the cluster group.
   void balance_replicas();
 
   // Evens out the number of preferred leaders on each host.

@@ -9,6 +9,7 @@
 #include "management/layout_planner.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/witnesses.h"
+#include "metadata/shard/shard_state_machine.h"
 #include "protocol/group_layout.h"
 #include "protocol/history_methods.h"
 #include "raft/generation.h"
@@ -65,8 +66,11 @@ Status check_no_refusal(const ReplicaSurvey& survey) {
     if (has_error(host, ErrorCode::kPermissionDenied) || has_error(host, ErrorCode::kUnsupported) ||
         (!host && (host.error().detail == rpc::kRejectedCredentialsDetail ||
                    host.error().detail == rpc::kIncompatibleReleaseDetail))) {
-      return make_error(ErrorCode::kConflict, "metadata node {} refuses this client: {}", address,
-                        host.error().message);
+      return make_error(
+          ErrorCode::kConflict,
+          "metadata node {} refuses this client: {}. Use current credentials and this cluster's "
+          "release, or stop that node if it belongs to another cluster",
+          address, host.error().message);
     }
   }
   return {};
@@ -100,6 +104,30 @@ uint64_t estimate_served_index(const ReplicaReport& replica) {
                                replica.last_term() == replica.hard_state().term() &&
                                replica.commit_index() >= replica.term_starts().rbegin()->index();
   return has_applied_log ? replica.confirmed_index() : replica.last_index();
+}
+
+// Whether `replica` is certainly older than `backup`, which may be null.
+bool precedes_backup(const ReplicaReport& replica, const MetadataBackup* backup) {
+  const uint32_t id = replica.group();
+  if (precedes_backup_generation(backup, id, replica.last_index())) {
+    return true;
+  }
+  const bool may_serve = !replica.leader_address().empty() && !replica.is_rolled_back() &&
+                         replica.confirmed_index() != 0;
+  if (backup == nullptr || id == 0 || id >= backup->pieces.size() || may_serve) {
+    return false;
+  }
+  const bool never_had_volume =
+      replica.confirmed_index() == 0 && raft::get_generation(replica.last_index()) == 0 &&
+      (replica.commit_index() == replica.last_index() || estimate_served_index(replica) == 0);
+  // A halted leader still appends entries.
+  const uint64_t index = replica.is_rolled_back() && !replica.is_provisional()
+                             ? estimate_served_index(replica)
+                             : replica.last_index();
+  ShardStateMachine machine{ShardId(id)};
+  return (never_had_volume && backup->manifest.groups(static_cast<int>(id)).volume_count() != 0) ||
+         (load_group_state(machine, backup->pieces[id]) &&
+          index < machine.get_state().applied_index);
 }
 
 // Returns the replicas of a recovered shard that its `layout` omits, and that have changes after
@@ -172,7 +200,7 @@ class RecoveryPlanner {
     survey_ = std::move(survey.replicas);
     newest_replicas_ = survey_.find_newest_replicas();
     std::erase_if(newest_replicas_, [this](const auto& entry) {
-      return precedes_backup_generation(plan_.backup, entry.first, entry.second->last_index());
+      return precedes_backup(*entry.second, plan_.backup);
     });
     for (const auto& [id, layout] : layouts_) {
       group_count_ = std::max(group_count_, id + 1);
@@ -405,9 +433,9 @@ class RecoveryPlanner {
       if (group.source == RecoverySource::kNone && !is_located(id) && !has_view_ &&
           !newest_replicas_.contains(0)) {
         return make_error(ErrorCode::kConflict,
-                          "no node says where shard {} is: add its nodes to metadata_addresses, or "
-                          "start every node that the metadata nodes list there, so that its nodes "
-                          "can register",
+                          "no node says where shard {} is, and its nodes cannot register while a "
+                          "node in the metadata nodes' metadata_addresses is down: start that "
+                          "node, or remove it from their metadata_addresses and restart them",
                           id);
       }
       plan_.consequences.push_back(describe_loss(group, members));

@@ -65,7 +65,26 @@ TEST_F(RecoverySurveyTest, ARollbackThatThePlanCouldNotSeeEndsTheCommand) {
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message, HasSubstr("shard 2 was rolled back"));
   ASSERT_TRUE(try_recover_from_backup());
-  EXPECT_EQ(read_block(open_volume("remote"), 0), make_block('r'));
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));  // Only the backup has it.
+}
+
+TEST_F(RecoverySurveyTest, ARepeatedRecoveryIgnoresTheShardOfTheBlankCluster) {
+  start_small_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  back_up();
+  erase_disks(kFirstNodes);
+  run_for(10s);
+  // As if the only node that has received shard 1 had failed.
+  Context context = cluster->make_context();
+  RecoveryPlan plan = run(plan_forced_quorum(context, &backup)).value();
+  plan.groups.resize(1);
+  context.deadline = cluster->get_client().get_clock().get_time() + 10s;
+  ASSERT_FALSE(run(execute_recovery(context, std::move(plan))));
+  restart_client();
+
+  ASSERT_TRUE(try_recover_from_backup());
+  ASSERT_THAT(list_volume_names(), Contains(kVolume));
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
 }
 
 TEST_F(RecoverySurveyTest, DiscardedReplicasDoNotCountAsBlank) {

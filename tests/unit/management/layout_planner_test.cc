@@ -62,6 +62,10 @@ TEST(LayoutPlannerTest, RebalanceRemovesTheSurplusReplicasOfASecondRecovery) {
   planner.balance_replicas();
   EXPECT_THAT(planner.get_groups().back(),
               testing::UnorderedElementsAre("n6", "n7", "n8", "n9", "n10", "n11", "n12"));
+
+  LayoutPlanner small_planner(nodes, {make_names("n", 3), make_names("n", 6), make_names("n", 7)});
+  small_planner.balance_replicas();
+  EXPECT_THAT(small_planner.get_groups(), testing::ElementsAre(SizeIs(3), SizeIs(3), SizeIs(7)));
 }
 
 TEST(LayoutPlannerTest, NamesTheRuleThatAReplacementBreaks) {

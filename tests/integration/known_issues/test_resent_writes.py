@@ -1,0 +1,91 @@
+"""Writes to a shared attachment that a relay resends, and that apply twice."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from harness.client import BLOCK_SIZE, Client
+from harness.cluster import BINARY, MIB
+from harness.known_issue import check_promise, expect_failure
+from harness.load import run_tool
+from harness.relay_proxy import run_proxy
+from harness.scenarios import SMALL_CLUSTER, write_until_full
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+from known_issues.test_guest_failover import make_relay_uri
+
+SECTOR_SIZE = 512
+QUEUE_DEPTH = 256
+
+
+@contextlib.contextmanager
+def run_separate_relay(cluster, uri):
+    """Yields the URI of a relay for `uri` that has its own directory, as on another host."""
+    relay_directory = cluster.directory / "relays2"
+    command = ["env", f"CALDERA_RELAY_DIRECTORY={relay_directory}", BINARY, "relay"]
+    try:
+        yield make_relay_uri(run_tool(*command, "add", "--format=qemu", input=uri))
+    finally:
+        for path in relay_directory.glob("*.json"):
+            run_tool(*command, "remove", path.stem, "--force")
+
+
+def add_write_records(relay_uri, connection_count):
+    """Adds a record for each slot that a connection uses. Block 0 stays unchanged."""
+    for client in [Client(relay_uri) for _ in range(connection_count)]:
+        cookies = [client.begin_write((1 + index) * BLOCK_SIZE, b"x" * SECTOR_SIZE)
+                   for index in range(QUEUE_DEPTH)]
+        for cookie in cookies:
+            client.wait_for_reply(cookie)
+
+
+@expect_failure("a relay's retry after ENOSPC has a new cookie")
+def test_retry_after_enospc_does_not_apply_a_partial_block_twice(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", 16 * MIB)
+    uri = cluster.attach("vm", "--shared")
+    with run_separate_relay(cluster, uri) as relay_uri:
+        guest, other_client = Client(relay_uri), Client(uri)
+        guest.write(0, b"a" * BLOCK_SIZE)
+        write_until_full(Client(cluster.create_attached_volume("filler", 1024 * MIB)),
+                         TIMEOUT_SECONDS)
+        cookie = guest.begin_write(SECTOR_SIZE, b"w" * (MIB - SECTOR_SIZE))
+        # libnbd sends the payload only while it is polled.
+        assert guest.poll_until(lambda: other_client.read(SECTOR_SIZE, 1) == b"w")
+        other_client.discard(0, BLOCK_SIZE)
+        cluster.run("volume", "detach", "filler", "--force")
+        cluster.run("volume", "delete", "filler", "--yes")
+        guest.wait_for_reply(cookie)
+
+        data = other_client.read(SECTOR_SIZE, 1)
+        assert data in (b"\0", b"w")
+        check_promise(data == b"\0", "the retry overwrote an acknowledged discard")
+
+
+@pytest.mark.parametrize("connection_count", [1, pytest.param(200, marks=expect_failure(
+    "16,384 newer records evict the record of an unanswered write"))])
+def test_resent_write_applies_once_after_writes_of_other_connections(start_cluster,
+                                                                     connection_count):
+    cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "96M"})
+    cluster.run("volume", "create", "vm", "--size", 16 * MIB)
+    uri = cluster.attach("vm", "--shared")
+    with run_proxy(cluster) as proxy, run_separate_relay(cluster, uri) as other_relay_uri:
+        guest, other_client = Client(proxy.add_relay(uri)), Client(uri)
+        relay_pid = cluster.run_json("relay", "list")[0]["pid"]
+        guest.write(0, b"a" * BLOCK_SIZE)
+        proxy.forwards_replies.clear()
+        cookie = guest.begin_write(0, b"w" * BLOCK_SIZE)
+        wait_until(lambda: other_client.read(0, 1) == b"w", "the write is applied")
+        os.kill(relay_pid, signal.SIGSTOP)  # Prevents an early resend after a timeout.
+        try:
+            other_client.write(0, b"b" * BLOCK_SIZE)
+            add_write_records(other_relay_uri, connection_count)
+        finally:
+            proxy.drop_connections()
+            os.kill(relay_pid, signal.SIGCONT)
+        guest.wait_for_reply(cookie)
+
+        data = other_client.read(0, 1)
+        assert data in (b"b", b"w")
+        check_promise(data == b"b", "the resent write overwrote an acknowledged write")

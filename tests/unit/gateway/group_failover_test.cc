@@ -369,6 +369,17 @@ class ResentWriteTest : public GroupFailoverTest,
     return data && to_string_view(data->get_bytes()) == expected_data;
   }
 
+  void check_written_blocks_are_new_or_unreadable(nbd::Client& client) {
+    for (uint32_t offset = 0; offset < GetParam().first + GetParam().second; offset += kBlockSize) {
+      const Result<Buffer>& data =
+          wait_for_reply(start_request(client, nbd::Command::kRead, offset, kBlockSize));
+      const std::string expected_block = expected_data.substr(offset, kBlockSize);
+      EXPECT_TRUE(data ? to_string_view(data->get_bytes()) == expected_block
+                       : has_error(data, ErrorCode::kIo))
+          << "offset=" << offset;
+    }
+  }
+
   nbd::Client* other_client = nullptr;
   std::string expected_data = std::string(256 * kKiB, 0);
 };
@@ -426,6 +437,7 @@ TEST_P(ResentWriteTest, IsStoredAgainIfItsOriginalLostFourFragments) {
   }
   if (GetParam().first % kBlockSize != 0) {  // The request lacks the rest of its partial block.
     EXPECT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kIo));
+    check_written_blocks_are_new_or_unreadable(connect_to_member(2));
     return;
   }
   ASSERT_TRUE(wait_for_reply(reply));

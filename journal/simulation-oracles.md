@@ -146,3 +146,9 @@ These remain open. Replay each seed at the commit of its run.
 - A restore. It may lose writes, so `disaster_recovery_test.cc` tests it.
 - The soak has no ledger. Its faults leave 8 cells of each row by construction, and it cannot make a
   sector unreadable.
+
+## Rejected commits
+
+At 31403e4, seeds 1 to 1,250 passed, but none reached a rejected commit, which CI requires. The fault `empty_disk_in_commit` now aims at
+it, and causes about 130. With those schedules, seed 948 got `EIO` after a forced quorum. The recovered replica held the last write, but
+not the edit that had then freed its fragments. The manual permits that error, and the oracle had excused it only for a lost write.

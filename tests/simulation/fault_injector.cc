@@ -55,6 +55,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"late_messages", &FaultInjector::delay_messages},
       {"requests_after_takeover", &FaultInjector::delay_requests_across_takeover},
       {"empty_disk_in_job", &FaultInjector::erase_disk_during_job},
+      {"empty_disk_in_commit", &FaultInjector::erase_disk_during_commit},
       {"reordered_map_loads", &FaultInjector::reorder_map_loads},
   };
   return kTypes;

@@ -92,6 +92,7 @@ class FaultInjector {
 
   // Faults at one step of a protocol.
   bool erase_disk_during_job();
+  bool erase_disk_during_commit();
   bool reorder_map_loads();
 
   // Process faults.

@@ -106,12 +106,30 @@ std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
     const Request& request) {
   if (request.method_id == methods::kCommit.id) {
     const auto commit = parse_commit_request(request.body);
-    return [this, fenced_indexes = find_fenced_commits(commit),
+    return [this, commit, fenced_indexes = find_fenced_commits(commit),
             host = std::string(request.host)](std::string_view body) {
       last_commit_host_ = host;
       ++commit_response_count_;
-      check_commit_response(parse_commit_response(body), fenced_indexes);
+      const proto::CommitResponse response = parse_commit_response(body);
+      check_commit_response(response, fenced_indexes);
+      for (int index = 0; index < response.outcomes_size(); ++index) {
+        if (response.outcomes(index) == proto::CommitResponse::APPLIED) {
+          last_written_map_ = {commit.shard(), commit.commits(index).map()};
+          is_last_written_map_edited_ = false;
+        }
+      }
     };
+  }
+  const auto record_edit = [this](const auto& edit) {
+    return [this, map = std::pair(edit.shard(), edit.map())](std::string_view) {
+      is_last_written_map_edited_ |= map == last_written_map_;
+    };
+  };
+  if (request.method_id == methods::kDestage.id) {
+    return record_edit(parse_message<proto::DestageRequest>(request.body));
+  }
+  if (request.method_id == methods::kCompact.id) {
+    return record_edit(parse_message<proto::CompactRequest>(request.body));
   }
   if (request.method_id == methods::kOpenAttachment.id) {
     const uint32_t shard = parse_message<proto::OpenAttachmentRequest>(request.body).shard();

@@ -35,6 +35,10 @@ class ProtocolMonitor {
 
   // Returns the last host that answered a commit, which probably leads a shard, or "".
   const std::string& get_last_commit_host() const { return last_commit_host_; }
+
+  // Whether a destage or a compaction has changed the map of the last applied commit since then.
+  bool is_last_written_map_edited() const { return is_last_written_map_edited_; }
+
   uint64_t get_commit_response_count() const { return commit_response_count_; }
 
  private:
@@ -70,6 +74,8 @@ class ProtocolMonitor {
   Report& report_;
   const Simulator& simulator_;
   std::string last_commit_host_;
+  std::pair<uint32_t, uint64_t> last_written_map_;  // The shard and the map.
+  bool is_last_written_map_edited_ = false;
   uint64_t commit_response_count_ = 0;
   HashMap<FragmentId, Fragment> fragments_;
   // By shard and map.

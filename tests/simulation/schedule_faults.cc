@@ -37,6 +37,40 @@ bool FaultInjector::erase_disk_during_job() {
   return impair_nodes({}, 10s, begin, [this] { interceptor_.reset(); });
 }
 
+// Erases a disk that holds a new write, and drops the commits so that they outlast the retirement
+// of that disk's node. The shard then rejects them.
+bool FaultInjector::erase_disk_during_commit() {
+  if (interceptor_) {
+    return false;
+  }
+  struct Progress {
+    Node* target = nullptr;
+    bool has_commit = false;
+  };
+  Node& gateway = draw_node(NodeRole::kGateway);
+  const auto progress = std::make_shared<Progress>();
+  const auto drop_commit = [this, &gateway, progress](const InterceptedMessage& message) {
+    if (message.is_request && message.client_host == gateway.get_name()) {
+      if (message.method_id == methods::kCommit.id && progress->target != nullptr) {
+        progress->has_commit = true;
+        return;
+      }
+      if (message.method_id == methods::kAppend.id || message.method_id == methods::kPut.id) {
+        progress->target = &cluster_.get_node(message.server_host);
+      }
+    }
+    message.deliver();
+  };
+  const auto begin = [&] {
+    interceptor_.emplace(cluster_, drop_commit);
+    cluster_.run_until([&] { return progress->has_commit; }, 1s);
+    if (progress->has_commit) {
+      replace_disk(*progress->target, progress->target->monitored_disk->make_blank_image(), 100ms);
+    }
+  };
+  return impair_nodes({}, 10s, begin, [this] { interceptor_.reset(); });
+}
+
 // Reorders the responses with which a restarted gateway loads its maps.
 bool FaultInjector::reorder_map_loads() {
   if (interceptor_) {

@@ -58,7 +58,8 @@ Task<> SequenceWriter::write_until_stopped() {
     if (status || (is_stopping_ && context_.cluster.get_ledger().has_lost_rows())) {
       co_return;
     }
-    if (has_error(status, ErrorCode::kIo) && get_min_expected_value() < acknowledged_value_) {
+    if (has_error(status, ErrorCode::kIo) &&
+        (get_min_expected_value() < acknowledged_value_ || may_have_lost_edit())) {
       // The lost changes had made the earlier blocks garbage.
       context_.report.increment_counter("client.write_given_up");
       co_return;
@@ -139,6 +140,18 @@ Task<> SequenceWriter::record_commit() {
       commits_[acknowledged_value_] = {replica.commit_index(), replica.last_term()};
     }
   }
+}
+
+// An edit after the last write frees its fragments too. It is given up only by a forced quorum of a
+// shard whose witnesses have shown a rollback.
+bool SequenceWriter::may_have_lost_edit() const {
+  if (verified_recovery_count_ == attached_recovery_count_ ||
+      !context_.cluster.get_monitor().is_last_written_map_edited()) {
+    return false;
+  }
+  const auto replicas =
+      context_.cluster.get_forced_quorums()[verified_recovery_count_].survey.find_newest_replicas();
+  return replicas.contains(shard_.value) && replicas.at(shard_.value)->is_rolled_back();
 }
 
 // Only a forced quorum may give up a write, and only if no replica held it or a later one.

@@ -35,6 +35,7 @@ class SequenceWriter {
   Task<Status> verify_content(nbd::Client& client);
   Task<> record_commit();
   WriteId get_min_expected_value() const;
+  bool may_have_lost_edit() const;
 
   WorkloadContext context_;
   ShardId shard_;

@@ -6,9 +6,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 | Lead | Where |
 |---|---|
-| `force-quorum --backup` prefers any running replica to the backup, even a much older one on a replaced node. | `management/recovery_plan.cc` |
+| `force-quorum --backup` prefers an older replica of the cluster group to a backup of the same generation. | `management/recovery_plan.cc` |
 | A drain that 0.2.0 finished without checking retained sources counts as a forced one. | `is_previous_disk_needed` |
-| A reconciliation of several pages may miss a chunk that moves from the tail to a range between two pages. | `storage/reconciler.cc` |
 | Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
@@ -16,13 +15,13 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
-| Two swaps of volume names during a backup may back up the wrong volume. | `management/image_export.cc` |
 
 ## Availability
 
 - The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
+- Dropping only large packets towards a shard's leader stalled requests for 3 to 16 s in 7 runs. No bound is known.
 - With fewer than 8 other hosts, a stripe takes a fourth node in maintenance.
 - An interrupted `node remove --force` can leave nodes retired.
 - Without a spare host, a disk that fails only reads fails every job that takes over 1 s.
@@ -35,6 +34,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 ## Tools
 
 - During `finalize-upgrade`, overlapping requests with one idempotency key once got a 500 that asked for format version 3.
+- A restore at new addresses once listed two shards that had never existed as lost. Its replacement nodes ignore hosts and racks.
 - A failed confirmation of `maintenance start` leaves the maintenance on. `backup restore` may ignore a signal.
 - `metadata replace A B` accepts a B that stopped seconds ago. `volume usage` took 23 s on a volume of 1 PiB, without a deadline.
 - A replica that has abandoned a fork for a generation that is later given up may ignore the surviving one.
@@ -47,7 +47,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - After a gateway's restart during a cut, `safe-to-stop` approved for 17 s. A worker's links to storage nodes are not checked.
 - A guest in a frozen cgroup counts as idle. A restart of libvirtd just after a relay's may leave a domain paused.
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
-- Above about 600 nodes, leaders of the cluster group may replace each other before any counts failed storage nodes as down.
 - A second restart of a relay, before an idle guest of 0.2.0 has reconnected, may refuse that guest during a migration.
 - No tester has run over 128 GiB of real data in one volume.
 
@@ -55,6 +54,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 The injector loses no metadata disk among substitutes outside the last round. No seed slices a request or restores a backup. Any
 `ENOSPC` on disks of up to 4 MiB is excused, and one unreadable map page or block of zeros excuses every `EIO`.
+
+Seeds 1 to 650 [do not detect](simulation.md#seeded-bugs-in-030) the seeded bug `up-before-reconciliation`.
 
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.

@@ -9,7 +9,9 @@ Found by a model testing the recovery commands.
 **Fix.** The command then fails at once, and names the shard and both choices. It does not recover the shard unasked, because the operator has
 not confirmed that loss.
 
-**What remains.** An immediate repetition failed in 15 of 17 runs, because the recovered groups had advanced beyond its plan. One run
-needed five.
+An immediate repetition then failed in 15 of 17 runs, because the recovered groups advanced beyond its plan. Those that only await
+the rolled-back shard now get no position limit, like any unfinished recovery with a leader.
+
+**What remains.** A repetition before they have elected a leader can still fail, and must be repeated.
 
 **Tests.** `ARollbackThatThePlanCouldNotSeeEndsTheCommand`.

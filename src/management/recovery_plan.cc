@@ -474,7 +474,14 @@ class RecoveryPlanner {
     const bool has_leader = newest != newest_replicas_.end() &&
                             !newest->second->leader_address().empty() &&
                             !newest->second->hard_state().has_predecessor();
-    if (has_leader && !newest->second->is_rolled_back()) {
+    // An unfinished recovery that only another group's rollback has halted continues during this
+    // one.
+    const auto history = histories_.find(group.id.value);
+    const bool awaits_other_group =
+        history != histories_.end() &&
+        history->second.phase() == proto::RECOVERY_PHASE_RECONCILING &&
+        history->second.state() == proto::HistoryStatus::STATE_AWAITING_GROUPS;
+    if (has_leader && (!newest->second->is_rolled_back() || awaits_other_group)) {
       return false;  // The operator replaces a group that is still advancing.
     }
     // Storage nodes with new addresses stay with another leader until the generation deposes it.

@@ -48,6 +48,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A guest in a frozen cgroup counts as idle. A restart of libvirtd just after a relay's may leave a domain paused.
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - A second restart of a relay, before an idle guest of 0.2.0 has reconnected, may refuse that guest during a migration.
+- A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
+  another volume's snapshot by 68 s.
+- Untried: a thread migration during a resend; a restore of metadata with write records; `relay start` under systemd; the witness
+  probe among mixed releases; recoveries beside expired credentials.
 - No tester has run over 128 GiB of real data in one volume.
 
 ## Simulation

@@ -38,8 +38,8 @@ Task<bool> has_all_fragments(ClusterClient& cluster, const Location& written, Du
 }
 
 bool references_write(const Location& current, const Location& written) {
-  return current.ancestor_depth == 0 && current.entry.kind == written.entry.kind &&
-         current.entry.object == written.entry.object &&
+  // After a narrowing, the entry is in the parent map.
+  return current.entry.kind == written.entry.kind && current.entry.object == written.entry.object &&
          current.entry.object_offset ==
              written.entry.object_offset + (current.entry.first_block - written.entry.first_block);
 }

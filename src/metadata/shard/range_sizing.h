@@ -16,6 +16,7 @@ Task<uint64_t> choose_initial_range_block_count(const ShardState& state, Cluster
                                                 const proto::CreateVolumesRequest& request);
 
 // Call before `request` is proposed, so that a map that has a single range keeps a single one.
+// Calls must not overlap, because a widening that applies after a larger one is a narrowing.
 Task<> widen_single_ranges(ShardReplica& replica, const ShardOptions& options,
                            const proto::ResizeVolumesRequest& request);
 

@@ -478,7 +478,9 @@ Task<Result<proto::BatchResponse>> Shard::create_volumes(proto::CreateVolumesReq
 }
 
 Task<Result<proto::BatchResponse>> Shard::resize_volumes(proto::ResizeVolumesRequest request) {
+  Semaphore::Permit permit = co_await resizes_.acquire();
   co_await widen_single_ranges(replica_, options_, request);
+  permit.reset();
   co_return co_await replica_.propose(commands::kResizeVolumes, request);
 }
 

@@ -108,6 +108,7 @@ class Shard final : public ShardView {
   CommitDelays commit_delays_;
   GatewayLinks gateway_links_;
   Semaphore reference_scans_{1};
+  Semaphore resizes_{1};
   std::optional<ShardLeader> leader_;
   TaskScope tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/shard/commit_admission.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/range_sizing.h"
 #include "metadata/shard/statistics.h"
@@ -314,12 +315,15 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
         {ErrorCode::kOverloaded, "the witnesses of the shard lag: see 'caldera status'"});
     return;
   }
+  const std::optional<Buffer> fenced_request = fence_maps_on_lost_disks(cluster_, commit);
+  const CommitView admitted =
+      fenced_request ? CommitView::parse(fenced_request->get_bytes()).value() : commit;
   const std::string old_entry =
       get_state().format_version < kFormatVersion2
-          ? encode_command(commands::kVersion1CommitType, to_proto(commit))
+          ? encode_command(commands::kVersion1CommitType, to_proto(admitted))
           : "";
   replica_.get_group().start_proposal(
-      old_entry.empty() ? to_string_view(commit.get_bytes()) : old_entry,
+      old_entry.empty() ? to_string_view(admitted.get_bytes()) : old_entry,
       [this, requirement,
        responder = std::move(responder)](const Result<std::string>& result) mutable {
         if (result) {

@@ -1,4 +1,7 @@
 // Writes whose fragments are lost while their commit is in transit.
+#include <gtest/gtest-spi.h>
+
+#include "base/counters.h"
 #include "protocol/shard_methods.h"
 #include "simulation/message_interceptor.h"
 #include "unit/gateway/metadata_loss_fixture.h"
@@ -15,6 +18,10 @@ class DelayedCommitTest : public MetadataLossFixture, public testing::WithParamI
     run_for(3s);
     old_images = save_images(NodeRole::kStorage);
     old_images.resize(kParityFragmentCount + 1);
+    drop_commits();
+  }
+
+  void drop_commits() {
     interceptor.emplace(*cluster, [](const simulation::InterceptedMessage& message) {
       if (message.method_id != methods::kCommit.id) {
         message.deliver();
@@ -38,6 +45,32 @@ class DelayedCommitTest : public MetadataLossFixture, public testing::WithParamI
     const Result<Buffer>& data =
         wait_for_reply(start_request(connect(volume_uri), nbd::Command::kRead, 0, GetParam()));
     return data ? std::string(to_string_view(data->get_bytes())) : data.error().message;
+  }
+
+  // While the commit of an overwrite is in transit, three disks lose its fragments, and a fourth
+  // fails `delay` after their repair. The gateway stops before a rewrite. Returns the first byte.
+  std::string read_after_late_overwrite(uint32_t length, bool has_blank_disks, Duration delay) {
+    interceptor.reset();
+    EXPECT_TRUE(wait_for_reply(start_write(256 * kKiB, 'a')));
+    Images images = has_blank_disks ? make_blank_images() : save_images(NodeRole::kStorage);
+    images.resize(kParityFragmentCount);
+    drop_commits();
+    start_write(length, 'b');
+    restart_nodes(NodeRole::kStorage, images);
+    EXPECT_TRUE(cluster->run_until(
+        [&] { return !has_blank_disks || get_counter("rpc.repair.ok") > 0; }, 15s));
+    run_for(delay);
+    EXPECT_EQ(get_status().tolerated_data_failure_count, kParityFragmentCount);
+    const simulation::Node& node = cluster->get_node(NodeRole::kStorage, kParityFragmentCount);
+    node.process.crash();
+    interceptor.reset();
+    run_for(10s);
+    restart_nodes(NodeRole::kGateway);
+    node.disk->restore_image(make_blank_images().front());
+    node.process.restart();
+    const Reply& reply = start_request(connect(volume_uri), nbd::Command::kRead, 0, 1);
+    run_for(30s);
+    return reply && *reply ? std::string(to_string_view((*reply)->get_bytes())) : "unreadable";
   }
 
   nbd::Client* client = nullptr;
@@ -92,11 +125,27 @@ TEST_P(DelayedCommitTest, AReplacedWriteWaitsUntilItsReplacementIsIntact) {
 }
 
 TEST_P(DelayedCommitTest, AnIntactWriteIsNotStoredAgain) {
-  const uint64_t block_count = get_counter("rewritten_blocks");
+  const uint64_t block_count = read_counters()["rewritten_blocks"];
   const Reply& reply = start_write(GetParam(), 'a');
   resume_commits();
   ASSERT_TRUE(wait_for_reply(reply));
-  EXPECT_EQ(get_counter("rewritten_blocks"), block_count);
+  EXPECT_EQ(read_counters()["rewritten_blocks"], block_count);
+}
+
+TEST_P(DelayedCommitTest, ACommitThatNamesReplacedDisksDestroysNoBlock) {
+  EXPECT_THAT(read_after_late_overwrite(GetParam(), /*has_blank_disks=*/true, 3s),
+              testing::AnyOf("a", "b"));
+}
+
+TEST_P(DelayedCommitTest, ACommitThatOutlastsARollbackOfItsDisksDestroysNoBlock) {
+  EXPECT_THAT(read_after_late_overwrite(GetParam(), /*has_blank_disks=*/false, 30s),
+              testing::AnyOf("a", "b"));
+}
+
+TEST_F(DelayedCommitTest, KnownIssueOfARollbackBeforeTheFirstVerification) {
+  const std::string first_byte =
+      read_after_late_overwrite(kBlockSize, /*has_blank_disks=*/false, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(first_byte, testing::AnyOf("a", "b")), "first_byte");
 }
 
 INSTANTIATE_TEST_SUITE_P(Lengths, DelayedCommitTest,

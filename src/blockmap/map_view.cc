@@ -144,8 +144,9 @@ Status MapView::apply_destage(Version last_version, const proto::DestageResponse
   return {};
 }
 
-Task<Result<proto::MapHeader>> MapView::load_header() const {
+Task<Result<proto::MapHeader>> MapView::load_header(AttachmentId attachment) const {
   proto::LoadMapRequest request;
+  request.set_attachment(attachment.value);
   request.set_map(reference_.map.value);
   return context_.io.cluster.call_shard(reference_.shard, methods::kLoadMapHeader, request,
                                         {.hedge_delay = kDataPathHedgeDelay});
@@ -246,7 +247,7 @@ Task<Result<proto::MapHeader>> MapView::update_from_root() {
     co_return abandon_after_restore();
   }
   // A head's writer reports its destages itself.
-  if (!is_head()) {
+  if (!is_head() || follows_destages_) {
     tail_.remove_prefix(std::min(Version(header.destaged_version()), tail_.get_last_version()));
   }
   invalidate_cached_ranges();

@@ -50,7 +50,13 @@ class MapView : public std::enable_shared_from_this<MapView> {
   // `response` is loaded on its next use.
   Status apply_destage(Version last_version, const proto::DestageResponse& response);
 
-  Task<Result<proto::MapHeader>> load_header() const;
+  // For the head of a map without a holder, which gets no commit, and which a worker destages.
+  void follow_destages() { follows_destages_ = true; }
+
+  // Makes the retries of a head's reads fail with kFenced.
+  void invalidate_epoch() { epoch_ = Epoch(); }
+
+  Task<Result<proto::MapHeader>> load_header(AttachmentId attachment = AttachmentId()) const;
 
   const MapReference& get_reference() const { return reference_; }
   MapContext& get_context() const { return context_; }
@@ -94,6 +100,7 @@ class MapView : public std::enable_shared_from_this<MapView> {
   Tail tail_;
   Epoch epoch_;
   bool is_writable_ = false;  // For a head, as of the load.
+  bool follows_destages_ = false;
   uint64_t range_block_count_ = 0;
   uint64_t edit_count_ = 0;
   uint64_t root_edit_count_ = 0;  // As of the last load of the root.

@@ -21,7 +21,11 @@ Task<> EpochConfirmation::wait_until_finished() const {
 }
 
 Task<> confirm_epoch(Volume& volume) {
-  while (co_await volume.wait_for_lease()) {
+  while (true) {
+    co_await volume.wait_for_view();
+    if (!volume.get_lease() || volume.get_lease()->is_ended) {
+      co_return;
+    }
     const EpochConfirmation confirmation(volume);
     co_await confirmation.wait_until_finished();
     if (confirmation.has_succeeded()) {

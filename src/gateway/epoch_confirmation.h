@@ -30,7 +30,8 @@ class EpochConfirmation {
 };
 
 // Resumes once the shard has confirmed the epoch of `volume` during the call, or `volume` has
-// failed.
+// failed. It also resumes in a handover: the volume then confirms each read itself, and sends its
+// next open after this call.
 Task<> confirm_epoch(Volume& volume);
 
 }  // namespace caldera

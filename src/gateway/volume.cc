@@ -152,8 +152,8 @@ Task<Status> Volume::open_lease() {
   if (lease_ && lease_->is_ended) {
     co_await lease_->session->release_lease(lease_->attachment, lease_->epoch);
     if (lease_->handover.is_started) {
-      lease_->handover = co_await wait_for_handover(*lease_);
-      migrated_items_ = lease_->view->get_tail().take_buffered_items();
+      const std::shared_ptr<MapView> view = co_await wait_for_handover(*lease_, *state_changed_);
+      migrated_items_ = view->get_tail().take_buffered_items();
     }
   }
   CO_ASSIGN_OR_RETURN(const auto session,
@@ -274,10 +274,27 @@ Task<Result<std::shared_ptr<AttachmentLease>>> Volume::wait_for_lease() {
   co_return lease_;
 }
 
+Task<> Volume::wait_for_view() {
+  while (!failure_ && (!lease_ || (lease_->is_ended && !lease_->handover.view))) {
+    co_await state_changed_->wait();
+  }
+}
+
 template <typename T>
 Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uint64_t),
                                   uint64_t first_block, uint64_t end_block) {
   while (true) {
+    co_await wait_for_view();
+    if (const std::shared_ptr<AttachmentLease> released = lease_;
+        released && released->handover.view) {
+      const std::shared_ptr<MapView> view = released->handover.view;
+      // After a failure, the next lease determines the error.
+      if (Result<T> result = co_await (*view.*read)(first_block, end_block)) {
+        if (co_await confirm_handover(*released)) {
+          co_return result;
+        }
+      }
+    }
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<AttachmentLease> lease, co_await wait_for_lease());
     if (!is_readable()) {
       co_await lease->session->wait_for_renewal();

@@ -92,6 +92,9 @@ class Volume {
   // Returns a lease that has not ended.
   Task<Result<std::shared_ptr<AttachmentLease>>> wait_for_lease();
 
+  // Resumes once get_lease() has not ended or has a TailHandover::view, or the volume has failed.
+  Task<> wait_for_view();
+
  private:
   Task<Status> open_lease();
   Status record_opened_epoch(const proto::OpenAttachmentResponse& description);

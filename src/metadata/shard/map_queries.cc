@@ -56,7 +56,9 @@ Result<proto::MapRoot> load_map(const ShardState& state, const proto::LoadMapReq
 Result<proto::MapHeader> load_map_header(const ShardState& state,
                                          const proto::LoadMapRequest& request) {
   ASSIGN_OR_RETURN(const MapState* const map, state.get_map(MapId(request.map())));
-  return make_map_header(*map);
+  proto::MapHeader header = make_map_header(*map);
+  header.set_has_attachment(state.attachments.find(AttachmentId(request.attachment())) != nullptr);
+  return header;
 }
 
 Result<proto::FindGarbageResponse> find_garbage(const ShardState& state,

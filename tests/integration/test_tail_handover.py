@@ -5,13 +5,11 @@ import pytest
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome, restart_on_blank_disks
 from harness.waiting import wait_until
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-@expect_failure("a gateway releases its lease until a worker has destaged the tail")
 def test_read_succeeds_during_a_handover(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     client = Client(cluster.create_attached_volume("vm", MIB))
@@ -25,4 +23,4 @@ def test_read_succeeds_during_a_handover(start_cluster):
         outcome = get_outcome(client, cookie, 2)
     cluster.resume_nodes("worker-0")
 
-    check_promise(outcome == "ok", f"the read got {outcome}")
+    assert outcome == "ok"

@@ -15,4 +15,4 @@ A worker could instead have destaged a held map. That needs a format change, and
 
 **Tests.** `tests/unit/gateway/tail_handover_test.cc`.
 
-**Cost.** The volume's reads wait during a handover.
+**Cost.** The volume's writes wait during a handover. Its [reads continue](bug-reads-wait-during-handover.md).

@@ -27,7 +27,6 @@ at most 1 MiB in a checkpoint. Other attachments have no records.
 - A client without a relay of this release sends nothing that identifies a resent write, so no server can recognize it. The same holds for a
   guest that resends after a restart of its relay, and for a holder of release 0.2.0.
 - Before format version 3, only the holder's memory has the table, because replicas of release 0.2.0 would diverge.
-- A record is [dropped](bug-write-record-evicted.md) once 16,384 newer ones exist, which takes hundreds of new connections while its relay is disconnected.
-- After `ENOSPC`, the relay repeats a request under a new cookie. An unaligned request may then [repeat a part](bug-no-space-retry-applies-twice.md).
+- A record is [dropped](bug-write-record-evicted.md) once 16,384 newer ones exist, which takes hundreds of new connections while its relay is disconnected. The resent write then gets `EIO`.
 
 **Tests.** `ResentWriteTest`, `WriteRecordTableTest`, `test_move_does_not_apply_a_shared_write_twice`. Its case without a relay is expected to fail.

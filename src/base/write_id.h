@@ -8,6 +8,8 @@ namespace caldera {
 // connection.
 struct WriteId {
   static constexpr uint64_t kSlotCount = 65536;
+  // Set in the NBD cookie of a request if an earlier copy may have been applied. Never in `cookie`.
+  static constexpr uint64_t kResendFlag = uint64_t{1} << 62;
 
   uint64_t get_slot() const { return cookie % kSlotCount; }
 

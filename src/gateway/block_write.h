@@ -34,6 +34,8 @@ struct BlockWrite : ListHook {
   bool is_superseded = false;
   // Of the requests whose bytes it has. Empty if none has a sender.
   std::vector<WriteId> ids;
+  // Set if `ids` is one resent request. See WriteRecordTable::may_have_dropped_record().
+  std::optional<Version> resend_base_version;
 
   // The current submission.
   std::shared_ptr<AttachmentLease> lease;

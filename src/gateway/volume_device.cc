@@ -99,11 +99,20 @@ Result<uint64_t> VolumeDevice::register_sender(uint64_t sender_id) {
     return BlockDevice::register_sender(sender_id);
   }
   Random& random = open_volume_->volume.get_map_context().io.cluster.get_runtime().random;
-  sender_id_ = sender_id;
-  while (sender_id_ == 0) {
-    random.generate_secret(std::as_writable_bytes(std::span(&sender_id_, 1)));
+  sender_.id = sender_id;
+  while (sender_.id == 0) {
+    random.generate_secret(std::as_writable_bytes(std::span(&sender_.id, 1)));
   }
-  return sender_id_;
+  return sender_.id;
+}
+
+Result<uint64_t> VolumeDevice::exchange_base_version(uint64_t base_version) {
+  if (!info_.allows_multiple_connections) {
+    return BlockDevice::exchange_base_version(base_version);
+  }
+  const Version last_version = open_volume_->volume.get_write_records().get_last_version();
+  sender_.base_version = std::min(Version(base_version), last_version);
+  return last_version.value;
 }
 
 void VolumeDevice::record_modification_request() {
@@ -137,7 +146,7 @@ Buffer VolumeDevice::allocate_payload(uint32_t size) {
 void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
   if (may_write()) {
     open_volume_->arbiter.record_write();
-    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), sender_id_,
+    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), sender_,
                                      std::move(operation), std::move(data));
   } else {
     tasks_.spawn(elect_writer_and_write(std::move(operation), std::move(data)));

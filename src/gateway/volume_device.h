@@ -52,6 +52,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   Task<Status> claim_disk(Duration request_age) override;
   Result<uint64_t> fence_predecessor(uint64_t predecessor_id) override;
   Result<uint64_t> register_sender(uint64_t sender_id) override;
+  Result<uint64_t> exchange_base_version(uint64_t base_version) override;
   void record_modification_request() override;
   void record_acknowledgement(Instant arrival_time) override;
   nbd::LivenessCheck get_liveness_check() const override;
@@ -77,7 +78,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   std::shared_ptr<OpenVolume> open_volume_;
   nbd::DeviceInfo info_;
   WriterArbiter::Connection connection_;
-  uint64_t sender_id_ = 0;
+  VolumeWriter::Sender sender_;
   DirtyBitmap dirty_bitmap_;
   VolumeReader reader_{open_volume_->volume, info_.size_bytes / kBlockSize};
   TaskScope tasks_;

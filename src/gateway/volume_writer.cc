@@ -34,13 +34,14 @@ bool have_common_block(BlockInterval left, BlockInterval right) {
   return left.first_block < right.end_block && right.first_block < left.end_block;
 }
 
-void set_write_id(BlockWrite& write, WriteId id) {
+}  // namespace
+
+void VolumeWriter::Origin::assign_to_write(BlockWrite& write) const {
   if (id.sender != 0) {
     write.ids = {id};
+    write.resend_base_version = resend_base_version;
   }
 }
-
-}  // namespace
 
 void WriteGroup::finish_writes(Outcome outcome) {
   CALDERA_ASSERT(!writes.empty() && lease->pending_entry_count >= entry_count);
@@ -49,20 +50,23 @@ void WriteGroup::finish_writes(Outcome outcome) {
       [&](BlockWrite* write) { write->writer->finish_submission(*write, outcome); });
 }
 
-void VolumeWriter::start_write(uint64_t writer_term, uint64_t sender_id, nbd::Operation operation,
+void VolumeWriter::start_write(uint64_t writer_term, Sender sender, nbd::Operation operation,
                                Buffer data) {
   CALDERA_ASSERT(writer_term >= writer_term_);
   if (std::exchange(writer_term_, writer_term) != writer_term) {
     open_patch_groups_.clear();
   }
-  const WriteId id{sender_id, operation.get_cookie()};
+  Origin origin{.id = {sender.id, operation.get_cookie() & ~WriteId::kResendFlag}};
+  if (sender.id != 0 && (operation.get_cookie() & WriteId::kResendFlag) != 0) {
+    origin.resend_base_version = sender.base_version;
+  }
   if (operation.get_offset() % kBlockSize != 0 || operation.get_length() % kBlockSize != 0) {
-    tasks_.spawn(write_unaligned(id, std::move(operation), std::move(data)));
+    tasks_.spawn(write_unaligned(origin, std::move(operation), std::move(data)));
     return;
   }
   BlockWrite& write = create_write(operation.get_offset(), operation.get_length(), std::move(data));
   write.operation = std::move(operation);
-  set_write_id(write, id);
+  origin.assign_to_write(write);
   lock_and_submit(write);
 }
 
@@ -107,6 +111,7 @@ BlockWrite& VolumeWriter::create_write(uint64_t offset, uint64_t length, Buffer 
   write.data = std::move(data);
   write.is_copy = write.is_superseded = false;
   write.ids.clear();
+  write.resend_base_version.reset();
   write.records.clear();
   write.last_version = {};
   write.writer = this;
@@ -123,7 +128,8 @@ void VolumeWriter::lock_and_submit(BlockWrite& write) {
 void VolumeWriter::submit_write(BlockWrite& write) {
   write.lease = volume_.get_lease();
   if (!write.lease || write.lease->is_ended || (write.lock && !write.lock->is_granted()) ||
-      is_duplicate(write) || !volume_.get_write_path().try_submit(write)) {
+      is_duplicate(write) || may_have_dropped_record(write) ||
+      !volume_.get_write_path().try_submit(write)) {
     tasks_.spawn(submit_after_waiting(write, Outcome::kNotApplied));
   }
 }
@@ -157,6 +163,12 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
   }
   if (is_duplicate(write)) {
     co_return co_await verify_duplicate(write);
+  }
+  // After kUnavailable, the client would resend the request without end.
+  if (may_have_dropped_record(write)) {
+    co_return make_error(ErrorCode::kIo,
+                         "the record of a resent write to block {} may have been dropped",
+                         write.first_block);
   }
   if (write.is_superseded) {
     co_return make_error(ErrorCode::kBusy, "a later write overlaps the copy of block {}",
@@ -192,6 +204,11 @@ bool VolumeWriter::is_duplicate(const BlockWrite& write) const {
   return !write.ids.empty() && !write.is_copy && std::ranges::none_of(write.ids, [&](WriteId id) {
     return find_applied_entries(id, get_blocks(write)).empty();
   });
+}
+
+bool VolumeWriter::may_have_dropped_record(const BlockWrite& write) const {
+  return write.resend_base_version && volume_.get_write_records().may_have_dropped_record(
+                                          write.ids.front(), *write.resend_base_version);
 }
 
 void VolumeWriter::add_write_records(const BlockWrite& write) {
@@ -335,7 +352,7 @@ void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
   write_completed_.notify_all();
 }
 
-Task<> VolumeWriter::write_unaligned(WriteId id, nbd::Operation operation, Buffer data) {
+Task<> VolumeWriter::write_unaligned(Origin origin, nbd::Operation operation, Buffer data) {
   const uint64_t offset = operation.get_offset();
   // A partial first block, whole blocks, and a partial last block.
   boost::container::static_vector<Future<Status>, 3> parts;
@@ -347,12 +364,12 @@ Task<> VolumeWriter::write_unaligned(WriteId id, nbd::Operation operation, Buffe
                                      : round_down(end - position, kBlockSize);
     Buffer slice = data.empty() ? Buffer() : data.get_slice(position - offset, size);
     if (is_partial) {
-      parts.push_back(
-          start_patch(block, {block_offset, static_cast<uint32_t>(size), std::move(slice), id}));
+      parts.push_back(start_patch(
+          block, {block_offset, static_cast<uint32_t>(size), std::move(slice), origin}));
     } else {
       BlockWrite& write = create_write(position, size, std::move(slice));
       write.result = parts.emplace_back();
-      set_write_id(write, id);
+      origin.assign_to_write(write);
       lock_and_submit(write);
     }
     position += size;
@@ -366,6 +383,13 @@ Task<> VolumeWriter::write_unaligned(WriteId id, nbd::Operation operation, Buffe
 }
 
 Future<Status> VolumeWriter::start_patch(uint64_t block, Patch patch) {
+  // A resent patch can fail alone, so it shares no result.
+  if (patch.origin.resend_base_version) {
+    const auto group = std::make_shared<PatchGroup>();
+    group->patches.push_back(std::move(patch));
+    tasks_.spawn(run_patches(block, group));
+    return group->result;
+  }
   const auto [position, is_new] = open_patch_groups_.try_emplace(block);
   if (is_new) {
     position->second = std::make_shared<PatchGroup>();
@@ -395,7 +419,7 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
   }
   const Buffer data = Buffer::copy_from(old_data->front().get_bytes());
   for (const Patch& patch : group->patches) {
-    if (!find_applied_entries(patch.id, {block, block + 1}).empty()) {
+    if (!find_applied_entries(patch.origin.id, {block, block + 1}).empty()) {
       continue;
     }
     const MutableByteSpan destination = data.get_bytes().subspan(patch.offset, patch.length);
@@ -410,8 +434,10 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
   BlockWrite& write = create_write(block * kBlockSize, kBlockSize, is_zero ? Buffer() : data);
   write.result = group->result;
   if (std::ranges::any_of(group->patches,
-                          [](const Patch& patch) { return patch.id.sender != 0; })) {
-    std::ranges::transform(group->patches, std::back_inserter(write.ids), &Patch::id);
+                          [](const Patch& patch) { return patch.origin.id.sender != 0; })) {
+    std::ranges::transform(group->patches, std::back_inserter(write.ids),
+                           [](const Patch& patch) { return patch.origin.id; });
+    write.resend_base_version = group->patches.front().origin.resend_base_version;
   }
   submit_write(write);
   std::ignore = co_await group->result.wait();  // Until then, `lock` covers the write.

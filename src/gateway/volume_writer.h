@@ -14,13 +14,20 @@ namespace caldera {
 // An aligned write that need not wait for anything runs without a coroutine.
 class VolumeWriter {
  public:
+  // What the client of a connection has declared.
+  struct Sender {
+    uint64_t id = 0;       // See WriteId.
+    Version base_version;  // Precedes the records of every request that it resends.
+  };
+
   explicit VolumeWriter(Volume& volume) : volume_(volume) {}
 
   // Writes `data` to the range of `operation`, or zeros if `data` is empty. `writer_term` is the
   // current WriterArbiter::get_term(). The operation fails with kUnavailable if the volume was
-  // fenced while the outcome was unknown, or after a part was applied. Unless `sender_id` is 0, it
+  // fenced while the outcome was unknown, or after a part was applied. Unless `sender.id` is 0, it
   // omits the parts that an earlier copy of the request has applied, which must have a lower term.
-  void start_write(uint64_t writer_term, uint64_t sender_id, nbd::Operation operation, Buffer data);
+  // A part whose record may have been dropped is omitted too, and fails with kIo.
+  void start_write(uint64_t writer_term, Sender sender, nbd::Operation operation, Buffer data);
 
   // Begins a submission of `write`.
   void record_submission(BlockWrite& write);
@@ -32,12 +39,20 @@ class VolumeWriter {
   Task<> wait_until_idle();
 
  private:
+  // The request that a write belongs to. See BlockWrite.
+  struct Origin {
+    void assign_to_write(BlockWrite& write) const;
+
+    WriteId id;
+    std::optional<Version> resend_base_version;
+  };
+
   // A modification of part of a block.
   struct Patch {
     uint32_t offset;
     uint32_t length;
     Buffer data;  // Empty for zeros.
-    WriteId id;
+    Origin origin;
   };
 
   // The patches of one block that share a read-modify-write.
@@ -70,6 +85,7 @@ class VolumeWriter {
                                                 BlockWrite::Outcome previous_outcome);
   std::vector<MapEntry> find_applied_entries(WriteId id, BlockInterval blocks) const;
   bool is_duplicate(const BlockWrite& write) const;
+  bool may_have_dropped_record(const BlockWrite& write) const;
   void add_write_records(const BlockWrite& write);
   Task<Status> verify_duplicate(BlockWrite& write);
   Task<Status> verify_or_rewrite(const BlockWrite& write, const Location& written);
@@ -77,7 +93,7 @@ class VolumeWriter {
   Future<Status> submit_copy(const BlockWrite& write, BlockInterval blocks);
   void complete_write(BlockWrite& write, const Status& status);
 
-  Task<> write_unaligned(WriteId id, nbd::Operation operation, Buffer data);
+  Task<> write_unaligned(Origin origin, nbd::Operation operation, Buffer data);
   Future<Status> start_patch(uint64_t block, Patch patch);
   Task<> run_patches(uint64_t block, std::shared_ptr<PatchGroup> group);
 

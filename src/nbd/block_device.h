@@ -77,6 +77,12 @@ class BlockDevice {
     return make_error(ErrorCode::kUnsupported, "the device does not identify modifications");
   }
 
+  // Returns a version that precedes the records of all modifications that are not yet sent.
+  // `base_version` is such a result for those that this connection resends, or UINT64_MAX.
+  virtual Result<uint64_t> exchange_base_version(uint64_t /*base_version*/) {
+    return make_error(ErrorCode::kUnsupported, "the device does not identify modifications");
+  }
+
   // Called with the header of each standard request. `pending_count` requests are unanswered,
   // including this one unless it is a modification.
   virtual void record_request(size_t /*pending_count*/) {}

@@ -114,8 +114,7 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
   const uint64_t cookie = explicit_cookie.value_or(next_cookie_++);
   Call call;
   const bool has_reply_payload = command == Command::kRead || command == Command::kQueryVersion ||
-                                 command == Command::kFencePredecessor ||
-                                 command == Command::kRegisterSender;
+                                 is_identifier_request(command);
   sent_requests_[cookie] = {&call, has_reply_payload ? length : 0};
   const ScopeExit forget_call([&] {
     if (!call.result) {

@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "base/write_id.h"
 #include "nbd/client_negotiation.h"
+#include "nbd/operation.h"
 #include "runtime/backoff.h"
 
 namespace caldera::nbd {
@@ -51,8 +52,15 @@ Task<Status> exchange_identifier(Client& client, Command command, uint64_t& id) 
   co_return Status();
 }
 
-}  // namespace
+// A gateway commits each partial block separately from the whole blocks, so one part of such a
+// range can be applied although another gets ENOSPC.
+bool has_multiple_parts(uint64_t offset, uint32_t length) {
+  const bool is_aligned = offset % kPreferredBlockSize == 0 && length % kPreferredBlockSize == 0;
+  return !is_aligned && offset % kPreferredBlockSize + length > kPreferredBlockSize;
+}
 
+// kPermissionDenied promises that a modification changed nothing. It becomes kIo for a retry,
+// because an earlier attempt may have been applied.
 Result<Buffer> to_retry_result(Result<Buffer> result) {
   if (has_error(result, ErrorCode::kPermissionDenied)) {
     return make_error(ErrorCode::kIo,
@@ -61,6 +69,8 @@ Result<Buffer> to_retry_result(Result<Buffer> result) {
   }
   return result;
 }
+
+}  // namespace
 
 ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls,
                                        ConnectTimeouts timeouts)
@@ -84,7 +94,7 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
 }
 
 Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, uint32_t length,
-                                              Buffer data) {
+                                              Buffer data, std::function<Task<>()> wait_for_space) {
   Modification modification{.offset = offset, .end = offset + length};
   std::optional<uint64_t> cookie;
   const ScopeExit end_modification([&] {
@@ -93,21 +103,39 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
     }
     modification_ended_.notify_all();
   });
-  if (is_modification(command)) {
-    modifications_.push_back(modification);
-    while (overlaps_earlier_modification(modification)) {
-      co_await modification_ended_.wait();
+  for (bool may_be_applied = false;;) {
+    if (is_modification(command) && !modification.is_linked()) {
+      modification.base_version = base_version_;
+      modifications_.push_back(modification);
+      while (overlaps_earlier_modification(modification)) {
+        co_await modification_ended_.wait();
+      }
+      if (!cookie) {
+        cookie = allocate_cookie();
+      }
     }
-    cookie = allocate_cookie();
-  }
-  for (bool may_be_applied = false;; may_be_applied = is_modification(command)) {
+    if (cookie && may_be_applied) {
+      *cookie |= WriteId::kResendFlag;
+    }
     // A request that is never sent must not count as possibly applied.
     if (connection_ && connection_->has_failed()) {
       drop_connection({ErrorCode::kUnavailable, "the connection failed while it was idle"});
     }
-    if (auto result = co_await attempt_call(command, offset, length, data, cookie)) {
+    auto result = co_await attempt_call(command, offset, length, data, cookie);
+    if (!result) {
+      may_be_applied = is_modification(command);
+      continue;
+    }
+    if (!wait_for_space || !has_error(*result, ErrorCode::kNoSpace)) {
       co_return may_be_applied ? to_retry_result(*std::move(result)) : *std::move(result);
     }
+    may_be_applied |= has_multiple_parts(offset, length) || data.size() > kMaxOperationSize;
+    // No reader has seen this modification, so a discard that frees space may overtake it.
+    if (!may_be_applied) {
+      modification.unlink();
+      modification_ended_.notify_all();
+    }
+    co_await wait_for_space();
   }
 }
 
@@ -220,6 +248,14 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
   CO_RETURN_IF_ERROR(
       co_await exchange_identifier(*client, Command::kFencePredecessor, connection_id_));
   CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kRegisterSender, sender_id_));
+  uint64_t version = UINT64_MAX;
+  for (const Modification& modification : modifications_) {
+    version = std::min(version, modification.base_version);
+  }
+  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kExchangeBaseVersion, version));
+  if (version != UINT64_MAX) {
+    base_version_ = version;
+  }
   co_return client;
 }
 

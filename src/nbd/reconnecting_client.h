@@ -10,10 +10,6 @@ struct ConnectTimeouts {
   std::optional<Duration> reconnection;  // Absent: unlimited.
 };
 
-// kPermissionDenied promises that a modification changed nothing. It becomes kIo for a retry,
-// because an earlier attempt may have been applied.
-Result<Buffer> to_retry_result(Result<Buffer> result);
-
 // An NBD client that replaces a connection that has failed or fallen silent, and resends the
 // unanswered requests. The server must acknowledge only durable writes, and must fence a connection
 // once a newer one has written or, on a shared disk, has named it, as a gateway does. Overlapping
@@ -36,9 +32,11 @@ class ReconnectingClient {
   bool has_successor() const { return description_.ends_with(kSuccessorSuffix); }
   bool is_writer_with_successor() const { return description_.ends_with(kWriterSuccessorSuffix); }
 
-  // Like Client::call(). If it has to reconnect, it can also fail like connect(). See
-  // to_retry_result() for a modification that it has resent.
-  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {});
+  // Like Client::call(). If it has to reconnect, it can also fail like connect(). If an earlier
+  // attempt may have applied a modification, kPermissionDenied becomes kIo. If `wait_for_space` is
+  // set, it is awaited after each kNoSpace, and the request is then repeated with the same WriteId.
+  Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {},
+                            std::function<Task<>()> wait_for_space = {});
 
   // Like call(), but returns nullopt if the connection fails before the reply.
   Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
@@ -58,6 +56,7 @@ class ReconnectingClient {
   struct Modification : ListHook {
     uint64_t offset = 0;
     uint64_t end = 0;
+    uint64_t base_version = 0;  // A value of `base_version_` from before any attempt was applied.
   };
 
   ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
@@ -80,7 +79,8 @@ class ReconnectingClient {
   std::shared_ptr<Client> connection_;  // Null while disconnected.
   IntrusiveList<Modification> modifications_;  // The unanswered ones, oldest first.
   WaitQueue modification_ended_;
-  uint64_t sender_id_ = 0;  // See WriteId.
+  uint64_t sender_id_ = 0;     // See WriteId.
+  uint64_t base_version_ = 0;  // The last reply to Command::kExchangeBaseVersion.
   uint64_t last_sequence_ = 0;
   uint64_t slot_count_ = 0;
   std::vector<uint64_t> free_slots_;

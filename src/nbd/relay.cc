@@ -142,18 +142,18 @@ class Relay::RemoteDevice final : public BlockDevice {
 
   Task<Status> send_until_space_suffices(Command command, uint64_t offset, uint32_t length,
                                          Buffer data) {
-    for (bool is_retry = false;; is_retry = true) {
-      const Result<Buffer> result = co_await client_->call(command, offset, length, data);
-      if (!has_error(result, ErrorCode::kNoSpace)) {
-        CO_RETURN_IF_ERROR(is_retry ? to_retry_result(result) : result);
-        co_return Status();
-      }
-      if (get_time() >= next_no_space_log_time_) {
-        next_no_space_log_time_ = get_time() + 1min;
-        log_warning("writes wait until the cluster has free space");
-      }
-      co_await sleep_for(kNoSpaceRetryDelay);
+    CO_RETURN_IF_ERROR(
+        co_await client_->call(command, offset, length, std::move(data),
+                               std::bind_front(&RemoteDevice::wait_for_space, this)));
+    co_return Status();
+  }
+
+  Task<> wait_for_space() {
+    if (get_time() >= next_no_space_log_time_) {
+      next_no_space_log_time_ = get_time() + 1min;
+      log_warning("writes wait until the cluster has free space");
     }
+    co_await sleep_for(kNoSpaceRetryDelay);
   }
 
   Relay& relay_;

@@ -25,7 +25,7 @@ class ReplyWriter {
   // Sends the reply to Command::kQueryVersion. Structured replies must not be in use.
   void send_version(uint64_t cookie, const VersionReply& reply);
 
-  // The same for Command::kFencePredecessor and Command::kRegisterSender.
+  // The same for a command for which is_identifier_request() holds.
   void send_connection_id(uint64_t cookie, uint64_t connection_id);
 
   // Sends the first byte of the next reply in advance, unless it is already sent. With structured

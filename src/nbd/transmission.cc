@@ -43,6 +43,17 @@ Status check_framing(const RequestHeader& header) {
   return {};
 }
 
+Result<uint64_t> execute_identifier_request(BlockDevice& device, const RequestHeader& header) {
+  switch (header.get_command()) {
+    case Command::kFencePredecessor:
+      return device.fence_predecessor(header.offset);
+    case Command::kRegisterSender:
+      return device.register_sender(header.offset);
+    default:
+      return device.exchange_base_version(header.offset);
+  }
+}
+
 }  // namespace
 
 Transmission::Transmission(Stream& stream, BlockDevice& device, Extensions extensions,
@@ -138,8 +149,8 @@ Task<Status> Transmission::receive_requests() {
       CO_RETURN_IF_ERROR(co_await answer_claim(header));
       continue;
     }
-    if ((command == Command::kFencePredecessor || command == Command::kRegisterSender) &&
-        header.length == sizeof(BigUint64) && !extensions_.has_structured_replies) {
+    if (is_identifier_request(command) && header.length == sizeof(BigUint64) &&
+        !extensions_.has_structured_replies) {
       CO_RETURN_IF_ERROR(co_await answer_identifier_request(header));
       continue;
     }
@@ -262,9 +273,7 @@ Task<Status> Transmission::answer_claim(RequestHeader header) {
 
 Task<Status> Transmission::answer_identifier_request(RequestHeader header) {
   co_await wait_for_streamed_read();
-  const Result<uint64_t> id = header.get_command() == Command::kFencePredecessor
-                                  ? device_.fence_predecessor(header.offset)
-                                  : device_.register_sender(header.offset);
+  const Result<uint64_t> id = execute_identifier_request(device_, header);
   if (!id) {
     co_return send_extension_error(header, id.error());
   }

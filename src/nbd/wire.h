@@ -147,6 +147,9 @@ enum class Command : uint16_t {
   // An extension for BlockDevice::register_sender(). The offset is `sender_id`, and the simple
   // reply's payload is a BigUint64.
   kRegisterSender = 0x4346,
+  // An extension for BlockDevice::exchange_base_version(). The offset is `base_version`, and the
+  // simple reply's payload is a BigUint64.
+  kExchangeBaseVersion = 0x4347,
 };
 
 // The cookie of a reply that answers no request. See Extensions::has_liveness_reports.
@@ -158,6 +161,12 @@ inline constexpr uint64_t kUnstableVersion = UINT64_MAX;
 constexpr bool is_modification(Command command) {
   return command == Command::kWrite || command == Command::kTrim ||
          command == Command::kWriteZeroes;
+}
+
+// Whether the offset of `command` is a number, and the payload of its reply is a BigUint64.
+constexpr bool is_identifier_request(Command command) {
+  return command == Command::kFencePredecessor || command == Command::kRegisterSender ||
+         command == Command::kExchangeBaseVersion;
 }
 
 // Flags of a RequestHeader.

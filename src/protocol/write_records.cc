@@ -1,8 +1,15 @@
 #include "protocol/write_records.h"
 
+#include <algorithm>
+
 namespace caldera {
 
 void WriteRecordTable::add_record(const WriteRecord& record) {
+  last_version_ = std::max(last_version_, record.entry.version);
+  if (record.id.sender == 0) {
+    last_dropped_version_ = std::max(last_dropped_version_, record.entry.version);
+    return;
+  }
   for (const uint64_t serial : list_slot_serials(record.id)) {
     if (records_.at(serial).id.cookie < record.id.cookie) {
       erase_record(serial);
@@ -11,7 +18,9 @@ void WriteRecordTable::add_record(const WriteRecord& record) {
   records_.emplace(++last_serial_, record);
   slot_index_.emplace(record.id.sender, record.id.get_slot(), last_serial_);
   if (records_.size() > kMaxRecordCount) {
-    erase_record(records_.begin()->first);
+    const auto& [serial, oldest_record] = *records_.begin();
+    last_dropped_version_ = std::max(last_dropped_version_, oldest_record.entry.version);
+    erase_record(serial);
   }
 }
 
@@ -35,10 +44,21 @@ std::vector<MapEntry> WriteRecordTable::find_entries(WriteId id) const {
 
 std::string WriteRecordTable::encode_all_records() const {
   std::string bytes;
+  if (last_dropped_version_ != Version()) {
+    append_record(bytes, WriteRecord{.entry = {.version = last_dropped_version_}});
+  }
   for (const auto& [serial, record] : records_) {
     append_record(bytes, record);
   }
   return bytes;
+}
+
+bool WriteRecordTable::may_have_dropped_record(WriteId id, Version base_version) const {
+  // Any record of `id` would have removed those of the earlier requests in its slot.
+  return last_dropped_version_ > base_version &&
+         std::ranges::none_of(list_slot_serials(id), [&](uint64_t serial) {
+           return records_.at(serial).id.cookie < id.cookie;
+         });
 }
 
 std::vector<uint64_t> WriteRecordTable::list_slot_serials(WriteId id) const {

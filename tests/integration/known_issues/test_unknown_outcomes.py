@@ -1,4 +1,4 @@
-"""Writes that may have been applied, and get EIO instead of a closed connection."""
+"""Writes that may have been applied, and get EIO."""
 
 import os
 import socket
@@ -9,6 +9,7 @@ from harness.known_issue import check_promise, expect_failure
 from harness.relay_proxy import run_proxy
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import TIMEOUT_SECONDS, wait_until
+from test_resent_writes import resend_overwritten_write
 
 
 def set_send_buffer_size(client, size):
@@ -52,3 +53,10 @@ def test_relay_closes_the_connection_after_a_refused_retry(start_cluster):
         proxy.drop_connections()
 
         check_connection_closes(guest, cookie)
+
+
+@expect_failure("16,384 newer records evict the record of an unanswered write")
+def test_resent_shared_write_succeeds_after_the_eviction_of_its_record(start_cluster):
+    outcome = resend_overwritten_write(start_cluster, connection_count=200)
+    assert outcome in ("ok", "EIO")
+    check_promise(outcome == "ok", "the applied write got EIO")

@@ -3,6 +3,7 @@
 #include "management/attachments.h"
 #include "management/volumes.h"
 #include "nbd/relay.h"
+#include "protocol/write_records.h"
 #include "runtime/acceptor.h"
 #include "runtime/resolving_network.h"
 #include "unit/gateway/gateway_fixture.h"
@@ -363,6 +364,19 @@ class ResentWriteTest : public GroupFailoverTest,
     return reply;
   }
 
+  // Drops all earlier write records, with discards behind `expected_data`.
+  void overflow_write_records() {
+    nbd::Client& client = connect_to_member(0);
+    ASSERT_TRUE(run(client.call(nbd::Command::kRegisterSender, 0, sizeof(uint64_t))));
+    std::vector<const Reply*> replies(WriteRecordTable::kMaxRecordCount + 1);
+    for (const Reply*& reply : replies) {
+      reply = &start_request(client, nbd::Command::kTrim, expected_data.size(), kBlockSize);
+    }
+    for (const Reply* reply : replies) {
+      ASSERT_TRUE(wait_for_reply(*reply));
+    }
+  }
+
   bool has_expected_data(nbd::Client& client) {
     const Result<Buffer>& data =
         wait_for_reply(start_request(client, nbd::Command::kRead, 0, expected_data.size()));
@@ -412,6 +426,30 @@ TEST_P(ResentWriteTest, AppliesIfOnlyAnEarlierWriteOfItsSlotWasApplied) {
   nbd::Client& guest = connect_guest({0, 2});
   ASSERT_TRUE(wait_for_reply(
       start_request(guest, nbd::Command::kWrite, GetParam().first, GetParam().second, 'c')));
+  get_member(0).lose_power();
+  ASSERT_TRUE(wait_for_reply(start_write(guest)));
+  EXPECT_TRUE(has_expected_data(guest));
+}
+
+TEST_P(ResentWriteTest, FailsWithoutApplyingAgainIfTheHolderHasDroppedItsRecord) {
+  const Reply& reply = overwrite_unanswered_write(1);
+  overflow_write_records();
+  get_member(1).crash();
+  EXPECT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kIo));
+  EXPECT_TRUE(has_expected_data(*other_client));
+}
+
+TEST_P(ResentWriteTest, FailsWithoutApplyingAgainIfTheShardHasDroppedItsRecord) {
+  const Reply& reply = overwrite_unanswered_write(0);
+  overflow_write_records();
+  get_member(0).crash();
+  EXPECT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kIo));
+  EXPECT_TRUE(has_expected_data(connect_to_member(2)));
+}
+
+TEST_P(ResentWriteTest, AppliesIfTheDroppedRecordsPrecedeItsConnection) {
+  overflow_write_records();
+  nbd::Client& guest = connect_guest({0, 2});
   get_member(0).lose_power();
   ASSERT_TRUE(wait_for_reply(start_write(guest)));
   EXPECT_TRUE(has_expected_data(guest));

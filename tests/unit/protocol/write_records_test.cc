@@ -32,5 +32,24 @@ TEST(WriteRecordTableTest, AnEncodedCopyDropsTheSameOldestRecord) {
   EXPECT_TRUE(table.encode_all_records() == copy.encode_all_records());
 }
 
+TEST(WriteRecordTableTest, AnEncodedCopyReportsWhichRecordsMayHaveBeenDropped) {
+  constexpr uint64_t kLastSender = WriteRecordTable::kMaxRecordCount + 2;
+  WriteRecordTable original;
+  for (uint64_t sender = 1; sender <= kLastSender; ++sender) {
+    original.add_record({.id = {sender, 0}, .entry = {.version = Version(sender)}});
+    ASSERT_EQ(original.may_have_dropped_record({1, 0}, Version()),
+              sender > WriteRecordTable::kMaxRecordCount);
+  }
+  WriteRecordTable copy;
+  copy.add_encoded_records(original.encode_all_records());
+  for (const WriteRecordTable* table : {&original, &copy}) {
+    EXPECT_EQ(table->get_last_version(), Version(kLastSender));
+    EXPECT_TRUE(table->may_have_dropped_record({2, 0}, Version(1)));
+    EXPECT_FALSE(table->may_have_dropped_record({2, 1}, Version(2)));
+    EXPECT_TRUE(table->may_have_dropped_record({3, 0}, Version(1)));  // Of another part.
+    EXPECT_FALSE(table->may_have_dropped_record({3, WriteId::kSlotCount}, Version(1)));
+  }
+}
+
 }  // namespace
 }  // namespace caldera

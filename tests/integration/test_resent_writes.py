@@ -1,4 +1,4 @@
-"""Writes to a shared attachment that a relay resends, and that apply twice."""
+"""Writes to a shared attachment that a relay resends."""
 
 import contextlib
 import os
@@ -8,10 +8,9 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import BINARY, MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.load import run_tool
 from harness.relay_proxy import run_proxy
-from harness.scenarios import SMALL_CLUSTER, write_until_full
+from harness.scenarios import SMALL_CLUSTER, get_outcome, write_until_full
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from known_issues.test_guest_failover import make_relay_uri
 
@@ -40,7 +39,6 @@ def add_write_records(relay_uri, connection_count):
             client.wait_for_reply(cookie)
 
 
-@expect_failure("a relay's retry after ENOSPC has a new cookie")
 def test_retry_after_enospc_does_not_apply_a_partial_block_twice(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", 16 * MIB)
@@ -58,15 +56,11 @@ def test_retry_after_enospc_does_not_apply_a_partial_block_twice(start_cluster):
         cluster.run("volume", "delete", "filler", "--yes")
         guest.wait_for_reply(cookie)
 
-        data = other_client.read(SECTOR_SIZE, 1)
-        assert data in (b"\0", b"w")
-        check_promise(data == b"\0", "the retry overwrote an acknowledged discard")
+        assert other_client.read(0, MIB) == bytes(BLOCK_SIZE) + b"w" * (MIB - BLOCK_SIZE)
 
 
-@pytest.mark.parametrize("connection_count", [1, pytest.param(200, marks=expect_failure(
-    "16,384 newer records evict the record of an unanswered write"))])
-def test_resent_write_applies_once_after_writes_of_other_connections(start_cluster,
-                                                                     connection_count):
+def resend_overwritten_write(start_cluster, connection_count):
+    """Checks that the write does not apply again, and returns its outcome."""
     cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "96M"})
     cluster.run("volume", "create", "vm", "--size", 16 * MIB)
     uri = cluster.attach("vm", "--shared")
@@ -84,8 +78,15 @@ def test_resent_write_applies_once_after_writes_of_other_connections(start_clust
         finally:
             proxy.drop_connections()
             os.kill(relay_pid, signal.SIGCONT)
-        guest.wait_for_reply(cookie)
+        outcome = get_outcome(guest, cookie, TIMEOUT_SECONDS)
 
-        data = other_client.read(0, 1)
-        assert data in (b"b", b"w")
-        check_promise(data == b"b", "the resent write overwrote an acknowledged write")
+        assert other_client.read(0, BLOCK_SIZE) == b"b" * BLOCK_SIZE
+        guest.write(0, b"c" * BLOCK_SIZE)
+        assert other_client.read(0, BLOCK_SIZE) == b"c" * BLOCK_SIZE
+        return outcome
+
+
+@pytest.mark.parametrize("connection_count, expected_outcome", [(1, "ok"), (200, "EIO")])
+def test_resent_write_applies_once_after_writes_of_other_connections(
+        start_cluster, connection_count, expected_outcome):
+    assert resend_overwritten_write(start_cluster, connection_count) == expected_outcome

@@ -6,7 +6,10 @@ Found by a model testing the clients.
 
 **Cause.** The reconnecting client returned the refusal of its retry.
 
-**Fix.** The refusal of any retry of a modification becomes EIO, after a lost connection and after ENOSPC. It costs nothing.
+**Fix.** The refusal of a modification's retry becomes EIO: after a lost connection, and after ENOSPC if the request has several parts.
+
+**Still open.** C6 promises a closed connection instead. QEMU would then resend the write as a new request, and get EPERM for it, or
+wait for a revoked export until its `reconnect-delay` ends.
 
 **Tests.** `DelayedWriteFixture.RelayReportsEioForAnAppliedWriteWhoseRetryIsRefused`. `ReconnectingClientTest.RetriesARefusalUnlessTheExportIsRevoked`
 expected the wrong answer, and now checks both.

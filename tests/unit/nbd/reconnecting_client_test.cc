@@ -72,6 +72,18 @@ class ReconnectingClientTest : public testing::Test {
     simulator.run_for(100ms);
   }
 
+  // Returns when a write of one block's length has got ENOSPC, and awaits its retry.
+  void start_write_without_space(uint64_t offset) {
+    state.disk.injected_error = ErrorCode::kNoSpace;
+    result.reset();
+    const Buffer data = Buffer::copy_from(to_bytes(std::string(kPreferredBlockSize, 'w')));
+    user.spawn(store_result(client->call(Command::kWrite, offset, kPreferredBlockSize, data,
+                                         []() -> Task<> { co_await sleep_for(1s); }),
+                            result));
+    EXPECT_FALSE(wait_for_result(100ms));
+    state.disk.injected_error.reset();
+  }
+
   bool wait_for_result(Duration timeout) {
     return simulator.run_until([&] { return result.has_value(); }, timeout);
   }
@@ -142,6 +154,27 @@ TEST_F(ReconnectingClientTest, RetriesARefusalUnlessTheExportIsRevoked) {
   start_write();
   ASSERT_TRUE(wait_for_result(5s));
   EXPECT_TRUE(has_error(*result, ErrorCode::kPermissionDenied));
+}
+
+TEST_F(ReconnectingClientTest, RefusalAfterEnospcIsEioOnlyIfAPartMayHaveBeenApplied) {
+  connect_client();
+  for (const uint64_t offset : {0, 512}) {
+    start_write_without_space(offset);
+    state.disk.injected_error = ErrorCode::kPermissionDenied;
+    ASSERT_TRUE(wait_for_result(2s));
+    EXPECT_TRUE(has_error(*result, offset == 0 ? ErrorCode::kPermissionDenied : ErrorCode::kIo));
+  }
+}
+
+TEST_F(ReconnectingClientTest, DiscardOvertakesAWriteWithoutSpaceOnlyIfNoPartWasApplied) {
+  connect_client();
+  for (const uint64_t offset : {0, 512}) {
+    start_write_without_space(offset);
+    ASSERT_TRUE(user.run(client->call(Command::kWriteZeroes, 0, kPreferredBlockSize)));
+    ASSERT_TRUE(wait_for_result(2s));
+    EXPECT_TRUE(result->has_value());
+    EXPECT_EQ(state.disk.contents[offset], offset == 0 ? 'w' : '\0');
+  }
 }
 
 TEST_F(ReconnectingClientTest, FailsAfterTheReconnectionTimeout) {

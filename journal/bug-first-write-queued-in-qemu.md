@@ -14,6 +14,7 @@ if they are large. It also carried the date from one burst of reads to the next 
 headers, and carries the date only if the queue refills within 100 ms of a reply.
 
 **Cost.** A client that keeps 16 reads pending while another one writes gets `EPERM` for its first write. A migration's destination
-starts to read only after the source has stopped.
+starts to read only after the source has stopped. This stays open: neither the depth of QEMU's queue nor a request's time in it reaches the relay, so
+any later date could accept an older write. `test_first_write_succeeds_after_pending_reads[16]` is the expected failure.
 
 **Tests.** `test_first_write_that_qemu_queued_behind_reads`, `RequestClockTest`.

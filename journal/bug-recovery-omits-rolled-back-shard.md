@@ -12,6 +12,6 @@ not confirmed that loss.
 An immediate repetition then failed in 15 of 17 runs, because the recovered groups advanced beyond its plan. Those that only await
 the rolled-back shard now get no position limit, like any unfinished recovery with a leader.
 
-**What remains.** A repetition before they have elected a leader can still fail, and must be repeated.
+A repetition before they had elected a leader needed [a later fix](bug-fence-supersedes-repetition.md).
 
 **Tests.** `ARollbackThatThePlanCouldNotSeeEndsTheCommand`.

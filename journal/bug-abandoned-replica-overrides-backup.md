@@ -9,7 +9,7 @@ continued from that member, so backed-up blocks read as zeros. With all former m
 
 **Fix.** It ignores the replicas and layouts of a generation before the backup's.
 
-**What remains.** In the cluster group, whose backup has no exact index, an older replica of the backup's own generation is still
-preferred. For shards, see [the blank cluster's](bug-blank-shard-overrides-backup.md).
+Within one generation, see [the blank cluster's shard](bug-blank-shard-overrides-backup.md) and
+[the cluster group](bug-old-cluster-group-overrides-backup.md).
 
 **Tests.** `ABackupOfALaterGenerationIsPreferred`.

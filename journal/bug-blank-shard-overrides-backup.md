@@ -10,6 +10,6 @@ command continued from an empty replica, and succeeded. The shard's volumes vani
 **Fix.** The backup of a shard replaces a replica that has applied its log and never had a volume, or whose log ends before the backup's index.
 The latter also covers old disks.
 
-**What remains.** A blank replica that has restarted without a leader, and whose log is longer than the backup's, still counts.
+A replica that has restarted without a leader needed [a later fix](bug-restarted-replica-overrides-backup.md).
 
 **Tests.** `ARepeatedRecoveryIgnoresTheShardOfTheBlankCluster`, `ARollbackThatThePlanCouldNotSeeEndsTheCommand`.

@@ -7,6 +7,7 @@
 #include "management/history_status.h"
 #include "management/json.h"
 #include "management/layout_planner.h"
+#include "metadata/cluster/cluster_state_machine.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/witnesses.h"
 #include "metadata/shard/shard_state_machine.h"
@@ -106,7 +107,47 @@ uint64_t estimate_served_index(const ReplicaReport& replica) {
   return has_applied_log ? replica.confirmed_index() : replica.last_index();
 }
 
-// Whether `replica` is certainly older than `backup`, which may be null.
+// The log indexes of one group's state in a backup.
+struct BackupIndexes {
+  uint64_t last_index = 0;       // Of the last command.
+  uint64_t confirmed_index = 0;  // No later state of the same history has a lower one.
+};
+
+template <typename Machine>
+BackupIndexes load_backup_indexes(Machine machine, const std::vector<std::string_view>& pieces) {
+  if (!load_group_state(machine, pieces)) {
+    return {};
+  }
+  const proto::HistoryRecord& history = machine.get_state().history.get_record();
+  const uint64_t last_index = history.position() - history.offset();
+  return {last_index, std::min(last_index, machine.get_confirmed_index())};
+}
+
+// Whether the history of `replica` certainly lacks the state in `backup`, which has its group.
+bool lacks_backup_state(const ReplicaReport& replica, const MetadataBackup& backup) {
+  const uint32_t id = replica.group();
+  const BackupIndexes indexes =
+      id == 0 ? load_backup_indexes(ClusterStateMachine(), backup.pieces[id])
+              : load_backup_indexes(ShardStateMachine(ShardId(id)), backup.pieces[id]);
+  if (raft::get_generation(replica.last_index()) > raft::get_generation(indexes.last_index)) {
+    return false;
+  }
+  if (replica.last_index() < indexes.last_index) {
+    return true;
+  }
+  // A history that arose on old or blank disks still appends entries, but confirms none.
+  const bool has_applied_backup_index = !replica.has_first_unapplied_command_index() ||
+                                        replica.first_unapplied_command_index() > indexes.last_index;
+  const bool has_halted_earlier = replica.is_rolled_back() && !replica.is_provisional() &&
+                                  estimate_served_index(replica) < indexes.confirmed_index;
+  const bool never_had_volume =
+      replica.confirmed_index() == 0 && raft::get_generation(replica.last_index()) == 0 &&
+      (replica.commit_index() == replica.last_index() || estimate_served_index(replica) == 0);
+  return replica.confirmed_index() < indexes.confirmed_index &&
+         (has_applied_backup_index || has_halted_earlier || never_had_volume);
+}
+
+// Whether `backup`, which may be null, replaces `replica` whatever the state of its leader.
 bool precedes_backup(const ReplicaReport& replica, const MetadataBackup* backup) {
   const uint32_t id = replica.group();
   if (precedes_backup_generation(backup, id, replica.last_index())) {
@@ -114,20 +155,8 @@ bool precedes_backup(const ReplicaReport& replica, const MetadataBackup* backup)
   }
   const bool may_serve = !replica.leader_address().empty() && !replica.is_rolled_back() &&
                          replica.confirmed_index() != 0;
-  if (backup == nullptr || id == 0 || id >= backup->pieces.size() || may_serve) {
-    return false;
-  }
-  const bool never_had_volume =
-      replica.confirmed_index() == 0 && raft::get_generation(replica.last_index()) == 0 &&
-      (replica.commit_index() == replica.last_index() || estimate_served_index(replica) == 0);
-  // A halted leader still appends entries.
-  const uint64_t index = replica.is_rolled_back() && !replica.is_provisional()
-                             ? estimate_served_index(replica)
-                             : replica.last_index();
-  ShardStateMachine machine{ShardId(id)};
-  return (never_had_volume && backup->manifest.groups(static_cast<int>(id)).volume_count() != 0) ||
-         (load_group_state(machine, backup->pieces[id]) &&
-          index < machine.get_state().applied_index);
+  return backup != nullptr && id != 0 && id < backup->pieces.size() && !may_serve &&
+         lacks_backup_state(replica, *backup);
 }
 
 // Returns the replicas of a recovered shard that its `layout` omits, and that have changes after
@@ -458,7 +487,8 @@ class RecoveryPlanner {
   }
 
   RecoveredGroup choose_source(uint32_t id, const std::vector<std::string>& members) const {
-    if (!is_restored(id) && newest_replicas_.contains(id)) {
+    if (!is_restored(id) && newest_replicas_.contains(id) &&
+        (!is_in_backup(id) || !lacks_backup_state(*newest_replicas_.at(id), *plan_.backup))) {
       for (const auto& [address, host] : survey_.hosts) {
         if (survey_.find_replica(address, id) == newest_replicas_.at(id)) {
           return {ShardId(id), RecoverySource::kReplica, address};

@@ -209,6 +209,16 @@ proto::ReplicaReport HostedGroup::make_report() const {
   report.set_is_rolled_back(state.is_rolled_back);
   report.set_is_provisional(state_machine_.is_provisional());
   report.set_is_inactive(is_inactive());
+  if (has_unrecorded_generation()) {
+    report.set_first_unapplied_command_index(description.confirmed_index() + 1);
+    return report;
+  }
+  for (uint64_t index = applied_index_ + 1; index <= state.log.get_last_index(); ++index) {
+    if (state.log.get_entry(index).get_type() == EntryType::kCommand) {
+      report.set_first_unapplied_command_index(index);
+      break;
+    }
+  }
   return report;
 }
 

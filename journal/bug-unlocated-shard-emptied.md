@@ -7,15 +7,11 @@ Found by a model testing the recovery commands.
 
 **Cause.** Such nodes are found only through the cluster that forms on the blank disks, and that needs all listed nodes.
 
-**Fix.** Without that cluster, the command refuses, and says how to make the nodes known. A plan that empties a shard is made again after
+**Fix.** Without that cluster, the command first refused. It now [finds the nodes through their heartbeats](bug-restore-refused-for-lost-shard.md).
+A plan that empties a shard is made again after
 5 s, in case its nodes were about to register.
 
 The new test showed a second race in 4 of 6 runs. A blank cluster that was just forming had no UUID yet, so its cluster group counted as
 the backup's and as working, and the recovery never finished. Such a plan is also made again.
 
-**Cost.** If that shard and a listed host are really lost, the operator must first remove the host from `metadata_addresses`.
-
-**What remains.** Beside an old replica of the cluster group no blank cluster forms, so a refusal could be permanent. The plan then says that
-the shard's location is unknown, and how to supply it.
-
-**Tests.** `test_shard_that_cannot_be_located_is_not_emptied`.
+**Tests.** `test_running_shard_is_found_without_a_cluster_group`.

@@ -79,21 +79,27 @@ class ClusterSurveyor {
     std::vector<Task<Status>> calls;
     for (const auto& [address, host] : survey_.replicas.hosts) {
       const ReplicaReport* const replica = survey_.replicas.find_replica(address, 0);
-      if (replica != nullptr && replica->last_index() != 0 && !summaries_.contains(address)) {
-        calls.push_back(load_summary(address));
+      // Without a leader, an empty replica's summary names the nodes that attempt to register.
+      if (replica != nullptr && (replica->last_index() != 0 || !survey_.has_view) &&
+          !summaries_.contains(address)) {
+        calls.push_back(load_summary(address, replica->last_index() == 0));
       }
     }
     return run_all(std::move(calls));
   }
 
-  Task<Status> load_summary(std::string address) {
+  Task<Status> load_summary(std::string address, bool is_replica_empty) {
     CO_ASSIGN_OR_RETURN(const Address node, parse_address(address));
     auto response = co_await context_.cluster.get_rpc().call(
         node, methods::kGetClusterSummary, {}, {}, {.timeout = context_.query_timeout});
-    if (!has_error(response, ErrorCode::kUnsupported)) {
-      CO_RETURN_IF_ERROR(response);
+    if (has_error(response, ErrorCode::kUnsupported)) {
+      co_return  Status();
+    }
+    CO_RETURN_IF_ERROR(response);
+    add_addresses(response->body);
+    if (!is_replica_empty) {
       survey_.has_unidentified_replica |= response->body.cluster_uuid().empty();
-      add_addresses(summaries_[address] = std::move(response->body));
+      summaries_[address] = std::move(response->body);
     }
     co_return Status();
   }

@@ -18,6 +18,7 @@
 #include "metadata/shard_server.h"
 #include "metadata/storage_node_exchange.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/cluster_methods.h"
 #include "protocol/history_methods.h"
 #include "rpc/revocation_list.h"
 #include "rpc/server.h"
@@ -91,6 +92,7 @@ class MetadataNode {
     });
     server_.handle(methods::kForwardRequest, [this](rpc::Received<proto::ForwardRequest> request) {
       raft::Group* const group = find_group(ShardId(request.body.shard()));
+      record_forwarded_heartbeat(request);
       return forward_request(group, cluster_.get_rpc(), std::move(request));
     });
     server_.handle(methods::kCheckReachability, [this](proto::CheckReachabilityRequest request) {
@@ -246,8 +248,20 @@ class MetadataNode {
     co_return proto::Empty();
   }
 
+  // A node that has failed to reach one replica asks all others to forward its heartbeat.
+  void record_forwarded_heartbeat(const rpc::Received<proto::ForwardRequest>& request) {
+    if (request.body.method_id() != methods::kServiceHeartbeat.id) {
+      return;
+    }
+    if (const auto heartbeat =
+            parse_message<proto::ServiceHeartbeatRequest>(to_bytes(request.body.request()))) {
+      cluster_service_->get_heartbeat_senders().record_heartbeat(*heartbeat, request.caller_role);
+    }
+  }
+
   Task<Result<proto::ClusterSummary>> get_cluster_summary() {
     proto::ClusterSummary summary = make_cluster_summary(cluster_machine_.get_state());
+    cluster_service_->get_heartbeat_senders().add_addresses(summary);
     for (const std::string& uuid : cluster_service_->list_foreign_clusters()) {
       summary.add_foreign_cluster_uuids(uuid);
     }

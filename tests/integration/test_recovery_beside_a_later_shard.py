@@ -1,4 +1,6 @@
-"""A recovery of the cluster group from a backup that predates a shard and all of its nodes."""
+"""A recovery of the cluster group from a backup that predates a shard."""
+
+import time
 
 from harness.client import Client
 from harness.cluster import MIB
@@ -7,7 +9,7 @@ from harness.waiting import wait_until
 from test_second_recovery import run_shard_nodes
 
 
-def test_shard_that_cannot_be_located_is_not_emptied(start_cluster):
+def test_running_shard_is_found_without_a_cluster_group(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
     backup_path = cluster.directory / "metadata.backup"
     command = ["metadata", "force-quorum", "--backup", backup_path]
@@ -23,10 +25,23 @@ def test_shard_that_cannot_be_located_is_not_emptied(start_cluster):
         (cluster.directory / "metadata-2/disk").unlink()
         restart_on_blank_disks(cluster, "metadata-0", "metadata-1")
 
-        refusal = cluster.run(*command, "--yes", expected_status=1)
+        plan = cluster.run_json(*command, "--yes")
 
-        assert "no node says where shard 2 is" in refusal.stderr
-        cluster.start_nodes("metadata-2")
-        wait_until(lambda: cluster.run(*command, "--yes", expected_status=None).returncode == 0,
-                   "the command finds the shard")
+        assert [group["id"] for group in plan["groups"]] == [0, 1]
         assert Client(uri).read(0, 5) == b"later"
+
+
+def test_lost_shard_and_dead_host_do_not_block_a_restore(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    backup_path = cluster.directory / "metadata.backup"
+    Client(cluster.create_attached_volume("vm", MIB)).write(0, b"first")
+    cluster.run("metadata", "backup", backup_path)
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+    time.sleep(2)  # The storage nodes learn the position of the new shard.
+    cluster.kill_nodes("metadata-2")
+    restart_on_blank_disks(cluster, "metadata-0", "metadata-1")
+
+    plan = cluster.run_json("metadata", "restore", backup_path, "--yes")
+
+    assert [group["id"] for group in plan["groups"]] == [0, 1, 2]
+    assert Client(cluster.attach("vm")).read(0, 5) == b"first"

@@ -457,6 +457,7 @@ Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
 Task<Result<rpc::Reply<proto::Empty>>> ClusterService::record_service_heartbeat(Service request,
                                                                                 Role caller_role) {
   CO_RETURN_IF_ERROR(check_service_role(request, caller_role));
+  heartbeat_senders_.record_heartbeat(request, caller_role);
   CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
                       take_version(request, context_.get_state()));
   const std::vector<uint32_t> unreachable_nodes(request.unreachable_nodes().begin(),

@@ -5,6 +5,7 @@
 #include "metadata/cluster/cluster_context.h"
 #include "metadata/cluster/cluster_history.h"
 #include "metadata/cluster/membership_monitor.h"
+#include "metadata/recovery/heartbeat_senders.h"
 #include "rpc/server.h"
 
 namespace caldera {
@@ -29,6 +30,8 @@ class ClusterService {
   std::set<std::string> list_foreign_clusters() const {
     return history_ ? history_->list_foreign_clusters() : std::set<std::string>();
   }
+
+  HeartbeatSenders& get_heartbeat_senders() { return heartbeat_senders_; }
 
  private:
   Task<> follow_leadership();
@@ -79,6 +82,7 @@ class ClusterService {
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
   size_t view_reload_count_ = 0;
   uint64_t live_bytes_ = 0;
+  HeartbeatSenders heartbeat_senders_;
   TaskScope tasks_;
 };
 

@@ -13,6 +13,7 @@
 #include "metadata/shard/shard_state_machine.h"
 #include "protocol/group_layout.h"
 #include "protocol/history_methods.h"
+#include "raft/configuration.h"
 #include "raft/generation.h"
 #include "rpc/error_details.h"
 
@@ -61,17 +62,31 @@ Status check_single_history(const ReplicaSurvey& survey) {
                     descriptions.rbegin()->second);
 }
 
-// Such a node runs, and may have the newest replicas.
+bool has_foreign_authority(const Result<raft::proto::HostReport>& host) {
+  return !host && host.error().message.contains(rpc::kForeignAuthorityMessage);
+}
+
+Status make_refusal_error(const std::string& address, const Error& error) {
+  return make_error(
+      ErrorCode::kConflict,
+      "metadata node {} refuses this client: {}. Use current credentials and this cluster's "
+      "release, or stop that node if it belongs to another cluster",
+      address, error.message);
+}
+
+// Such a node runs, and may have the newest replicas. If any node accepts this client,
+// check_foreign_nodes() decides about those with another authority.
 Status check_no_refusal(const ReplicaSurvey& survey) {
+  const bool is_client_accepted =
+      std::ranges::any_of(survey.hosts, [](const auto& entry) { return entry.second.has_value(); });
   for (const auto& [address, host] : survey.hosts) {
+    if (host || (is_client_accepted && has_foreign_authority(host))) {
+      continue;
+    }
     if (has_error(host, ErrorCode::kPermissionDenied) || has_error(host, ErrorCode::kUnsupported) ||
-        (!host && (host.error().detail == rpc::kRejectedCredentialsDetail ||
-                   host.error().detail == rpc::kIncompatibleReleaseDetail))) {
-      return make_error(
-          ErrorCode::kConflict,
-          "metadata node {} refuses this client: {}. Use current credentials and this cluster's "
-          "release, or stop that node if it belongs to another cluster",
-          address, host.error().message);
+        host.error().detail == rpc::kRejectedCredentialsDetail ||
+        host.error().detail == rpc::kIncompatibleReleaseDetail) {
+      return make_refusal_error(address, host.error());
     }
   }
   return {};
@@ -432,6 +447,30 @@ class RecoveryPlanner {
     return true;
   }
 
+  // A node with another authority belongs to another cluster, or has missed a replacement of all
+  // credentials. Fails if it may hold a replica that would be a better source for `group`.
+  Status check_foreign_nodes(const RecoveredGroup& group) const {
+    const uint32_t id = group.id.value;
+    if (is_restored(id)) {
+      return {};
+    }
+    // Any node may have received replicas since the backup.
+    const bool are_members_known = group.source == RecoverySource::kReplica ||
+                                   plan_.groups.front().id != ShardId() ||
+                                   (plan_.groups.front().source == RecoverySource::kReplica && is_located(id));
+    const auto is_member = [&](const std::string& address) {
+      return has_replica_at(layouts_.at(id), address) ||
+             (newest_replicas_.contains(id) &&
+              raft::find_member(newest_replicas_.at(id)->configuration(), address) != nullptr);
+    };
+    for (const auto& [address, host] : survey_.hosts) {
+      if (has_foreign_authority(host) && (!are_members_known || is_member(address))) {
+        return make_refusal_error(address, host.error());
+      }
+    }
+    return {};
+  }
+
   Status plan_group(uint32_t id) {
     std::vector<std::string> members = list_members(id);
     if (members.empty()) {
@@ -445,6 +484,7 @@ class RecoveryPlanner {
       plan_return(id, members);
     } else if (is_recovered) {
       RecoveredGroup& group = plan_.groups.emplace_back(choose_source(id, members));
+      RETURN_IF_ERROR(check_foreign_nodes(group));
       if (needs_position_limit(group)) {
         group.position_limit = witnessed_positions_[id];
       }

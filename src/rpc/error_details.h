@@ -11,4 +11,8 @@ inline constexpr std::string_view kIncompatibleReleaseDetail = "incompatible rel
 // With kUnavailable: the caller's credentials are revoked, or are those of another cluster.
 inline constexpr std::string_view kRejectedCredentialsDetail = "rejected credentials";
 
+// Part of the message of such an error, if another authority has signed the server's certificate.
+inline constexpr std::string_view kForeignAuthorityMessage =
+    "these credentials belong to another cluster than the peer's";
+
 }  // namespace caldera::rpc

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "rpc/error_details.h"
 
 namespace caldera::rpc {
 namespace {
@@ -229,7 +230,7 @@ void TlsStream::advance_handshake() {
                     .error());
   } else if (peers_ && SSL_get_verify_result(ssl_.get()) != X509_V_OK) {
     set_failure(take_openssl_error(ErrorCode::kPermissionDenied,
-                                   "these credentials belong to another cluster than the peer's")
+                                   kForeignAuthorityMessage)
                     .error());
   } else if (!needs_input_) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS handshake failed").error());

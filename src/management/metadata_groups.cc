@@ -161,6 +161,34 @@ Task<Status> change_layouts(Context context, Function plan,
   co_return Status();
 }
 
+// Whether the group has exactly the members of `layout`, and only `excluded_names` that are down
+// keep it from converging.
+Task<bool> awaits_only_excluded_nodes(Context context, proto::GroupLayout layout,
+                                      std::vector<std::string> excluded_names) {
+  context.deadline = std::min(context.deadline, get_time() + kLeaderTimeout);
+  const auto health = co_await load_group_health(context, ShardId(layout.id()));
+  if (!health || health->learner_addresses().empty()) {
+    co_return false;
+  }
+  const auto membership = co_await load_membership(context);
+  if (!membership) {
+    co_return false;
+  }
+  std::vector<std::string> addresses;
+  for (const MetadataNode& node : make_metadata_nodes(*membership)) {
+    if (!node.is_up && std::ranges::count(excluded_names, node.name) != 0 &&
+        std::ranges::count(health->learner_addresses(), node.address) != 0) {
+      addresses.push_back(node.address);
+    }
+  }
+  if (std::cmp_less(addresses.size(), health->learner_addresses_size())) {
+    co_return false;
+  }
+  std::ranges::transform(health->voters(), std::back_inserter(addresses),
+                         &proto::GroupHealth::Voter::address);
+  co_return std::ranges::is_permutation(addresses, get_voter_addresses(layout));
+}
+
 }  // namespace
 
 std::string format_group_name(uint32_t id) {
@@ -237,11 +265,22 @@ Task<Status> add_shards(Context context, uint32_t shard_count) {
 }
 
 Task<Status> wait_until_groups_converged(Context context) {
+  return wait_until_change_finished(context, {});
+}
+
+Task<Status> wait_until_change_finished(Context context, std::vector<GroupInfo> previous_groups) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
     std::vector<std::string> changing_names;
-    for (const proto::GroupLayout& layout : context.cluster.get_group_layouts()) {
-      if (!layout.is_converged()) {
+    const std::vector<proto::GroupLayout> layouts = context.cluster.get_group_layouts();
+    for (const proto::GroupLayout& layout : layouts) {
+      bool is_finished = layout.is_converged();
+      if (!is_finished && layout.id() < previous_groups.size() &&
+          !previous_groups[layout.id()].is_converged) {
+        is_finished =
+            co_await awaits_only_excluded_nodes(context, layout, previous_groups[layout.id()].nodes);
+      }
+      if (!is_finished) {
         changing_names.push_back(format_group_name(layout.id()));
       }
     }

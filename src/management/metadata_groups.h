@@ -45,4 +45,8 @@ Task<Status> add_shards(Context context, uint32_t shard_count);
 // Returns once every group has exactly its recorded voters.
 Task<Status> wait_until_groups_converged(Context context);
 
+// As above, but does not wait for a node that is down, has not joined its group, and is in that
+// group's `nodes` in `previous_groups`. A recovery leaves such nodes in the layouts.
+Task<Status> wait_until_change_finished(Context context, std::vector<GroupInfo> previous_groups);
+
 }  // namespace caldera::management

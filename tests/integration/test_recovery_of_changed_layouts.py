@@ -49,3 +49,18 @@ def test_forced_quorum_finishes_during_a_replacement(start_cluster):
     wait_until(lambda: "force-quorum" in str(cluster.get_status()), "status suggests it")
 
     cluster.run("metadata", "force-quorum", "--yes", "--timeout", 120)
+
+
+def test_dead_nodes_are_replaced_one_at_a_time_after_a_forced_quorum(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 11})
+    names = [f"metadata-{index}" for index in range(11)]
+    cluster.kill_nodes(*names[:4])
+    wait_until(lambda: "force-quorum" in str(cluster.get_status()), "status suggests it")
+    cluster.run("metadata", "force-quorum", "--yes")
+
+    for old_name, new_name in zip(names[:4], names[7:]):
+        cluster.run("node", "wait", new_name)
+        groups = cluster.run_json("metadata", "replace", old_name, new_name, "--wait",
+                                  "--timeout", 50)
+
+    assert all(group["settled"] for group in groups)

@@ -48,35 +48,40 @@ Status run_groups(const GlobalOptions& options) {
   return {};
 }
 
-Status report_change(const GlobalOptions& options, const Arguments& arguments) {
+template <typename Operation, typename... Parameters>
+Status run_change(const GlobalOptions& options, const Arguments& arguments, Operation operation,
+                  const Parameters&... parameters) {
+  std::vector<GroupInfo> previous_groups;
   if (arguments.waits_until_converged) {
+    ASSIGN_OR_RETURN(previous_groups, run_operation(options, management::list_metadata_groups));
+  }
+  RETURN_IF_ERROR(run_operation(options, operation, parameters...));
+  if (arguments.waits_until_converged) {
+    for (GroupInfo& group : previous_groups) {
+      std::erase(group.nodes, arguments.replacement);  // The command may be a repetition.
+    }
     print_notice("Waiting until every group has its new replicas");
     RETURN_IF_ERROR(run_operation_for(options.get_timeout(kMoveTimeout), options,
-                                      management::wait_until_groups_converged));
+                                      management::wait_until_change_finished, previous_groups));
   }
   return run_groups(options);
 }
 
 Status run_replace(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::move_metadata_replicas, arguments.name,
-                                arguments.replacement));
-  return report_change(options, arguments);
+  return run_change(options, arguments, management::move_metadata_replicas, arguments.name,
+                    arguments.replacement);
 }
 
 Status run_drain(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(
-      run_operation(options, management::move_metadata_replicas, arguments.name, std::nullopt));
-  return report_change(options, arguments);
+  return run_change(options, arguments, management::move_metadata_replicas, arguments.name, std::nullopt);
 }
 
 Status run_rebalance(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::rebalance_metadata, arguments.voter_count));
-  return report_change(options, arguments);
+  return run_change(options, arguments, management::rebalance_metadata, arguments.voter_count);
 }
 
 Status run_add_shards(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::add_shards, arguments.shard_count));
-  return report_change(options, arguments);
+  return run_change(options, arguments, management::add_shards, arguments.shard_count);
 }
 
 Status run_declare_lost(const GlobalOptions& options, const Arguments& arguments) {

@@ -1,6 +1,7 @@
 // Recoveries and diagnoses whose survey of the replicas is incomplete, or includes former members.
 #include <gtest/gtest-spi.h>
 
+#include "management/membership.h"
 #include "management/replica_survey.h"
 #include "management/schedules.h"
 #include "unit/gateway/grown_cluster_fixture.h"
@@ -215,22 +216,57 @@ TEST_F(RecoverySurveyTest, DiscardedReplicasDoNotCountAsBlank) {
   EXPECT_THAT(problems, Not(Contains(HasSubstr("blank"))));
 }
 
-// A known issue.
-TEST_F(RecoverySurveyTest, AReplacementFinishesBesideAnotherDeadMember) {
-  GatewayFixture::start_cluster({.spare_metadata_node_count = 1});
-  execute(wait_until_groups_converged);
-  apply_to_nodes({1, 2}, &Process::crash);
-  run_for(10s);
-  force_quorum();
-  run_for(10s);
-  execute(move_metadata_replicas, get_process(NodeRole::kMetadata, 1).get_name(),
-          get_process(NodeRole::kMetadata, 3).get_name());
-  run_for(60s);
+class ReplacementAfterRecoveryTest : public RecoverySurveyTest {
+ protected:
+  // Forces a quorum without nodes 1 and 2, and starts to replace node `index` by node 3.
+  void start_replacement(size_t index, bool is_new_node_running = true) {
+    GatewayFixture::start_cluster({.spare_metadata_node_count = 1});
+    execute(wait_until_groups_converged);
+    apply_to_nodes({1, 2}, &Process::crash);
+    run_for(10s);
+    force_quorum();
+    run_for(10s);
+    previous_groups = execute(list_metadata_groups);
+    if (!is_new_node_running) {
+      apply_to_nodes({3}, &Process::crash);
+    }
+    execute(move_metadata_replicas, get_process(NodeRole::kMetadata, index).get_name(),
+            get_process(NodeRole::kMetadata, 3).get_name());
+  }
 
-  ClusterClient& client = cluster->make_context().cluster;
-  ASSERT_TRUE(run(client.refresh_view()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.get_group_layouts().at(0).is_converged()),
-                          "is_converged");
+  Status wait_for_replacement() {
+    Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 60s;
+    return run(wait_until_change_finished(context, previous_groups));
+  }
+
+  std::vector<GroupInfo> previous_groups;
+};
+
+TEST_F(ReplacementAfterRecoveryTest, AReplacementFinishesBesideAnotherDeadMember) {
+  start_replacement(1);
+
+  ASSERT_TRUE(wait_for_replacement());
+  for (const ShardId group : {ShardId(0), ShardId(1)}) {
+    std::vector<std::string> voters;
+    const proto::GroupHealth health = execute(load_group_health, group);
+    std::ranges::transform(health.voters(), std::back_inserter(voters),
+                           &proto::GroupHealth::Voter::address);
+    EXPECT_THAT(voters, testing::UnorderedElementsAreArray(format_addresses({0, 3})));
+  }
+}
+
+TEST_F(ReplacementAfterRecoveryTest, AReplacementWaitsForItsNewNode) {
+  start_replacement(1, false);
+
+  EXPECT_FALSE(wait_for_replacement());
+}
+
+// A known issue.
+TEST_F(ReplacementAfterRecoveryTest, AVoterLeavesBesideADeadMember) {
+  start_replacement(0);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_replacement()), "wait_for_replacement");
 }
 
 }  // namespace

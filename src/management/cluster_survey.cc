@@ -93,7 +93,7 @@ class ClusterSurveyor {
     auto response = co_await context_.cluster.get_rpc().call(
         node, methods::kGetClusterSummary, {}, {}, {.timeout = context_.query_timeout});
     if (has_error(response, ErrorCode::kUnsupported)) {
-      co_return  Status();
+      co_return Status();
     }
     CO_RETURN_IF_ERROR(response);
     add_addresses(response->body);

@@ -277,8 +277,8 @@ Task<Status> wait_until_change_finished(Context context, std::vector<GroupInfo> 
       bool is_finished = layout.is_converged();
       if (!is_finished && layout.id() < previous_groups.size() &&
           !previous_groups[layout.id()].is_converged) {
-        is_finished =
-            co_await awaits_only_excluded_nodes(context, layout, previous_groups[layout.id()].nodes);
+        is_finished = co_await awaits_only_excluded_nodes(context, layout,
+                                                          previous_groups[layout.id()].nodes);
       }
       if (!is_finished) {
         changing_names.push_back(format_group_name(layout.id()));

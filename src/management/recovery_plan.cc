@@ -151,8 +151,9 @@ bool lacks_backup_state(const ReplicaReport& replica, const MetadataBackup& back
     return true;
   }
   // A history that arose on old or blank disks still appends entries, but confirms none.
-  const bool has_applied_backup_index = !replica.has_first_unapplied_command_index() ||
-                                        replica.first_unapplied_command_index() > indexes.last_index;
+  const bool has_applied_backup_index =
+      !replica.has_first_unapplied_command_index() ||
+      replica.first_unapplied_command_index() > indexes.last_index;
   const bool has_halted_earlier = replica.is_rolled_back() && !replica.is_provisional() &&
                                   estimate_served_index(replica) < indexes.confirmed_index;
   const bool never_had_volume =
@@ -455,9 +456,9 @@ class RecoveryPlanner {
       return {};
     }
     // Any node may have received replicas since the backup.
-    const bool are_members_known = group.source == RecoverySource::kReplica ||
-                                   plan_.groups.front().id != ShardId() ||
-                                   (plan_.groups.front().source == RecoverySource::kReplica && is_located(id));
+    const bool are_members_known =
+        group.source == RecoverySource::kReplica || plan_.groups.front().id != ShardId() ||
+        (plan_.groups.front().source == RecoverySource::kReplica && is_located(id));
     const auto is_member = [&](const std::string& address) {
       return has_replica_at(layouts_.at(id), address) ||
              (newest_replicas_.contains(id) &&

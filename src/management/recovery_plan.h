@@ -30,7 +30,9 @@ struct RecoveryPlan {
 };
 
 // Continues each group that has no leader, or was rolled back, from its newest running replica. A
-// group without one, or with an older one, is taken from `backup`, which may be null, and must outlive the result. If all groups work, a shard continues from the replicas that its last recovery has lacked.
+// group without one, or with an older one, is taken from `backup`, which may be null, and must
+// outlive the result. If all groups work, a shard continues from the replicas that its last
+// recovery has lacked.
 Task<Result<RecoveryPlan>> plan_forced_quorum(Context context, const MetadataBackup* backup);
 
 // Takes every group from `backup`. Shards that were added later are treated as above.

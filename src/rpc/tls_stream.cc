@@ -229,9 +229,7 @@ void TlsStream::advance_handshake() {
                                    "credentials create --hosts'")
                     .error());
   } else if (peers_ && SSL_get_verify_result(ssl_.get()) != X509_V_OK) {
-    set_failure(take_openssl_error(ErrorCode::kPermissionDenied,
-                                   kForeignAuthorityMessage)
-                    .error());
+    set_failure(take_openssl_error(ErrorCode::kPermissionDenied, kForeignAuthorityMessage).error());
   } else if (!needs_input_) {
     set_failure(take_openssl_error(ErrorCode::kUnavailable, "TLS handshake failed").error());
   }

@@ -73,7 +73,8 @@ Status run_replace(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_drain(const GlobalOptions& options, const Arguments& arguments) {
-  return run_change(options, arguments, management::move_metadata_replicas, arguments.name, std::nullopt);
+  return run_change(options, arguments, management::move_metadata_replicas, arguments.name,
+                    std::nullopt);
 }
 
 Status run_rebalance(const GlobalOptions& options, const Arguments& arguments) {

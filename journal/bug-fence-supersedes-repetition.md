@@ -7,7 +7,11 @@ Found by a model testing the fixes of the recovery commands.
 **Cause.** The first command had returned before shard 1 elected its leader. That leader stored the first position of generation 1 on the
 witnesses after the second plan had read them. The fence of generation 2 took this position for a later change.
 
-**Fix.** The fence ignores the first position of a generation. Every acknowledged change has a higher one, and the position that it has
-replaced was given up by that generation's recovery.
+**Fix.** During an unfinished recovery, a plan is made again after 5 s if a shard with a position limit has published nothing in its recorded
+generation. The shard then has a leader, and needs no limit. The fence is unchanged.
+
+**Failed attempt.** A fence that ignored the first position of a generation passed the test, but 1 of the first 3 runs with real processes still failed.
+
+**Cost.** Such a repetition takes 5 s longer. After a longer election it still fails safely, and must be repeated.
 
 **Tests.** `TheFenceOfAFailedRecoveryDoesNotSupersedeItsRepetition`.

@@ -229,6 +229,20 @@ class RecoveryPlanner {
 
   bool has_unidentified_replica() const { return has_unidentified_replica_; }
 
+  // Whether an unfinished recovery has recorded a shard's generation that may be about to reach its
+  // witnesses. Its positions would exceed the `position_limit` in `plan`.
+  bool has_starting_shard(const RecoveryPlan& plan) const {
+    const auto history = histories_.find(0);
+    return history != histories_.end() &&
+           history->second.phase() == proto::RECOVERY_PHASE_RECONCILING &&
+           std::ranges::any_of(plan.groups, [this](const RecoveredGroup& group) {
+             const uint32_t generation =
+                 raft::get_generation(layouts_.at(group.id.value).layout_version());
+             return group.id != ShardId() && generation != 0 && group.position_limit &&
+                    *group.position_limit <= raft::get_first_index(generation);
+           });
+  }
+
  private:
   void observe_index(uint64_t index) {
     last_generation_ = std::max(last_generation_, raft::get_generation(index));
@@ -626,12 +640,14 @@ class RecoveryPlanner {
 };
 
 // A cluster group on blank disks may be forming, and still lack its identity or a shard's nodes.
+// The shards of a recovery that has just failed may still be electing their leaders.
 Task<Result<RecoveryPlan>> plan_recovery(Context context, const MetadataBackup* backup,
                                          bool is_restore) {
   RecoveryPlanner planner(context, backup, is_restore);
   CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await planner.make_plan());
   if (std::ranges::count(plan.groups, RecoverySource::kNone, &RecoveredGroup::source) == 0 &&
-      (backup == nullptr || !planner.has_unidentified_replica())) {
+      (backup == nullptr || !planner.has_unidentified_replica()) &&
+      !planner.has_starting_shard(plan)) {
     co_return plan;
   }
   co_await sleep_for(kRegistrationDelay);

@@ -30,11 +30,7 @@ class GenerationFence {
     co_await calls.join();
     uint64_t last_position = 0;
     for (const auto& [node, position] : positions_) {
-      // The fence of an earlier recovery may have stored its first position, which is no change.
-      if (position < first_position_ &&
-          position != raft::get_first_index(raft::get_generation(position))) {
-        last_position = std::max(last_position, position);
-      }
+      last_position = std::max(last_position, position < first_position_ ? position : 0);
     }
     if (last_position > position_limit) {
       group_.supersede_generation(generation_, last_position);

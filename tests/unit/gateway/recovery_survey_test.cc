@@ -118,9 +118,7 @@ TEST_F(RecoverySurveyTest, TheFenceOfAFailedRecoveryDoesNotSupersedeItsRepetitio
   ASSERT_FALSE(try_recover_from_backup());
 
   const RecoveryPlan plan = execute(plan_forced_quorum, &backup);
-  ASSERT_THAT(plan.groups.at(1).position_limit,
-              testing::Optional(testing::Lt(raft::get_first_index(1))));
-  run_for(5s);
+  run_for(5s);  // The operator reads the plan.
   execute(execute_recovery, plan);
   EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));
 }

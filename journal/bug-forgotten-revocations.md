@@ -9,5 +9,4 @@ them before it listens.
 
 **Test.** `test_restarted_metadata_node_refuses_a_revoked_credential` in `test_credentials.py`.
 
-**Cost.** One checkpoint on each metadata node for each revocation. `credentials revoke` does not wait for it, which
-`CompletedRevocationSurvivesAPowerLoss` shows as an expected failure.
+**Cost.** One checkpoint on each metadata node for each revocation.

@@ -4,7 +4,6 @@ A model that wrote none of these changes compared each test with its predecessor
 
 | Change | Verdict |
 |---|---|
-| `test_restarted_metadata_node_refuses_a_revoked_credential` waits until the disk has the revocation. | Weaker: `credentials revoke` does not wait for that. `CompletedRevocationSurvivesAPowerLoss` keeps the case as an expected failure. |
 | A resize while a migration's destination waits must be refused. | As strict against `EIO`, but it no longer requires that the disk grows. `test_disk_grows_during_a_migration[waiting]` keeps that as an expected failure. |
 | The dirty bitmap after a flattening has a snapshot between its two. | Weaker: adjacent snapshots were no longer compared. Restored. |
 | The CPU time of snapshot commands became a count of comparisons. | Weaker: it searched the index itself, not through the commands. It now fails with a scan in `find_snapshot`. |

@@ -8,8 +8,8 @@
 namespace caldera::management {
 
 struct CredentialReport {
-  Identity identity;  // From the TLS handshake, so a node cannot misreport it.
-  Revocations revocations;
+  Identity identity;        // From the TLS handshake, so a node cannot misreport it.
+  Revocations revocations;  // For a node with a disk, only those that it has stored.
 };
 
 // Fetches statistics from many nodes concurrently. A call fails at once if the cluster considers
@@ -28,7 +28,8 @@ class StatisticsClient {
   static constexpr size_t kMaxConcurrentCallCount = 128;
 
   template <typename Request, typename Response>
-  Task<Result<Response>> call_node(const NodeInfo& node, rpc::Method<Request, Response> method);
+  Task<Result<Response>> call_node(const NodeInfo& node, rpc::Method<Request, Response> method,
+                                   Request request = {});
 
   rpc::Client& rpc_;
   Duration query_timeout_;

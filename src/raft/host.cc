@@ -1,5 +1,6 @@
 #include "raft/host.h"
 
+#include "base/protobuf.h"
 #include "raft/hosted_group.h"
 #include "raft/methods.h"
 #include "rpc/server.h"
@@ -42,6 +43,9 @@ class SharedLogHost final : public Host {
     });
     server.handle(kDeclareLost, [this](proto::LostReplicas replicas) {
       return declare_lost(std::move(replicas));
+    });
+    server.set_stored_revocations_getter([this] {
+      return parse_message<rpc::proto::RevocationList>(to_bytes(store_->get_revocations()));
     });
   }
 

@@ -84,7 +84,7 @@ class Store {
 
   // Starts a checkpoint that holds `revocations`, unless they are unchanged.
   void store_revocations(std::string revocations);
-  const std::string& get_revocations() const { return revocations_; }
+  const std::string& get_revocations() const { return durable_revocations_; }
 
   // Ends all activity, so that clients can be destroyed.
   void stop() {

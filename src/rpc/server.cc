@@ -26,8 +26,12 @@ Task<Result<proto::GetCountersResponse>> get_counters(proto::GetCountersRequest 
   co_return response;
 }
 
-Task<Result<proto::RevocationList>> get_revocations(const Network& network) {
-  co_return encode_revocations(network.get_revocations());
+Task<Result<proto::RevocationList>> get_revocations(const ServerState& server,
+                                                    bool omits_unstored) {
+  if (omits_unstored && server.get_stored_revocations) {
+    co_return server.get_stored_revocations();
+  }
+  co_return encode_revocations(server.network.get_revocations());
 }
 
 Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream) {
@@ -67,8 +71,8 @@ Server::Server(Runtime runtime, ServerOptions options)
           .options = options,
           .request_bytes = std::make_shared<Semaphore>(options.max_request_bytes)}) {
   handle(kGetCounters, get_counters);
-  handle(kGetRevocations, [this](const proto::GetRevocationsRequest& /*request*/) {
-    return get_revocations(state_->network);
+  handle(kGetRevocations, [this](const proto::GetRevocationsRequest& request) {
+    return get_revocations(*state_, request.omits_unstored());
   });
   // The echo of a padded request tests large packets in both directions.
   handle(RawMethod{kPing.id}, [](const IncomingMessage& request, Responder responder) {
@@ -78,6 +82,10 @@ Server::Server(Runtime runtime, ServerOptions options)
 }
 
 Server::~Server() = default;
+
+void Server::set_stored_revocations_getter(std::function<Result<proto::RevocationList>()> getter) {
+  state_->get_stored_revocations = std::move(getter);
+}
 
 Status Server::listen(const Address& address) {
   CALDERA_ASSERT(state_->listener == nullptr);

@@ -10,6 +10,7 @@
 #include "base/format_version.h"
 #include "rpc/method.h"
 #include "rpc/responder.h"
+#include "rpc/rpc.pb.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
@@ -68,6 +69,9 @@ class Server {
 
   // The bound address. Requires a successful listen().
   Address get_address() const;
+
+  // For a node with a disk. `getter` returns the revocations that survive a power loss.
+  void set_stored_revocations_getter(std::function<Result<proto::RevocationList>()> getter);
 
   // Registers the only handler of `method`. `handler` has one of these signatures:
   //   Task<Result<Reply<Response>>>(Received<Request>)

@@ -23,7 +23,8 @@ struct ServerState {
   Network& network;
   ServerOptions options;
   std::shared_ptr<Semaphore> request_bytes;
-  std::vector<std::unique_ptr<ServedMethod>> methods;  // Indexed by identifier.
+  std::vector<std::unique_ptr<ServedMethod>> methods;                     // Indexed by identifier.
+  std::function<Result<proto::RevocationList>()> get_stored_revocations;  // Optional.
   std::unique_ptr<Listener> listener;
   TaskScope handlers;
   TaskScope connections;

@@ -3,12 +3,12 @@
 namespace caldera::storage {
 namespace {
 
-std::string encode_cluster_records(const StoreState& state, FormatVersion version) {
+std::string encode_cluster_records(const StoreState& state, bool stores_revocations) {
   std::string records;
   for (const auto& [group, position] : state.index.get_history_positions()) {
     records += encode_history_record(group, position);
   }
-  if (std::max(version, state.log->get_format_version()) >= kFormatVersion2) {
+  if (stores_revocations) {
     records += encode_revocation_record(state.revocations);
   }
   return records;
@@ -43,10 +43,13 @@ Task<Status> write_checkpoint(StoreState& state) {
   wal::Checkpoint checkpoint{.header = encode_identity(state.identity),
                              .replay_position = state.log->start_checkpoint(),
                              .format_version = state.cluster_format_version};
+  const bool stores_revocations =
+      std::max(checkpoint.format_version, state.log->get_format_version()) >= kFormatVersion2;
+  Revocations revocations = stores_revocations ? state.revocations : Revocations();
   wal::Blob& blob = checkpoint.blobs.emplace_back();
   CO_RETURN_IF_ERROR(co_await write_fragment_records(
       state, state.index.get_chunks(), blob,
-      state.encode_scrub_progress() + encode_cluster_records(state, checkpoint.format_version)));
+      state.encode_scrub_progress() + encode_cluster_records(state, stores_revocations)));
   CO_RETURN_IF_ERROR(co_await write_fragment_records(state, state.index.get_segments(), blob));
   std::vector<uint64_t> retained_zones;
   for (const auto& [zone_index, allocation] : state.log->get_zones().get_allocations()) {
@@ -54,7 +57,10 @@ Task<Status> write_checkpoint(StoreState& state) {
       retained_zones.push_back(zone_index);
     }
   }
-  co_return co_await state.log->commit_checkpoint(std::move(checkpoint), std::move(retained_zones));
+  CO_RETURN_IF_ERROR(
+      co_await state.log->commit_checkpoint(std::move(checkpoint), std::move(retained_zones)));
+  state.durable_revocations = std::move(revocations);
+  co_return Status();
 }
 
 }  // namespace caldera::storage

@@ -324,7 +324,7 @@ Status FragmentStore::check_node(NodeId requested_node) const {
 }
 
 Task<Status> FragmentStore::store_revocations(Revocations revocations) {
-  if (state_->revocations.includes(revocations)) {
+  if (state_->durable_revocations.includes(revocations)) {
     co_return Status();
   }
   state_->revocations.merge(revocations);

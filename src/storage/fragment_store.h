@@ -95,9 +95,9 @@ class FragmentStore {
   // `is_urgent`, the record waits briefly to share the flush of an append.
   Task<Status> store_history_position(ShardId group, uint64_t position, bool is_urgent);
 
-  // Writes a checkpoint if `revocations` has grown. After a failure, the next one stores them.
+  // Writes a checkpoint unless the disk has all of `revocations`.
   Task<Status> store_revocations(Revocations revocations);
-  const Revocations& get_revocations() const { return state_->revocations; }
+  const Revocations& get_revocations() const { return state_->durable_revocations; }
 
   void set_observers(Observers observers) { observers_ = std::move(observers); }
   Task<Error> wait_for_failure() { return state_->log->wait_for_failure(); }

@@ -77,7 +77,7 @@ Task<Status> recover_state(StoreState& state) {
                         return apply_records(replay, position, records);
                       }));
   state.scrub_progress = replay.scrub_progress;
-  state.revocations = std::move(replay.revocations);
+  state.durable_revocations = state.revocations = std::move(replay.revocations);
   const size_t dropped_count = claim_fragments(state, replay.chunk_order);
   if (outcome == wal::ReplayOutcome::kComplete && dropped_count == 0) {
     co_return Status();

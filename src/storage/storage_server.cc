@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "base/duration_histogram.h"
 #include "protocol/history_methods.h"
+#include "rpc/revocation_list.h"
 #include "storage/history_witness.h"
 
 namespace caldera::storage {
@@ -48,6 +49,8 @@ StorageServer::StorageServer(Runtime runtime, FragmentStore& store)
   server_.handle(methods::kClaimHistory, std::bind_front(&StorageServer::handle_claim, this));
   server_.handle(methods::kVerify, std::bind_front(&StorageServer::handle_verify, this));
   server_.handle(methods::kListFragments, std::bind_front(&StorageServer::handle_list, this));
+  server_.set_stored_revocations_getter(
+      [this] { return rpc::encode_revocations(store_.get_revocations()); });
 }
 
 void StorageServer::handle_append(const rpc::IncomingMessage& request, rpc::Responder responder) {

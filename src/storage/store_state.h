@@ -30,7 +30,8 @@ struct StoreState {
   std::unique_ptr<wal::Log> log;
   FragmentIndex index;
   NodeIdentity identity;
-  Revocations revocations;
+  Revocations revocations;  // For the next checkpoint.
+  Revocations durable_revocations;
   FormatVersion cluster_format_version = kFormatVersion1;  // The next checkpoint adopts it.
   std::optional<ScrubProgress> scrub_progress;
   IoPacer pacer;

@@ -144,8 +144,6 @@ def test_restarted_metadata_node_refuses_a_revoked_credential(start_cluster) -> 
     directory = cluster.directory / "credentials"
     cluster.run("credentials", "create", "leaked", "--role=admin", "--dir", directory)
     cluster.run("credentials", "revoke", directory / "leaked.pem", "--force", "--yes")
-    log_path = cluster.directory / "logs/metadata-7.log"
-    wait_until(lambda: "raft_revocations_stored" in log_path.read_text(), "the disk has it")
     with drop_packets(cluster, ["metadata-7"], cluster.get_node_names("metadata")[:7]):
         cluster.kill_nodes("metadata-7")
         cluster.start_nodes("metadata-7")

@@ -2,9 +2,6 @@
 // expectation in EXPECT_NONFATAL_FAILURE fails, and a fix removes that wrapper.
 #include <gtest/gtest-spi.h>
 
-#include "management/credentials.h"
-#include "rpc/builtin_methods.h"
-#include "rpc/revocation_list.h"
 #include "unit/gateway/fault_fixture.h"
 #include "unit/gateway/grown_cluster_fixture.h"
 
@@ -76,40 +73,6 @@ TEST_F(GrownClusterKnownIssueTest, RestartedShardServesWithoutTheClusterGroup) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.has_value()), "reply");
   apply_to_nodes({0, 1, 2}, &Process::restart);
   EXPECT_TRUE(wait_for_reply(reply));
-}
-
-Task<Result<Revocations>> load_revocations(management::Context context, Address address) {
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await context.cluster.get_rpc().call(address, rpc::kGetRevocations, {}, {},
-                                                              {.timeout = 5s}));
-  co_return rpc::decode_revocations(response.body);
-}
-
-TEST_F(GrownClusterKnownIssueTest, CompletedRevocationSurvivesAPowerLoss) {
-  start_small_cluster();
-  simulation::Node& node = cluster->get_node(NodeRole::kMetadata, 6);
-  const Revocations stored{.serial_numbers = {1}};
-  const Revocations recent{.serial_numbers = {2}};
-  const auto is_enforced = [&](const Revocations& revocations) {
-    const auto response = run(load_revocations(cluster->make_context(), get_address(6)));
-    return response.value().includes(revocations);
-  };
-  reconfigure_node(6, get_address(6), {get_address(0), get_address(1), get_address(2)});
-  run_for(10s);
-  execute(management::revoke_credentials, stored, /*is_forced=*/true);
-  run_for(30s);
-  node.disk->set_latency(10s, 10s);
-  execute(management::revoke_credentials, recent, /*is_forced=*/true);
-  ASSERT_TRUE(is_enforced(recent));
-  node.process.lose_power();
-  apply_to_nodes({0, 1, 2, 3, 4, 5}, &Process::crash);
-  node.disk->set_latency(1ms, 1ms);
-  node.process.restart();
-  run_for(30s);
-  restart_client();
-  ASSERT_TRUE(is_enforced(stored));
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_enforced(recent)), "is_enforced");
 }
 
 }  // namespace

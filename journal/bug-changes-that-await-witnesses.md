@@ -6,4 +6,4 @@
 - **Fix:** A shard answers these steps once its running witnesses have stored them, and names its position if those are too few. The operation finishes, and records the positions with its outcome. Each response to its request, from any leader, first waits until 4 witnesses have stored them, and is "outcome unknown" if a shard has lost one. A run waits in the same way after its deletions.
 - **Rejected:** Waiting only for the cluster group's witnesses, or for a shard's current position, would acknowledge a change that a rollback of that shard alone has undone.
 - **Tests:** `UnwitnessedOperationsTest` and `test_pending_changes.py`. `RollbackWitnessesTest.ChangesOfDataWaitForFourWitnesses` shows that the protection stays.
-- **Cost:** One RPC method, and a field of `finish_operation` and of outcomes, which is written only in such an outage. A cluster leader of 0.2.0 does not wait for 4 witnesses. If only a shard's disks roll back before an operation is acknowledged, the cluster group no longer repeats its step there, as for a creation or a deletion.
+- **Cost:** One RPC method, and a field of `finish_operation` and of outcomes, which is written only in such an outage. If only a shard's disks roll back before an operation is acknowledged, the cluster group no longer repeats its step there, as for a creation or a deletion.

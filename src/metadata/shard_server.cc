@@ -34,15 +34,15 @@ constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetS
 // refer to other data, or later requests could destroy data that the change preserves.
 constexpr std::array kDataChangeMethods{
     methods::kCreateSnapshots.id, methods::kCreateSnapshotSet.id, methods::kProtectVolumes.id,
-    methods::kResizeVolumes.id,   methods::kRollbackVolumes.id,   methods::kWaitForWitnesses.id};
+    methods::kRenameVolumes.id,   methods::kResizeVolumes.id,     methods::kResolveSnapshots.id,
+    methods::kRollbackVolumes.id, methods::kWaitForWitnesses.id};
 
-// The other management changes. They must succeed without storage nodes, or are steps of the
-// cluster group: see protocol/unwitnessed_changes.h.
+// The other management changes. They must succeed without storage nodes.
 constexpr std::array kOtherChangeMethods{
     methods::kAttach.id,          methods::kCloseRequests.id,     methods::kCreateVolumes.id,
     methods::kDeleteSnapshots.id, methods::kDeleteSnapshotSet.id, methods::kDeleteVolumes.id,
     methods::kDetach.id,          methods::kFlattenVolumes.id,    methods::kMoveAttachments.id,
-    methods::kRenameVolumes.id,   methods::kResolveSnapshots.id,  methods::kSetVolumeLimits.id};
+    methods::kSetVolumeLimits.id};
 
 // Returns std::nullopt unless `method_id` is a management change.
 template <typename Request>
@@ -53,8 +53,8 @@ std::optional<WitnessRequirement> find_witness_requirement(uint16_t method_id,
       return WitnessRequirement::kRunning;
     }
   }
-  if constexpr (std::same_as<Request, proto::CreateSnapshotSetRequest>) {
-    if (request.has_run()) {
+  if constexpr (requires { request.defers_witness_wait(); }) {
+    if (request.defers_witness_wait()) {
       return WitnessRequirement::kRunning;
     }
   }
@@ -200,6 +200,9 @@ void ShardServer::route_method(rpc::Method<Request, Response> method, Handler ha
           }
         }
         const auto requirement = find_witness_requirement(method.id, request);
+        if constexpr (requires { request.defers_witness_wait(); }) {
+          request.clear_defers_witness_wait();  // It is no part of the log entry.
+        }
         Task<Result<Response>> task = std::invoke(handler, **shard, std::move(request));
         return requirement ? answer_when_witnessed(**shard, std::move(task), *requirement)
                            : std::move(task);

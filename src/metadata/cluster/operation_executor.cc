@@ -112,6 +112,7 @@ class OperationStep {
 
   Task<Result<Refusals>> rename_volume() {
     proto::RenameVolumesRequest prototype;
+    prototype.set_defers_witness_wait(true);
     prototype.set_operation(operation_.id());
     prototype.set_request_id(request_.request_id());
     return call_shards(context_.cluster, operation_, methods::kRenameVolumes, std::move(prototype),

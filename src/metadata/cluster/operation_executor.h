@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/cluster/cluster_context.h"
+#include "metadata/recovery/witness_wait.h"
 
 namespace caldera {
 

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "base/log.h"
+#include "metadata/recovery/witness_wait.h"
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/staggered_calls.h"
 #include "protocol/trash_name.h"
@@ -18,6 +19,7 @@ proto::CreateSnapshotSetRequest make_creation_request(const proto::SnapshotSched
   request.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
   request.set_volume_prefix(schedule.settings().volume_prefix());
   *request.mutable_run() = schedule.last_run();
+  request.set_defers_witness_wait(true);
   return request;
 }
 

@@ -70,6 +70,7 @@ Task<Status> advance_snapshot_operation(const ClusterContext& context,
     co_return co_await run_attempt(context, std::move(operation));
   }
   proto::ResolveSnapshotsRequest resolution;
+  resolution.set_defers_witness_wait(true);
   resolution.set_publishes(!operation.has_abort_reason());
   CO_ASSIGN_OR_RETURN(
       const Refusals refusals,

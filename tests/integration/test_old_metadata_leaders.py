@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import MIB, Cluster
-from harness.known_issue import check_promise, expect_failure
 from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 
@@ -34,15 +33,13 @@ def try_rename(cluster, timeout_seconds):
                        expected_status=None).returncode == 0
 
 
-@expect_failure("a cluster leader of 0.2.0 ignores a shard's unwitnessed position")
 def test_rename_waits_for_witnesses_under_an_old_cluster_leader(scratch_directory):
     with run_release("0.2.0", scratch_directory, **SMALL_CLUSTER) as old:
         new = upgrade_before_outage(old, ["metadata-1", "metadata-2"])
 
-        check_promise(not try_rename(new, 4), "the rename was acknowledged with 3 witnesses")
+        assert not try_rename(new, 4), "the rename was acknowledged with 3 witnesses"
 
 
-@expect_failure("a shard leader of 0.2.0 cannot confirm that a position is witnessed")
 def test_waiting_rename_ends_under_an_old_shard_leader(scratch_directory):
     with run_release("0.2.0", scratch_directory, **SMALL_CLUSTER | {"metadata_nodes": 7}) as old:
         new = upgrade_before_outage(old, ["metadata-0", "metadata-1"])
@@ -52,10 +49,9 @@ def test_waiting_rename_ends_under_an_old_shard_leader(scratch_directory):
             new.kill_nodes("metadata-1")
             new.start_nodes(*new.get_node_names("storage")[3:])
 
-        check_promise(is_renamed.result(), "the rename failed after the storage nodes' return")
+        assert is_renamed.result(), "the rename failed after the storage nodes' return"
 
 
-@expect_failure("a shard leader of 0.2.0 does not say whether a volume may have clones")
 def test_usage_lists_dependents_under_an_old_shard_leader(scratch_directory):
     with run_release("0.2.0", scratch_directory, **SMALL_CLUSTER) as old:
         old.run("volume", "create", "image", "--size", MIB)
@@ -63,4 +59,4 @@ def test_usage_lists_dependents_under_an_old_shard_leader(scratch_directory):
         old.run("volume", "clone", "image@first", "vm")
 
         usage = Cluster(old.directory).run_json("volume", "usage", "image")[0]
-        check_promise(usage["dependents"] == ["vm"], "the clone is not listed")
+        assert usage["dependents"] == ["vm"], "the clone is not listed"

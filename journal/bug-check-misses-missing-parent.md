@@ -7,10 +7,10 @@
 **Cause.** Both looked only for parents that a recovery had severed.
 
 **Fix.** `check` verifies that each clone's parent version exists, and names every volume and snapshot that inherits from a missing one.
-It lists no byte ranges for them.
+It lists no byte ranges for them. For `status`, each shard lists the parent versions that it needs and those that it pins. `status`
+verifies only the parents without a pin, because the shards answer at different times. A leader of 0.2.0 has no such lists, so its
+parents are all verified, from format version 2 on, and a timeout is then only a warning.
 
-**Test.** `SecondRecoveryTest.CheckReportsAMissingParent`, which sends the unpin itself.
+**Tests.** `SecondRecoveryTest.CheckReportsAMissingParent` and `StatusReportsAMissingParent`, which send the unpin themselves.
 
-**Cost.** One listing of each shard's clones, and one query for each parent version.
-
-**What remains.** `status` sums counters of single shards, and no shard knows of this state: `SecondRecoveryTest.KnownIssueOfStatusWithAMissingParent`.
+**Cost.** For `check`, one listing of each shard's clones, and one query for each parent version. For `status`, one scan of each shard's maps and pins.

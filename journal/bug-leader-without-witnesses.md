@@ -14,6 +14,6 @@ Found by a model testing the clients, in two forms.
 
 **Fix.** The leader first asks the successor to query them (`ProbeWitnesses`). If the witnesses have failed, no node passes, whatever the timeouts.
 
-**What remains.** Only the leader's log names a follower that is cut from the storage nodes. A node of 0.2.0 is not asked.
+**What remains.** A node of 0.2.0 is not asked.
 
 **Tests.** `LeadershipReturnsOnlyToANodeThatCanPublish`, `AClusterLeaderStaysUntilFailedWitnessesCountAsDown`.

@@ -25,11 +25,7 @@ std::string format_names(const std::set<std::string>& names) {
 
 Task<Status> add_if_answering(Context context, std::string address,
                               std::set<std::string>& addresses) {
-  CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
-  CO_RETURN_IF_ERROR(co_await context.cluster.get_rpc().call(
-      parsed, rpc::kPing, {}, {},
-      {.timeout = std::min(kPingTimeout, context.deadline - get_time()),
-       .lane = rpc::Lane::kControl}));
+  CO_RETURN_IF_ERROR(co_await ping_node(context, address));
   addresses.insert(std::move(address));
   co_return Status();
 }
@@ -59,6 +55,15 @@ void assess_cut_replicas(const ClusterReports& reports, ClusterStatus& status) {
 }
 
 }  // namespace
+
+Task<Status> ping_node(Context context, std::string address) {
+  CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+  CO_RETURN_IF_ERROR(co_await context.cluster.get_rpc().call(
+      parsed, rpc::kPing, {}, {},
+      {.timeout = std::min(kPingTimeout, context.deadline - get_time()),
+       .lane = rpc::Lane::kControl}));
+  co_return Status();
+}
 
 Task<std::set<std::string>> find_cut_replicas(Context context, const ClusterReports& reports) {
   std::set<std::string> unreachable_addresses;

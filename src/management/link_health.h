@@ -4,6 +4,9 @@
 
 namespace caldera::management {
 
+// Sends one ping with a short timeout.
+Task<Status> ping_node(Context context, std::string address);
+
 // Returns the addresses of the voters that their leader cannot reach, although they send heartbeats
 // and answer this process.
 Task<std::set<std::string>> find_cut_replicas(Context context, const ClusterReports& reports);

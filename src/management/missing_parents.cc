@@ -24,20 +24,40 @@ Task<Result<proto::MapHeader>> load_header(Context context, ShardId shard, MapId
   co_return header;
 }
 
+std::set<MapReference> list_pinned_versions(const ClusterReports& reports) {
+  std::set<MapReference> pinned_versions;
+  for (const proto::ShardStatistics& shard : reports.shards) {
+    for (const proto::MapReference& version : shard.parents().pinned()) {
+      pinned_versions.insert(from_proto(version));
+    }
+  }
+  return pinned_versions;
+}
+
+bool has_unpinned_parent(const ClusterReports& reports,
+                         const std::set<MapReference>& pinned_versions) {
+  return std::ranges::any_of(reports.shards, [&](const proto::ShardStatistics& shard) {
+    return std::ranges::any_of(shard.parents().required(), [&](const proto::MapReference& parent) {
+      return !pinned_versions.contains(from_proto(parent));
+    });
+  });
+}
+
 }  // namespace
 
-Task<Result<std::set<MapKey>>> find_maps_with_missing_parent(Context context) {
+Task<Result<std::set<MapKey>>> find_maps_with_missing_parent(
+    Context context, std::set<MapReference> known_versions) {
   std::map<MapReference, std::vector<MapKey>> children_by_parent;
-  for (const ShardId shard : context.cluster.get_shards()) {
-    CO_RETURN_IF_ERROR(
-        co_await read_pages(context, shard, methods::kListLinks, {}, [&](const auto& page) {
-          for (const proto::ParentLink& link : page.links()) {
-            if (const MapReference parent = from_proto(link.parent()); !parent.is_severed()) {
-              children_by_parent[parent].emplace_back(shard, MapId(link.map()));
-            }
-          }
-        }));
-  }
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+    return read_pages(context, shard, methods::kListLinks, {}, [&, shard](const auto& page) {
+      for (const proto::ParentLink& link : page.links()) {
+        if (const MapReference parent = from_proto(link.parent());
+            !parent.is_severed() && !known_versions.contains(parent)) {
+          children_by_parent[parent].emplace_back(shard, MapId(link.map()));
+        }
+      }
+    });
+  }));
   std::set<MapKey> maps;
   for (const auto& [parent, children] : children_by_parent) {
     CO_ASSIGN_OR_RETURN(const auto header, co_await load_header(context, parent.shard, parent.map));
@@ -53,6 +73,38 @@ Task<Result<std::set<MapKey>>> find_maps_with_missing_parent(Context context) {
     }
   }
   co_return maps;
+}
+
+Task<> assess_missing_parents(Context context, const ClusterReports& reports,
+                              ClusterStatus& status) {
+  const std::set<MapReference> pinned_versions = list_pinned_versions(reports);
+  const bool has_all_lists =
+      std::ranges::all_of(reports.shards, &proto::ShardStatistics::has_parents);
+  // Format version 1 admits leaders of release 0.1.0, which lack methods::kListLinks.
+  const bool needs_verification = has_all_lists
+                                      ? has_unpinned_parent(reports, pinned_versions)
+                                      : reports.membership.format_version() >= kFormatVersion2;
+  if (status.health == Health::kUnavailable || !needs_verification) {
+    co_return;
+  }
+  // The shards have answered at different times, so the lists alone prove no loss.
+  context.deadline = std::min(context.deadline, get_time() + context.query_timeout);
+  const auto maps = co_await find_maps_with_missing_parent(context, pinned_versions);
+  if (!maps) {
+    std::string message = fmt::format(
+        "The parents of the clones could not be verified ({}). Run 'caldera check'.", maps.error());
+    if (has_all_lists) {
+      add_problem(status, Health::kDegraded, std::move(message));
+    } else {
+      status.warnings.push_back(std::move(message));  // Nothing indicates a loss.
+    }
+  } else if (!maps->empty()) {
+    status.tolerated_data_failure_count = 0;
+    add_problem(status, Health::kUnavailable,
+                fmt::format("Data is lost: {} clones inherit from a version that no longer exists. "
+                            "Run 'caldera check' to list the affected volumes and snapshots.",
+                            maps->size()));
+  }
 }
 
 }  // namespace caldera::management

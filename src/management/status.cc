@@ -7,9 +7,11 @@
 #include "management/history_status.h"
 #include "management/link_health.h"
 #include "management/membership.h"
+#include "management/missing_parents.h"
 #include "management/queries.h"
 #include "management/quorum_diagnosis.h"
 #include "management/requests.h"
+#include "management/witness_links.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
 #include "protocol/snapshot_set_methods.h"
@@ -33,6 +35,7 @@ Task<Status> load_group_reports(Context context, const proto::GroupLayout& layou
   if (layout.id() != 0) {
     proto::GetShardStatisticsRequest request = make_statistics_request(reports.membership);
     request.set_shard(layout.id());
+    request.set_lists_parents(true);
     CO_ASSIGN_OR_RETURN(proto::ShardStatistics statistics,
                         co_await query_group(context, ShardId(layout.id()), replicas,
                                              methods::kGetShardStatistics, request));
@@ -163,6 +166,8 @@ Task<ClusterStatus> get_status(Context context) {
   reports->metadata_problems = std::move(problems);
   ClusterStatus status = assess_health(*reports);
   co_await warn_of_skipped_snapshots(context, status);
+  co_await assess_missing_parents(context, *reports, status);
+  co_await assess_witness_links(context, *reports, status);
   status.format_version = reports->membership.format_version();
   if (status.format_version < kNewestFormatVersion) {
     status.warnings.push_back(fmt::format(

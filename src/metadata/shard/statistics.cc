@@ -1,8 +1,10 @@
 #include "metadata/shard/statistics.h"
 
 #include <algorithm>
+#include <set>
 
 #include "metadata/shard/table_scan.h"
+#include "protocol/map_types.h"
 
 namespace caldera {
 namespace {
@@ -84,6 +86,26 @@ proto::ShardStatistics get_counts(const ShardState& state) {
   return statistics;
 }
 
+proto::ShardStatistics::Parents list_parents(const ShardState& state) {
+  proto::ShardStatistics::Parents parents;
+  std::set<MapReference> required_versions;
+  for (const auto& [id, map] : state.maps) {
+    const std::optional<MapReference>& parent = map->parent;
+    if (parent && !parent->is_severed() && map->pin_owner != VolumeId() &&
+        required_versions.insert(*parent).second) {
+      *parents.add_required() = to_proto(*parent);
+    }
+  }
+  std::set<MapReference> pinned_versions;
+  for (const auto& [clone, pin] : state.pins) {
+    const MapReference version{state.shard, pin->map, pin->version};
+    if (pinned_versions.insert(version).second) {
+      *parents.add_pinned() = to_proto(version);
+    }
+  }
+  return parents;
+}
+
 }  // namespace
 
 Task<proto::ShardStatistics> collect_statistics(const ShardState& state, ClusterClient& cluster,
@@ -91,6 +113,9 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state, Cluster
                                                 const proto::GetShardStatisticsRequest& request,
                                                 size_t page_size) {
   proto::ShardStatistics statistics = get_counts(state);
+  if (request.lists_parents()) {
+    *statistics.mutable_parents() = list_parents(state);
+  }
   if (request.skips_maps()) {
     co_return statistics;
   }

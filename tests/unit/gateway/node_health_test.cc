@@ -47,6 +47,37 @@ TEST_F(NodeHealthTest, StatusReportsAHungDiskOfAShardLeader) {
   EXPECT_NE(get_status().health, Health::kOk);
 }
 
+TEST_F(NodeHealthTest, StatusNamesAFollowerThatIsCutFromTheStorageNodes) {
+  start_with_data({.metadata_node_count = 7});
+  run_for(1min);
+  ASSERT_EQ(get_status().health, Health::kOk);
+  const std::string follower = get_process(NodeRole::kMetadata, 6).get_name();
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    get_links().partition({follower}, {node->get_name()});
+  }
+  for (const Duration delay : {1s, 60s}) {
+    run_for(delay);
+    const management::ClusterStatus status = get_status();
+    EXPECT_EQ(status.health, Health::kDegraded);
+    EXPECT_THAT(status.problems,
+                ElementsAre(HasSubstr("cannot reach the storage nodes: " + follower + ".")));
+    EXPECT_EQ(status.tolerated_metadata_failure_count, 3);
+  }
+  get_links().heal();
+  run_for(5s);
+  EXPECT_EQ(get_status().health, Health::kOk);
+}
+
+TEST_F(NodeHealthTest, StatusAcceptsAFollowerWithSlowLinksToTheStorageNodes) {
+  start_with_data({.metadata_node_count = 7});
+  run_for(1min);
+  const std::string follower = get_process(NodeRole::kMetadata, 6).get_name();
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    get_links().set_link_delay(follower, node->get_name(), 600ms);
+  }
+  EXPECT_THAT(get_status().problems, testing::IsEmpty());
+}
+
 TEST_F(NodeHealthTest, NodeInARestartLoopIsRepaired) {
   start_with_data({});
   Process& process = find_node_with_data().process;

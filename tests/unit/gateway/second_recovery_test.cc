@@ -1,5 +1,4 @@
 // A shard's own disks return after its recovery from a backup, and before reclamation resumes.
-#include <gtest/gtest-spi.h>
 
 #include "management/flatten.h"
 #include "management/volume_groups.h"
@@ -80,6 +79,7 @@ class SecondRecoveryTest : public GrownClusterFixture {
   void release_parent_of_clone() {
     start_cluster_with_remote_shard();
     create_clone_of_deleted_volume();
+    ASSERT_EQ(get_status().health, Health::kOk);
     ASSERT_THAT(execute(check_cluster, {}).problems, testing::IsEmpty());
     ClusterClient& client = cluster->make_context().cluster;
     proto::UnpinSnapshotsRequest request;
@@ -252,9 +252,11 @@ TEST_F(SecondRecoveryTest, CheckReportsAMissingParent) {
               Contains(HasSubstr("'clone' may have unreadable blocks")));
 }
 
-TEST_F(SecondRecoveryTest, KnownIssueOfStatusWithAMissingParent) {
+TEST_F(SecondRecoveryTest, StatusReportsAMissingParent) {
   release_parent_of_clone();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status().health, Health::kOk), "health");
+  const ClusterStatus status = get_status();
+  EXPECT_EQ(status.health, Health::kUnavailable);
+  EXPECT_THAT(status.problems, Contains(HasSubstr("1 clones inherit from a version")));
 }
 
 TEST_F(SecondRecoveryTest, ReturnedVolumeRejoinsItsGroup) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 #include <queue>
+#include <utility>
 
 namespace caldera {
 namespace {
@@ -59,9 +60,11 @@ class Sweep {
   }
 
  private:
+  // A kUnknown entry has the lowest version that its lost page can contain, so it wins a tie.
   struct VersionOrder {
     bool operator()(const MapEntry* left, const MapEntry* right) const {
-      return left->version < right->version;
+      return std::pair(left->version, left->kind == EntryKind::kUnknown) <
+             std::pair(right->version, right->kind == EntryKind::kUnknown);
     }
   };
   using Layer = std::priority_queue<const MapEntry*, std::vector<const MapEntry*>, VersionOrder>;

@@ -17,6 +17,19 @@ MapEntry make_entry(uint64_t first_block, uint32_t block_count, uint64_t version
           .kind = kind};
 }
 
+TEST(EntryFlattenerTest, AnInheritedEntryDoesNotHideALostPageOfTheOldestRun) {
+  const MapEntry inherited{
+      .version = kInheritedVersion, .block_count = 30, .kind = EntryKind::kChunk};
+  const MapEntry unknown{.first_block = 10,
+                         .version = kInheritedVersion,
+                         .block_count = 10,
+                         .kind = EntryKind::kUnknown};
+  const auto entries = flatten_entries({inherited, unknown}, std::array{Version(9)});
+  ASSERT_EQ(entries.size(), 3);
+  EXPECT_EQ(entries[1].kind, EntryKind::kUnknown);
+  EXPECT_EQ(entries[1].block_count, unknown.block_count);
+}
+
 TEST(EntryFlattenerTest, PreservesEveryRetainedVersionAndNothingElse) {
   constexpr uint64_t kBlockCount = 100;
   for (uint64_t seed = 0; seed < 300; ++seed) {

@@ -6,6 +6,7 @@
 #include "blockmap/prefix_writer.h"
 #include "chunk/fragment_verification.h"
 #include "protocol/shard_methods.h"
+#include "protocol/space_policy.h"
 
 namespace caldera {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kDetachedEntryCount = 64 * 1024;
 constexpr size_t kRemovedEntriesPerYield = 192;
 constexpr size_t kReleasedItemsPerYield = 2048;
+// Outlasts the time for which a node counts as full after a rejection.
+constexpr Duration kNoSpaceRetryDelay = 2s;
 
 // `header` was loaded after `prefix` was committed, so it has every older snapshot.
 proto::DestageRequest make_request(const MapView& view, const TailPrefix& prefix,
@@ -115,6 +118,14 @@ Task<Status> write_and_publish(MapView& view, Session& session, TailPrefix prefi
 
 }  // namespace
 
+uint32_t get_relocatable_block_count(ObjectIo& io) {
+  const ClusterSpace space = io.nodes.get_space();
+  return space.get_total_bytes() == 0
+             ? kMaxChunkBlockCount
+             : compute_relocation_budget(space, io.cluster.get_storage_nodes().size())
+                   .chunk_block_count;
+}
+
 Task<Status> destage_prefix(MapView& view, Session& session, TailPrefix prefix,
                             const IoJobRunner& run_job) {
   CALDERA_ASSERT(prefix.base_version == view.get_tail().get_base_version() &&
@@ -136,10 +147,18 @@ Task<Status> destage_detached_map(ObjectIo& io, Session& session, MapId map) {
   CO_ASSIGN_OR_RETURN(const auto view,
                       co_await MapView::load_head(context, session.get_shard(), map));
   const IoJobRunner run_job = std::bind_front(run_io_job, std::ref(io));
+  uint64_t max_block_count = get_relocatable_block_count(io);
   while (!view->get_tail().get_items().empty()) {
     TailPrefix prefix = co_await copy_tail_prefix(view->get_tail(), view->get_range_block_count(),
-                                                  kDetachedEntryCount, kMaxChunkBlockCount);
-    CO_RETURN_IF_ERROR(co_await destage_prefix(*view, session, std::move(prefix), run_job));
+                                                  kDetachedEntryCount, max_block_count);
+    const uint64_t block_count = std::min<uint64_t>(prefix.items.size(), max_block_count);
+    const Status status = co_await destage_prefix(*view, session, std::move(prefix), run_job);
+    if (has_error(status, ErrorCode::kNoSpace) && block_count > kMinFittingBlockCount) {
+      max_block_count = std::max(block_count / 4, kMinFittingBlockCount);
+      co_await sleep_for(kNoSpaceRetryDelay);
+    } else {
+      CO_RETURN_IF_ERROR(status);
+    }
   }
   co_return Status();
 }

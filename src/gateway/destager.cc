@@ -21,7 +21,6 @@ constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
 constexpr size_t kMinPrefixEntryCount = 1024;
 constexpr size_t kMaxPrefixEntryCount = 32 * 1024;
 constexpr uint64_t kMinPrefixBlockLimit = 8 * kMiB / kBlockSize;
-constexpr uint64_t kMinFittingBlockCount = 64;
 // A rack's outage, or the end of a burst, makes all tails due at once. They get about 128 MiB/s.
 constexpr Duration kDeferrableTimePerEntry = 30us;
 constexpr Duration kDeferrableTimePerDestage = 2ms;
@@ -260,17 +259,12 @@ Task<TailPrefix> Destager::choose_prefix(const AttachmentLease& lease, bool is_d
 }
 
 // A destage frees its blocks only at its end, so it takes no more than writes can buffer meanwhile.
-// Its chunk must also be small enough for compaction to relocate it on full disks.
 uint32_t Destager::get_max_block_count() const {
   const auto headroom = static_cast<uint64_t>((1 - kStartPressure) *
                                               static_cast<double>(gateway_buffer_block_budget_));
-  const ClusterSpace space = context_.io.nodes.get_space();
-  const RelocationBudget budget =
-      space.get_total_bytes() == 0
-          ? RelocationBudget()
-          : compute_relocation_budget(space, context_.io.cluster.get_storage_nodes().size());
   return std::min<uint64_t>({options_.max_block_count, fitting_block_count_,
-                             budget.chunk_block_count, std::max(headroom, kMinPrefixBlockLimit)});
+                             get_relocatable_block_count(context_.io),
+                             std::max(headroom, kMinPrefixBlockLimit)});
 }
 
 Task<> Destager::run_destage(Entry& entry) {

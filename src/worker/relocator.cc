@@ -214,9 +214,11 @@ Task<Result<std::vector<Buffer>>> Relocator::read_blocks(std::span<const Extent*
 Task<Status> Relocator::write_chunk(Output& output) {
   std::vector<Buffer> blocks = std::exchange(output.unwritten_blocks, {});
   output.detached_block_count = 0;
-  // A salvage frees no space.
+  // The salvage of a chunk frees no space. That of pinned segments completes their destage.
+  const proto::SpaceClass salvage_class =
+      victims_.empty() ? proto::SPACE_CLASS_DESTAGE : proto::SPACE_CLASS_MOVE;
   const proto::SpaceClass space_class =
-      options_.is_salvage ? proto::SPACE_CLASS_MOVE : proto::SPACE_CLASS_RECLAIM;
+      options_.is_salvage ? salvage_class : proto::SPACE_CLASS_RECLAIM;
   const std::vector<MapEntry> entries = std::exchange(output.unwritten_entries, {});
   const auto list_sources = [&](SourceList& sources) {
     for (const MapEntry& entry : entries) {

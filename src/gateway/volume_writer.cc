@@ -413,11 +413,18 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
       position != open_patch_groups_.end() && position->second == group) {
     open_patch_groups_.erase(position);
   }
-  if (!old_data) {
+  // The last block is partial if the size is unaligned.
+  const bool replaces_block = std::ranges::any_of(group->patches, [&](const Patch& patch) {
+    return patch.offset == 0 &&
+           block * kBlockSize + patch.length >= volume_.get_description().size_bytes() &&
+           find_applied_entries(patch.origin.id, {block, block + 1}).empty();
+  });
+  if (!old_data && !(replaces_block && has_error(old_data, ErrorCode::kDataLost))) {
     group->result.set_value(std::unexpected(old_data.error()));
     co_return;
   }
-  const Buffer data = Buffer::copy_from(old_data->front().get_bytes());
+  const Buffer data = old_data ? Buffer::copy_from(old_data->front().get_bytes())
+                               : Buffer::allocate_zeroed(kBlockSize);
   for (const Patch& patch : group->patches) {
     if (!find_applied_entries(patch.origin.id, {block, block + 1}).empty()) {
       continue;

@@ -486,6 +486,26 @@ TEST_P(DamageTest, OverwritingALostJournalBlockReleasesItsSegment) {
   expect_full_recovery();
 }
 
+TEST_P(DamageTest, LostLastBlockOfAnUnalignedSizeCanBeOverwritten) {
+  ASSERT_TRUE(run(management::resize_volume(cluster->make_context(), kVolume, kMiB + 1024)));
+  const auto write_last_block = [&](uint32_t length, char value) {
+    return wait_for_reply(
+        start_request(connect(volume_uri), nbd::Command::kWrite, kMiB, length, value));
+  };
+  ASSERT_TRUE(write_last_block(1024, 'a'));
+  const Segment segment = from_proto(load_root().segments(0)).value();
+  get_process(NodeRole::kGateway).crash();
+  for (const uint32_t index : {0, 8, 9, 10}) {
+    damage_cell(segment, index, 0);
+  }
+  get_process(NodeRole::kGateway).restart();
+  EXPECT_FALSE(write_last_block(512, 'b'));
+  ASSERT_TRUE(write_last_block(1024, 'c'));
+  const Result<Buffer>& data =
+      wait_for_reply(start_request(connect(volume_uri), nbd::Command::kRead, kMiB, 1024));
+  EXPECT_EQ(to_string_view(data.value().get_bytes()), std::string(1024, 'c'));
+}
+
 TEST_P(DamageTest, RowsThatNeedADeadNodeBlockNeitherDestagingNorSalvage) {
   const Chunk chunk = write_chunk();
   const Segment segment = write_segment();

@@ -1,3 +1,4 @@
+#include "base/counters.h"
 #include "management/metadata_groups.h"
 #include "unit/gateway/fault_fixture.h"
 
@@ -9,7 +10,7 @@ using ManyShardsTest = FaultFixture;
 TEST_F(ManyShardsTest, NewShardsShareTheirQueriesAndServeOnceTheyHaveConverged) {
   constexpr uint32_t kShardCount = 64;
   start_cluster();
-  const uint64_t initial_count = get_counter("history_queries");
+  const uint64_t initial_count = read_counters()["history_queries"];
 
   ASSERT_TRUE(run(management::add_shards(cluster->make_context(), kShardCount)));
   ASSERT_TRUE(run(management::wait_until_groups_converged(cluster->make_context())));
@@ -19,7 +20,7 @@ TEST_F(ManyShardsTest, NewShardsShareTheirQueriesAndServeOnceTheyHaveConverged) 
     EXPECT_EQ(state, proto::HistoryStatus::STATE_CURRENT);
   }
   // One round for each new shard would be over 4,000 queries.
-  EXPECT_LT(get_counter("history_queries") - initial_count, kShardCount * kShardCount / 2);
+  EXPECT_LT(read_counters()["history_queries"] - initial_count, kShardCount * kShardCount / 2);
 }
 
 }  // namespace

@@ -248,9 +248,13 @@ Result<proto::Empty> resize_ranges(ShardState& state,
       replace_map(state, id, {state.shard, map_id, version}, request.range_block_count());
   // The gateway resolves an unanswered commit by the version that its next lease finds.
   map.version = map.destaged_version = std::max(version, kInheritedVersion);
-  map.epoch = state.maps.get(map_id).epoch;
+  const MapState& parent = state.maps.get(map_id);
+  map.epoch = parent.epoch;
+  map.last_commit_time = parent.last_commit_time;
+  map.commit_position = parent.commit_position;
+  map.data_commit_position = parent.data_commit_position;
   // Ranges never widen, so a chain has few such links. Users see only clones and rollbacks.
-  map.chain_depth = state.maps.get(map_id).chain_depth;
+  map.chain_depth = parent.chain_depth;
   return proto::Empty();
 }
 

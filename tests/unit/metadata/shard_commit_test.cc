@@ -16,6 +16,23 @@ class ShardCommitTest : public ShardMachineTest, public testing::WithParamInterf
 INSTANTIATE_TEST_SUITE_P(Versions, ShardCommitTest,
                          testing::Values(kFormatVersion1, kNewestFormatVersion));
 
+TEST_P(ShardCommitTest, ANarrowingKeepsTheTimeAndPositionOfTheLastCommit) {
+  Writer writer = open_volume(1);
+  ASSERT_EQ(commit_entries(writer, 1, {make_journal_entry(5, 0)}), kApplied);
+  activate_newest_format();
+  proto::shard_log::ResizeRanges request;
+  request.set_volume(1);
+  request.set_map(writer.map.value);
+  request.set_range_block_count(8);
+  ASSERT_TRUE(apply_command(commands::kResizeRanges, request));
+  const MapState& parent = get_map(writer);
+  const MapState& child = get_state().maps.get(get_state().volumes.get(VolumeId(1)).map);
+  ASSERT_NE(child.id, parent.id);
+  EXPECT_EQ(child.last_commit_time, parent.last_commit_time);
+  EXPECT_EQ(child.commit_position, parent.commit_position);
+  EXPECT_EQ(child.data_commit_position, parent.data_commit_position);
+}
+
 TEST_P(ShardCommitTest, AppendsEntriesAndReferencesTheirObjects) {
   Writer writer = open_volume(1);
   const Chunk chunk = make_chunk({writer.session, 2});

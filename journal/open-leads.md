@@ -18,6 +18,9 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Availability
 
+- A down node whose last report said that it is full may turn the wait for an eleventh host into `ENOSPC`.
+- A read may get a false `EIO` if two flattenings end during it (`prepare_retry`).
+- Of about 1,670 migrations with relay kills, four got `EPERM` for a reason that was not traced.
 - The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.

@@ -86,3 +86,17 @@ def test_disk_grows_during_a_migration(cluster, has_started):
 
         assert result.returncode == 0 or "migration" in result.stderr, result.stderr
         check_promise(get_disk_sizes(destination) == [32 * MIB], result.stderr)
+
+
+@expect_failure("only the top two nodes of a device are examined")
+def test_disk_below_a_filter_grows(cluster):
+    cluster.run("volume", "create", "data", "--size", 32 * MIB)
+    arguments = cluster.run("volume", "attach", "vm", "data", "--format=qemu").stdout.replace(
+        "-device virtio-blk-pci,drive=disk0",
+        "-object throttle-group,id=limits -blockdev driver=throttle,throttle-group=limits,"
+        "node-name=filter,file=disk0 -device virtio-blk-pci,drive=filter")
+    with run_qemu(arguments) as guest:
+        assert resize_guest(cluster, guest).returncode == 0
+
+        sizes = get_disk_sizes(guest)
+        check_promise(sizes == [32 * MIB] * 2, f"the disk sizes are {sizes}")

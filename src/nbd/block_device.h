@@ -84,8 +84,8 @@ class BlockDevice {
   }
 
   // Called with the header of each standard request. `pending_count` requests are unanswered,
-  // including this one unless it is a modification.
-  virtual void record_request(size_t /*pending_count*/) {}
+  // including this one unless it is a modification. A flush or an invalid request accesses no data.
+  virtual void record_request(size_t /*pending_count*/, bool /*accesses_data*/) {}
 
   // Called with the header of a valid modification, before its payload is received.
   virtual void record_modification_request() {}

@@ -28,11 +28,15 @@ class Relay::RemoteDevice final : public BlockDevice {
                .is_connected = true,
                .idle_socket = socket,
                .needs_claim = !info_.allows_multiple_connections} {
-    registration_ =
-        relay_.connected_guests_.emplace(guest_, GuestConnection{info_.size_bytes, socket});
+    registration_ = relay_.connected_guests_.emplace(
+        guest_, GuestConnection{info_.size_bytes, socket, state_.needs_claim});
     tasks_.spawn(client_->maintain_connection());  // A detach then needs --force.
     relay_.replace_lost_socket(guest_);
     const std::optional<Instant> idle_time = relay_.take_idle_time(guest_);
+    if (idle_time && state_.needs_claim && relay_.writers_.default_export_guests.contains(guest_)) {
+      relay_.paused_guests_.emplace(guest_, *idle_time);
+      may_be_paused_ = true;
+    }
     relay_.store_guest(guest_, state_);
     if (!info_.allows_multiple_connections) {
       claimant_.emplace(*client_, state_.version, idle_time, [this](uint64_t version) {
@@ -45,10 +49,7 @@ class Relay::RemoteDevice final : public BlockDevice {
   ~RemoteDevice() override {
     relay_.connected_guests_.erase(registration_);
     if (relay_.connected_guests_.contains(guest_) || relay_.lost_sockets_.contains(guest_)) {
-      const auto entry = relay_.writers_.open_guests.find(guest_);
-      if (entry != relay_.writers_.open_guests.end()) {
-        relay_.store_guest(guest_, entry->second);
-      }
+      relay_.refresh_guest(guest_);
     } else if (has_disconnected_) {
       relay_.remove_guest(guest_);
     } else {
@@ -67,7 +68,13 @@ class Relay::RemoteDevice final : public BlockDevice {
 
   const DeviceInfo& get_info() const override { return info_; }
 
-  void record_request(size_t pending_count) override {
+  void record_request(size_t pending_count, bool accesses_data) override {
+    if (may_be_paused_ && !accesses_data) {
+      return;  // QEMU also flushes the disks of a paused domain.
+    }
+    if (std::exchange(may_be_paused_, false)) {
+      tasks_.spawn(record_resumption());
+    }
     if (claimant_) {
       claimant_->record_request(pending_count);
     }
@@ -86,6 +93,12 @@ class Relay::RemoteDevice final : public BlockDevice {
   }
 
  private:
+  Task<> record_resumption() {
+    co_await sleep_for(RequestClock::kMaxResendDelay);
+    relay_.paused_guests_.erase(guest_);
+    relay_.refresh_guest(guest_);
+  }
+
   Task<> run_read(Operation operation) {
     Result<Buffer> data =
         co_await client_->call(Command::kRead, operation.get_offset(), operation.get_length());
@@ -135,6 +148,10 @@ class Relay::RemoteDevice final : public BlockDevice {
         writer_term_ = ++relay_.writer_term_;
       }
       co_await relay_.record_claim(guest_, is_accepted);
+      registration_->second.awaits_claim = !is_accepted;
+      if (guest_.process.empty()) {
+        relay_.refresh_guest(guest_);
+      }
     }
     is_claim_decided_ = true;
     co_return Status();
@@ -166,6 +183,7 @@ class Relay::RemoteDevice final : public BlockDevice {
   decltype(Relay::connected_guests_)::iterator registration_;
   bool has_disconnected_ = false;
   bool is_claim_decided_ = false;
+  bool may_be_paused_ = false;           // Until this connection's first access to data.
   std::optional<uint64_t> writer_term_;  // Absent unless the claim was accepted.
   Instant next_no_space_log_time_;
   TaskScope tasks_;
@@ -210,7 +228,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Relay::open_device(std::string proces
   uint64_t version = kUnstableVersion;
   if (writers_.open_guests.contains(new_guest)) {
     version = writers_.open_guests.at(new_guest).version;
-  } else if (!process.empty() && !client->has_flag(kExportCanMultiConn)) {
+  } else if (!client->has_flag(kExportCanMultiConn)) {
     version = co_await query_current_version(*client);
   }
   if (export_name.empty() && !process.empty()) {
@@ -276,7 +294,7 @@ void Relay::watch_inherited_guests(const GuestIdleCheck& is_idle) {
       lost_sockets_.emplace(guest, socket);
     }
     // The resent writes of the relay's own writer overtake no other client's.
-    if (guest != writers_.current) {
+    if (guest != writers_.current || guest.process.empty()) {
       inherited_guests_.emplace(guest, Instant());
       guest_watchers_.spawn(watch_guest(guest, state));
     }
@@ -287,7 +305,7 @@ void Relay::watch_inherited_guests(const GuestIdleCheck& is_idle) {
 // moment although it has a request.
 Task<> Relay::watch_guest(RelayWriters::Guest guest, RelayWriters::OpenGuest state) {
   const auto is_socket_idle = [&](uint32_t socket) { return is_idle_(guest.process, socket); };
-  while (state.idle_socket != 0 && inherited_guests_.contains(guest)) {
+  while (state.idle_socket != 0 && !state.may_hold_write && inherited_guests_.contains(guest)) {
     const Instant check_time = get_time();
     if (!std::ranges::all_of(state.sockets, is_socket_idle)) {
       co_return;
@@ -311,26 +329,40 @@ std::optional<Instant> Relay::take_idle_time(const RelayWriters::Guest& guest) {
     return inherited_guests_.at(guest);  // The write may be resent on the next connection.
   }
   const auto entry = inherited_guests_.extract(guest);
+  if (paused_guests_.contains(guest)) {
+    return paused_guests_.at(guest);
+  }
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
 void Relay::store_guest(const RelayWriters::Guest& guest, RelayWriters::OpenGuest state) {
-  if (guest.process.empty()) {
-    return;
-  }
+  state.may_hold_write = paused_guests_.contains(guest);
   state.sockets.clear();
   for (auto [entry, last] = connected_guests_.equal_range(guest); entry != last; ++entry) {
-    state.sockets.push_back(entry->second.socket);
+    if (!guest.process.empty() || entry->second.awaits_claim) {
+      state.sockets.push_back(entry->second.socket);
+    }
   }
   for (auto [entry, last] = lost_sockets_.equal_range(guest); entry != last; ++entry) {
     state.sockets.push_back(entry->second);
   }
-  writers_.open_guests[guest] = std::move(state);
+  if (guest.process.empty() && state.sockets.empty()) {
+    writers_.open_guests.erase(guest);
+  } else {
+    writers_.open_guests[guest] = std::move(state);
+  }
   std::ignore = try_store_writers();
+}
+
+void Relay::refresh_guest(const RelayWriters::Guest& guest) {
+  if (const auto entry = writers_.open_guests.find(guest); entry != writers_.open_guests.end()) {
+    store_guest(guest, entry->second);
+  }
 }
 
 // After DISC, the next connection of the process is a new client, and resends nothing.
 void Relay::remove_guest(const RelayWriters::Guest& guest) {
+  paused_guests_.erase(guest);
   size_t removed_count = writers_.displaced.erase(guest) +
                          writers_.default_export_guests.erase(guest) +
                          writers_.open_guests.erase(guest);
@@ -347,8 +379,18 @@ Status Relay::try_store_writers() {
   Status status = store_writers_(writers_);
   if (!status) {
     log_warning("relay writers not stored", {{"error", status.error()}});
+    if (!std::exchange(is_retrying_store_, true)) {
+      store_retry_.spawn(retry_store());
+    }
   }
   return status;
+}
+
+Task<> Relay::retry_store() {
+  while (is_retrying_store_) {
+    co_await sleep_for(kNoSpaceRetryDelay);
+    is_retrying_store_ = !store_writers_(writers_);
+  }
 }
 
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {

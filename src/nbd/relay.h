@@ -40,7 +40,8 @@ struct RelayWriters {
     bool is_connected = false;            // Stays set if the relay's process is killed.
     // The guest's end of its connection. 0 if it is unknown or closed, or after a write request.
     uint32_t idle_socket = 0;
-    bool needs_claim = false;  // False for a shared attachment and for a snapshot.
+    bool needs_claim = false;     // False for a shared attachment and for a snapshot.
+    bool may_hold_write = false;  // It may have a failed write, although it has reconnected.
     // The guest's ends of all its connections, including the lost ones. An online resize has two.
     std::vector<uint32_t> sockets;
   };
@@ -49,7 +50,10 @@ struct RelayWriters {
   std::set<Guest> displaced;
   // Those that asked for the empty export name. A reconnection must not move one to a later URI.
   std::set<Guest> default_export_guests;
-  std::map<Guest, OpenGuest> open_guests;  // Those that have not sent DISC.
+  // Those that have not sent DISC. The unknown processes of an export name share one entry, which
+  // has only their connections without an accepted claim.
+  std::map<Guest, OpenGuest> open_guests;
+  uint64_t first_relay_start_time = 0;  // In clock ticks since the boot. 0 if it is not set.
 };
 
 // May remove the guests that have exited.
@@ -95,6 +99,7 @@ class Relay {
   struct GuestConnection {
     uint64_t size_bytes = 0;
     uint32_t socket = 0;
+    bool awaits_claim = false;
   };
 
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(std::string process, uint32_t socket,
@@ -110,10 +115,13 @@ class Relay {
   void replace_lost_socket(const RelayWriters::Guest& guest);
   // Returns the last known idle time of `guest` if it may resend a first write.
   std::optional<Instant> take_idle_time(const RelayWriters::Guest& guest);
-  // Replaces `state.sockets` with the current ones.
+  // Replaces `state.sockets` and `state.may_hold_write` with the current values.
   void store_guest(const RelayWriters::Guest& guest, RelayWriters::OpenGuest state);
+  void refresh_guest(const RelayWriters::Guest& guest);  // Stores its entry again, if it has one.
   void remove_guest(const RelayWriters::Guest& guest);
+  // After a failure, it retries in the background.
   Status try_store_writers();
+  Task<> retry_store();
 
   Network& network_;
   RelayTargetFinder find_target_;
@@ -121,6 +129,9 @@ class Relay {
   RelayWritersStore store_writers_;
   // The open guests of an earlier process that have not reconnected, with their last idle times.
   std::map<RelayWriters::Guest, Instant> inherited_guests_;
+  // The reconnected default export guests that may have a failed write, with their last idle times.
+  // A libvirt domain resends that write only when it is resumed, on any of its connections.
+  std::map<RelayWriters::Guest, Instant> paused_guests_;
   // The guests' ends of the connections to an earlier process that they have not replaced.
   std::multimap<RelayWriters::Guest, uint32_t> lost_sockets_;
   GuestIdleCheck is_idle_;
@@ -129,6 +140,8 @@ class Relay {
   // A claim takes all units, and a write takes one.
   Semaphore write_lock_{UINT64_MAX};
   uint64_t writer_term_ = 0;  // Increases with each accepted claim.
+  bool is_retrying_store_ = false;
+  TaskScope store_retry_;
   TaskScope guest_watchers_;
 };
 

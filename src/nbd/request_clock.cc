@@ -5,8 +5,6 @@
 namespace caldera::nbd {
 namespace {
 
-// Counted from the connection's first request, since a guest can be stopped during its handshake.
-constexpr Duration kMaxResendDelay = 2s;
 // QEMU queues further requests until one of this many has a reply.
 constexpr size_t kMaxPendingRequestCount = 16;
 // A request that fills the queue this long after a reply has not waited for it.

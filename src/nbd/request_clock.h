@@ -13,6 +13,8 @@ namespace caldera::nbd {
 class RequestClock {
  public:
   static constexpr Duration kTickInterval = 25ms;
+  // Counted from the connection's first request, since a guest can be stopped during its handshake.
+  static constexpr Duration kMaxResendDelay = 2s;
 
   // `idle_time` is present if the guest has just replaced its connection to an earlier process. It
   // is the last time at which the guest is known to have had no unanswered request.

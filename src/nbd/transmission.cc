@@ -157,7 +157,8 @@ Task<Status> Transmission::receive_requests() {
 
     const ReplyError error = validate_request(header, info_, extensions_);
     const bool is_valid = error == ReplyError::kNone;
-    device_.record_request(requests_->get_request_count() + (is_modification(command) ? 0 : 1));
+    device_.record_request(requests_->get_request_count() + (is_modification(command) ? 0 : 1),
+                           is_valid && command != Command::kFlush);
     const bool has_payload = command == Command::kWrite || (command == Command::kRead && is_valid);
     const uint32_t payload_size = has_payload ? header.length.value() : 0;
     if (command != Command::kFlush) {

@@ -38,18 +38,41 @@ Result<std::string> run_virsh(std::vector<std::string> arguments) {
   return run_program(arguments);
 }
 
+// Whether the domain has an I/O error only on other disks than those of `socket_path`.
+Result<bool> is_paused_by_other_disk(const std::string& uuid, const std::string& socket_path) {
+  ASSIGN_OR_RETURN(const std::string xml, run_virsh({"dumpxml", "--domain", uuid}));
+  ASSIGN_OR_RETURN(const std::string errors, run_virsh({"domblkerror", "--domain", uuid}));
+  for (size_t offset = xml.find(socket_path); offset != std::string::npos;
+       offset = xml.find(socket_path, offset + 1)) {
+    const size_t start = xml.find('\'', xml.find("<target dev=", offset)) + 1;
+    if (errors.contains(xml.substr(start, xml.find('\'', start) - start) + ":")) {
+      return false;
+    }
+  }
+  return xml.contains(socket_path) && errors.contains(':');
+}
+
+Status resume_after_io_error(const std::string& uuid, const std::string& socket_path) {
+  ASSIGN_OR_RETURN(const std::string state, run_virsh({"domstate", "--reason", "--domain", uuid}));
+  if (state.starts_with("paused (I/O error)") &&
+      !is_paused_by_other_disk(uuid, socket_path).value_or(false)) {
+    RETURN_IF_ERROR(run_virsh({"resume", "--domain", uuid}));
+    log_info("libvirt domain resumed", {{"uuid", uuid}});
+  }
+  return {};
+}
+
 void resume_until_reconnection(const std::stop_token& stop_token, const std::string& process,
+                               const std::string& socket_path,
                                const std::atomic<bool>& has_reconnected) {
-  for (int count = 0; count < kPollCountAfterReconnection && !stop_token.stop_requested();
-       count += has_reconnected ? 1 : 0) {
+  for (int count = 0; count < kPollCountAfterReconnection && !stop_token.stop_requested();) {
     const std::optional<std::string> uuid = find_domain_uuid(process);
     if (!uuid) {
       return;
     }
-    const Result<std::string> state = run_virsh({"domstate", "--reason", "--domain", *uuid});
-    if (state && state->starts_with("paused (I/O error)") &&
-        run_virsh({"resume", "--domain", *uuid})) {
-      log_info("libvirt domain resumed", {{"uuid", *uuid}});
+    // A poll fails while libvirtd is down.
+    if (resume_after_io_error(*uuid, socket_path) && has_reconnected) {
+      ++count;
     }
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -57,13 +80,13 @@ void resume_until_reconnection(const std::stop_token& stop_token, const std::str
 
 }  // namespace
 
-DomainResumer::DomainResumer(const nbd::RelayWriters& writers) {
+DomainResumer::DomainResumer(const nbd::RelayWriters& writers, const std::string& socket_path) {
   for (const nbd::RelayWriters::Guest& guest : writers.default_export_guests) {
     if (guest == writers.current || !writers.open_guests.contains(guest) ||
         !writers.open_guests.at(guest).needs_claim) {
       Domain& domain = domains_[guest.process];
-      domain.thread =
-          std::jthread(resume_until_reconnection, guest.process, std::cref(domain.has_reconnected));
+      domain.thread = std::jthread(resume_until_reconnection, guest.process, socket_path,
+                                   std::cref(domain.has_reconnected));
     }
   }
 }

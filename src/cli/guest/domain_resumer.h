@@ -13,7 +13,7 @@ namespace caldera::cli {
 class DomainResumer {
  public:
   // It omits a guest that has yet to claim the disk, because its first write may be outdated.
-  explicit DomainResumer(const nbd::RelayWriters& writers);
+  DomainResumer(const nbd::RelayWriters& writers, const std::string& socket_path);
 
   // `process` is a result of identify_process().
   void record_connection(const std::string& process);

@@ -52,10 +52,12 @@ Result<nbd::RelayTarget> load_target(const Relay& relay, const std::string& expo
 
 class RelayServer {
  public:
-  RelayServer(const Relay& relay, Network& network)
+  RelayServer(const Relay& relay, Network& network, const nbd::RelayWriters& writers)
       : relay_(relay),
         network_(network),
-        nbd_relay_(network, std::bind_front(load_target, relay), load_writers(relay),
+        first_relay_start_time_(writers.first_relay_start_time),
+        domain_resumer_(writers, relay.get_socket_path()),
+        nbd_relay_(network, std::bind_front(load_target, relay), writers,
                    std::bind_front(store_writers, relay)) {}
 
   // `signals` must be blocked.
@@ -78,7 +80,7 @@ class RelayServer {
   Task<> serve_client(std::unique_ptr<Stream> stream) {
     const auto& socket = dynamic_cast<uring::SocketStream&>(*stream);
     const std::string process = identify_process(socket.get_peer_process_id());
-    if (lacks_guest_records_ && is_older_process(socket.get_peer_process_id())) {
+    if (read_start_time(socket.get_peer_process_id()) < first_relay_start_time_) {
       nbd_relay_.record_older_process(process);
     }
     const Status status = co_await nbd_relay_.serve_client(
@@ -125,8 +127,8 @@ class RelayServer {
 
   const Relay& relay_;
   Network& network_;
-  bool lacks_guest_records_ = !is_present(relay_.get_writers_path());
-  DomainResumer domain_resumer_{load_writers(relay_)};
+  uint64_t first_relay_start_time_;
+  DomainResumer domain_resumer_;
   nbd::Relay nbd_relay_;
   TaskScope clients_;
 };
@@ -144,7 +146,7 @@ Status run_relay(const Relay& relay) {
   ASSIGN_OR_RETURN(const RelayConfig config, relay.load_config());
   ASSIGN_OR_RETURN(const FileDescriptor pid_file, acquire_pid_file(relay.get_pid_path()));
   ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  RelayServer server(relay, loop->get_network());
+  RelayServer server(relay, loop->get_network(), load_or_create_writers(relay));
   return loop->run(server.serve_until_idle_exit(config.socket_owner, signals));
 }
 

@@ -1,19 +1,17 @@
 """A libvirt domain whose first write is issued while its relay is down."""
 
 import contextlib
-import json
 import os
 import signal
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
 
-from harness.client import BLOCK_SIZE, Client
+from harness.client import Client
 from harness.cluster import MIB, run_caldera
 from harness.guest import run_tool
-from harness.known_issue import check_promise, check_promise_within, expect_failure
+from harness.known_issue import check_promise_within, expect_failure
 from harness.libvirt import run_libvirt_daemon
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
@@ -90,29 +88,3 @@ def test_restarted_relay_resumes_a_domain_that_has_not_written(domain):
     domain.start_relay()
 
     check_promise_within(10, domain.has_written, "the domain is paused")
-
-
-@pytest.mark.parametrize("restart_count", [1, pytest.param(2, marks=expect_failure(
-    "a paused domain that has reconnected counts as idle, although it has a failed write"))])
-def test_resumed_domain_does_not_overwrite_a_resumed_source(cluster, source, domain,
-                                                            relay_directory, restart_count):
-    [writers_path] = relay_directory.glob("*.writers")
-
-    def get_guest_socket():
-        return json.loads(writers_path.read_text())["open_guests"][0]["idle_socket"]
-
-    source.write(BLOCK_SIZE, b"source")
-    for index in range(restart_count):
-        if index > 0:
-            kill_relay(cluster)
-        previous_socket = get_guest_socket()
-        domain.start_relay()
-        domain.run_virsh("resume", "guest")  # The write fails again, while QEMU reconnects.
-        wait_until(lambda: get_guest_socket() != previous_socket, "the domain reconnects")
-        time.sleep(3)  # Longer than the 2 s for a resent write.
-    if domain.is_paused():
-        domain.run_virsh("resume", "guest")
-    wait_until(lambda: domain.has_written() or domain.is_paused(), "the write ends")
-
-    data = source.read(BLOCK_SIZE, 6)
-    check_promise(data == b"source", f"the source reads {data}")

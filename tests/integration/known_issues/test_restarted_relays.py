@@ -1,5 +1,6 @@
 """Guests whose relay has been killed and restarted."""
 
+import contextlib
 import os
 import signal
 import time
@@ -10,8 +11,10 @@ from harness.client import Client
 from harness.cluster import MIB
 from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
+from known_issues.test_libvirt_domain import kill_relay
 from test_relay_writers import read_output, restart_relay, run_guest, write_pattern
 from test_replaced_relay import attach_for_qemu, begin_write
+from test_unidentified_guests import run_relay
 
 
 def parametrize_trigger(name, reason):
@@ -67,3 +70,21 @@ def test_detach_of_an_idle_guest_needs_force(start_cluster, is_restarted):
 
         result = cluster.run("volume", "detach", "vm", expected_status=None)
         check_promise(result.returncode == 1, "the guest was detached")
+
+
+@parametrize_trigger("has_pid_namespace", "the relay cannot identify a reconnecting process")
+def test_displaced_guest_reconnects_to_a_relay_in_a_container(start_cluster, has_pid_namespace):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    reader = Client(cluster.create_attached_volume("vm", MIB))
+    options = attach_for_qemu(cluster)
+    kill_relay(cluster)
+    with contextlib.ExitStack() as stack:
+        with run_relay(cluster, has_pid_namespace):
+            first, second = (stack.enter_context(run_guest(options)) for _ in range(2))
+            assert "wrote" in write_pattern(first, 1)
+            assert "wrote" in write_pattern(second, 2)
+            assert "not permitted" in write_pattern(first, 3)
+        with run_relay(cluster, has_pid_namespace):
+            output = write_pattern(first, 4)
+
+        check_promise(reader.read(0, 1) == b"\2", output)

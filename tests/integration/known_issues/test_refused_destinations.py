@@ -47,10 +47,12 @@ def test_destination_is_cut_from_the_gateway_at_the_switchover(cluster, source):
     with drop_matching_packets(f"ip saddr {gateway_host} tcp dport {port}",
                                f"ip daddr {gateway_host} tcp sport {port}",
                                f"ip daddr {gateway_host} tcp dport {NBD_PORT} tcp flags syn"):
-        source.write(0, b"source")
-        time.sleep(0.005)  # The downtime of the migration.
+        # The gap counts from this write's arrival. Awaiting its reply would make it depend on load.
+        source_cookie = source.begin_write(0, b"source")
+        time.sleep(0.01)
         cookie = destination.begin_write(0, b"destination")
-        time.sleep(35)
+        assert get_outcome(source, source_cookie, TIMEOUT_SECONDS) == "ok"
+        assert get_outcome(destination, cookie, 35) == "timeout"
 
     outcome = get_outcome(destination, cookie, TIMEOUT_SECONDS)
     check_promise(outcome == "ok", f"outcome={outcome}")

@@ -11,7 +11,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
-| A proxy before a gateway outside a group hides a dead client. A relay on a full disk cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
+| A proxy before a gateway outside a group hides a dead client. A relay on a full copy-on-write file system cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
@@ -31,7 +31,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
-- A relay in another PID namespace than QEMU identifies no process, so it may store no displacement.
+- A relay in another PID namespace than QEMU cannot see that a guest is stopped, and does not record a libvirt guest's URI.
 - Pinned segments, held snapshots and runs can outgrow a message.
 
 ## Tools
@@ -48,9 +48,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - On a full cluster, compactions and destages may be unable to replace a late node (`move_fragments`).
 - A flattening that inherits a lost block may copy one step again every 2 s. That at depth 16 may fill the cluster.
 - After a gateway's restart during a cut, `safe-to-stop` approved for 17 s. A worker's links to storage nodes are not checked.
-- A guest in a frozen cgroup counts as idle. A restart of libvirtd just after a relay's may leave a domain paused.
+- A block job's read of a paused libvirt domain may make its failed first write count as a new one.
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
-- A second restart of a relay, before an idle guest of 0.2.0 has reconnected, may refuse that guest during a migration.
 - A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
   another volume's snapshot by 68 s.
 - Untried: a thread migration during a resend; a restore of metadata with write records; `relay start` under systemd; the witness

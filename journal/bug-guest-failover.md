@@ -20,7 +20,7 @@ reconnect. A silence timeout without a limit would delay the failover from a rea
 its own has failed, because its age refers to the version query on that connection.
 
 **A failed attempt.** At first, any client could make a member replace an unreachable holder. A migration's destination then closed
-the connection of its idle source. Now only the writer can, if there is one. Other clients wait until the holder closes the idle volume.
+the connection of its idle source. Now only the writer can, [unless the holder reports that it does not serve one](bug-no-failover-before-first-write.md). Other clients wait until the holder closes the idle volume.
 
 **Cost.** In a metadata outage of over 10 s, the relays of a group reconnect and resend. If two members cannot reach each other and both
 have clients of a shared attachment or a snapshot that write less often than every 8 s, it can alternate between them. A relay, a forwarder or a shard leader of

@@ -6,7 +6,7 @@ Found by a model testing the clients.
 
 **Cause.** It renewed its read lease and answered the relay's probes, which were the only tests of a holder.
 
-**Fix.** When a request has waited for 3 s and a storage node is suspect, the holder pings every node that is up. It is isolated if its
+**Fix.** When a request has waited for 3 s, the holder pings every node that is up. It is isolated if its
 failed links leave fewer than 11 hosts, or if over 3 hosts are missing with them. It then answers the probes of the waiting volumes with `EAGAIN`,
 so their relays reconnect, and reports those volumes to their shard leaders. A member that forwards a connection sees the report in its poll, and
 tests its own links. After 10 s in which the holder failed and it passed, it moves the attachment to itself. Fencing is unchanged.
@@ -20,7 +20,7 @@ although it has the same fault. A holder that closed its connections would fail 
 **Cost.** During the fault, each affected thread pings all storage nodes every 1 to 4 s. If all members are isolated, waiting relays reconnect and
 resend every 10 to 40 s.
 
-**What remains.** Only a member that forwards the writer's connection takes over. A client without a relay that is connected to the holder itself waits, as does a
+**What remains.** Only a member that forwards a connection takes over. A client without a relay that is connected to the holder itself waits, as does a
 relay whose address leads only to the holder, or whose other requests still succeed at least every 10 s. A fix needs a request between gateways.
 
 **Tests.** Four cases of `GroupFailoverTest`, and `test_guest_leaves_a_holder_that_reaches_no_storage_node`. Its case without a relay is expected to fail.

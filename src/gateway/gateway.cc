@@ -209,8 +209,7 @@ Task<> Gateway::monitor_storage_isolation() {
     co_await sleep_for(kIsolationCheckInterval);
     reports.cancel_all();
     bool is_isolated = false;
-    if (!io_.nodes.get_failure_detector().get_probed_nodes().empty() &&
-        std::ranges::any_of(volumes_, [](const auto& entry) {
+    if (std::ranges::any_of(volumes_, [](const auto& entry) {
           return has_stalled_request(*entry.second.lock()->activity.disk);
         })) {
       is_isolated = co_await storage_probe_.measure_storage_isolation();
@@ -218,8 +217,11 @@ Task<> Gateway::monitor_storage_isolation() {
     for (const auto& [key, reference] : volumes_) {
       OpenVolume& volume = *reference.lock();
       volume.is_storage_isolated = is_isolated && has_stalled_request(*volume.activity.disk);
-      if (volume.is_storage_isolated) {
-        reports.spawn(report_storage_isolation(cluster_, options_, key));
+      const HolderReport report{
+          .is_storage_isolated = volume.is_storage_isolated,
+          .is_writer_absent = volume.arbiter.has_silent_successor_without_writer()};
+      if (report.is_storage_isolated || report.is_writer_absent) {
+        reports.spawn(send_holder_report(cluster_, options_, key, report));
       }
     }
   }

@@ -10,7 +10,7 @@
 namespace caldera {
 namespace {
 
-constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kConnectTimeout = 2s;
 constexpr Backoff kConnectBackoff{5ms, 200ms};
 constexpr Duration kHolderPollInterval = 1s;
 // Less than the shortest timeout of a relay for the reply to GO.
@@ -162,10 +162,11 @@ Task<bool> forward_to_holder(Network& network, ClusterClient& cluster, StorageAc
   co_return true;
 }
 
-Task<> report_storage_isolation(ClusterClient& cluster, const GatewayOptions& options,
-                                std::string export_name) {
+Task<> send_holder_report(ClusterClient& cluster, const GatewayOptions& options,
+                          std::string export_name, HolderReport report) {
   proto::HolderRequest request;
-  request.set_reports_storage_isolation(true);
+  request.set_reports_storage_isolation(report.is_storage_isolated);
+  request.set_reports_absent_writer(report.is_writer_absent);
   std::ignore =
       co_await send_holder_request(cluster, options, methods::kCheckHolder, std::move(export_name),
                                    options.group.member_address, std::move(request));

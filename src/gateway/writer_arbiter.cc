@@ -18,6 +18,7 @@ constexpr Duration kMaxResendDelay = 2s;
 // A waiting guest's relay queries the version every few seconds. TCP notices a crash of its host
 // only after 15 minutes, because an unacknowledged reply suspends the keepalives.
 constexpr Duration kSuccessorTimeout = 60s;
+constexpr Duration kMaxVersionQueryInterval = 6s;
 constexpr size_t kMaxConnectedClientCount = 256;
 
 Task<Status> record_connection(Volume& volume, ClientId client) {
@@ -128,6 +129,19 @@ bool WriterArbiter::has_successor(ClientId client) const {
            connection.client != volume_.get_writing_client() &&
            connection.query_time > min_query_time;
   });
+}
+
+bool WriterArbiter::has_silent_successor_without_writer() const {
+  const std::optional<ClientId> writing_client = volume_.get_writing_client();
+  const auto is_writing_client = [&](const Connection& connection) {
+    return connection.client == writing_client;
+  };
+  const auto is_silent_guest = [](const Connection& connection) {
+    return connection.is_relayed_guest && !connection.is_displaced &&
+           get_time() > connection.query_time + kMaxVersionQueryInterval;
+  };
+  return writing_client && std::ranges::none_of(connections_, is_writing_client) &&
+         std::ranges::any_of(connections_, is_silent_guest);
 }
 
 Instant WriterArbiter::get_last_write_time() const {

@@ -71,6 +71,10 @@ class WriterArbiter {
   // Whether a relay's guest that attached later is connected and active, and is not the writer.
   bool has_successor(ClientId client) const;
 
+  // Whether the writing client has no connection, and the relay of a guest that may succeed it has
+  // stopped sending version queries.
+  bool has_silent_successor_without_writer() const;
+
   // Makes `connection` the writer. kFenced: its client has been displaced. kPermissionDenied: a
   // newer connection of its client has written, the claim is refused, or another client has written
   // since a much earlier copy of this write arrived. kUnavailable:

@@ -115,7 +115,7 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
   Call call;
   const bool has_reply_payload = command == Command::kRead || command == Command::kQueryVersion ||
                                  is_identifier_request(command);
-  sent_requests_[cookie] = {&call, has_reply_payload ? length : 0};
+  sent_requests_[cookie] = {&call, has_reply_payload ? length : 0, command};
   const ScopeExit forget_call([&] {
     if (!call.result) {
       sent_requests_[cookie].call = nullptr;
@@ -167,6 +167,17 @@ void Client::fail_calls(std::string message) {
   }
 }
 
+// A gateway answers version queries even while it can serve no read or write.
+void Client::record_progress(const SimpleReplyHeader& header) {
+  const auto request = sent_requests_.find(header.cookie.value());
+  if (header.error == 0 && request != sent_requests_.end() &&
+      request->second.command == Command::kQueryVersion) {
+    return;
+  }
+  is_retry_requested_ = header.error == std::to_underlying(ReplyError::kRetry);
+  reply_count_ += is_retry_requested_ ? 0 : 1;
+}
+
 Task<Status> Client::receive_replies() {
   while (true) {
     CO_ASSIGN_OR_RETURN(const ByteSpan input, stream_->peek_input(sizeof(SimpleReplyHeader)));
@@ -177,8 +188,7 @@ Task<Status> Client::receive_replies() {
     const auto header = load_record<SimpleReplyHeader>(input);
     stream_->consume_input(sizeof(header));
     const uint64_t cookie = header.cookie;
-    is_retry_requested_ = header.error == std::to_underlying(ReplyError::kRetry);
-    reply_count_ += is_retry_requested_ ? 0 : 1;
+    record_progress(header);
     if (header.magic == kSimpleReplyMagic && cookie == kHeartbeatCookie) {
       continue;
     }

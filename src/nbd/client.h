@@ -19,6 +19,7 @@ inline constexpr uint64_t kMinExplicitCookie = uint64_t{1} << 63;
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.
 class Client {
  public:
+  // Successful replies to Command::kQueryVersion do not count as replies.
   struct Progress {
     bool has_unanswered_requests = false;
     bool is_retry_requested = false;  // The last reply was EAGAIN.
@@ -71,9 +72,11 @@ class Client {
   struct SentRequest {
     Call* call;  // Null if the call was cancelled.
     uint32_t reply_length;
+    Command command;
   };
 
   void fail_calls(std::string message);
+  void record_progress(const SimpleReplyHeader& header);
   Task<> run_receiver();
   Task<Status> receive_replies();  // Returns only an error.
 

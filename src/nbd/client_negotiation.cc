@@ -51,6 +51,10 @@ void send_option(Stream& stream, Option option, std::string_view payload) {
 
 Task<Status> negotiate_option(Stream& stream, Option option, std::string payload) {
   send_option(stream, option, payload);
+  co_return co_await skip_option_replies(stream, option);
+}
+
+Task<Status> skip_option_replies(Stream& stream, Option option) {
   while (true) {
     OptionReplyHeader header;
     CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));

@@ -24,4 +24,7 @@ void send_option(Stream& stream, Option option, std::string_view payload);
 // Sends an option, and discards its replies. Fails with kUnsupported if the server refuses it.
 Task<Status> negotiate_option(Stream& stream, Option option, std::string payload);
 
+// The same for an `option` that has been sent.
+Task<Status> skip_option_replies(Stream& stream, Option option);
+
 }  // namespace caldera::nbd

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kRelayBufferSize = 64 * kKiB;
 constexpr size_t kMaxRelayQueueSize = kMiB;
+constexpr size_t kMtuProbeSize = 10 * kKiB;  // Above a jumbo frame.
 
 void append_string(std::string& payload, std::string_view text) {
   append_record(payload, BigUint32(text.size()));
@@ -32,6 +33,21 @@ std::string encode_contexts(const ContextSelection& contexts) {
     append_string(payload, query);
   }
   return payload;
+}
+
+// Does not finish if the path drops full-sized packets in either direction. The server's replies
+// to pipelined options are longer than the options, and share packets.
+Task<Status> probe_path_mtu(Stream& stream) {
+  constexpr size_t kOptionCount = kMtuProbeSize / sizeof(OptionHeader);
+  std::string options;
+  for (size_t index = 0; index < kOptionCount; ++index) {
+    append_record(options, OptionHeader{.option = std::to_underlying(Option::kList), .length = 0});
+  }
+  stream.write(Buffer::copy_from(to_bytes(options)));
+  for (size_t index = 0; index < kOptionCount; ++index) {
+    CO_RETURN_IF_ERROR(co_await skip_option_replies(stream, Option::kList));
+  }
+  co_return Status();
 }
 
 Task<> copy_stream(Stream& source, Stream& destination) {
@@ -66,6 +82,7 @@ Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address
       kHandshakeFixedNewstyle | (handshake.omits_export_padding ? kHandshakeNoZeroes : 0);
   CO_ASSIGN_OR_RETURN(auto stream,
                       co_await connect_to_server(network, address, flags, std::move(start_tls)));
+  CO_RETURN_IF_ERROR(co_await probe_path_mtu(*stream));
   if (handshake.uses_structured_replies) {
     CO_RETURN_IF_ERROR(co_await negotiate_option(*stream, Option::kStructuredReply, {}));
     CO_RETURN_IF_ERROR(co_await negotiate_option(*stream, Option::kSetMetaContext,

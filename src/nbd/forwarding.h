@@ -10,7 +10,7 @@ namespace caldera::nbd {
 
 // Connects to `address`, and repeats the negotiation in `handshake` up to its pending option. The
 // first unread bytes of the result are the reply to that option. It uses TLS if `start_tls`
-// is set, and has no timeout.
+// is set. It has no timeout, and does not finish on a path that drops large packets.
 Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address address,
                                                        Handshake handshake, TlsStarter start_tls);
 

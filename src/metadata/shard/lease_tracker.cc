@@ -128,6 +128,7 @@ Task<> LeaseTracker::run_timeout_loop() {
     const auto is_expired = [](const auto& entry) { return entry.second <= get_time(); };
     std::erase_if(resume_deadlines_, is_expired);
     std::erase_if(isolation_expiries_, is_expired);
+    std::erase_if(absent_writer_expiries_, is_expired);
     const ShardState& state = replica_.get_state();
     std::erase_if(sessions_,
                   [&](const auto& entry) { return !state.sessions.contains(entry.first); });

@@ -1,6 +1,7 @@
 // The methods of Shard that choose the member of a gateway group that serves an attachment. They
 // only route connections, so they may use stale state. Fencing relies on none of them.
 #include "metadata/shard/shard.h"
+#include "protocol/export_name.h"
 
 namespace caldera {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 // A holder that has committed within this time has a client that reaches it.
 constexpr Duration kMinIdleDurationOfReplacedHolder = 8s;
 // Longer than the interval between a holder's reports.
-constexpr Duration kIsolationReportLifetime = 6s;
+constexpr Duration kHolderReportLifetime = 6s;
 
 std::unexpected<Error> make_redirect(const proto::OpenAttachmentRequest& request,
                                      const std::string& member_address) {
@@ -99,10 +100,13 @@ Task<Result<proto::CheckHolderResponse>> Shard::check_holder(proto::HolderReques
         attachment != nullptr && get_state().sessions.contains(attachment->session) &&
         get_time() < leader->get_leases().get_takeover_time(attachment->session));
     if (attachment != nullptr) {
-      Instant& expiry = leader->get_leases().get_isolation_expiry(
-          {AttachmentId(request.sender().attachment()), attachment->epoch});
+      const LeaseId lease{AttachmentId(request.sender().attachment()), attachment->epoch};
+      Instant& expiry = leader->get_leases().get_isolation_expiry(lease);
       if (request.reports_storage_isolation()) {
-        expiry = get_time() + kIsolationReportLifetime;
+        expiry = get_time() + kHolderReportLifetime;
+      }
+      if (request.reports_absent_writer()) {
+        leader->get_leases().get_absent_writer_expiry(lease) = get_time() + kHolderReportLifetime;
       }
       response.set_is_storage_isolated(get_time() < expiry);
     }
@@ -124,7 +128,13 @@ Task<Result<proto::Empty>> Shard::replace_holder(proto::HolderRequest request) {
   }
   CO_ASSIGN_OR_RETURN(const ClientId client,
                       attachment->clients.key.verify_tag(ClientId(request.client())));
-  if (attachment->clients.writer.value_or(client) != client) {
+  CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
+  const LeaseId lease{AttachmentId(request.sender().attachment()), attachment->epoch};
+  // A move closes the writer's connection, and the writer may be unable to reconnect.
+  const bool may_serve_writer = get_time() >= leader->get_leases().get_isolation_expiry(lease) &&
+                                get_time() >= leader->get_leases().get_absent_writer_expiry(lease);
+  if (attachment->clients.writer.value_or(client) != client &&
+      (may_serve_writer || is_client_displaced(attachment->clients.displaced, client))) {
     co_return make_error(ErrorCode::kConflict, "client {} is not the writer of {}", client,
                          get_state().format_target(attachment->target));
   }

@@ -31,6 +31,14 @@ class GroupNetwork final : public ResolvingNetwork {
   const std::vector<Address>& addresses_;
 };
 
+Task<Status> write_through_new_connection(Network& network, nbd::Uri uri) {
+  CO_ASSIGN_OR_RETURN(const auto client, co_await nbd::Client::connect(network, uri));
+  const std::string data(256 * kKiB, 'a');
+  CO_RETURN_IF_ERROR(co_await client->call(nbd::Command::kWrite, 0, data.size(),
+                                           Buffer::copy_from(to_bytes(data))));
+  co_return Status();
+}
+
 class GroupFailoverTest : public GatewayFixture {
  protected:
   void SetUp() override { start_group(14, /*is_shared=*/false); }
@@ -69,6 +77,20 @@ class GroupFailoverTest : public GatewayFixture {
 
   nbd::Client& connect_to_member(size_t index) {
     return connect({get_member(index).get_address(nbd::kDefaultPort), volume_uri.export_name});
+  }
+
+  // Replaces `volume_uri` with that of a new client, as for the destination of a migration.
+  void attach_new_client() {
+    const auto attachments =
+        run(management::attach_volumes(cluster->make_context(), {kVolume}, {.gateway = "group"}));
+    volume_uri = nbd::parse_uri(attachments.value().front().uri).value();
+  }
+
+  // Makes `volume_uri` the writer and member 0 the holder, and leaves no connection.
+  void write_and_disconnect() {
+    ASSERT_TRUE(run(write_through_new_connection(
+        cluster->get_client().get_runtime().network,
+        {get_member(0).get_address(nbd::kDefaultPort), volume_uri.export_name})));
   }
 
   void cut_from_cluster(size_t index) {
@@ -193,6 +215,25 @@ TEST_F(GroupFailoverTest, ReadPassesASecondMemberThatReachesNoStorageNode) {
   EXPECT_EQ(get_holder(), get_member(2).get_name());
 }
 
+TEST_F(GroupFailoverTest, RestartedGuestLeavesAHolderThatReachesNoStorageNode) {
+  write_and_disconnect();
+  nbd::Client& guest = connect_guest({0, 1});
+  cut_from_storage(0, 14);
+  const Reply& read = start_request(guest, nbd::Command::kRead, 0, kBlockSize);
+  run_for(40s);
+  EXPECT_TRUE(read && *read);
+}
+
+TEST_F(GroupFailoverTest, MigratedGuestLeavesAHolderThatReachesNoStorageNode) {
+  write_and_disconnect();
+  attach_new_client();
+  nbd::Client& guest = connect_guest({0, 1});
+  cut_from_storage(0, 14);
+  const Reply& read = start_request(guest, nbd::Command::kRead, 0, kBlockSize);
+  run_for(40s);
+  EXPECT_TRUE(read && *read);
+}
+
 TEST_F(GroupFailoverTest, HolderStaysWhileNoMemberReachesTheStorageNodes) {
   nbd::Client& reader = connect_to_member(0);
   nbd::Client& writer = connect_to_member(1);
@@ -286,6 +327,30 @@ TEST_F(GroupFailoverTest, MemberDoesNotReplaceAHolderWithAnActiveWriter) {
   for (int count = 0; count < 30; ++count) {
     ASSERT_TRUE(is_write_acknowledged(writer, 'a', 2s));
   }
+  get_links().heal();
+  EXPECT_TRUE(wait_for_reply(read));
+}
+
+TEST_F(GroupFailoverTest, MigratedGuestLeavesAnUnreachableHolder) {
+  write_and_disconnect();
+  attach_new_client();
+  connect_to_member(0);  // Keeps the holder from closing the volume as idle.
+  nbd::Client& guest = connect_guest({1});
+  run_for(5s);
+  get_links().partition({get_member(0).get_name()}, {get_member(1).get_name()});
+  EXPECT_TRUE(is_write_acknowledged(guest, 'b', 30s));
+}
+
+TEST_F(GroupFailoverTest, MigrationDestinationDoesNotReplaceTheHolderOfItsIdleSource) {
+  nbd::Client& source = connect_to_member(0);
+  ASSERT_TRUE(write_block(source, 0, 'a'));
+  attach_new_client();
+  nbd::Client& destination = connect_guest({1});
+  run_for(5s);
+  get_links().partition({get_member(0).get_name()}, {get_member(1).get_name()});
+  const Reply& read = start_request(destination, nbd::Command::kRead, 0, kBlockSize);
+  run_for(1min);
+  EXPECT_TRUE(write_block(source, 0, 'b'));
   get_links().heal();
   EXPECT_TRUE(wait_for_reply(read));
 }

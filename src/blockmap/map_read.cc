@@ -8,6 +8,8 @@
 namespace caldera {
 namespace {
 
+constexpr Duration kSlowFailureDuration = 500ms;
+
 // Larger reads are scans, which would only displace the cache's contents. Scans do not search it
 // either, because each hit would split a disk read in two.
 constexpr size_t kMaxCachedReadBlockCount = 32;
@@ -29,6 +31,7 @@ MapRead::SharedRead::~SharedRead() {
 void MapRead::start_read(std::shared_ptr<MapView> view, BlockInterval blocks) {
   CALDERA_ASSERT(pending_step_count_ == 0 && tasks_.empty());
   view_ = std::move(view);
+  start_time_ = get_cached_time();
   first_block_ = blocks.first_block;
   start_version_ = view_->get_tail().get_last_version();
   blocks_.resize(blocks.end_block - blocks.first_block);
@@ -206,6 +209,7 @@ void MapRead::finish_step(Status status) {
     return;
   }
   shared_read_.reset();
+  view_->needs_reload_ |= !status_ && get_cached_time() - start_time_ > kSlowFailureDuration;
   view_ = nullptr;
   Result<BufferChain> result = std::exchange(blocks_, {});
   if (!status_) {

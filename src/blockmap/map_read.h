@@ -67,6 +67,7 @@ class MapRead {
   };
 
   std::shared_ptr<MapView> view_;
+  Instant start_time_;
   uint64_t first_block_ = 0;
   Version start_version_;  // Of the view's tail.
   BufferChain blocks_;

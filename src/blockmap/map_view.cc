@@ -73,6 +73,11 @@ MapView::~MapView() {
 
 Task<Result<BufferChain>> MapView::read_blocks(uint64_t first_block, uint64_t end_block) {
   for (Attempts attempts;;) {
+    if (needs_reload_ && attempts.failure_count <= 1) {
+      attempts.failure_count = 1;
+      CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, {ErrorCode::kUnavailable}));
+    }
+    needs_reload_ = false;
     AwaitedRead read;
     read.start_read(shared_from_this(), {first_block, end_block});
     Result<BufferChain> blocks = co_await read.result.wait();

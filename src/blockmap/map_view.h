@@ -67,6 +67,7 @@ class MapView : public std::enable_shared_from_this<MapView> {
 
  private:
   friend class MapLookup;
+  friend class MapRead;
 
   // Retry state of one read.
   struct Attempts {
@@ -110,6 +111,8 @@ class MapView : public std::enable_shared_from_this<MapView> {
   uint64_t root_result_number_ = 0;  // The count at the start of the load that gave `root_result_`.
   Result<proto::MapHeader> root_result_;
   bool is_loading_root_ = false;
+  // A failed read has waited for a node, as each further attempt at a stale location would.
+  bool needs_reload_ = false;
   WaitQueue root_loaded_;
   uint64_t cache_generation_ = 1;
   HashSet<uint64_t> range_indexes_;  // The ranges that may have runs.

@@ -303,7 +303,13 @@ void finish_flattening(ShardState& state, MapId map) {
   const std::optional<MapId> former_parent = release_parent(state, modified);
   modify_map(state, map).parent = flattening.base;  // It takes over the retention.
   if (flattening.base && former_parent != flattening.base->map) {
-    set_chain_depth(state, map, state.maps.get(flattening.base->map).chain_depth + 1);
+    const MapState& child = state.maps.get(map);
+    const MapState& base = state.maps.get(flattening.base->map);
+    // A link that replaces only narrowings does not count either.
+    if (child.chain_depth != base.chain_depth ||
+        child.range_block_count >= base.range_block_count) {
+      set_chain_depth(state, map, base.chain_depth + 1);
+    }
   }
   drop_unused_maps(state, former_parent);
 }

@@ -114,6 +114,25 @@ TEST_F(ScatteredWriteTest, ShareAChunkInACloneInEitherShard) {
   }
 }
 
+TEST_F(DestageTest, PartialFlatteningAcrossTwoNarrowingsKeepsTheChainDepth) {
+  simulation::ClusterConfiguration configuration{.disk = {.size = 64 * kMiB}};
+  configuration.metadata.shard.min_range_block_count = 256 * kKiB / kBlockSize;
+  start_cluster(configuration);
+  nbd::Client& client = create_and_connect("large", 16 * kMiB);
+  ASSERT_TRUE(write_block(client, 8 * kMiB / kBlockSize, 's'));
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{"large", "base"}})));
+  for (const char value : {'a', 'b', 'c'}) {
+    fill_volume(client, 2 * kMiB, kJournaledWriteSize, value);
+    run_for(10s);
+  }
+  run_for(2min);
+
+  ASSERT_EQ(get_counter("log.ranges_narrowed"), 2);
+  ASSERT_LT(get_info("large").stored_bytes, 3 * kMiB);
+  EXPECT_EQ(get_info("large").chain_depth, 0);
+  EXPECT_EQ(read_block(client, 8 * kMiB / kBlockSize), make_block('s'));
+}
+
 TEST_F(DestageTest, RangesNarrowUnderAWriterAndTheOldMapsAreReclaimed) {
   constexpr uint64_t kSize = 16 * kMiB;
   simulation::ClusterConfiguration configuration{.disk = {.size = 64 * kMiB}};

@@ -72,8 +72,11 @@ void HostedGroup::deliver_message(const Message& message) {
   if (!is_suspended_ && is_storable && admit_generation(message) && admit_history(message)) {
     const std::string& conflict = replica_.get_state().conflict;
     const bool was_halted = !conflict.empty();
+    const bool was_empty = replica_.get_state().log.empty();
     replica_.receive_message(message, get_cached_time());
     if (!message.entries.empty()) {
+      has_established_log_ |=
+          was_empty && !replica_.get_state().log.empty() && message.header.is_provisional == 0;
       arrival_times_.record_arrival(replica_.get_state().log, get_time());
     }
     if (!was_halted && !conflict.empty()) {

@@ -174,6 +174,9 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   bool is_abandoning_fork_ = false;  // Implies `is_abandoning_`.
   uint64_t checked_term_ = 0;        // Its leader has passed check_history().
   std::set<std::string> history_check_peers_;
+  // The first entries came from a leader that was not provisional. The state machine still is,
+  // until it has caught up.
+  bool has_established_log_ = false;
 
   // So does the start of a generation.
   std::optional<GenerationStart> generation_start_;

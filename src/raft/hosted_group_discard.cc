@@ -13,8 +13,11 @@ constexpr Duration kRemovalCheckInterval = 2s;
 }  // namespace
 
 bool HostedGroup::is_provisional_formation() const {
-  return state_machine_.is_provisional() && !replica_.get_state().log.empty() &&
-         get_own_generation() == 0;
+  const ReplicaState& state = replica_.get_state();
+  // A leader of release 0.2.0 never says that it is provisional, so the state decides in the end.
+  const bool is_catching_up = has_established_log_ && state.is_recovering;
+  return state_machine_.is_provisional() && !state.log.empty() && get_own_generation() == 0 &&
+         !is_catching_up;
 }
 
 // Blank disks may have formed a group in place of an existing one. The two have no common replica,
@@ -125,6 +128,7 @@ void HostedGroup::discard_requested_state() {
     return;
   }
   is_suspended_ = true;
+  has_established_log_ = false;
   applied_index_ = 0;
   arrival_times_ = {};
   if (Status status = restore_state_machine(state_machine_, initial_pieces_); !status) {

@@ -96,6 +96,24 @@ TEST_F(BlankClusterTest, FirstNodesOfAGrownClusterCatchUpAfterFormingAnotherOne)
   EXPECT_TRUE(write_block(open_volume("second"), 0, 'b'));
 }
 
+// After a restart, a leader sends its log from the first entry. The last leader is no member of the
+// first configuration.
+TEST_F(BlankClusterTest, ReplicaKeepsTheFirstEntriesOfTheRealGroup) {
+  simulation::ClusterConfiguration configuration;
+  configuration.metadata.raft.replica.max_append_bytes = 64;
+  GatewayFixture::start_cluster(configuration);
+  for (const size_t index : {0, 1, 2}) {
+    apply_to_nodes({0, 1, 2}, &Process::crash);
+    replace_metadata_disk(index, make_blank_images());
+    apply_to_nodes({0, 1, 2}, &Process::restart);
+    run_for(3s);
+    ASSERT_TRUE(run(declare_replicas_lost(cluster->make_context(), format_addresses({index}))));
+    run_for(10s);
+    ASSERT_EQ(get_status().tolerated_metadata_failure_count, 1) << "index=" << index;
+  }
+  EXPECT_EQ(get_counter("log.raft_history_abandoned"), 0);
+}
+
 TEST_F(BlankClusterTest, TooFewBlankStorageDisksForAStripeDoNotConfirmIt) {
   start_cluster();
   start_on_blank_disks(kFragmentCount - 1);

@@ -27,6 +27,9 @@ class ClusterConditions {
   // cluster group may have lost its registration.
   void record_unknown_node(NodeId id);
 
+  // Supplies what precedes the first sample.
+  void set_down_time(NodeId id, Instant time) { nodes_[id].down_time = time; }
+
   // A node that is newer than the last sample counts as healthy.
   Node get_node(NodeId node) const;
 

@@ -30,6 +30,8 @@ class JobScheduler {
     measurements_.set_scopes(std::move(scopes));
   }
 
+  void set_down_time(NodeId node, Instant time) { cluster_.set_down_time(node, time); }
+
   // Samples the nodes, ends timed-out claims and advances the repair sweep, unless it did so
   // recently.
   void refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,

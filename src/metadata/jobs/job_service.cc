@@ -50,6 +50,9 @@ Status JobService::refresh_scheduler(SessionId session) {
   RETURN_IF_ERROR(state.get_session(session));
   if (!scheduler_ || scheduler_->get_term() != term) {
     scheduler_.emplace(state, term, options_);
+    for (const auto& [node, time] : down_times_) {
+      scheduler_->set_down_time(node, time);
+    }
   }
   scheduler_->record_map_changes(shard_.take_changed_maps());
   if (std::optional<MeasurementScopes> scopes = shard_.take_measurement_scopes()) {
@@ -58,6 +61,20 @@ Status JobService::refresh_scheduler(SessionId session) {
   scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size(),
                                  cluster_.get_live_bytes());
   return {};
+}
+
+// A follower does this too, because leaders may change more often than once in a repair delay.
+Task<> JobService::track_down_nodes() {
+  while (true) {
+    co_await cluster_.wait_for_view(Instant::max());
+    HashMap<NodeId, Instant> down_times;
+    for (const auto& [id, node] : cluster_.get_storage_nodes()) {
+      if (!node.info.is_up()) {
+        down_times[id] = down_times_.try_emplace(id, get_time()).first->second;
+      }
+    }
+    down_times_ = std::move(down_times);
+  }
 }
 
 }  // namespace caldera

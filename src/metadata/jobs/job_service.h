@@ -7,12 +7,14 @@
 
 namespace caldera {
 
-// Answers workers' polls for one replica of a shard. It does work only while a poll waits. The
+// Answers workers' polls for one replica of a shard. It plans only while a poll waits. The
 // arguments must outlive it.
 class JobService {
  public:
-  JobService(ShardView& shard, const ClusterClient& cluster, const JobOptions& options)
-      : shard_(shard), cluster_(cluster), options_(options) {}
+  JobService(ShardView& shard, ClusterClient& cluster, const JobOptions& options)
+      : shard_(shard), cluster_(cluster), options_(options) {
+    tasks_.spawn(track_down_nodes());
+  }
 
   // Fails with kNotLeader or kSessionClosed.
   Task<Result<proto::PollJobResponse>> poll_job(proto::PollJobRequest request);
@@ -23,11 +25,14 @@ class JobService {
  private:
   // Brings `scheduler_` up to date, and checks that `session` is open.
   Status refresh_scheduler(SessionId session);
+  Task<> track_down_nodes();
 
   ShardView& shard_;
-  const ClusterClient& cluster_;
+  ClusterClient& cluster_;
   const JobOptions& options_;
   std::optional<JobScheduler> scheduler_;
+  HashMap<NodeId, Instant> down_times_;
+  TaskScope tasks_;
 };
 
 }  // namespace caldera

@@ -186,6 +186,13 @@ class GroupClient::Call {
       result.error().code = ErrorCode::kOverloaded;  // The same replica gets the retry.
       refusing_replicas_.push_back(attempt.replica);
     }
+    // A node without a replica cannot forward. Its hint would keep the others from being tried.
+    if (attempt.is_forwarded && lane_ == rpc::Lane::kControl &&
+        has_error(result, ErrorCode::kNotLeader) &&
+        result.error().detail == format_address(group_.known_leader_) &&
+        std::ranges::count(failed_replicas_, group_.known_leader_) != 0) {
+      result.error().detail.clear();
+    }
     const Address replica = std::move(attempt.replica);
     const bool was_held =
         attempt.is_forwarded && get_cached_time() - attempt.start_time > group_.mean_latency_ + 1ms;

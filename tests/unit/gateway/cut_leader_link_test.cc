@@ -1,4 +1,5 @@
 #include "management/check.h"
+#include "management/metadata_groups.h"
 #include "management/volumes.h"
 #include "simulation/nbd_requests.h"
 #include "unit/gateway/fault_fixture.h"
@@ -88,6 +89,23 @@ TEST_F(CutLeaderLinkTest, StatusIsOkOnAHostThatIsCutFromBothLeaders) {
   get_links().partition({cluster->get_client().get_name()}, {cluster_leader, shard_leader});
 
   EXPECT_EQ(get_status().problems, std::vector<std::string>());
+}
+
+using MovedClusterGroupTest = FaultFixture;
+
+// The first of `metadata_addresses` has no replica, so it names the leader but cannot forward.
+TEST_F(MovedClusterGroupTest, GatewayStartsWithoutAnUnlistedLeader) {
+  start_with_data({.spare_metadata_node_count = 1});
+  ASSERT_TRUE(run(management::move_metadata_replicas(cluster->make_context(), "metadata-0", {})));
+  ASSERT_TRUE(run(management::wait_until_groups_converged(cluster->make_context())));
+  run_for(1min);
+  ASSERT_EQ(find_leader(0), "metadata-3");
+  get_links().partition({"gateway-0"}, {"metadata-3"});
+  get_process(NodeRole::kGateway).restart();
+  run_for(30s);
+
+  ASSERT_EQ(get_status().problems, std::vector<std::string>());
+  EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('a'));
 }
 
 }  // namespace

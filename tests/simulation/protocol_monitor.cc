@@ -115,14 +115,16 @@ std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
       for (int index = 0; index < response.outcomes_size(); ++index) {
         if (response.outcomes(index) == proto::CommitResponse::APPLIED) {
           last_written_map_ = {commit.shard(), commit.commits(index).map()};
-          is_last_written_map_edited_ = false;
         }
       }
     };
   }
-  const auto record_edit = [this](const auto& edit) {
-    return [this, map = std::pair(edit.shard(), edit.map())](std::string_view) {
-      is_last_written_map_edited_ |= map == last_written_map_;
+  const auto record_edit = [&](const auto& edit) {
+    return [this, map = std::pair(edit.shard(), edit.map()),
+            host = std::string(request.host)](std::string_view) {
+      if (edit_observer_ && map == last_written_map_) {
+        edit_observer_(host);
+      }
     };
   };
   if (request.method_id == methods::kDestage.id) {

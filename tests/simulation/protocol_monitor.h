@@ -36,8 +36,10 @@ class ProtocolMonitor {
   // Returns the last host that answered a commit, which probably leads a shard, or "".
   const std::string& get_last_commit_host() const { return last_commit_host_; }
 
-  // Whether a destage or a compaction has changed the map of the last applied commit since then.
-  bool is_last_written_map_edited() const { return is_last_written_map_edited_; }
+  // `observer` gets the host that has answered a destage or a compaction of the map of the last
+  // applied commit. It runs in the process that sent the edit.
+  using EditObserver = std::function<void(const std::string& host)>;
+  void set_edit_observer(EditObserver observer) { edit_observer_ = std::move(observer); }
 
   uint64_t get_commit_response_count() const { return commit_response_count_; }
 
@@ -75,7 +77,7 @@ class ProtocolMonitor {
   const Simulator& simulator_;
   std::string last_commit_host_;
   std::pair<uint32_t, uint64_t> last_written_map_;  // The shard and the map.
-  bool is_last_written_map_edited_ = false;
+  EditObserver edit_observer_;
   uint64_t commit_response_count_ = 0;
   HashMap<FragmentId, Fragment> fragments_;
   // By shard and map.

@@ -38,11 +38,20 @@ Task<Status> SequenceWriter::create_volume() {
   co_return co_await attach_volume();
 }
 
-void SequenceWriter::start() { tasks_.spawn(write_until_stopped()); }
+void SequenceWriter::start() {
+  Cluster& cluster = context_.cluster;
+  cluster.get_monitor().set_edit_observer([this, &cluster](const std::string& host) {
+    EventQueue& events = cluster.get_simulator().get_events();
+    events.schedule_at(events.get_time(),
+                       [this, &cluster, host] { cluster.get_client().spawn(record_edit(host)); });
+  });
+  tasks_.spawn(write_until_stopped());
+}
 
 Task<Status> SequenceWriter::stop() {
   is_stopping_ = true;
   co_await tasks_.join();
+  context_.cluster.get_monitor().set_edit_observer({});
   co_return Status();
 }
 
@@ -58,10 +67,11 @@ Task<> SequenceWriter::write_until_stopped() {
     if (status || (is_stopping_ && context_.cluster.get_ledger().has_lost_rows())) {
       co_return;
     }
-    if (has_error(status, ErrorCode::kIo) &&
-        (get_min_expected_value() < acknowledged_value_ || may_have_lost_edit())) {
+    const bool has_lost_write = get_min_expected_value() < acknowledged_value_;
+    if (has_error(status, ErrorCode::kIo) && (has_lost_write || has_lost_edit())) {
       // The lost changes had made the earlier blocks garbage.
-      context_.report.increment_counter("client.write_given_up");
+      context_.report.increment_counter(has_lost_write ? "client.write_given_up"
+                                                       : "client.edit_given_up");
       co_return;
     }
     const bool is_revoked =
@@ -130,42 +140,68 @@ Task<Status> SequenceWriter::verify_content(nbd::Client& client) {
 }
 
 Task<> SequenceWriter::record_commit() {
-  Cluster& cluster = context_.cluster;
-  const Node& leader = cluster.get_node(cluster.get_monitor().get_last_commit_host());
-  const auto host = co_await cluster.make_context().cluster.get_rpc().call(
-      leader.process.get_address(), raft::kGetHostReport, {}, {}, {.timeout = kReportTimeout});
-  for (int index = 0; host && index < host->body.replicas_size(); ++index) {
-    const raft::proto::ReplicaReport& replica = host->body.replicas(index);
-    if (replica.group() == shard_.value && replica.leader_address() == host->body.address()) {
-      commits_[acknowledged_value_] = {replica.commit_index(), replica.last_term()};
-    }
+  if (const auto entry =
+          co_await load_committed_entry(context_.cluster.get_monitor().get_last_commit_host())) {
+    commits_[acknowledged_value_] = *entry;
   }
 }
 
-// An edit after the last write frees its fragments too. It is given up only by a forced quorum of a
-// shard whose witnesses have shown a rollback.
-bool SequenceWriter::may_have_lost_edit() const {
-  if (verified_recovery_count_ == attached_recovery_count_ ||
-      !context_.cluster.get_monitor().is_last_written_map_edited()) {
-    return false;
+Task<> SequenceWriter::record_edit(std::string leader_host) {
+  const size_t recovery_index = context_.cluster.get_forced_quorums().size();
+  if (const auto entry = co_await load_committed_entry(std::move(leader_host))) {
+    last_edits_[recovery_index] = *entry;
   }
-  const auto replicas =
-      context_.cluster.get_forced_quorums()[verified_recovery_count_].survey.find_newest_replicas();
-  return replicas.contains(shard_.value) && replicas.at(shard_.value)->is_rolled_back();
+}
+
+// Returns nullopt unless `leader_host` answers, and still leads the shard.
+Task<std::optional<SequenceWriter::LogEntryId>> SequenceWriter::load_committed_entry(
+    std::string leader_host) {
+  Cluster& cluster = context_.cluster;
+  const auto host = co_await cluster.make_context().cluster.get_rpc().call(
+      cluster.get_node(leader_host).process.get_address(), raft::kGetHostReport, {}, {},
+      {.timeout = kReportTimeout});
+  for (int index = 0; host && index < host->body.replicas_size(); ++index) {
+    const raft::proto::ReplicaReport& replica = host->body.replicas(index);
+    if (replica.group() == shard_.value && replica.leader_address() == host->body.address()) {
+      co_return LogEntryId{replica.commit_index(), replica.last_term()};
+    }
+  }
+  co_return std::nullopt;
+}
+
+// Whether any replica held `entry` before the forced quorum `recovery_index`.
+bool SequenceWriter::was_entry_held(size_t recovery_index, LogEntryId entry) const {
+  const management::ReplicaSurvey& survey =
+      context_.cluster.get_forced_quorums()[recovery_index].survey;
+  return std::ranges::any_of(std::views::keys(survey.hosts), [&](const std::string& address) {
+    const raft::proto::ReplicaReport* replica = survey.find_replica(address, shard_.value);
+    return replica != nullptr && management::holds_entry(*replica, entry.index, entry.term);
+  });
+}
+
+// An edit after the last write frees its fragments too. Only a forced quorum may give it up, if no
+// replica held it and the witnesses have shown that. An edit at an unknown position excuses
+// nothing.
+bool SequenceWriter::has_lost_edit() const {
+  for (size_t index = verified_recovery_count_; index < attached_recovery_count_; ++index) {
+    const auto replicas =
+        context_.cluster.get_forced_quorums()[index].survey.find_newest_replicas();
+    if (last_edits_.contains(index) && !was_entry_held(index, last_edits_.at(index)) &&
+        replicas.contains(shard_.value) && replicas.at(shard_.value)->is_rolled_back()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Only a forced quorum may give up a write, and only if no replica held it or a later one.
 WriteId SequenceWriter::get_min_expected_value() const {
   WriteId min_value = acknowledged_value_;
   for (size_t index = verified_recovery_count_; index < attached_recovery_count_; ++index) {
-    const management::ReplicaSurvey& survey = context_.cluster.get_forced_quorums()[index].survey;
     WriteId held_value = kZeros;
     for (const auto& [value, entry] : commits_) {
-      for (const std::string& address : std::views::keys(survey.hosts)) {
-        const raft::proto::ReplicaReport* replica = survey.find_replica(address, shard_.value);
-        if (replica != nullptr && management::holds_entry(*replica, entry.index, entry.term)) {
-          held_value = value;
-        }
+      if (was_entry_held(index, entry)) {
+        held_value = value;
       }
     }
     min_value = std::min(min_value, held_value);

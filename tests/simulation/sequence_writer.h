@@ -34,8 +34,11 @@ class SequenceWriter {
   Task<Status> use_connection();
   Task<Status> verify_content(nbd::Client& client);
   Task<> record_commit();
+  Task<> record_edit(std::string leader_host);
+  Task<std::optional<LogEntryId>> load_committed_entry(std::string leader_host);
+  bool was_entry_held(size_t recovery_index, LogEntryId entry) const;
   WriteId get_min_expected_value() const;
-  bool may_have_lost_edit() const;
+  bool has_lost_edit() const;
 
   WorkloadContext context_;
   ShardId shard_;
@@ -44,6 +47,8 @@ class SequenceWriter {
   size_t verified_recovery_count_ = 0;  // Those that preceded the last successful read.
   WriteId acknowledged_value_ = kZeros;
   std::map<WriteId, LogEntryId> commits_;  // A committed entry at or after that of each write.
+  // The same for the last destage or compaction before each forced quorum, by its index.
+  std::map<size_t, LogEntryId> last_edits_;
   bool is_stopping_ = false;
   TaskScope tasks_;
 };

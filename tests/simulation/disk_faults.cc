@@ -2,6 +2,7 @@
 
 #include "management/membership.h"
 #include "protocol/group_layout.h"
+#include "protocol/shard_methods.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_choice.h"
 
@@ -133,10 +134,31 @@ bool FaultInjector::restore_old_storage_disks_in_partition() {
   schedule_fault(delay, [this, nodes] {
     if (const std::string& leader = cluster_.get_monitor().get_last_commit_host();
         !leader.empty()) {
-      separate_nodes(nodes, {&cluster_.get_node(leader)}, 3s + draw_duration());
+      const Duration duration = 3s + draw_duration();
+      if (separate_nodes(nodes, {&cluster_.get_node(leader)}, duration)) {
+        block_reconciliation(nodes, duration);
+      }
     }
   });
   return true;
+}
+
+// Followers would forward these requests around a cut link.
+void FaultInjector::block_reconciliation(const NodeList& nodes, Duration duration) {
+  if (interceptor_) {
+    return;
+  }
+  const auto drop_request = [nodes](const InterceptedMessage& message) {
+    const bool is_reconciliation = message.method_id == methods::kListReferences.id ||
+                                   message.method_id == methods::kReportMissing.id;
+    if (!is_reconciliation ||
+        std::ranges::count(nodes, message.client_host, &Node::get_name) == 0) {
+      message.deliver();
+    }
+  };
+  impair_nodes(
+      {}, duration, [&] { interceptor_.emplace(cluster_, drop_request); },
+      [this] { interceptor_.reset(); });
 }
 
 bool FaultInjector::erase_disk() {

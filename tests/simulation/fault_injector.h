@@ -143,6 +143,7 @@ class FaultInjector {
                    Duration duration);
   bool isolate_nodes(const NodeList& nodes, Duration duration);
   bool separate_nodes(const NodeList& nodes, const NodeList& peers, Duration duration);
+  void block_reconciliation(const NodeList& nodes, Duration duration);
   bool terminate_gateway_process(Node& node, Duration downtime);
   bool pause_process(Node& node, Duration duration);
   // Whether every disk, and every copy of one, has the newest format.

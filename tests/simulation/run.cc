@@ -139,11 +139,21 @@ class Run {
       return false;
     }
     if (scenario_.faults.weights["finalize_upgrade"] != 0 &&
-        !run_step("upgrade", finalize_upgrade(cluster_.make_context()))) {
+        !run_step("upgrade", finish_upgrade())) {
       return false;
     }
     return random_.draw_bool(0.5) ? verify_content_without(choose_failures_at_full_redundancy())
                                   : run_step("final read", workload_.verify_content());
+  }
+
+  // A node can be declared down after its fault has ended, if its next heartbeat is late.
+  Task<Status> finish_upgrade() {
+    const Status status = co_await finalize_upgrade(cluster_.make_context());
+    if (status || !status.error().message.contains("is down")) {
+      co_return status;
+    }
+    co_await sleep_for(kNodeDetectionPeriod);
+    co_return co_await finalize_upgrade(cluster_.make_context());
   }
 
   // Includes at least kParityFragmentCount storage nodes, even if the status tolerates fewer.

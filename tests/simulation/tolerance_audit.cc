@@ -191,7 +191,19 @@ class ToleranceAudit {
     cluster_.get_report().increment_counter("audit.metadata_hosts");
     shuffle_elements(random_, candidates);
     std::ranges::copy(candidates | std::views::take(count), std::back_inserter(failed_nodes));
+    while (includes_all_configured_nodes(failed_nodes)) {
+      failed_nodes.pop_back();
+    }
     return failed_nodes;
+  }
+
+  // The groups may have left these. Unlike a real one, a simulated gateway stores no addresses, and
+  // needs a node of `metadata_addresses` to start.
+  bool includes_all_configured_nodes(const NodeList& nodes) const {
+    NodeList configured_nodes = cluster_.get_nodes(NodeRole::kMetadata);
+    configured_nodes.resize(cluster_.get_configuration().metadata_node_count);
+    return std::ranges::all_of(
+        configured_nodes, [&](const Node* node) { return std::ranges::count(nodes, node) != 0; });
   }
 
   Cluster& cluster_;

@@ -152,3 +152,17 @@ These remain open. Replay each seed at the commit of its run.
 At 31403e4, seeds 1 to 1,250 passed, but none reached a rejected commit, which CI requires. The fault `empty_disk_in_commit` now aims at
 it, and causes about 130. With those schedules, seed 948 got `EIO` after a forced quorum. The recovered replica held the last write, but
 not the edit that had then freed its fragments. The manual permits that error, and the oracle had excused it only for a lost write.
+It now records the leader's commit index after each edit, and excuses the error only if no replica held that entry.
+
+## Seeds 9,500,001 to 9,508,000
+
+Eight failed at 203bbba. None lost data or read a wrong value.
+
+| Seeds | Cause |
+|---|---|
+| 9500129, 9502306, 9507227 | [A wrong chain depth](bug-narrowed-chain-depth.md). |
+| 9500362 | [A replica never caught up](bug-abandoned-catch-up.md). |
+| 9502794 | [Repair never started](bug-restarted-repair-delay.md). |
+| 9504833 | [A gateway never started](bug-redirect-loop-at-start.md). |
+| 9502830 | The audit stopped all nodes of `metadata_addresses`, which had no replicas left, and restarted the gateways. Only real gateways store other addresses. It now leaves one of those nodes running. |
+| 9504877 | A storage node was declared down between the health check and `finalize-upgrade`, 1.3 s after the faults had ended. The command refused, as it must. The run now repeats it once, after the detection period. |

@@ -143,24 +143,26 @@ reads its blocks.
 
 ## Seeded bugs in 0.3.0
 
-An earlier run covered the first 18 of the 24 bugs, and detected 17. Its only failure without the lease check was seed 410,
-which also failed on unchanged code. The script now replays each failing seed without the bug. A read is also
-[confirmed with the shard](bug-stopped-clock.md), so `no-read-fencing` removes both protections. No seed stops a clock, so only
-`StoppedClockTest` needs the confirmation alone.
+The script replays each failing seed without the bug, because a failure of unchanged code once passed for a detection. A read
+is also [confirmed with the shard](bug-stopped-clock.md), so `no-read-fencing` removes both protections. No seed stops a clock, so
+only `StoppedClockTest` needs the confirmation alone.
 
-| Bug at e660660 | Failing seeds |
+| Bug at 203bbba | Failing seeds |
 |---|---|
-| No orphan sweep | 50 of 50 |
-| Flatten the newest version; keep the parent | 15 and 7 of 50 |
-| Load a released version\* | 1 of 100 |
-| No read fencing | 1 of 250 |
-| Assume that an unanswered commit was applied\* | 1 of 400 |
-| A node is up before it has reconciled | **0 of 650**, when the run was stopped |
+| Acknowledge on 10 fragments; no orphan sweep | 50 of 50 |
+| Compact, and destage, across a snapshot; destage without a seal | 47, 44 and 34 of 50 |
+| No lock; no fencing of older connections; a displaced client returns; delete above the watermark | 40, 31, 30 and 26 of 50 |
+| No sync of the log, a checkpoint, a chunk, and a chunk's pieces | 17, 15, 6 and 2 of 50 |
+| Flatten the newest version; drop a clone's zeros; keep the parent | 14, 12 and 7 of 50 |
+| Silence completes a recovery; no epoch check; assume that an unanswered commit was applied | 3, 2 and 1 of 50 |
+| No row checksum | 2 of 100 |
+| No read fencing | 1 of 300 |
+| Load a released version | 1 of 450 |
+| An old disk's vote | 50 of 50. The printed failure is a cluster that never starts, which tests no oracle of safety. |
+| A node is up before it has reconciled | Seed 36, with the change below |
 
-\* With the fix of [seed 9400914](bug-shard-missing-from-unconfirmed-view.md).
-
-The fault for the last bug cuts a storage node only from its shard's leader. Followers now forward requests, which
-probably lets that node reconcile at once.
+At e660660, 650 seeds missed the last bug. Its fault cut a storage node only from its shard's leader, and followers now forward
+that node's requests. The fault now also drops its `ListReferences` and `ReportMissing` requests.
 
 ## Cost
 

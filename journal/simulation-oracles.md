@@ -166,3 +166,6 @@ Eight failed at 203bbba. None lost data or read a wrong value.
 | 9504833 | [A gateway never started](bug-redirect-loop-at-start.md). |
 | 9502830 | The audit stopped all nodes of `metadata_addresses`, which had no replicas left, and restarted the gateways. Only real gateways store other addresses. It now leaves one of those nodes running. |
 | 9504877 | A storage node was declared down between the health check and `finalize-upgrade`, 1.3 s after the faults had ended. The command refused, as it must. The run now repeats it once, after the detection period. |
+
+Open: two of three metadata nodes can commit on blank substitutes that the third has caught up, while that one is down. The return of
+their own disks then exceeds the fault model, and the group halts. Outside the last round, the run reports that as a failure.

@@ -80,13 +80,14 @@ Task<Result<uint64_t>> upload_image(Context context, nbd::ReconnectingClient& cl
   TransferWindow window;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ImageSource::Extent extent, image.read_next_extent());
-    if (extent.data.empty()) {
+    if (!extent.data.empty()) {
+      CO_RETURN_IF_ERROR(co_await window.start_transfer(
+          extent.data.size(), upload_data(client, extent.offset, extent.data, byte_count)));
+    } else if (!extent.is_skipped) {
       break;
     }
-    CO_RETURN_IF_ERROR(co_await window.start_transfer(
-        extent.data.size(), upload_data(client, extent.offset, extent.data, byte_count)));
     stall_detector.record_progress();
-    co_await yield_to_loop();  // An extent of zeros never waits.
+    co_await yield_to_loop();  // A skipped extent or one of zeros never waits.
   }
   CO_RETURN_IF_ERROR(co_await window.finish_transfers());
   for (bool has_extents = true; has_extents;) {

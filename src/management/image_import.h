@@ -11,7 +11,8 @@ class ImageSource {
  public:
   struct Extent {
     uint64_t offset = 0;
-    Buffer data;  // At most kMaxTransferSize bytes.
+    Buffer data;              // At most kMaxTransferSize bytes.
+    bool is_skipped = false;  // It has no data, but is not the end.
   };
 
   virtual ~ImageSource() = default;

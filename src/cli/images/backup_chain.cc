@@ -62,6 +62,9 @@ Result<BackupChain::Extent> BackupChain::read_next_extent() {
     progress_->show_progress(read_bytes_ + backup.get_position(), total_bytes_);
     if (range) {
       add_visible_extents(*range);
+      if (pending_extents_.empty()) {
+        return Extent{.is_skipped = true};  // Lets the caller poll for signals.
+      }
       continue;
     }
     // A rollback can shrink a volume, and what it cut off stays zero after a later resize.

@@ -41,6 +41,10 @@ class BackupTest : public DirectoryFixture {
     std::string image(contents.size(), '\0');  // A damaged header may claim terabytes.
     while (true) {
       ASSIGN_OR_RETURN(const auto extent, chain.read_next_extent());
+      if (extent.is_skipped) {
+        ++skipped_extent_count;
+        continue;
+      }
       const size_t length = extent.data.size();
       if (length == 0) {
         EXPECT_EQ(image.size(), chain.get_size());
@@ -52,6 +56,7 @@ class BackupTest : public DirectoryFixture {
 
   std::mt19937_64 random{1};
   ProgressBar progress;
+  size_t skipped_extent_count = 0;
   std::string contents;
   std::vector<std::filesystem::path> paths;
 };
@@ -61,6 +66,13 @@ TEST_F(BackupTest, ChainRestoresAVolumeThatGrowsAndShrinks) {
     add_backup(1 + random() % 40);
     ASSERT_EQ(restore_newest_backup().value(), contents);
   }
+}
+
+TEST_F(BackupTest, ChainReturnsAfterEachSupersededRecord) {
+  add_backup(1000);  // About 220 records.
+  add_backup(1);
+  EXPECT_EQ(restore_newest_backup().value(), contents);
+  EXPECT_GT(skipped_extent_count, 150);
 }
 
 // Work for each record that is proportional to the record count would take hours.

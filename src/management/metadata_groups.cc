@@ -109,18 +109,26 @@ bool has_had_replica(const raft::proto::HostReport& host) {
 }
 
 // A node counts as up for seconds after its stop, and so does a removed one for a new leader. A
-// shard never forms without all of its first nodes. The operator has chosen `selected_name`.
+// shard never forms without all of its first nodes. The operator has chosen `selected_name`, so
+// it gets a second attempt with the full `query_timeout`.
 Task<std::vector<MetadataNode>> survey_metadata_nodes(Context context,
                                                       const proto::Membership& membership,
                                                       std::optional<std::string> selected_name) {
   std::vector<MetadataNode> nodes = make_metadata_nodes(membership);
   std::vector<std::string> addresses;
   std::ranges::transform(nodes, std::back_inserter(addresses), &MetadataNode::address);
-  context.query_timeout = std::min(context.query_timeout, kLeaderTimeout);
-  const ReplicaSurvey survey = co_await survey_replicas_at(context, std::move(addresses));
+  Context short_context = context;
+  short_context.query_timeout = std::min(context.query_timeout, kLeaderTimeout);
+  ReplicaSurvey survey = co_await survey_replicas_at(short_context, addresses);
+  if (std::ranges::any_of(nodes, [&](const MetadataNode& node) {
+        return node.name == selected_name && node.is_up &&
+               survey.find_host(node.address) == nullptr;
+      })) {
+    survey = co_await survey_replicas_at(context, addresses);
+  }
   for (MetadataNode& node : nodes) {
     const raft::proto::HostReport* const host = survey.find_host(node.address);
-    node.is_up = node.is_up && (node.name == selected_name || host != nullptr);
+    node.is_up = node.is_up && host != nullptr;
     node.is_drained =
         host != nullptr && has_had_replica(*host) &&
         std::ranges::none_of(membership.groups(), [&](const proto::GroupLayout& layout) {

@@ -2,10 +2,14 @@
 
 import time
 
+import pytest
+
 from harness.client import Client
 from harness.cluster import MIB
+from harness.firewall import CAN_PARTITION, drop_matching_packets
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
 from harness.waiting import wait_until
+from test_listeners import RPC_PORT
 
 
 def restore_backup_without_second_shard(start_cluster):
@@ -39,11 +43,15 @@ def test_restore_reclaims_a_shard_that_the_backup_lacks(start_cluster):
     wait_until(lambda: cluster.get_status()["raw_used_bytes"] < MIB, "the space is free")
 
 
+@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
 def test_forced_quorum_finishes_during_a_replacement(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 8})
     cluster.run("node", "wait", "metadata-7")
-    cluster.pause_nodes("metadata-7")
-    cluster.run("metadata", "replace", "metadata-2", "metadata-7", expected_status=None)
+    host = cluster.get_nodes()["metadata-7"]["host"]
+    # The node sends heartbeats and answers the command, but no leader reaches it.
+    with drop_matching_packets(f"ip saddr != 127.0.0.1 ip daddr {host} tcp dport {RPC_PORT}"):
+        cluster.run("metadata", "replace", "metadata-2", "metadata-7", expected_status=None)
+        cluster.pause_nodes("metadata-7")
     time.sleep(2)
     cluster.kill_nodes(*cluster.get_node_names("metadata")[3:])
     wait_until(lambda: "force-quorum" in str(cluster.get_status()), "status suggests it")

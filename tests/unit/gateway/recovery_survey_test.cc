@@ -225,11 +225,14 @@ class ReplacementAfterRecoveryTest : public RecoverySurveyTest {
     force_quorum();
     run_for(10s);
     previous_groups = execute(list_metadata_groups);
-    if (!is_new_node_running) {
-      apply_to_nodes({3}, &Process::crash);
+    if (!is_new_node_running) {  // It answers the command, but never the leader.
+      cluster->get_simulator().get_links().partition({"metadata-3"}, {"metadata-0"});
     }
     execute(move_metadata_replicas, get_process(NodeRole::kMetadata, index).get_name(),
             get_process(NodeRole::kMetadata, 3).get_name());
+    if (!is_new_node_running) {
+      apply_to_nodes({3}, &Process::crash);
+    }
   }
 
   Status wait_for_replacement() {

@@ -110,10 +110,21 @@ TEST_F(MetadataGroupsTest, ReplacementSurvivesACrashOfAnyNodeAtAnyStep) {
   }
 }
 
+TEST_F(MetadataGroupsTest, ReplacementByANodeThatHasJustStoppedIsRefused) {
+  add_nodes({"new-0"});
+  get_process("new-0").crash();
+  EXPECT_THAT(run(move_metadata_replicas, "metadata-2", "new-0"),
+              is_error(ErrorCode::kConflict, "is down"));
+}
+
 TEST_F(MetadataGroupsTest, ReplacementThatCannotFinishIsSuperseded) {
   add_nodes({"new-0", "new-1"});
-  get_process("new-0").crash();
+  for (const MetadataNodeInfo& node :
+       run(list_metadata_nodes).value_or(std::vector<MetadataNodeInfo>())) {
+    simulator.get_links().partition({"new-0"}, {node.name});  // It answers only the command.
+  }
   ASSERT_THAT(run(move_metadata_replicas, "metadata-2", "new-0"), is_success());
+  get_process("new-0").crash();
   simulator.run_for(10s);
   EXPECT_THAT(run(list_metadata_groups).value(),
               Each(Field(&GroupInfo::leaving_nodes, Contains("metadata-2"))));

@@ -6,7 +6,7 @@ Found by a model testing the clients.
 
 **Cause.** `survey_metadata_nodes` exempted the named replacement from its probe.
 
-**Fix.** The replacement must answer. It gets a second attempt with the full query timeout.
+**Fix.** The replacement must answer. It gets further attempts for 2 s, with the full query timeout.
 
 **Cost.** The command's host must reach the replacement.
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "gateway/storage_link_monitor.h"
+#include "chunk/storage_link_monitor.h"
 #include "protocol/failure_domain.h"
 #include "protocol/geometry.h"
 

@@ -1,35 +1,3 @@
 #pragma once
 
-#include <map>
-#include <vector>
-
-#include "chunk/failure_detector.h"
-
-namespace caldera {
-
-// Sends a ping that needs full-size packets.
-Task<Status> ping_storage_node(ClusterClient& cluster, Address address, Duration timeout);
-
-// Finds the storage nodes that are up in the view, but do not answer this gateway. It pings all
-// nodes in turn, and the suspects of `detector` at once. A ping needs no disk and shares no
-// connection with data, so a busy node passes.
-class StorageLinkMonitor {
- public:
-  // Both arguments must outlive this object.
-  StorageLinkMonitor(ClusterClient& cluster, const FailureDetector& detector);
-
-  std::vector<NodeId> list_unreachable_nodes() const;
-
- private:
-  Task<> probe_nodes_in_turn();
-  void start_probe(NodeId node);
-  Task<> probe_until_answered(NodeId node);
-  bool is_node_up(NodeId node) const;
-
-  ClusterClient& cluster_;
-  const FailureDetector& detector_;
-  std::map<NodeId, bool> probed_nodes_;  // True once the node counts as unreachable.
-  TaskScope tasks_;
-};
-
-}  // namespace caldera
+#include "chunk/storage_link_monitor.h"

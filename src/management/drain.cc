@@ -4,6 +4,7 @@
 #include <map>
 
 #include "management/drain_check.h"
+#include "management/link_health.h"
 #include "management/membership.h"
 #include "management/requests.h"
 #include "management/usage_guards.h"
@@ -100,7 +101,7 @@ Task<Result<Names>> remove_stopped_nodes(Context context, NodeSelection selectio
 Task<Result<Names>> start_drain(Context context, NodeSelection selection) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const proto::Membership membership,
-                        co_await load_fresh_membership(context));
+                        co_await load_membership_with_tested_links(context));
     const std::vector<NodeInfo> all_nodes = make_node_list(membership, {});
     CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
     Names names = list_node_names(nodes);

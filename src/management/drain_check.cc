@@ -56,7 +56,9 @@ class DrainCheck {
  public:
   DrainCheck(const proto::Membership& membership, std::span<const proto::ShardStatistics> shards,
              std::span<const std::string> names)
-      : nodes_(make_node_list(membership, {})), names_(names.begin(), names.end()) {
+      : link_test_status_(check_storage_links_tested(membership)),
+        nodes_(make_node_list(membership, {})),
+        names_(names.begin(), names.end()) {
     const NodeUsage usage(shards);
     required_bytes_ = estimate_required_bytes(membership, shards, usage);
     for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
@@ -120,6 +122,7 @@ class DrainCheck {
   bool is_remaining(const NodeInfo& node) const { return !names_.contains(node.name); }
 
   Status check_gateway_links() const {
+    RETURN_IF_ERROR(link_test_status_);
     std::vector<NodeInfo> nodes = nodes_;
     for (NodeInfo& node : nodes) {
       node.is_up &=
@@ -155,6 +158,7 @@ class DrainCheck {
     }
   }
 
+  Status link_test_status_;
   std::vector<NodeInfo> nodes_;
   std::set<std::string> names_;
   uint64_t required_bytes_ = 0;

@@ -5,6 +5,7 @@
 
 #include "management/membership.h"
 #include "protocol/geometry.h"
+#include "protocol/reachability_methods.h"
 #include "rpc/builtin_methods.h"
 
 namespace caldera::management {
@@ -118,7 +119,41 @@ void assess_metadata_links(const ClusterReports& reports, ClusterStatus& status)
   }
 }
 
-std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo> nodes) {
+Status check_storage_links_tested(const proto::Membership& membership) {
+  if (membership.format_version() < kFormatVersion3 || membership.storage_nodes().empty()) {
+    return {};  // No gateway sends a report.
+  }
+  std::vector<std::string> names;
+  for (const proto::Membership::Service& service : membership.services()) {
+    if (service.registration().role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY &&
+        service.is_up() &&
+        std::ranges::count(service.unreachable_nodes(), kCompleteLinkReportMarker) == 0) {
+      names.push_back(service.registration().name());
+    }
+  }
+  if (!names.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "These gateways have not yet tested their links to the storage nodes: {}.",
+                      format_name_list(names));
+  }
+  return {};
+}
+
+Task<Result<proto::Membership>> load_membership_with_tested_links(Context context) {
+  constexpr Duration kPollInterval = 250ms;
+  constexpr Duration kDeadlineMargin = 3s;  // For the next heartbeats and the caller's queries.
+  while (true) {
+    CO_ASSIGN_OR_RETURN(proto::Membership membership, co_await load_fresh_membership(context));
+    if (check_storage_links_tested(membership) ||
+        get_time() + kDeadlineMargin >= context.deadline) {
+      co_return membership;
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo> nodes,
+                                                       NodeRole role) {
   HashMap<NodeId, std::string> storage_names;
   for (const NodeInfo& node : nodes) {
     if (node.role == NodeRole::kStorage && node.is_up && node.state != NodeState::kRetired) {
@@ -129,7 +164,7 @@ std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo>
   for (const NodeInfo& gateway : nodes) {
     std::set<NodeId> ids(gateway.unreachable_nodes.begin(), gateway.unreachable_nodes.end());
     std::erase_if(ids, [&](NodeId id) { return !storage_names.contains(id); });
-    if (gateway.is_up && !ids.empty()) {
+    if (gateway.role == role && gateway.is_up && !ids.empty()) {
       gateways_by_nodes[ids].push_back(gateway.name);
     }
   }
@@ -148,6 +183,14 @@ std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo>
 }
 
 void assess_storage_links(ClusterStatus& status) {
+  const auto report_fault = [&](const StorageLinkFault& fault, Health health,
+                                std::string_view effect) {
+    add_problem(status, health,
+                fmt::format("These storage nodes run, but do not answer {}{}: {}. Check the "
+                            "network, the firewall and the MTU between them.",
+                            format_name_list(fault.gateway_names), effect,
+                            format_name_list(fault.node_names)));
+  };
   const std::vector<StorageLinkFault> faults = list_storage_link_faults(status.nodes);
   size_t writing_gateway_count = std::ranges::count_if(status.nodes, [](const NodeInfo& node) {
     return node.role == NodeRole::kGateway && node.is_up;
@@ -166,15 +209,14 @@ void assess_storage_links(ClusterStatus& status) {
                  subtract_saturating(fault.usable_host_count, kFragmentCount));
     const bool stalls_writes = fault.usable_host_count < kFragmentCount;
     writing_gateway_count -= stalls_writes ? fault.gateway_names.size() : 0;
-    add_problem(status, writing_gateway_count == 0 ? Health::kUnavailable : Health::kDegraded,
-                fmt::format("These storage nodes run, but do not answer {}{}: {}. Check the "
-                            "network, the firewall and the MTU between them.",
-                            format_name_list(fault.gateway_names),
-                            stalls_writes ? ", whose writes stall" : "",
-                            format_name_list(fault.node_names)));
+    report_fault(fault, writing_gateway_count == 0 ? Health::kUnavailable : Health::kDegraded,
+                 stalls_writes ? ", whose writes stall" : "");
   }
   status.tolerated_data_failure_count =
       subtract_saturating(status.tolerated_data_failure_count, max_host_count);
+  for (const StorageLinkFault& fault : list_storage_link_faults(status.nodes, NodeRole::kWorker)) {
+    report_fault(fault, Health::kDegraded, "");
+  }
 }
 
 }  // namespace caldera::management

@@ -15,6 +15,12 @@ Task<std::set<std::string>> find_cut_replicas(Context context, const ClusterRepo
 // reach.
 void assess_metadata_links(const ClusterReports& reports, ClusterStatus& status);
 
+// Fails with kConflict while a running gateway has not tested all of its links to storage nodes.
+Status check_storage_links_tested(const proto::Membership& membership);
+
+// Like load_fresh_membership(), but also waits for those tests while the deadline permits.
+Task<Result<proto::Membership>> load_membership_with_tested_links(Context context);
+
 // The gateways that cannot reach the same storage nodes.
 struct StorageLinkFault {
   std::vector<std::string> gateway_names;
@@ -23,10 +29,13 @@ struct StorageLinkFault {
   uint32_t usable_host_count = 0;  // For these gateways.
 };
 
-// Considers only the gateways and storage nodes of `nodes` that are up.
-std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo> nodes);
+// Considers only the gateways and storage nodes of `nodes` that are up. With `role` kWorker,
+// workers replace the gateways.
+std::vector<StorageLinkFault> list_storage_link_faults(std::span<const NodeInfo> nodes,
+                                                       NodeRole role = NodeRole::kGateway);
 
-// Reports these faults, and lowers the tolerated failures to those of the worst gateway.
+// Reports these faults and those of workers, and lowers the tolerated failures to those of the
+// worst gateway.
 void assess_storage_links(ClusterStatus& status);
 
 }  // namespace caldera::management

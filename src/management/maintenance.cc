@@ -27,7 +27,7 @@ class StopForecast {
  public:
   Task<Status> load_state(Context context, const NodeSelection& selection) {
     CO_ASSIGN_OR_RETURN(const proto::Membership membership,
-                        co_await load_fresh_membership(context));
+                        co_await load_membership_with_tested_links(context));
     CO_ASSIGN_OR_RETURN(groups_.emplace_back(), co_await load_group_health(context, ShardId()));
     nodes_ = make_node_list(membership, groups_);
     CO_ASSIGN_OR_RETURN(selected_, select_nodes(nodes_, selection, kAllRoles));
@@ -58,6 +58,9 @@ class StopForecast {
     CO_RETURN_IF_ERROR(co_await run_for_each_shard(
         context, [&](ShardId shard) { return load_shard(context, shard, request); }));
     if (stops_role(NodeRole::kStorage)) {
+      if (const Status status = check_storage_links_tested(membership); !status) {
+        link_problems_.push_back(status.error().message);
+      }
       for (const StorageLinkFault& fault : list_storage_link_faults(nodes_)) {
         CO_RETURN_IF_ERROR(co_await assess_link_fault(context, fault, request));
       }
@@ -246,8 +249,8 @@ Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> a
 }
 
 // Writers see a maintenance only with their next view, and may put 4 fragments of a stripe on its
-// nodes until then. This assesses the stop again afterwards. If it is not safe, it ends the
-// maintenance of those of `names` that had none in `previous_nodes`.
+// nodes until then. This assesses the stop again afterwards. Unless it is known to be safe, it ends
+// the maintenance of those of `names` that had none in `previous_nodes`.
 Task<Status> confirm_maintenance(Context context, NodeSelection selection, Names names,
                                  std::vector<NodeInfo> previous_nodes) {
   std::set<HostDomain> stopped_hosts;
@@ -266,11 +269,18 @@ Task<Status> confirm_maintenance(Context context, NodeSelection selection, Names
   // The change is made, so its confirmation must not be cut short.
   context.deadline = std::max(context.deadline, get_time() + 2 * kAssessmentTimeout);
   StopForecast forecast;
-  CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
-  const Status status = forecast.check_maintenance();
+  Status status = co_await forecast.load_state(context, selection);
+  if (status) {
+    status = forecast.check_maintenance();
+  }
   if (!status) {
-    const NodeSelection started{.names = std::move(names)};
-    CO_RETURN_IF_ERROR(co_await set_maintenance(context, forecast.get_nodes(), started, 0s));
+    context.deadline = std::max(context.deadline, get_time() + kAssessmentTimeout);
+    const NodeSelection started{.names = names};
+    if (!co_await end_maintenance(context, started)) {
+      status.error().message += fmt::format(
+          "; the maintenance has started but is not confirmed: run 'caldera maintenance end {}'",
+          fmt::join(names, " "));
+    }
   }
   co_return status;
 }

@@ -9,6 +9,7 @@
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
+#include "protocol/reachability_methods.h"
 #include "protocol/replica_membership.h"
 
 namespace caldera::management {
@@ -234,7 +235,9 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                        .is_up = service.is_up(),
                        .release = find_release(service.version())});
       for (const uint32_t node : service.unreachable_nodes()) {
-        nodes.back().unreachable_nodes.emplace_back(node);
+        if (node != kCompleteLinkReportMarker) {
+          nodes.back().unreachable_nodes.emplace_back(node);
+        }
       }
     } else if (const std::string& address = registration.raft_address();
                service.is_up() || has_any_replica(membership, address)) {

@@ -6,6 +6,10 @@
 
 namespace caldera {
 
+// No node has this identifier. In `unreachable_nodes` of a heartbeat, it marks a complete list: the
+// sender has tested its link to every storage node since its start.
+inline constexpr uint32_t kCompleteLinkReportMarker = 0;
+
 // Of CheckReachabilityRequest::padding. It is above a jumbo frame.
 inline constexpr size_t kReachabilityPaddingSize = 10 * kKiB;
 

@@ -55,10 +55,12 @@ struct CopyCounts {
 class RangeCopy {
  public:
   RangeCopy(MapView& view, MapView* base, Session& session, BlockInterval blocks,
-            const CompactionOptions& options, CopyLimit limit = {})
+            const CompactionOptions& options, BlockInterval& unreadable_blocks,
+            CopyLimit limit = {})
       : view_(view),
         base_(base),
         session_(session),
+        unreadable_blocks_(unreadable_blocks),
         first_block_(blocks.first_block),
         end_block_(blocks.end_block),
         chunk_block_count_(options.output_chunk_block_count),
@@ -80,6 +82,23 @@ class RangeCopy {
       }
     }
     co_return counts;
+  }
+
+  // Reads the blocks, of at most one chunk, and writes nothing. A failure leaves the unread rest in
+  // `unreadable_blocks_`, so the next attempt starts with the read that failed.
+  Task<Status> check_readable() {
+    constexpr uint64_t kReadBlockCount = kMiB / kBlockSize;
+    CO_ASSIGN_OR_RETURN(const LocationList locations, co_await find_inherited_data(first_block_));
+    for (const MapEntry& extent : make_entries({locations.data(), locations.size()}, {})) {
+      for (uint64_t block = extent.first_block; block < extent.get_end_block();
+           block += kReadBlockCount) {
+        unreadable_blocks_ = {block, end_block_};
+        const uint64_t end_block = std::min(block + kReadBlockCount, extent.get_end_block());
+        CO_RETURN_IF_ERROR(co_await read_with_timeout(view_.read_blocks(block, end_block), block));
+      }
+    }
+    unreadable_blocks_ = {};
+    co_return Status();
   }
 
   // The result has no run if no block is inherited, as after another job has copied them. The
@@ -231,11 +250,13 @@ class RangeCopy {
     // An edit has moved some of the blocks, or nodes are unreachable. The view handles both.
     BufferChain blocks;
     for (const MapEntry& extent : make_entries(sources, {})) {
-      CO_ASSIGN_OR_RETURN(
-          const BufferChain part,
-          co_await read_with_timeout(view_.read_blocks(extent.first_block, extent.get_end_block()),
-                                     extent.first_block));
-      blocks.insert(blocks.end(), part.begin(), part.end());
+      const Result<BufferChain> part = co_await read_with_timeout(
+          view_.read_blocks(extent.first_block, extent.get_end_block()), extent.first_block);
+      if (!part) {
+        unreadable_blocks_ = {extent.first_block, extent.get_end_block()};
+        co_return std::unexpected(part.error());
+      }
+      blocks.insert(blocks.end(), part->begin(), part->end());
     }
     co_return blocks;
   }
@@ -243,6 +264,7 @@ class RangeCopy {
   MapView& view_;
   MapView* base_;
   Session& session_;
+  BlockInterval& unreadable_blocks_;  // Receives the interval of a failed read.
   uint64_t first_block_;
   uint64_t end_block_;
   uint32_t chunk_block_count_;
@@ -261,8 +283,13 @@ class RangeCopy {
 class MapFlattener {
  public:
   MapFlattener(MapView& view, MapView* base, Session& session, const proto::FlattenJob& job,
-               const CompactionOptions& options)
-      : view_(view), base_(base), session_(session), job_(job), options_(options) {}
+               const CompactionOptions& options, BlockInterval& unreadable_blocks)
+      : view_(view),
+        base_(base),
+        session_(session),
+        job_(job),
+        options_(options),
+        unreadable_blocks_(unreadable_blocks) {}
 
   Task<Status> flatten_map() {
     for (uint64_t index = job_.first_range_index(); index * range_size_ < job_.map_block_count();
@@ -287,9 +314,9 @@ class MapFlattener {
   Task<Status> copy_range(uint64_t index) {
     BlockInterval blocks = get_range_blocks(index);
     blocks.first_block += index == next_range_index_ ? next_block_offset_ : 0;
-    CO_ASSIGN_OR_RETURN(
-        const CopyCounts counts,
-        co_await RangeCopy(view_, base_, session_, blocks, options_).count_blocks());
+    CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await RangeCopy(view_, base_, session_, blocks,
+                                                                    options_, unreadable_blocks_)
+                                                     .count_blocks());
     const uint64_t block_count = counts.data_block_count;
     if (block_count > available_block_count_) {
       co_return make_error(ErrorCode::kNoSpace,
@@ -301,6 +328,13 @@ class MapFlattener {
           co_await admit_flatten_job(view_.get_context().io.cluster, session_.get_shard(), job_));
     }
     available_block_count_ -= block_count;
+    if (const BlockInterval overlap{std::max(blocks.first_block, unreadable_blocks_.first_block),
+                                    std::min(blocks.end_block, unreadable_blocks_.end_block)};
+        overlap.first_block < overlap.end_block) {
+      CO_RETURN_IF_ERROR(
+          co_await RangeCopy(view_, base_, session_, overlap, options_, unreadable_blocks_)
+              .check_readable());
+    }
     while (block_count + counts.zero_block_count > 0 && !blocks.empty()) {
       CO_ASSIGN_OR_RETURN(blocks.first_block, co_await run_step(index, blocks));
     }
@@ -320,7 +354,7 @@ class MapFlattener {
   // Copies and publishes a prefix of `blocks`, and returns its end.
   Task<Result<uint64_t>> run_step(uint64_t index, BlockInterval blocks) {
     const Instant start_time = get_time();
-    RangeCopy copy(view_, base_, session_, blocks, options_, get_step_limit());
+    RangeCopy copy(view_, base_, session_, blocks, options_, unreadable_blocks_, get_step_limit());
     CO_ASSIGN_OR_RETURN(proto::Range addition, co_await copy.copy_blocks());
     if (addition.runs().empty()) {
       co_return blocks.end_block;
@@ -363,6 +397,7 @@ class MapFlattener {
   Session& session_;
   const proto::FlattenJob& job_;
   const CompactionOptions& options_;
+  BlockInterval& unreadable_blocks_;
   uint64_t range_size_ = view_.get_range_block_count();
   uint64_t available_block_count_ = job_.available_block_count();
   bool is_admitted_ = false;
@@ -374,7 +409,7 @@ class MapFlattener {
 }  // namespace
 
 Task<Status> run_flatten_job(ObjectIo& io, Session& session, const proto::FlattenJob& job,
-                             const CompactionOptions& options) {
+                             const CompactionOptions& options, BlockInterval& unreadable_blocks) {
   MapContext context(io, kMapCacheSize, 0);
   const MapReference source{session.get_shard(), MapId(job.map()), Version(job.version())};
   CO_ASSIGN_OR_RETURN(const auto view, co_await MapView::load_snapshot(context, source));
@@ -382,7 +417,8 @@ Task<Status> run_flatten_job(ObjectIo& io, Session& session, const proto::Flatte
   if (job.has_base()) {
     CO_ASSIGN_OR_RETURN(base, co_await MapView::load_snapshot(context, from_proto(job.base())));
   }
-  co_return co_await MapFlattener(*view, base.get(), session, job, options).flatten_map();
+  co_return co_await MapFlattener(*view, base.get(), session, job, options, unreadable_blocks)
+      .flatten_map();
 }
 
 }  // namespace caldera

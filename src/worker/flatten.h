@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blockmap/overlay.h"
 #include "chunk/object_io.h"
 #include "protocol/job.pb.h"
 #include "worker/compaction_options.h"
@@ -10,7 +11,10 @@ namespace caldera {
 // parent. It publishes an edit for each bounded step, or for each range unless the job allows
 // steps. A later job continues after the last edit. Fails with kNoSpace, before it writes to a
 // range, if the rest of that range exceeds the job's available space.
+//
+// A failed read sets `unreadable_blocks`. A job that is given that interval reads it before it
+// copies anything of its range, so the retries before a lost block write nothing.
 Task<Status> run_flatten_job(ObjectIo& io, Session& session, const proto::FlattenJob& job,
-                             const CompactionOptions& options);
+                             const CompactionOptions& options, BlockInterval& unreadable_blocks);
 
 }  // namespace caldera

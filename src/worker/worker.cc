@@ -1,6 +1,7 @@
 #include "worker/worker.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/duration_histogram.h"
@@ -11,6 +12,7 @@
 #include "chunk/chunk_repair.h"
 #include "chunk/fragment_mask.h"
 #include "chunk/fragment_verification.h"
+#include "chunk/storage_link_monitor.h"
 #include "protocol/shard_methods.h"
 #include "protocol/usage_methods.h"
 #include "runtime/semaphore.h"
@@ -86,7 +88,7 @@ class Worker final : public JobExecutor {
       case proto::Job::kDestage:
         co_return co_await destage_detached_map(io_, session, MapId(job.destage().map()));
       case proto::Job::kFlatten:
-        co_return co_await run_flatten_job(io_, session, job.flatten(), options_.compaction);
+        co_return co_await flatten_map(session, job.flatten());
       case proto::Job::kMeasure:
         co_return co_await record_usage(session.get_shard(), job.measure());
       case proto::Job::kRepair:
@@ -95,6 +97,23 @@ class Worker final : public JobExecutor {
         break;
     }
     co_return make_error(ErrorCode::kUnsupported, "job {} has an unknown kind", job.id());
+  }
+
+  Task<Status> flatten_map(Session& session, const proto::FlattenJob& job) {
+    constexpr size_t kMaxRecordCount = 65536;  // No job erases the record of a deleted map.
+    const std::pair key(session.get_shard(), MapId(job.map()));
+    BlockInterval blocks{};
+    if (const auto record = unreadable_blocks_.extract(key)) {
+      blocks = record.mapped();
+    }
+    const Status status = co_await run_flatten_job(io_, session, job, options_.compaction, blocks);
+    if (!status && !blocks.empty()) {
+      if (unreadable_blocks_.size() >= kMaxRecordCount) {
+        unreadable_blocks_.clear();
+      }
+      unreadable_blocks_[key] = blocks;
+    }
+    co_return status;
   }
 
   Task<Status> record_usage(ShardId shard, const proto::MeasureJob& job) {
@@ -109,7 +128,9 @@ class Worker final : public JobExecutor {
     request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
     request.set_name(options_.name);
     request.set_rpc_address(options_.rpc_address);
-    return cluster_.send_service_heartbeats(std::move(request), options_.heartbeat_interval);
+    StorageLinkMonitor links(cluster_, io_.nodes.get_failure_detector());
+    co_await cluster_.send_service_heartbeats(std::move(request), options_.heartbeat_interval,
+                                              [&links] { return links.list_unreachable_nodes(); });
   }
 
   Task<> serve_shard(ShardId shard) {
@@ -182,6 +203,7 @@ class Worker final : public JobExecutor {
   uint32_t map_job_count_ = 0;  // Running, or waiting for a slot.
   uint32_t repair_count_ = 0;
   Instant next_repair_time_ = Instant::min();
+  std::map<std::pair<ShardId, MapId>, BlockInterval> unreadable_blocks_;  // Of failed flattenings.
   WaitQueue events_;
   TaskScope tasks_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "protocol/geometry.h"
+#include "protocol/reachability_methods.h"
 #include "runtime/scheduler.h"
 
 namespace caldera {
@@ -219,8 +220,9 @@ bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRe
   record_heartbeat(position->second.liveness);
   position->second.version = version;
   position->second.unreachable_nodes.assign(unreachable_nodes.begin(), unreachable_nodes.end());
-  std::erase_if(position->second.unreachable_nodes,
-                [&](uint32_t node) { return !nodes_.contains(NodeId(node)); });
+  std::erase_if(position->second.unreachable_nodes, [&](uint32_t node) {
+    return node != kCompleteLinkReportMarker && !nodes_.contains(NodeId(node));
+  });
   return true;
 }
 

@@ -380,6 +380,42 @@ TEST_P(DamageTest, FlatteningFinishesOnceTheLostBlocksAreOverwritten) {
   EXPECT_THAT(find_failing_blocks(connect(attach_volume("clone"))), IsEmpty());
 }
 
+class SmallChunkDamageTest : public DamageTest {
+ protected:
+  void SetUp() override {
+    simulation::ClusterConfiguration configuration;
+    configuration.worker.compaction.output_chunk_block_count = 8;
+    start_and_connect(configuration);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Damages, SmallChunkDamageTest, testing::Values(Damage::kBitFlip));
+
+TEST_P(SmallChunkDamageTest, FlatteningDoesNotCopyAgainBeforeALostBlock) {
+  const Chunk chunk = write_chunk();
+  create_clone();
+  for (const uint32_t index : {4, 5, 6, 7}) {
+    damage_cell(chunk, index, 3);
+  }
+  const auto count_written_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const simulation::Node* node : cluster->get_nodes(simulation::NodeRole::kStorage)) {
+      byte_count += node->disk->get_counters().written_bytes;
+    }
+    return byte_count;
+  };
+  ASSERT_TRUE(run(management::start_flattening(cluster->make_context(), {"clone"})));
+  run_for(2min);
+
+  const uint64_t initial_byte_count = count_written_bytes();
+  run_for(1min);
+  EXPECT_LT(count_written_bytes() - initial_byte_count, 2 * kMiB);
+
+  undo_damage();
+  ASSERT_TRUE(run(management::wait_until_flattened(cluster->make_context(), {"clone"})));
+  EXPECT_THAT(find_failing_blocks(connect(attach_volume("clone"))), IsEmpty());
+}
+
 TEST_P(DamageTest, LostRunPageOfADeletedSnapshotEndsWhenItsCloneDiscardsTheBlocks) {
   const Chunk pages = write_run_pages();
   create_clone();

@@ -141,6 +141,44 @@ TEST_F(NodeHealthTest, StorageNodeThatNoGatewayReachesPreventsAStopAndADrain) {
   EXPECT_TRUE(is_safe_to_stop({"storage-1"}));
 }
 
+TEST_F(NodeHealthTest, RestartOfAGatewayDoesNotHideItsCutLink) {
+  start_with_data({.storage_node_count = 12});
+  get_links().partition({"gateway-0"}, {"storage-0"});
+  run_for(30s);
+  const auto restart_gateway = [&] {
+    get_process(NodeRole::kGateway, 0).crash();
+    get_process(NodeRole::kGateway, 0).restart();
+    run_for(500ms);
+  };
+
+  restart_gateway();
+  management::Context context = cluster->make_context();
+  context.deadline = cluster->get_client().get_clock().get_time() + 5s;
+  EXPECT_THAT(run(management::assess_stop(context, {.names = {"storage-1"}})).value().problems,
+              ElementsAre(HasSubstr("not yet tested their links to the storage nodes: gateway-0")));
+  EXPECT_FALSE(is_safe_to_stop({"storage-1"}));
+  restart_gateway();
+  EXPECT_TRUE(is_safe_to_stop({"storage-0"}));
+  restart_gateway();
+  EXPECT_TRUE(
+      has_error(run(management::start_drain(cluster->make_context(), {.names = {"storage-1"}})),
+                ErrorCode::kConflict));
+}
+
+TEST_F(NodeHealthTest, StatusNamesTheCutLinkOfAWorker) {
+  start_with_data({.storage_node_count = 12});
+  get_links().partition({"worker-0"}, {"storage-0"});
+  run_for(30s);
+
+  const management::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health, Health::kDegraded);
+  EXPECT_THAT(status.problems, ElementsAre(HasSubstr("answer worker-0: storage-0.")));
+  EXPECT_EQ(status.tolerated_write_failure_count, 1);
+  get_links().heal();
+  run_for(10s);
+  EXPECT_EQ(get_status().health, Health::kOk);
+}
+
 TEST_F(NodeHealthTest, StopThatStallsTheReadsOfOneGatewayIsUnsafe) {
   start_with_data({.storage_node_count = 15});
   run_for(1min);

@@ -6,6 +6,7 @@
 #include "metadata/metadata_server.h"
 #include "protocol/activity_methods.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/reachability_methods.h"
 #include "rpc/server.h"
 #include "storage/storage_node.h"
 
@@ -40,6 +41,7 @@ Task<Status> send_gateway_heartbeats(Runtime runtime, std::vector<Address> membe
   request.set_name(name);
   request.set_nbd_address(name + ":10809");
   request.set_rpc_address(fmt::format("{}:{}", rpc_address.host, rpc_address.port));
+  request.add_unreachable_nodes(kCompleteLinkReportMarker);
   *request.mutable_version() = get_node_version();
   while (true) {
     CO_RETURN_IF_ERROR(co_await cluster_group.call(methods::kServiceHeartbeat, request));

@@ -149,5 +149,35 @@ TEST_F(MaintenanceTest, RebalanceOfABalancedClusterEndsByItself) {
   EXPECT_EQ(run(wait_for_rebalance, nullptr).value().imbalance_bytes, 0);
 }
 
+Task<> delay_metadata_during_maintenance(Context context, SimulatedLinks* links) {
+  std::vector<NodeInfo> nodes;
+  while (std::ranges::none_of(
+      nodes, [](const NodeInfo& node) { return node.maintenance_end_time.has_value(); })) {
+    nodes = (co_await list_nodes(context)).value();
+    co_await sleep_for(100ms);
+  }
+  for (const NodeInfo& node : nodes) {
+    if (node.role == NodeRole::kMetadata) {
+      links->set_host_delay(node.name, 1h);
+    }
+  }
+}
+
+Task<Result<std::vector<std::string>>> start_before_outage(Context context, SimulatedLinks* links) {
+  TaskScope tasks;
+  tasks.spawn(delay_metadata_during_maintenance(context, links));
+  const NodeSelection selection =
+      select_names({"storage-0", "storage-1", "storage-2", "storage-3"});
+  co_return co_await start_maintenance(context, selection, 1h);
+}
+
+using MaintenanceConfirmationTest = ClusterFixture;
+
+TEST_F(MaintenanceConfirmationTest, FailureNamesTheMaintenanceThatItCannotEnd) {
+  start_cluster(16);
+  EXPECT_THAT(run(start_before_outage, &simulator.get_links()),
+              is_error(ErrorCode::kUnavailable, "maintenance end storage-0 storage-1 storage-2"));
+}
+
 }  // namespace
 }  // namespace caldera::management

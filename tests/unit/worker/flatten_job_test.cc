@@ -68,7 +68,10 @@ class FlattenJobTest : public testing::Test {
     co_return root;
   }
 
-  Status run_job() { return cluster.run(run_flatten_job(cluster.io, cluster.session, job, {})); }
+  Status run_job() {
+    BlockInterval unreadable_blocks{};
+    return cluster.run(run_flatten_job(cluster.io, cluster.session, job, {}, unreadable_blocks));
+  }
 
   FakeCluster cluster;
   proto::FlattenJob job;

@@ -1,4 +1,4 @@
-#include "gateway/storage_link_monitor.h"
+#include "chunk/storage_link_monitor.h"
 
 #include "base/log.h"
 #include "protocol/reachability_methods.h"
@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinRoundDuration = 10s;
 // In a large cluster, each probe costs a TLS handshake.
 constexpr Duration kMinProbeInterval = 250ms;
+// The guards of a stop and a drain wait for the first round.
+constexpr Duration kFirstRoundProbeInterval = 20ms;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
 // An unreachable node exceeds both. The view reports a stopped node as down sooner.
@@ -39,6 +41,9 @@ std::vector<NodeId> StorageLinkMonitor::list_unreachable_nodes() const {
       nodes.push_back(node);
     }
   }
+  if (untested_nodes_ && untested_nodes_->empty()) {
+    nodes.emplace_back(kCompleteLinkReportMarker);
+  }
   return nodes;
 }
 
@@ -55,8 +60,13 @@ Task<> StorageLinkMonitor::probe_nodes_in_turn() {
     // Gateways that start together do not probe the same node together.
     std::ranges::rotate(nodes,
                         nodes.begin() + cluster_.get_runtime().random.draw_below(nodes.size()));
+    Duration interval = std::max(kMinProbeInterval, kMinRoundDuration / std::ssize(nodes));
+    if (!untested_nodes_) {
+      untested_nodes_.emplace(nodes.begin(), nodes.end());
+      interval = kFirstRoundProbeInterval;
+    }
     for (const NodeId node : nodes) {
-      co_await sleep_for(std::max(kMinProbeInterval, kMinRoundDuration / std::ssize(nodes)));
+      co_await sleep_for(interval);
       start_probe(node);
       for (const NodeId suspect : detector_.get_probed_nodes()) {
         start_probe(suspect);
@@ -66,7 +76,9 @@ Task<> StorageLinkMonitor::probe_nodes_in_turn() {
 }
 
 void StorageLinkMonitor::start_probe(NodeId node) {
-  if (is_node_up(node) && probed_nodes_.emplace(node, false).second) {
+  if (!is_node_up(node)) {
+    untested_nodes_->erase(node);
+  } else if (probed_nodes_.emplace(node, false).second) {
     tasks_.spawn(probe_until_answered(node));
   }
 }
@@ -85,10 +97,12 @@ Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
     if (failure_count >= kMinFailureCount && get_time() - start_time >= kMinOutageDuration &&
         cluster_.get_view_count() != view_count && is_node_up(node) &&
         !std::exchange(probed_nodes_.at(node), true)) {
+      untested_nodes_->erase(node);
       log_warning("storage node is unreachable", {{"node", node}, {"error", reply.error()}});
     }
   }
   probed_nodes_.erase(node);
+  untested_nodes_->erase(node);
 }
 
 bool StorageLinkMonitor::is_node_up(NodeId node) const {

@@ -38,16 +38,13 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 - During `finalize-upgrade`, overlapping requests with one idempotency key once got a 500 that asked for format version 3.
 - A restore at new addresses once listed two shards that had never existed as lost. Its replacement nodes ignore hosts and racks.
-- A failed confirmation of `maintenance start` leaves the maintenance on. `backup restore` may ignore a signal.
-- `metadata replace A B` accepts a B that stopped seconds ago. `volume usage` took 23 s on a volume of 1 PiB, without a deadline.
+- `volume usage` took 23 s on a volume of 1 PiB, without a deadline.
 - A replica that has abandoned a fork for a generation that is later given up may ignore the surviving one.
 - A worker of 0.2.0 gets `kBusy` from a new leader for as long as one of its targets is down.
 - The resumer of an idle second disk never ends, and would resume a libvirt domain that another disk's error has paused.
 - After an `EAGAIN` silence, `volume import` may lose its reconnection timeout.
 - A path between group members that drops only large packets may never replace the holder.
 - On a full cluster, compactions and destages may be unable to replace a late node (`move_fragments`).
-- A flattening that inherits a lost block may copy one step again every 2 s. That at depth 16 may fill the cluster.
-- After a gateway's restart during a cut, `safe-to-stop` approved for 17 s. A worker's links to storage nodes are not checked.
 - A block job's read of a paused libvirt domain may make its failed first write count as a new one.
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
@@ -60,8 +57,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 The injector loses no metadata disk among substitutes outside the last round. No seed slices a request or restores a backup. Any
 `ENOSPC` on disks of up to 4 MiB is excused, and one unreadable map page or block of zeros excuses every `EIO`.
-
-Seeds 1 to 650 [do not detect](simulation.md#seeded-bugs-in-030) the seeded bug `up-before-reconciliation`.
 
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.

@@ -2,8 +2,8 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "chunk/storage_link_monitor.h"
 #include "gateway/group_forwarding.h"
-#include "gateway/storage_link_monitor.h"
 #include "protocol/client_tag.h"
 
 namespace caldera {

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "chunk/storage_link_monitor.h"

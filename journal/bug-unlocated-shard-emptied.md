@@ -15,3 +15,5 @@ The new test showed a second race in 4 of 6 runs. A blank cluster that was just 
 the backup's and as working, and the recovery never finished. Such a plan is also made again.
 
 **Tests.** `test_running_shard_is_found_without_a_cluster_group`.
+
+**What remains.** A shard whose [heartbeats reach no running node](bug-shard-without-heartbeats-emptied.md) is still emptied.

@@ -7,6 +7,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Lead | Where |
 |---|---|
 | `force-quorum --backup` prefers a restarted replica of an unconfirmed history if the backup's index lies in the uncommitted end of its log. | [bug-restarted-replica-overrides-backup.md](bug-restarted-replica-overrides-backup.md) |
+| `force-quorum --backup` always prefers a replica of a later generation, even if that recovery was abandoned and the backup has later changes. | `lacks_backup_state` |
 | A drain that 0.2.0 finished without checking retained sources counts as a forced one. | `is_previous_disk_needed` |
 | Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
@@ -39,6 +40,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - During `finalize-upgrade`, overlapping requests with one idempotency key once got a 500 that asked for format version 3.
 - A restore at new addresses once listed two shards that had never existed as lost. Its replacement nodes ignore hosts and racks.
 - `volume usage` took 23 s on a volume of 1 PiB, without a deadline.
+- A repeated `metadata drain --wait` or `rebalance --replicas --wait` may exit with 0 after its new node has died: `run_change()` cannot
+  tell that node from a dead member that a recovery has left.
 - A replica that has abandoned a fork for a generation that is later given up may ignore the surviving one.
 - A worker of 0.2.0 gets `kBusy` from a new leader for as long as one of its targets is down.
 - The resumer of an idle second disk never ends, and would resume a libvirt domain that another disk's error has paused.

@@ -1,0 +1,91 @@
+"""Recoveries from a backup that overlook running metadata nodes."""
+
+import contextlib
+import shutil
+import time
+import tomllib
+
+from harness.client import Client
+from harness.cluster import MIB
+from harness.known_issue import check_promise, expect_failure
+from harness.metadata_node import run_extra_metadata_node
+from harness.scenarios import SMALL_CLUSTER
+from harness.waiting import wait_until
+from test_second_recovery import SHARD_NAMES, run_shard_nodes
+
+
+@contextlib.contextmanager
+def run_unlocated_shard(cluster, backup_path):
+    """Shard 2 is newer than the backup, and its nodes know only the dead metadata-2."""
+    cluster.run("volume", "create", "first", "--size", MIB)
+    cluster.run("metadata", "backup", backup_path)
+    with run_shard_nodes(cluster):
+        wait_until(lambda: len(cluster.run_json("metadata", "list")) == 6, "the nodes register")
+        cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+        cluster.run("volume", "create", "vm", "--size", MIB, "--for-gateway", "gateway-1")
+        Client(cluster.attach("vm")).write(0, b"later")
+        time.sleep(2)  # The storage nodes learn the position of the new shard.
+        cluster.kill_nodes("metadata-0", "metadata-1", "metadata-2")
+    for name in SHARD_NAMES:
+        (cluster.directory / f"{name}.addresses.json").unlink()
+    for index in (0, 1):
+        (cluster.directory / f"metadata-{index}/disk").unlink()
+    cluster.start_nodes("metadata-0", "metadata-1")
+    with run_shard_nodes(cluster):
+        yield
+
+
+@expect_failure("a shard whose nodes know no running node looks like a lost one")
+def test_shard_that_knows_only_a_dead_node_is_not_emptied(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    backup_path = cluster.directory / "metadata.backup"
+    with run_unlocated_shard(cluster, backup_path):
+        plan = cluster.run_json("metadata", "force-quorum", "--backup", backup_path, "--dry-run")
+
+    group_ids = [group["id"] for group in plan["groups"]]
+    assert group_ids[:2] == [0, 1]
+    check_promise(2 not in group_ids, f"the plan empties shard 2: {plan['consequences']}")
+
+
+@expect_failure("the shard's nodes do not learn the address of the recovered cluster group")
+def test_recovery_finishes_if_only_the_client_lists_a_shard(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    backup_path = cluster.directory / "metadata.backup"
+    client_path = cluster.directory / "client.toml"
+    with run_unlocated_shard(cluster, backup_path):
+        address = tomllib.loads((cluster.directory / "metadata-3.toml").read_text())["address"]
+        client_path.write_text(client_path.read_text().replace(
+            "metadata_addresses = [", f'metadata_addresses = ["{address}", '))
+
+        result = cluster.run("metadata", "force-quorum", "--backup", backup_path, "--yes",
+                             "--timeout", 30, expected_status=None)
+
+    assert "Shard 1 returns to the backup" in result.stderr
+    assert "ALL ITS VOLUMES ARE LOST" not in result.stderr
+    check_promise(result.returncode == 0, result.stderr.splitlines()[-1])
+
+
+@expect_failure("the survey takes the layouts from a replica that the plan rejects")
+def test_recovery_from_a_backup_uses_its_layouts(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    backup_path, copy_path = cluster.directory / "metadata.backup", cluster.directory / "disk_copy"
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    with run_extra_metadata_node(cluster, "metadata-3", 0):
+        wait_until(lambda: len(cluster.run_json("metadata", "list")) == 4, "the node registers")
+        cluster.kill_nodes("metadata-2")
+        shutil.copy(cluster.directory / "metadata-2/disk", copy_path)
+        cluster.start_nodes("metadata-2")
+        cluster.wait_until_healthy()
+        cluster.run("metadata", "replace", "metadata-0", "metadata-3", "--wait")
+        cluster.run("metadata", "backup", backup_path)
+        cluster.kill_nodes("metadata-0", "metadata-1", "metadata-2")
+    for index in (1, 2, 3):
+        (cluster.directory / f"metadata-{index}/disk").unlink()
+    shutil.copy(copy_path, cluster.directory / "metadata-2/disk")
+    cluster.start_nodes("metadata-1", "metadata-2")
+    with run_extra_metadata_node(cluster, "metadata-3", 0):
+        cluster.run("metadata", "force-quorum", "--backup", backup_path, "--yes")
+
+        groups = cluster.run("metadata", "groups").stdout
+
+    check_promise("metadata-0" not in groups, f"the replaced node is a member again: {groups}")

@@ -13,6 +13,7 @@ void WriteRecordTable::add_record(const WriteRecord& record) {
   for (const uint64_t serial : list_slot_serials(record.id)) {
     if (records_.at(serial).id.cookie < record.id.cookie) {
       erase_record(serial);
+      first_serials_.insert(last_serial_ + 1);
     }
   }
   records_.emplace(++last_serial_, record);
@@ -54,10 +55,12 @@ std::string WriteRecordTable::encode_all_records() const {
 }
 
 bool WriteRecordTable::may_have_dropped_record(WriteId id, Version base_version) const {
-  // Any record of `id` would have removed those of the earlier requests in its slot.
+  // Any record of `id` would have removed those of the earlier requests in its slot, and its first
+  // record is dropped before the others.
   return last_dropped_version_ > base_version &&
          std::ranges::none_of(list_slot_serials(id), [&](uint64_t serial) {
-           return records_.at(serial).id.cookie < id.cookie;
+           const uint64_t cookie = records_.at(serial).id.cookie;
+           return cookie < id.cookie || (cookie == id.cookie && first_serials_.contains(serial));
          });
 }
 
@@ -74,6 +77,7 @@ void WriteRecordTable::erase_record(uint64_t serial) {
   const WriteId id = records_.at(serial).id;
   slot_index_.erase({id.sender, id.get_slot(), serial});
   records_.erase(serial);
+  first_serials_.erase(serial);
 }
 
 }  // namespace caldera

@@ -55,6 +55,8 @@ class WriteRecordTable {
   Version last_dropped_version_;
   std::map<uint64_t, WriteRecord> records_;
   std::set<SlotKey> slot_index_;
+  // Records that are known to be the first of their request. The encoding omits this.
+  std::set<uint64_t> first_serials_;
 };
 
 }  // namespace caldera

@@ -51,5 +51,19 @@ TEST(WriteRecordTableTest, AnEncodedCopyReportsWhichRecordsMayHaveBeenDropped) {
   }
 }
 
+TEST(WriteRecordTableTest, TheFirstRecordOfARequestProvesThatNoneWasDropped) {
+  const WriteId id{1, WriteId::kSlotCount};
+  WriteRecordTable table;
+  table.add_record({.entry = {.version = Version(2)}});
+  for (const WriteId added : {WriteId{1, 0}, id, id}) {
+    table.add_record({.id = added});
+  }
+  for (uint64_t sender = 2; table.find_entries(id).size() == 2; ++sender) {
+    ASSERT_FALSE(table.may_have_dropped_record(id, Version(1)));
+    table.add_record({.id = {sender, 0}});
+  }
+  EXPECT_TRUE(table.may_have_dropped_record(id, Version(1)));
+}
+
 }  // namespace
 }  // namespace caldera

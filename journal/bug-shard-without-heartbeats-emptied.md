@@ -1,6 +1,6 @@
-# A recovery empties a running shard whose heartbeats reach no running node
+# A recovery emptied a running shard whose heartbeats reach no running node
 
-Open. Suspected by a model testing the fixes of the recovery commands, and then reproduced. It is a regression of
+Suspected by a model testing the fixes of the recovery commands, and then reproduced. It was a regression of
 [the removal of a refusal](bug-restore-refused-for-lost-shard.md), which had covered this case while a listed host was down.
 
 **Symptom.** A shard and its nodes were added after the backup, and the cluster group lost its disks. The shard's nodes restarted without
@@ -18,7 +18,7 @@ recovery does not finish. Probably its nodes never learn the new leader's addres
 **Not affected.** The command found the shard when it ran just after the blank nodes had started, also after a restart of the shard's nodes with
 their address files. Heartbeats are retried at all known addresses, and the plan is made twice, 5 s apart.
 
-**Rejected.** A longer wait finds nothing. A refusal would again block the restore of a shard that is really lost.
-A fix needs another record of the shard's addresses, for example on its witnesses.
+**Fix.** The refusal is back, although it blocks the restore of a shard that is really lost. A longer wait finds nothing.
+Telling the two apart needs another record of the shard's addresses, for example on its witnesses.
 
-**Tests.** `test_shard_that_knows_only_a_dead_node_is_not_emptied` and `test_recovery_finishes_if_only_the_client_lists_a_shard` are expected to fail.
+**Tests.** `test_shard_that_knows_only_a_dead_node_is_not_emptied`. `test_recovery_finishes_if_only_the_client_lists_a_shard` is expected to fail.

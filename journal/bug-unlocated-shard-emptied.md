@@ -7,7 +7,7 @@ Found by a model testing the recovery commands.
 
 **Cause.** Such nodes are found only through the cluster that forms on the blank disks, and that needs all listed nodes.
 
-**Fix.** Without that cluster, the command first refused. It now [finds the nodes through their heartbeats](bug-restore-refused-for-lost-shard.md).
+**Fix.** Without that cluster, the command [finds the nodes through their heartbeats](bug-restore-refused-for-lost-shard.md), or refuses.
 A plan that empties a shard is made again after
 5 s, in case its nodes were about to register.
 
@@ -15,5 +15,3 @@ The new test showed a second race in 4 of 6 runs. A blank cluster that was just 
 the backup's and as working, and the recovery never finished. Such a plan is also made again.
 
 **Tests.** `test_running_shard_is_found_without_a_cluster_group`.
-
-**What remains.** A shard whose [heartbeats reach no running node](bug-shard-without-heartbeats-emptied.md) is still emptied.

@@ -37,7 +37,7 @@ StorageLinkMonitor::StorageLinkMonitor(ClusterClient& cluster, const FailureDete
 std::vector<NodeId> StorageLinkMonitor::list_unreachable_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, is_unreachable] : probed_nodes_) {
-    if (is_unreachable && is_node_up(node)) {
+    if (is_unreachable) {
       nodes.push_back(node);
     }
   }
@@ -85,7 +85,13 @@ void StorageLinkMonitor::start_probe(NodeId node) {
 
 Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
   const Instant start_time = get_time();
-  for (size_t failure_count = 1; is_node_up(node); ++failure_count) {
+  // A restart of the node does not repair its link.
+  const auto stays_unreachable = [&] {
+    const StorageNode* const storage_node = cluster_.find_storage_node(node);
+    return probed_nodes_.at(node) && storage_node != nullptr &&
+           storage_node->info.state() == proto::NODE_STATE_ACTIVE;
+  };
+  for (size_t failure_count = 1; is_node_up(node) || stays_unreachable(); ++failure_count) {
     const uint64_t view_count = cluster_.get_view_count();
     const Status reply = co_await ping_storage_node(
         cluster_, cluster_.find_storage_node(node)->address, kProbeTimeout);

@@ -110,21 +110,20 @@ bool has_had_replica(const raft::proto::HostReport& host) {
 
 // A node counts as up for seconds after its stop, and so does a removed one for a new leader. A
 // shard never forms without all of its first nodes. The operator has chosen `selected_name`, so
-// it gets further attempts with the full `query_timeout`.
+// it gets further attempts.
 Task<std::vector<MetadataNode>> survey_metadata_nodes(Context context,
                                                       const proto::Membership& membership,
                                                       std::optional<std::string> selected_name) {
   std::vector<MetadataNode> nodes = make_metadata_nodes(membership);
   std::vector<std::string> addresses;
   std::ranges::transform(nodes, std::back_inserter(addresses), &MetadataNode::address);
-  Context short_context = context;
-  short_context.query_timeout = std::min(context.query_timeout, kLeaderTimeout);
-  ReplicaSurvey survey = co_await survey_replicas_at(short_context, addresses);
+  context.query_timeout = std::min(context.query_timeout, kLeaderTimeout);
+  ReplicaSurvey survey = co_await survey_replicas_at(context, addresses);
   const auto is_awaited = [&](const MetadataNode& node) {
     return node.name == selected_name && node.is_up && survey.find_host(node.address) == nullptr;
   };
   // A connection that has just failed is not retried at once.
-  const Instant retry_deadline = std::min(context.deadline, get_time() + kLeaderTimeout);
+  const Instant retry_deadline = std::min(context.deadline, get_time() + 3 * kLeaderTimeout);
   while (std::ranges::any_of(nodes, is_awaited) && get_time() < retry_deadline) {
     co_await sleep_for(kSettlePollInterval);
     survey = co_await survey_replicas_at(context, addresses);

@@ -514,6 +514,14 @@ class RecoveryPlanner {
                           "restart the nodes of the cluster group with this release",
                           id);
       }
+      if (group.source == RecoverySource::kNone && !is_located(id) && !has_view_ &&
+          !newest_replicas_.contains(0)) {
+        return make_error(ErrorCode::kConflict,
+                          "no node says where shard {} is, and its nodes cannot register while a "
+                          "node in the metadata nodes' metadata_addresses is down: start that "
+                          "node, or remove it from their metadata_addresses and restart them",
+                          id);
+      }
       plan_.consequences.push_back(describe_loss(group, members));
       if (std::ranges::count(members, group.address) == 0) {
         members.push_back(group.address);

@@ -1,7 +1,5 @@
 """A recovery of the cluster group from a backup that predates a shard."""
 
-import time
-
 from harness.client import Client
 from harness.cluster import MIB
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
@@ -29,19 +27,3 @@ def test_running_shard_is_found_without_a_cluster_group(start_cluster):
 
         assert [group["id"] for group in plan["groups"]] == [0, 1]
         assert Client(uri).read(0, 5) == b"later"
-
-
-def test_lost_shard_and_dead_host_do_not_block_a_restore(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    backup_path = cluster.directory / "metadata.backup"
-    Client(cluster.create_attached_volume("vm", MIB)).write(0, b"first")
-    cluster.run("metadata", "backup", backup_path)
-    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
-    time.sleep(2)  # The storage nodes learn the position of the new shard.
-    cluster.kill_nodes("metadata-2")
-    restart_on_blank_disks(cluster, "metadata-0", "metadata-1")
-
-    plan = cluster.run_json("metadata", "restore", backup_path, "--yes")
-
-    assert [group["id"] for group in plan["groups"]] == [0, 1, 2]
-    assert Client(cluster.attach("vm")).read(0, 5) == b"first"

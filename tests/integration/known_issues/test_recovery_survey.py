@@ -9,7 +9,7 @@ from harness.client import Client
 from harness.cluster import MIB
 from harness.known_issue import check_promise, expect_failure
 from harness.metadata_node import run_extra_metadata_node
-from harness.scenarios import SMALL_CLUSTER
+from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
 from harness.waiting import wait_until
 from test_second_recovery import SHARD_NAMES, run_shard_nodes
 
@@ -35,16 +35,14 @@ def run_unlocated_shard(cluster, backup_path):
         yield
 
 
-@expect_failure("a shard whose nodes know no running node looks like a lost one")
 def test_shard_that_knows_only_a_dead_node_is_not_emptied(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
     backup_path = cluster.directory / "metadata.backup"
     with run_unlocated_shard(cluster, backup_path):
-        plan = cluster.run_json("metadata", "force-quorum", "--backup", backup_path, "--dry-run")
+        refusal = cluster.run("metadata", "force-quorum", "--backup", backup_path, "--yes",
+                              expected_status=1)
 
-    group_ids = [group["id"] for group in plan["groups"]]
-    assert group_ids[:2] == [0, 1]
-    check_promise(2 not in group_ids, f"the plan empties shard 2: {plan['consequences']}")
+    assert "no node says where shard 2 is" in refusal.stderr
 
 
 @expect_failure("the shard's nodes do not learn the address of the recovered cluster group")
@@ -89,3 +87,20 @@ def test_recovery_from_a_backup_uses_its_layouts(start_cluster):
         groups = cluster.run("metadata", "groups").stdout
 
     check_promise("metadata-0" not in groups, f"the replaced node is a member again: {groups}")
+
+
+@expect_failure("a lost shard looks like one whose nodes know no running node")
+def test_lost_shard_and_dead_host_do_not_block_a_restore(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    backup_path = cluster.directory / "metadata.backup"
+    Client(cluster.create_attached_volume("vm", MIB)).write(0, b"first")
+    cluster.run("metadata", "backup", backup_path)
+    cluster.run("metadata", "add-shards", "--total", 2, "--wait")
+    time.sleep(2)  # The storage nodes learn the position of the new shard.
+    cluster.kill_nodes("metadata-2")
+    restart_on_blank_disks(cluster, "metadata-0", "metadata-1")
+
+    result = cluster.run("metadata", "restore", backup_path, "--yes", expected_status=None)
+
+    check_promise(result.returncode == 0, result.stderr)
+    assert Client(cluster.attach("vm")).read(0, 5) == b"first"

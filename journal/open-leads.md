@@ -13,12 +13,17 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
 | A proxy before a gateway outside a group hides a dead client. A relay on a full copy-on-write file system cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
+| A shared write that is resent after the cluster group, but before its shard, has activated format version 3 may apply twice. | [bug-shared-write-applied-twice.md](bug-shared-write-applied-twice.md) |
+| A shard activates a format from an unconfirmed view when it creates a volume. | `Shard::create_volumes` |
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
 
 ## Availability
 
+- A shard leader with a frozen view may keep refusing commits on a disk that has returned. A slow storage node in a metadata outage of
+  over 20 s ends the leases of the waiting commits.
+- A blank replica that restarts during its catch-up may discard its log once more.
 - A down node whose last report said that it is full may turn the wait for an eleventh host into `ENOSPC`.
 - A read may get a false `EIO` if two flattenings end during it (`prepare_retry`).
 - Of about 1,670 migrations with relay kills, four got `EPERM` for a reason that was not traced.
@@ -37,6 +42,9 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Tools
 
+- SIGTERM during the confirmation of `maintenance start` twice left the maintenance on without a message. An export of 0.2.0 that
+  failed at `finalize-upgrade` once left its snapshot.
+- A flattening still copies again if its merge with the oldest run is what fails.
 - During `finalize-upgrade`, overlapping requests with one idempotency key once got a 500 that asked for format version 3.
 - A restore at new addresses once listed two shards that had never existed as lost. Its replacement nodes ignore hosts and racks.
 - `volume usage` took 23 s on a volume of 1 PiB, without a deadline.

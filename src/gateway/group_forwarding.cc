@@ -144,6 +144,10 @@ Task<bool> forward_to_holder(Network& network, ClusterClient& cluster, StorageAc
       co_return true;
     }
     if (server && get_time() >= deadline) {
+      // The fault may be this member's own.
+      if (co_await probe.measure_storage_isolation()) {
+        co_return true;
+      }
       const auto replacement = co_await nbd::run_until_hangup(
           send_holder_request(cluster, options, methods::kReplaceHolder, handshake.export_name,
                               *holder),

@@ -50,7 +50,7 @@ def test_forced_quorum_finishes_during_a_replacement(start_cluster):
     host = cluster.get_nodes()["metadata-7"]["host"]
     # The node sends heartbeats and answers the command, but no leader reaches it.
     with drop_matching_packets(f"ip saddr != 127.0.0.1 ip daddr {host} tcp dport {RPC_PORT}"):
-        cluster.run("metadata", "replace", "metadata-2", "metadata-7", expected_status=None)
+        cluster.run("metadata", "replace", "metadata-2", "metadata-7")
         cluster.pause_nodes("metadata-7")
     time.sleep(2)
     cluster.kill_nodes(*cluster.get_node_names("metadata")[3:])

@@ -148,10 +148,6 @@ class Run {
 
   // A node can be declared down after its fault has ended, if its next heartbeat is late.
   Task<Status> finish_upgrade() {
-    const Status status = co_await finalize_upgrade(cluster_.make_context());
-    if (status || !status.error().message.contains("is down")) {
-      co_return status;
-    }
     co_await sleep_for(kNodeDetectionPeriod);
     co_return co_await finalize_upgrade(cluster_.make_context());
   }

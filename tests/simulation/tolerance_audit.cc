@@ -191,6 +191,12 @@ class ToleranceAudit {
     cluster_.get_report().increment_counter("audit.metadata_hosts");
     shuffle_elements(random_, candidates);
     std::ranges::copy(candidates | std::views::take(count), std::back_inserter(failed_nodes));
+    // Each swap leaves another of the chosen nodes running.
+    for (size_t index = 0;
+         index < count && count < candidates.size() && includes_all_configured_nodes(failed_nodes);
+         ++index) {
+      std::swap(failed_nodes[failed_nodes.size() - 1 - index], candidates[count]);
+    }
     while (includes_all_configured_nodes(failed_nodes)) {
       failed_nodes.pop_back();
     }

@@ -1,4 +1,4 @@
-"""Upgrades the disks that each earlier release wrote. docs/formats.md describes the fixtures."""
+"""Upgrades the disks that each release wrote. docs/formats.md describes the fixtures."""
 
 import contextlib
 import random
@@ -48,10 +48,11 @@ def run_until_power_loss(cluster):
 
 
 def read_contents(cluster):
-    names = [volume["name"] for volume in cluster.run_json("volume", "list")]
-    names += [f"{snapshot['volume']}@{snapshot['name']}"
-              for snapshot in cluster.run_json("snapshot", "list")]
-    return {name: bytearray(read_regions(cluster.attach(name))) for name in names}
+    options = {volume["name"]: ["--shared"] if volume["shared"] else []
+               for volume in cluster.run_json("volume", "list")}
+    options |= {f"{snapshot['volume']}@{snapshot['name']}": []
+                for snapshot in cluster.run_json("snapshot", "list")}
+    return {name: bytearray(read_regions(cluster.attach(name, *options[name]))) for name in options}
 
 
 def read_superblock_versions(cluster):
@@ -104,9 +105,11 @@ def test_upgrade_keeps_every_volume_and_snapshot(scratch_directory, release):
         assert " error " not in log, f"{name}:\n{log}"
 
 
-@pytest.mark.parametrize("is_finalized", [False, True])
-def test_upgrade_keeps_groups_protection_trash_and_backups(scratch_directory, is_finalized):
-    manifest = extract_fixture("0.2.0", scratch_directory)
+@pytest.mark.parametrize("release, is_finalized",
+                         [("0.2.0", False), ("0.2.0", True), ("0.3.0", False)])
+def test_upgrade_keeps_groups_protection_trash_and_backups(scratch_directory, release,
+                                                           is_finalized):
+    manifest = extract_fixture(release, scratch_directory)
     cluster = Cluster(scratch_directory)
 
     with run_until_power_loss(cluster):

@@ -6,6 +6,7 @@ Run it from tests/integration. CALDERA_BINARY is that release's executable, besi
 
 import contextlib
 import json
+import os
 import random
 import shutil
 import socket
@@ -23,7 +24,7 @@ from harness.sparse_contents import CONTENTS_SIZE, VOLUME_SIZE, compute_digest, 
 from harness.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/integration/stored_state"
-MAX_ARCHIVE_BYTES = 2_000_000
+MAX_ARCHIVE_BYTES = 3_000_000
 RESERVATION_PORT = 7399  # See src/cli/dev/loopback.cc.
 
 CLUSTER_OPTIONS = {"storage_nodes": 13, "metadata_nodes": 3, "shards": 2, "gateways": 1,
@@ -122,6 +123,7 @@ def write_generation(writer: HistoryWriter, prefix: str) -> None:
     cluster.run("volume", "limit", clone, "--iops", 90_000, "--bandwidth", "900M")
     cluster.run("schedule", "set", prefix, "--keep", 3, "--every", "1w", "--prefix", "unused-")
     write_version_2_state(writer, prefix)
+    write_version_3_state(writer, prefix)
 
 
 def write_version_2_state(writer: HistoryWriter, prefix: str) -> None:
@@ -143,6 +145,20 @@ def write_version_2_state(writer: HistoryWriter, prefix: str) -> None:
     run_caldera("credentials", "create", prefix, "--role", "admin",
                 "--dir", cluster.directory / "credentials")
     cluster.run("credentials", "revoke", cluster.directory / f"credentials/{prefix}.pem", "--yes")
+
+
+def write_version_3_state(writer: HistoryWriter, prefix: str) -> None:
+    """Leaves a shared attachment with the write records of a relay."""
+    name = f"{prefix}-shared"
+    writer.create_volume(name)
+    with tempfile.TemporaryDirectory() as directory:
+        environment = os.environ | {"CALDERA_RELAY_DIRECTORY": directory}
+        subprocess.run([BINARY, "relay", "add", "--format=qemu"], env=environment, check=True,
+                       input=writer.cluster.attach(name, "--shared"), text=True)
+        [path] = [path for path in Path(directory).iterdir() if path.suffix == ".sock"]
+        modify_regions(Client(f"nbd+unix:///?socket={path}"), writer.contents[name], writer.random,
+                       20)
+        run_caldera("relay", "remove", path.stem, "--force", env=environment)
 
 
 def take_scheduled_snapshot(writer: HistoryWriter, volume: str) -> None:
@@ -212,8 +228,8 @@ def write_archive(cluster: Cluster, archive_path: Path) -> None:
     for disk_path in cluster.directory.glob("*/disk"):
         subprocess.run(["fallocate", "--dig-holes", disk_path], check=True)
     subprocess.run(["tar", "--create", "--sparse", "--sort=name", "--owner=0", "--group=0",
-                    "--use-compress-program=xz -9e", "--file", archive_path,
-                    "--directory", cluster.directory, "."], check=True)
+                    "--use-compress-program=xz --lzma2=preset=9e,dict=256MiB",
+                    "--file", archive_path, "--directory", cluster.directory, "."], check=True)
     size_bytes = archive_path.stat().st_size
     assert size_bytes <= MAX_ARCHIVE_BYTES, f"{size_bytes} bytes exceed {MAX_ARCHIVE_BYTES}"
 

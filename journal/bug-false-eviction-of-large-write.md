@@ -1,11 +1,16 @@
-# A large resent write got EIO although none of its records was evicted
+# A large resent write gets EIO although none of its records was evicted
 
-**Found by** a model testing [the fix of evicted records](bug-write-record-evicted.md), of which it was a regression.
+Open. **Found by** a model testing [the fix of evicted records](bug-write-record-evicted.md), of which it is a regression. That fix
+stays, because without it a write applied twice.
 
-**Symptom.** After the table had overflowed, a shared write of 16 MiB that was resent to a restarted gateway got `EIO`.
+**Symptom.** After the table has overflowed, a shared write of 16 MiB that is resent to a restarted gateway gets `EIO`.
 
-**Cause.** Only the record of an earlier request in the slot proved that nothing was evicted, and the first slice removed it.
+**Cause.** Only a record in the request's slot proves that nothing was evicted. Probably the relay sends the slices in slots that
+have none.
 
-**Fix.** A record that has removed such a one is the first of its request, and so is the same proof for as long as it stays.
+**Failed attempt.** A record that has replaced an earlier request's now counts as that proof too. That covers the parts of one
+request (`TheFirstRecordOfARequestProvesThatNoneWasDropped`), but the reproduction still fails.
 
-**Test.** `WriteRecordTableTest.TheFirstRecordOfARequestProvesThatNoneWasDropped`.
+**Untried fix.** The relay could refresh its base version while it runs, and not only when it connects.
+
+**Test.** `known_issues/test_unapplied_resent_write.py`.

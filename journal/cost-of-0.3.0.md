@@ -29,3 +29,16 @@ With witnessed writes and confirmed reads, by the same method:
 The median falls by 27%. The second pair waited for the host's CPUs. For each operation, the metadata nodes take 23 µs instead of 9,
 and the storage nodes 37 instead of 28. Messages rise from 0.46 to 0.86, and durable disk writes from 0.13 to 0.21. An earlier
 version, 08749c3, cost only 16%, but had a read p50 of 6.1 ms.
+
+With write records and the leader's check of commits:
+
+| Commit | Operations for each core-second | Write p50 / p99, ms | Read p50 / p99, ms | Steal time, cores |
+|---|---|---|---|---|
+| 769a0e2 (0.2.0) | 15,361 | 6.8 / 38 | 0.72 / 7.3 | 0 |
+| | 13,688 | 8.8 / 1,544 | 1.10 / 1,191 | 0.02 |
+| | 12,866 | 9.3 / 323 | 1.47 / 191 | 2.05 |
+| 9eb451b | 11,154 | 9.0 / 15 | 2.49 / 7.0 | 0.01 |
+| | 9,977 | 14.3 / 5,167 | 4.16 / 5,302 | 2.45 |
+| | 10,845 | 10.1 / 34 | 2.95 / 11 | 0.57 |
+
+The median falls by 21%, and the first pair, which was undisturbed, by 27%.

@@ -24,7 +24,7 @@ from harness.sparse_contents import CONTENTS_SIZE, VOLUME_SIZE, compute_digest, 
 from harness.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/integration/stored_state"
-MAX_ARCHIVE_BYTES = 3_000_000
+MAX_ARCHIVE_BYTES = 2_000_000
 RESERVATION_PORT = 7399  # See src/cli/dev/loopback.cc.
 
 CLUSTER_OPTIONS = {"storage_nodes": 13, "metadata_nodes": 3, "shards": 2, "gateways": 1,

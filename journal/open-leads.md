@@ -52,11 +52,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   tell that node from a dead member that a recovery has left.
 - A replica that has abandoned a fork for a generation that is later given up may ignore the surviving one.
 - A worker of 0.2.0 gets `kBusy` from a new leader for as long as one of its targets is down.
-- The resumer of an idle second disk never ends, and would resume a libvirt domain that another disk's error has paused.
 - After an `EAGAIN` silence, `volume import` may lose its reconnection timeout.
-- A path between group members that drops only large packets may never replace the holder.
 - On a full cluster, compactions and destages may be unable to replace a late node (`move_fragments`).
-- A block job's read of a paused libvirt domain may make its failed first write count as a new one.
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
   another volume's snapshot by 68 s.
